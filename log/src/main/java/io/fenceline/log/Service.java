@@ -1,0 +1,38 @@
+package io.fenceline.log;
+
+import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.ClusterStatus;
+import io.fenceline.protocol.pb.Progress;
+import io.fenceline.protocol.pb.Request;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What any log node offers its API. No method blocks. Futures may complete on the node's core
+ * thread, so their callbacks must only hand over.
+ */
+public interface Service {
+  /** Has the leader commit a request. Always completes normally, within 2 s of going unanswered. */
+  CompletableFuture<Answer> submit(Request request);
+
+  CompletableFuture<ClusterStatus> status();
+
+  /** Who still holds a revoke's receipt open. Fails if no leader answers. */
+  CompletableFuture<Progress> progress(long position);
+
+  /** The replicated settings as this node has them now. */
+  Map<String, String> settings();
+
+  /** The node has caught up, and leads or hears from the leader. */
+  boolean inTouch();
+
+  boolean leads();
+
+  /** Takes a snapshot on this node and drops the log entries that it covers. */
+  CompletableFuture<Void> compact();
+
+  /** Has the leader add a running node that was started to join. */
+  CompletableFuture<Void> addNode(String node, String address);
+
+  CompletableFuture<Void> removeNode(String node);
+}

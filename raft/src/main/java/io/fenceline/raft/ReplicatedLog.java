@@ -1,0 +1,51 @@
+package io.fenceline.raft;
+
+import io.fenceline.protocol.pb.Moment;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One node's share of the replicated log. No method blocks, and any thread may call. */
+public interface ReplicatedLog extends AutoCloseable {
+  /**
+   * Appends an entry if this node leads in {@code term}. One thread's entries keep their order.
+   *
+   * @param proposal handed back to this node's {@link Replica}: with the entry, or as abandoned
+   */
+  void propose(long term, byte[] entry, Object proposal);
+
+  /** Sends to another node's {@link Replica#received}, in order, or drops the message. */
+  void send(String node, byte[] message);
+
+  /** Who leads, as far as this node knows. Empty until the start gate has opened. */
+  Optional<String> leader();
+
+  long term();
+
+  /** The time on which a majority of the nodes agree. */
+  Moment now();
+
+  /** Every member, as this node sees it. */
+  List<NodeView> nodes();
+
+  /** Takes a snapshot and drops the entries that it covers. */
+  CompletableFuture<Void> compact();
+
+  /** Adds a running node that was started to join. Leader only. */
+  CompletableFuture<Void> addNode(String node, String address);
+
+  /** Removes a node. Leader only. */
+  CompletableFuture<Void> removeNode(String node);
+
+  /** Stops, handing the lead to another node first. */
+  @Override
+  void close();
+
+  /**
+   * A member of the group.
+   *
+   * @param trouble what is known to be wrong, such as a closed gate or a drifting clock
+   */
+  record NodeView(String name, String address, boolean reachable, @Nullable String trouble) {}
+}

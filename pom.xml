@@ -26,10 +26,14 @@
     <module>checker</module>
     <module>drill</module>
     <module>cli</module>
+    <module>dist</module>
   </modules>
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <fenceline.home>${maven.multiModuleProjectDirectory}</fenceline.home>
+    <!-- Set while tests run from the jars in build/, so that nothing replaces them. -->
+    <fenceline.keepBuild>false</fenceline.keepBuild>
     <!-- SOFAJRaft's generated code needs the 3.x runtime. -->
     <protobuf.version>3.25.9</protobuf.version>
     <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/generated-(test-)?sources/.* -XepOpt:NullAway:AnnotatedPackages=io.fenceline -XepOpt:NullAway:UnannotatedSubPackages=io.fenceline.protocol.pb</errorprone>
@@ -142,6 +146,37 @@
     </dependency>
   </dependencies>
   <build>
+    <pluginManagement>
+      <!-- For modules that gather their jars in ${fenceline.jars}. -->
+      <plugins>
+        <plugin>
+          <artifactId>maven-clean-plugin</artifactId>
+          <version>3.5.0</version>
+          <executions>
+            <execution>
+              <id>drop-old-jars</id>
+              <phase>none</phase>
+              <goals>
+                <goal>clean</goal>
+              </goals>
+              <configuration>
+                <skip>${fenceline.keepBuild}</skip>
+                <excludeDefaultDirectories>true</excludeDefaultDirectories>
+                <filesets>
+                  <fileset>
+                    <directory>${fenceline.jars}</directory>
+                  </fileset>
+                </filesets>
+              </configuration>
+            </execution>
+          </executions>
+        </plugin>
+        <plugin>
+          <artifactId>maven-dependency-plugin</artifactId>
+          <version>3.11.0</version>
+        </plugin>
+      </plugins>
+    </pluginManagement>
     <plugins>
       <plugin>
         <artifactId>maven-compiler-plugin</artifactId>
@@ -162,6 +197,28 @@
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-failsafe-plugin</artifactId>
+        <version>3.6.1</version>
+        <configuration>
+          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <systemPropertyVariables>
+            <fenceline.home>${fenceline.home}</fenceline.home>
+          </systemPropertyVariables>
+          <environmentVariables>
+            <FENCELINE_NO_BUILD>1</FENCELINE_NO_BUILD>
+          </environmentVariables>
+        </configuration>
+        <executions>
+          <execution>
+            <goals>
+              <goal>integration-test</goal>
+              <goal>verify</goal>
+            </goals>
+          </execution>
+        </executions>
       </plugin>
       <plugin>
         <groupId>com.diffplug.spotless</groupId>

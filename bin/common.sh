@@ -58,6 +58,6 @@ is_checkout() {
 # Notes which sources the jars in a directory of build/ came from.
 record_build() {
   if is_checkout; then
-    source_fingerprint >"$FENCELINE_HOME/build/$1.sources"
+    source_fingerprint >"$FENCELINE_HOME/build/$1/.sources"
   fi
 }

@@ -27,6 +27,7 @@
     <module>drill</module>
     <module>cli</module>
     <module>dist</module>
+    <module>bench</module>
   </modules>
   <properties>
     <maven.compiler.release>25</maven.compiler.release>

@@ -1,0 +1,28 @@
+package io.fenceline.bench;
+
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** Each benchmark prints its settings and figures as one line of JSON. */
+@Command(
+    name = "fenceline bench",
+    description = "Runs the same jobs on Fenceline, etcd and Valkey.",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    scope = ScopeType.INHERIT,
+    subcommands = {
+      EtcdReceipts.class,
+      EtcdPeak.class,
+      EtcdMemberCommand.class,
+      EtcdWatchersCommand.class,
+      EtcdRevokerCommand.class,
+      ValkeyLookups.class
+    })
+public final class BenchCommand {
+  private BenchCommand() {}
+
+  public static void main(String[] args) {
+    System.exit(new CommandLine(new BenchCommand()).execute(args));
+  }
+}

@@ -1,0 +1,44 @@
+package io.fenceline.bench;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "etcd-receipts",
+    description = "Time from a revoke to its complete receipt on etcd, all on this machine.")
+final class EtcdReceipts implements Callable<Integer> {
+  @Mixin final EtcdProgram program = new EtcdProgram();
+  @Mixin final EtcdFleet.Settings fleetSettings = new EtcdFleet.Settings();
+  @Mixin final EtcdRevoker.Settings load = new EtcdRevoker.Settings();
+  @Mixin final Schedule schedule = new Schedule();
+
+  @Option(names = "--members", description = "Members of the cluster.")
+  int members = 3;
+
+  @Override
+  public Integer call() throws Exception {
+    try (EtcdCluster cluster = new EtcdCluster(program, members);
+        EtcdFleet fleet = new EtcdFleet(cluster.endpoints(), 0, load.watchers, fleetSettings);
+        EtcdRevoker revoker = new EtcdRevoker(cluster.endpoints(), load)) {
+      revoker.awaitWatchers(Duration.ofMinutes(1));
+      long etcdCpu = cluster.cpuNanos();
+      long ownCpu = Report.cpuNanos(ProcessHandle.current());
+      long startNanos = System.nanoTime();
+      ObjectNode report = revoker.run(schedule);
+      double elapsedNanos = (double) (System.nanoTime() - startNanos);
+      ownCpu = Report.cpuNanos(ProcessHandle.current()) - ownCpu;
+      report
+          .put("ack_ms", fleetSettings.ackMillis)
+          .put("leases", !fleetSettings.noLease)
+          .put("failed_watcher_calls", fleet.failures())
+          .put("etcd_cores", Report.rounded((cluster.cpuNanos() - etcdCpu) / elapsedNanos))
+          .put("client_cores", Report.rounded(ownCpu / elapsedNanos));
+      System.out.println(report);
+      return 0;
+    }
+  }
+}

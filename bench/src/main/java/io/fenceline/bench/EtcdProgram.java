@@ -47,8 +47,7 @@ final class EtcdProgram {
             "--max-txn-ops=10000",
             "--snapshot-count=10000000",
             "--quota-backend-bytes=8000000000"));
-    return new Program(
-        command, Map.of("GOGC", "" + gogc, "GOMAXPROCS", "" + gomaxprocs), scratch);
+    return new Program(command, Map.of("GOGC", "" + gogc, "GOMAXPROCS", "" + gomaxprocs), scratch);
   }
 
   /** etcd listens on IP addresses only. */

@@ -1,0 +1,112 @@
+package io.fenceline.receipt;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+
+/** The bytes of the Merkle log's three kinds of leaf, as docs/receipt-format.md lays them out. */
+public final class Leaves {
+  public static final int SALT_BYTES = 16;
+
+  private ByteBuffer out = ByteBuffer.allocate(256);
+
+  private Leaves() {}
+
+  /** The leaf hash of a revoke. */
+  public static byte[] revoke(Revoke revoke, byte[] salt) {
+    Target target = revoke.target();
+    return start('R')
+        .raw(salt)
+        .text(revoke.cluster())
+        .u64(revoke.id())
+        .text(target.patient())
+        .text(target.app())
+        .text(target.scope())
+        .u32(revoke.epoch())
+        .u8(revoke.known() ? 1 : 0)
+        .text(revoke.requester())
+        .moment(revoke.requested())
+        .moment(revoke.accepted())
+        .u32(revoke.boundMillis())
+        .u64(revoke.registryVersion())
+        .leafHash();
+  }
+
+  /** The leaf hash of a seal. */
+  public static byte[] seal(Seal seal) {
+    Leaves leaf = start('S').u64(seal.first()).u64(seal.last()).moment(seal.at());
+    leaf.u32(seal.fenced().size());
+    seal.fenced().forEach(f -> leaf.u32(f.component()).u64(f.after()).u8(f.cause().code()));
+    leaf.u32(seal.expiredTables().size());
+    seal.expiredTables().forEach(leaf::u32);
+    return leaf.leafHash();
+  }
+
+  /** The leaf hash of a registry version. */
+  public static byte[] registry(long version, Roster roster) {
+    return start('V').u64(version).raw(roster.digest()).leafHash();
+  }
+
+  static byte[] bucket(List<Member> members) {
+    Leaves bucket = new Leaves();
+    for (Member m : members) {
+      bucket
+          .u32(m.number())
+          .text(m.name())
+          .text(m.kind())
+          .text(m.owner())
+          .text(m.host())
+          .u32(m.table())
+          .text(m.enforcement());
+    }
+    return Sha256.start().digest(bucket.bytes());
+  }
+
+  private static Leaves start(char kind) {
+    return new Leaves().u8(Receipt.FORMAT).u8(kind);
+  }
+
+  private byte[] leafHash() {
+    return Merkle.leaf(bytes());
+  }
+
+  private byte[] bytes() {
+    return Arrays.copyOf(out.array(), out.position());
+  }
+
+  private Leaves u8(int value) {
+    room(1).put((byte) value);
+    return this;
+  }
+
+  private Leaves u32(int value) {
+    room(4).putInt(value);
+    return this;
+  }
+
+  private Leaves u64(long value) {
+    room(8).putLong(value);
+    return this;
+  }
+
+  private Leaves raw(byte[] bytes) {
+    room(bytes.length).put(bytes);
+    return this;
+  }
+
+  private Leaves moment(Moment moment) {
+    return u64(Moment.micros(moment.earliest())).u64(Moment.micros(moment.latest()));
+  }
+
+  private Leaves text(String text) {
+    byte[] bytes = Encodings.utf8(text);
+    return u32(bytes.length).raw(bytes);
+  }
+
+  private ByteBuffer room(int bytes) {
+    if (out.remaining() < bytes) {
+      out = ByteBuffer.allocate(2 * (out.position() + bytes)).put(out.flip());
+    }
+    return out;
+  }
+}

@@ -1,0 +1,106 @@
+package io.fenceline.receipt;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Derives each component's outcome from the exceptions, for the log and the verifier alike.
+ *
+ * @param fenced components fenced one by one, in order of number
+ * @param pending components still awaited one by one. Both take precedence over the tables.
+ */
+public record Outcomes(
+    Roster roster,
+    NavigableMap<Integer, Cause> fenced,
+    Set<Integer> pending,
+    Set<Integer> expiredTables,
+    Set<Integer> pendingTables) {
+  /** What the compact form says about the components. */
+  public record Summary(Counts counts, List<Component> fenced, List<ExpiredHost> expiredHosts) {
+    /** Nothing is known yet about any of this many components. */
+    public static Summary allPending(int total) {
+      return new Summary(new Counts(total, 0, 0, total), List.of(), List.of());
+    }
+  }
+
+  /** What a seal says about one of its revokes. */
+  public static Outcomes of(Roster roster, Seal seal, long id) {
+    NavigableMap<Integer, Cause> fenced = new TreeMap<>();
+    for (Seal.Fence fence : seal.fenced()) {
+      if (id > fence.after()) {
+        fenced.put(fence.component(), fence.cause());
+      }
+    }
+    return new Outcomes(roster, fenced, Set.of(), new HashSet<>(seal.expiredTables()), Set.of());
+  }
+
+  /** Every component, in order of number. */
+  public List<Component> components() {
+    return roster.members().stream().map(this::component).toList();
+  }
+
+  /** Costs time in proportion to the exceptions, unless a whole table is one. */
+  public Summary summary() {
+    List<Component> named = new ArrayList<>();
+    fenced.forEach((number, cause) ->
+        roster.find(number).ifPresent(m -> named.add(Component.of(m, Outcome.FENCED, cause))));
+    Collection<ExpiredHost> hosts = expiredHosts();
+    int stopped = named.size() + hosts.stream().mapToInt(ExpiredHost::components).sum();
+    int awaited = awaited();
+    return new Summary(
+        new Counts(roster.size(), roster.size() - stopped - awaited, stopped, awaited),
+        limited(named),
+        limited(hosts));
+  }
+
+  private Component component(Member member) {
+    Cause cause = fenced.get(member.number());
+    if (cause != null) {
+      return Component.of(member, Outcome.FENCED, cause);
+    }
+    if (expiresWithTable(member)) {
+      return Component.of(member, Outcome.FENCED, Cause.LEASE_EXPIRED);
+    }
+    boolean awaited = pending.contains(member.number()) || pendingTables.contains(member.table());
+    return Component.of(member, awaited ? Outcome.PENDING : Outcome.ACKNOWLEDGED, null);
+  }
+
+  private boolean expiresWithTable(Member member) {
+    return expiredTables.contains(member.table())
+        && !fenced.containsKey(member.number())
+        && !pending.contains(member.number());
+  }
+
+  private Collection<ExpiredHost> expiredHosts() {
+    if (expiredTables.isEmpty()) {
+      return List.of();
+    }
+    Map<Integer, ExpiredHost> hosts = new TreeMap<>();
+    roster.forEach(member -> {
+      if (expiresWithTable(member)) {
+        hosts.merge(
+            member.table(),
+            new ExpiredHost(member.host(), member.table(), 1),
+            (sum, _) -> new ExpiredHost(sum.host(), sum.table(), sum.components() + 1));
+      }
+    });
+    return hosts.values();
+  }
+
+  private int awaited() {
+    if (pending.isEmpty() && pendingTables.isEmpty()) {
+      return 0;
+    }
+    return (int) components().stream().filter(c -> c.outcome() == Outcome.PENDING).count();
+  }
+
+  private static <T> List<T> limited(Collection<T> all) {
+    return List.copyOf(all.stream().limit(Receipt.LIST_LIMIT).toList());
+  }
+}

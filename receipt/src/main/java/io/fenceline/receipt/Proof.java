@@ -1,0 +1,40 @@
+package io.fenceline.receipt;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+
+/**
+ * Ties a receipt to the cluster's key. Binary values are in base64.
+ *
+ * @param salt hides this revoke's leaf from whoever holds only its hash
+ * @param checkpoint a C2SP checkpoint, signed by a signing key
+ * @param endorsement a note in which the cluster's key vouches for that signing key
+ */
+@Json
+public record Proof(
+    String salt,
+    Seal seal,
+    Inclusion revokeLeaf,
+    Inclusion registryLeaf,
+    Inclusion sealLeaf,
+    String checkpoint,
+    String endorsement) {
+  /** A leaf's index, and its RFC 9162 inclusion path to the checkpoint's root. */
+  @Json
+  public record Inclusion(long index, List<String> path) {
+    public Inclusion {
+      path = List.copyOf(requireNonNull(path, "path is missing"));
+    }
+  }
+
+  public Proof {
+    requireNonNull(salt, "salt is missing");
+    requireNonNull(seal, "seal is missing");
+    requireNonNull(revokeLeaf, "revoke_leaf is missing");
+    requireNonNull(registryLeaf, "registry_leaf is missing");
+    requireNonNull(sealLeaf, "seal_leaf is missing");
+    requireNonNull(checkpoint, "checkpoint is missing");
+    requireNonNull(endorsement, "endorsement is missing");
+  }
+}

@@ -1,0 +1,155 @@
+package io.fenceline.receipt;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What became of one revoke. The compact form has no {@code components} and no {@code proof}. The
+ * full form of a complete receipt has both, and a {@link Verifier} can check it offline.
+ *
+ * @param format always {@link #FORMAT}
+ * @param cluster the cluster's number, as 16 hexadecimal digits
+ * @param id the revoke's position in the log
+ * @param epoch a grant's new epoch; for a patient or an app, how often it was revoked as a whole
+ * @param known false if the log had never granted anything that the target covers
+ * @param boundMillis the published bound
+ * @param lastStale the latest moment at which stale work could have run
+ * @param completed absent while the receipt is pending
+ * @param fenced the components fenced one by one, up to {@link #LIST_LIMIT}
+ * @param expiredHosts the hosts fenced as a whole, up to {@link #LIST_LIMIT}
+ * @param components every component of the registry version, in order of number
+ */
+@Json
+public record Receipt(
+    int format,
+    String cluster,
+    long id,
+    State state,
+    Target target,
+    int epoch,
+    boolean known,
+    String requester,
+    Moment requested,
+    Moment accepted,
+    int boundMillis,
+    @Time Instant lastStale,
+    @Nullable Moment completed,
+    long registryVersion,
+    Counts counts,
+    List<Component> fenced,
+    List<ExpiredHost> expiredHosts,
+    @Nullable List<Component> components,
+    @Nullable Proof proof) {
+  public static final int FORMAT = 1;
+
+  /** Keeps the compact form small when thousands are fenced. The counts are always whole. */
+  public static final int LIST_LIMIT = 256;
+
+  /** A receipt is complete once a seal has accounted for every component. */
+  public enum State {
+    @JsonProperty("pending")
+    PENDING,
+    @JsonProperty("complete")
+    COMPLETE
+  }
+
+  public Receipt {
+    requireFormat(format);
+    requireNonNull(cluster, "cluster is missing");
+    requireNonNull(state, "state is missing");
+    requireNonNull(target, "target is missing");
+    requireNonNull(requester, "requester is missing");
+    requireNonNull(requested, "requested is missing");
+    requireNonNull(accepted, "accepted is missing");
+    requireNonNull(lastStale, "last_stale is missing");
+    requireNonNull(counts, "counts is missing");
+    fenced = List.copyOf(requireNonNull(fenced, "fenced is missing"));
+    expiredHosts = List.copyOf(requireNonNull(expiredHosts, "expired_hosts is missing"));
+    components = components == null ? null : List.copyOf(components);
+  }
+
+  static void requireFormat(int format) {
+    if (format != FORMAT) {
+      throw new IllegalArgumentException(
+          "this is receipt format " + format + ", and only format " + FORMAT + " is known");
+    }
+  }
+
+  /** The compact receipt of a revoke, which is pending if it has no completion time. */
+  public static Receipt of(Revoke revoke, @Nullable Moment completed, Outcomes.Summary summary) {
+    Instant deadline = revoke.deadline();
+    Instant lastStale =
+        completed != null && completed.latest().isBefore(deadline) ? completed.latest() : deadline;
+    return new Receipt(
+        FORMAT,
+        revoke.cluster(),
+        revoke.id(),
+        completed == null ? State.PENDING : State.COMPLETE,
+        revoke.target(),
+        revoke.epoch(),
+        revoke.known(),
+        revoke.requester(),
+        revoke.requested(),
+        revoke.accepted(),
+        revoke.boundMillis(),
+        lastStale,
+        completed,
+        revoke.registryVersion(),
+        summary.counts(),
+        summary.fenced(),
+        summary.expiredHosts(),
+        null,
+        null);
+  }
+
+  public Receipt with(@Nullable List<Component> components, @Nullable Proof proof) {
+    return new Receipt(
+        format,
+        cluster,
+        id,
+        state,
+        target,
+        epoch,
+        known,
+        requester,
+        requested,
+        accepted,
+        boundMillis,
+        lastStale,
+        completed,
+        registryVersion,
+        counts,
+        fenced,
+        expiredHosts,
+        components,
+        proof);
+  }
+
+  public boolean isComplete() {
+    return state == State.COMPLETE;
+  }
+
+  /** Whether the limit cut {@code fenced} or {@code expiredHosts} short. */
+  public boolean isAbridged() {
+    return counts.fenced()
+        > fenced.size() + expiredHosts.stream().mapToInt(ExpiredHost::components).sum();
+  }
+
+  Revoke revoke() {
+    return new Revoke(
+        cluster,
+        id,
+        target,
+        epoch,
+        known,
+        requester,
+        requested,
+        accepted,
+        boundMillis,
+        registryVersion);
+  }
+}

@@ -1,0 +1,43 @@
+package io.fenceline.receipt;
+
+/** What a log node signs checkpoints with: a key, and the cluster key's endorsement of it. */
+public final class Signer {
+  private final SigningKey key;
+  private final String endorsement;
+
+  Signer(SigningKey key, String endorsement) {
+    this.key = key;
+    this.endorsement = endorsement;
+  }
+
+  /** Reads what {@link #secretText} wrote, or throws {@link IllegalArgumentException}. */
+  public static Signer parse(String text) {
+    String[] parts = text.split("\n\n", 2);
+    if (parts.length != 2) {
+      throw new IllegalArgumentException("not a signing key: it has no endorsement");
+    }
+    SigningKey key = SigningKey.parse(parts[0]);
+    if (!Endorsement.subject(Note.parse(parts[1])).toString().equals(key.publicKey().toString())) {
+      throw new IllegalArgumentException("the signing key comes with another key's endorsement");
+    }
+    return new Signer(key, parts[1]);
+  }
+
+  /** The key and its endorsement. Keep it secret. */
+  public String secretText() {
+    return key.secretText() + "\n" + endorsement;
+  }
+
+  public VerifierKey publicKey() {
+    return key.publicKey();
+  }
+
+  public String endorsement() {
+    return endorsement;
+  }
+
+  /** The checkpoint as a C2SP signed note. */
+  public String sign(Checkpoint checkpoint) {
+    return Note.sign(checkpoint.text(), key);
+  }
+}

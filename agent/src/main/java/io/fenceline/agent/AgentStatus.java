@@ -1,0 +1,31 @@
+package io.fenceline.agent;
+
+/**
+ * An agent's state at one moment.
+ *
+ * @param feeder the log node that feeds it, or empty
+ * @param nodesInTouch the log nodes that it hears from and that are in touch with the majority
+ * @param position how many revokes the table holds
+ * @param reportedThrough the last revoke that it has reported on
+ * @param leaseMillisLeft 0 if it has no lease
+ * @param components its guards that are in the registry
+ * @param laggards those that its latest report lists as exceptions
+ * @param trouble what it knows to be wrong, or empty
+ */
+public record AgentStatus(
+    String feeder,
+    int nodesInTouch,
+    long generation,
+    int incarnation,
+    long position,
+    long reportedThrough,
+    int grants,
+    long leaseMillisLeft,
+    int components,
+    int laggards,
+    String trouble) {
+  /** Whether its guards can get a lease. */
+  public boolean serving() {
+    return leaseMillisLeft > 0;
+  }
+}

@@ -1,0 +1,47 @@
+package io.fenceline.guard;
+
+import io.fenceline.base.LeaseTerms;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How long an effect takes, and how it is stopped.
+ *
+ * @param budget the time it needs; it is not started unless the lease has that much to spare
+ * @param abort makes it end soon. It runs at most once, on another thread, and never after the
+ *     permit has closed. Null interrupts the thread that began the effect.
+ */
+public record EffectOptions(Enforcement enforcement, Duration budget, @Nullable Runnable abort) {
+  /** A direct effect of about 100 ms, aborted by an interrupt. */
+  public static final EffectOptions DEFAULT = direct(Duration.ofMillis(100));
+
+  public EffectOptions {
+    if (!budget.isPositive() || budget.toMillis() >= LeaseTerms.MAX_LEASE_MILLIS) {
+      throw new IllegalArgumentException(
+          "a budget of %d ms must be above zero and below the lease; for a long effect, give the time of one chunk"
+              .formatted(budget.toMillis()));
+    }
+  }
+
+  /**
+   * An effect that this process performs itself. It may outlast its budget for as long as its
+   * tickets stay current and the lease is renewed.
+   */
+  public static EffectOptions direct(Duration budget) {
+    return new EffectOptions(Enforcement.KERNEL_TIMER, budget, null);
+  }
+
+  /**
+   * An effect that the receiver rejects after {@code limit}, such as the commit of a transaction
+   * with a server-side time limit. The receiver's countdown must be confirmed as running
+   * <em>before</em> the permit is asked for. No kill timer is armed.
+   */
+  public static EffectOptions receiverEnforced(Duration limit) {
+    return new EffectOptions(Enforcement.RECEIVER, limit, null);
+  }
+
+  /** Aborts with this hook, such as closing a socket, and not with an interrupt. */
+  public EffectOptions withAbort(Runnable hook) {
+    return new EffectOptions(enforcement, budget, hook);
+  }
+}

@@ -1,0 +1,174 @@
+package io.fenceline.guard;
+
+import io.fenceline.base.Ticket;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a component act on a grant only while its ticket is current. No method makes a network call,
+ * and any number of threads may share one guard.
+ *
+ * {@snippet :
+ * try (Guard guard = Guard.open(GuardOptions.of(hostDirectory, "importer-7", "importer", "ingest"))) {
+ *   guard.awaitLease(Duration.ofSeconds(10));
+ *   guard.run(job.ticket(), permit -> store.write(job.record()));
+ * } catch (Refused refused) {
+ *   // REVOKED: drop the job. LEASE_EXPIRED: keep it, await a lease and try again.
+ * }
+ * }
+ *
+ * <p>A ticket of another cluster is bad input, like a damaged one: starting an effect under it
+ * throws {@link IllegalArgumentException}.
+ */
+public interface Guard extends AutoCloseable {
+  /**
+   * Registers a new incarnation of the component with the host's agent. It returns at once, even if
+   * the agent has yet to start; effects are refused until the first lease comes.
+   *
+   * @throws IllegalStateException if the options ask for the kernel timer where it cannot work
+   */
+  @SuppressWarnings("DoNotCallSuggester")
+  static Guard open(GuardOptions options) throws IOException {
+    throw new UnsupportedOperationException("not built yet");
+  }
+
+  /** Runs a direct effect with {@link EffectOptions#DEFAULT}. */
+  default <X extends Exception> void run(Ticket ticket, Effect<X> effect) throws Refused, X {
+    run(List.of(ticket), EffectOptions.DEFAULT, effect);
+  }
+
+  /** Runs an effect under one ticket. */
+  default <X extends Exception> void run(Ticket ticket, EffectOptions options, Effect<X> effect)
+      throws Refused, X {
+    run(List.of(ticket), options, effect);
+  }
+
+  /** Runs an effect that needs every one of the tickets, such as writing a derived row. */
+  default <X extends Exception> void run(
+      List<Ticket> tickets, EffectOptions options, Effect<X> effect) throws Refused, X {
+    this.<Boolean, X>call(
+        tickets,
+        options,
+        permit -> {
+          effect.perform(permit);
+          return true;
+        });
+  }
+
+  /**
+   * Runs an effect and returns its result. An effect that returns has happened, aborted or not. A
+   * receiver-enforced one that fails counts as {@linkplain Permit#outcomeUnknown of unknown
+   * outcome}, unless it closed its permit first.
+   *
+   * @throws Refused if the effect was not started, or was aborted and then threw
+   */
+  default <T extends @Nullable Object, X extends Exception> T call(
+      List<Ticket> tickets, EffectOptions options, Call<T, X> effect) throws Refused, X {
+    try (Permit permit = begin(tickets, options)) {
+      try {
+        return effect.perform(permit);
+      } catch (Exception | Error failure) {
+        if (options.enforcement() == Enforcement.RECEIVER) {
+          permit.outcomeUnknown();
+        }
+        Refused abort = permit.abortedBy();
+        if (abort != null && failure instanceof Exception) {
+          throw new Refused(abort.reason(), abort.detail(), abort.ticket(), failure);
+        }
+        throw failure;
+      }
+    }
+  }
+
+  /**
+   * Fetches stored data, then checks the tickets stored with it, and hands it over as an effect.
+   *
+   * @param fetch may be slow, as it holds no permit; it must show the data to no one
+   */
+  default <T, X extends Exception> void read(
+      Fetch<T, X> fetch, Function<? super T, List<Ticket>> tickets, HandOver<? super T, X> handOver)
+      throws Refused, X {
+    T data = fetch.fetch();
+    this.<X>run(tickets.apply(data), EffectOptions.DEFAULT, permit -> handOver.accept(data));
+  }
+
+  /** Opens a permit under one ticket. */
+  default Permit begin(Ticket ticket, EffectOptions options) throws Refused {
+    return begin(List.of(ticket), options);
+  }
+
+  /**
+   * Opens a permit, for an effect that does not fit in one call, such as a stream. Close it when
+   * the effect can no longer land: a direct permit that is left open ends the process once a ticket
+   * is revoked or the lease runs out.
+   *
+   * @throws IllegalStateException if the guard is closed, if too many tickets are open, or if the
+   *     effect is direct and the guard was opened for receiver enforcement only
+   */
+  Permit begin(List<Ticket> tickets, EffectOptions options) throws Refused;
+
+  /**
+   * Finds the tickets that are known to be revoked, so that queued jobs and stored rows can be
+   * dropped early. It needs no lease, and <b>permits nothing</b>: a ticket that is not in the
+   * result may be revoked too.
+   *
+   * @return the indexes of the revoked tickets
+   */
+  BitSet findRevoked(List<Ticket> tickets);
+
+  /** {@link #findRevoked} for one ticket. False permits nothing. */
+  default boolean isKnownRevoked(Ticket ticket) {
+    return !findRevoked(List.of(ticket)).isEmpty();
+  }
+
+  /** Waits until the lease has room for an effect with {@link EffectOptions#DEFAULT}. */
+  default boolean awaitLease(Duration timeout) throws InterruptedException {
+    return awaitLease(EffectOptions.DEFAULT, timeout);
+  }
+
+  /**
+   * Waits until the lease has room for such an effect, and returns false if it has none in time.
+   */
+  boolean awaitLease(EffectOptions options, Duration timeout) throws InterruptedException;
+
+  /** How many revokes the host's table holds; 0 while there is no table. */
+  long position();
+
+  /**
+   * Waits until the position is beyond {@code seen} or the time is up, and returns the position. A
+   * purger calls {@link #findRevoked} on its stored tickets whenever it has moved.
+   */
+  long awaitPositionAfter(long seen, Duration timeout) throws InterruptedException;
+
+  /** Starts nothing more, aborts what is open, and leaves the registry once that has ended. */
+  @Override
+  void close();
+
+  /** A side effect. It must be over, for better or worse, when it returns or throws. */
+  @FunctionalInterface
+  interface Effect<X extends Exception> {
+    void perform(Permit permit) throws X, Refused;
+  }
+
+  /** A side effect with a result. */
+  @FunctionalInterface
+  interface Call<T extends @Nullable Object, X extends Exception> {
+    T perform(Permit permit) throws X, Refused;
+  }
+
+  /** Loads stored data together with its tickets. */
+  @FunctionalInterface
+  interface Fetch<T, X extends Exception> {
+    T fetch() throws X;
+  }
+
+  /** Gives fetched data to its reader. */
+  @FunctionalInterface
+  interface HandOver<T, X extends Exception> {
+    void accept(T data) throws X;
+  }
+}

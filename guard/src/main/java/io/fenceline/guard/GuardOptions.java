@@ -1,0 +1,67 @@
+package io.fenceline.guard;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fenceline.base.Clock;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/**
+ * Who a component is, and where its host's agent is. Receipts show name, kind, owner and
+ * enforcement.
+ *
+ * @param directory the agent's host directory
+ * @param enforcement {@code KERNEL_TIMER} allows both kinds of effect; {@code RECEIVER} allows no
+ *     direct ones, and so also works as PID 1
+ * @param abortLead how long before the lease ends a direct effect is aborted. If it is still open
+ *     when that time is up, the kernel ends the process.
+ */
+public record GuardOptions(
+    Path directory,
+    String name,
+    String kind,
+    String owner,
+    Enforcement enforcement,
+    Duration abortLead,
+    Clock clock) {
+  /** The most UTF-8 bytes in a name, kind or owner. */
+  public static final int MAX_TEXT_BYTES = 128;
+
+  public static final Duration DEFAULT_ABORT_LEAD = Duration.ofMillis(600);
+
+  public GuardOptions {
+    checkText("name", name);
+    checkText("kind", kind);
+    checkText("owner", owner);
+    if (!abortLead.isPositive() || abortLead.toMillis() > 2_500) {
+      throw new IllegalArgumentException(
+          "an abort lead of " + abortLead.toMillis() + " ms is outside 1 to 2500 ms");
+    }
+  }
+
+  /** The safe defaults: the kernel timer, and the machine's own clock. */
+  public static GuardOptions of(Path directory, String name, String kind, String owner) {
+    return new GuardOptions(
+        directory, name, kind, owner, Enforcement.KERNEL_TIMER, DEFAULT_ABORT_LEAD, Clock.system());
+  }
+
+  public GuardOptions withEnforcement(Enforcement value) {
+    return new GuardOptions(directory, name, kind, owner, value, abortLead, clock);
+  }
+
+  public GuardOptions withAbortLead(Duration value) {
+    return new GuardOptions(directory, name, kind, owner, enforcement, value, clock);
+  }
+
+  public GuardOptions withClock(Clock value) {
+    return new GuardOptions(directory, name, kind, owner, enforcement, abortLead, value);
+  }
+
+  private static void checkText(String field, String text) {
+    int bytes = text.getBytes(UTF_8).length;
+    if (bytes == 0 || bytes > MAX_TEXT_BYTES) {
+      throw new IllegalArgumentException(
+          "a component's %s must be 1 to %d bytes, not %d".formatted(field, MAX_TEXT_BYTES, bytes));
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package io.fenceline.guard;
+
+import io.fenceline.base.Ticket;
+import org.jspecify.annotations.Nullable;
+
+/** The guard did not start an effect, or aborted it. It has no stack trace, as it is routine. */
+public final class Refused extends Exception {
+  /** What the caller should do with the job. */
+  public enum Reason {
+    /** Final: the ticket will never be good again. Drop the job. */
+    REVOKED("revoked"),
+    /** No lease confirms the ticket now. Keep the job, and try again. */
+    LEASE_EXPIRED("lease expired");
+
+    private final String text;
+
+    Reason(String text) {
+      this.text = text;
+    }
+  }
+
+  private final Reason reason;
+  private final String detail;
+  private final @Nullable Ticket ticket;
+
+  Refused(Reason reason, String detail, @Nullable Ticket ticket, @Nullable Throwable cause) {
+    super(reason.text + ": " + detail, cause, true, false);
+    this.reason = reason;
+    this.detail = detail;
+    this.ticket = ticket;
+  }
+
+  /** A final refusal of that ticket. */
+  public static Refused revoked(Ticket ticket) {
+    return new Refused(Reason.REVOKED, "the ticket's epoch has ended", ticket, null);
+  }
+
+  /** A refusal that may be retried. */
+  public static Refused leaseExpired(String detail) {
+    return new Refused(Reason.LEASE_EXPIRED, detail, null, null);
+  }
+
+  public Reason reason() {
+    return reason;
+  }
+
+  /** The ticket that was found revoked; null when the lease expired. */
+  public @Nullable Ticket ticket() {
+    return ticket;
+  }
+
+  String detail() {
+    return detail;
+  }
+}

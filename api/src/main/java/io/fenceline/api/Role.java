@@ -1,0 +1,38 @@
+package io.fenceline.api;
+
+import java.util.Arrays;
+import java.util.Locale;
+
+/** What a token allows. No role includes another. */
+public enum Role {
+  /** Grant, and look up a grant's epoch and ticket. */
+  GRANT,
+  /** Revoke, and read the receipts that name this requester. */
+  REVOKE,
+  /** Read and search every receipt, the registry and the checkpoints. */
+  AUDIT,
+  /** Withdraw tokens and credentials, change the membership and compact. */
+  ADMIN,
+  /** Read the metrics and the status, which name no patient. */
+  MONITOR;
+
+  /**
+   * Reads a role's name.
+   *
+   * @throws IllegalArgumentException if there is no such role
+   */
+  public static Role parse(String name) {
+    return Arrays.stream(values())
+        .filter(role -> role.toString().equals(name))
+        .findAny()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "unknown role '" + name + "'; the roles are " + Arrays.toString(values())));
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,92 @@
+package io.fenceline.api;
+
+import static io.fenceline.client.Problem.Kind.UNAUTHENTICATED;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.Set;
+
+/**
+ * Issues and checks a cluster's API tokens. A token is {@code flt1~id~name~roles~mac}, where the
+ * MAC is HMAC-SHA-256 of the rest, so every node knows a new token without being told.
+ */
+public final class Tokens {
+  private static final String VERSION = "flt1";
+  private static final String KEY_HEADING = "fenceline-token-key-1 ";
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private final HashFunction mac;
+
+  private Tokens(byte[] key) {
+    mac = Hashing.hmacSha256(key);
+  }
+
+  /** The contents of a new key file. */
+  static String newKey() {
+    return KEY_HEADING + randomHex(32) + "\n";
+  }
+
+  /** Reads a cluster's token key. */
+  public static Tokens read(Path keyFile) throws IOException {
+    String text = Files.readString(keyFile).strip();
+    if (!text.matches(KEY_HEADING + "[0-9a-f]{64}")) {
+      throw new IllegalArgumentException(keyFile + " is not a token key of format version 1");
+    }
+    return new Tokens(HexFormat.of().parseHex(text.substring(KEY_HEADING.length())));
+  }
+
+  /** Makes a new token. Nothing records it, so keep its id in case it must be withdrawn. */
+  public Token issue(String name, Set<Role> roles) {
+    if (!name.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,63}")) {
+      throw new IllegalArgumentException(
+          "a token's name is 1 to 64 letters, digits, dots, dashes and underscores");
+    }
+    if (roles.isEmpty()) {
+      throw new IllegalArgumentException("a token needs at least one role");
+    }
+    String id = randomHex(8);
+    String roleNames = roles.stream().sorted().map(Role::toString).collect(joining("+"));
+    String claims = String.join("~", VERSION, id, name, roleNames);
+    return new Token(id, name, roles, claims + "~" + sign(claims));
+  }
+
+  /**
+   * Reads a token that this key issued. Whether it has been withdrawn is for the caller to ask.
+   *
+   * @throws io.fenceline.client.FencelineException if it is anything else
+   */
+  public Token check(String text) {
+    if (!text.startsWith(VERSION + "~")) {
+      throw UNAUTHENTICATED.because("that is not a token of format version 1: those start flt1~");
+    }
+    int end = text.lastIndexOf('~');
+    String claims = text.substring(0, end);
+    if (!MessageDigest.isEqual(
+        sign(claims).getBytes(UTF_8), text.substring(end + 1).getBytes(UTF_8))) {
+      throw UNAUTHENTICATED.because("the token is damaged, or belongs to another cluster");
+    }
+    String[] parts = claims.split("~", -1);
+    Set<Role> roles = Arrays.stream(parts[3].split("\\+", -1)).map(Role::parse).collect(toSet());
+    return new Token(parts[1], parts[2], roles, text);
+  }
+
+  private String sign(String claims) {
+    return mac.hashString(claims, UTF_8).toString();
+  }
+
+  private static String randomHex(int length) {
+    byte[] bytes = new byte[length];
+    RANDOM.nextBytes(bytes);
+    return HexFormat.of().formatHex(bytes);
+  }
+}

@@ -1,0 +1,133 @@
+package io.fenceline.client;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * A JSON configuration file of format version 1, in which comments are allowed. Every fault is an
+ * {@link IllegalArgumentException} that names the file and the key.
+ */
+public final class ConfigFile {
+  private static final int VERSION = 1;
+  private static final ObjectMapper JSON =
+      JsonMapper.builder()
+          .enable(JsonParser.Feature.ALLOW_COMMENTS, JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .build();
+
+  private final JsonNode root;
+  private final Path directory;
+
+  private ConfigFile(JsonNode root, Path directory) {
+    this.root = root;
+    this.directory = directory;
+  }
+
+  /** Reads a file that may hold only {@code keys} and {@code version}. */
+  public static <T> T read(Path file, List<String> keys, Function<ConfigFile, T> reader)
+      throws IOException {
+    try {
+      ConfigFile config = new ConfigFile(JSON.readTree(Files.readAllBytes(file)), folderOf(file));
+      config.check(keys);
+      return reader.apply(config);
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException(
+          "%s, line %d: %s".formatted(file, e.getLocation().getLineNr(), e.getOriginalMessage()), e);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Writes values, with paths inside the file's directory made relative so that it can move. */
+  public static void write(Path file, Map<String, Object> values) throws IOException {
+    Map<String, Object> plain = new LinkedHashMap<>(Map.of("version", VERSION));
+    values.forEach(
+        (key, value) ->
+            plain.put(key, value instanceof Path path ? shortest(path, folderOf(file)) : value));
+    Files.writeString(file, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(plain) + "\n");
+  }
+
+  public boolean has(String key) {
+    return root.has(key);
+  }
+
+  public String text(String key) {
+    return value(key, "text", JsonNode::isTextual).textValue();
+  }
+
+  public int number(String key) {
+    return value(key, "a whole number", JsonNode::isInt).intValue();
+  }
+
+  public boolean flag(String key) {
+    return value(key, "true or false", JsonNode::isBoolean).booleanValue();
+  }
+
+  /** A relative path starts from the file's directory. */
+  public Path path(String key) {
+    return directory.resolve(text(key)).normalize();
+  }
+
+  public List<String> texts(String key) {
+    return value(key, "a list of texts", node -> node.isArray() && allText(node))
+        .valueStream()
+        .map(JsonNode::textValue)
+        .toList();
+  }
+
+  public Map<String, String> textMap(String key) {
+    Map<String, String> map = new LinkedHashMap<>();
+    value(key, "an object with text values", node -> node.isObject() && allText(node))
+        .forEachEntry((name, node) -> map.put(name, node.textValue()));
+    return map;
+  }
+
+  private void check(List<String> keys) {
+    if (number("version") != VERSION) {
+      throw new IllegalArgumentException(
+          "it has format version " + number("version") + ", and this build reads only " + VERSION);
+    }
+    root.forEachEntry(
+        (key, _) -> {
+          if (!key.equals("version") && !keys.contains(key)) {
+            throw new IllegalArgumentException(
+                "unknown key '" + key + "'; the keys are " + String.join(", ", keys));
+          }
+        });
+  }
+
+  private JsonNode value(String key, String kind, Predicate<JsonNode> isKind) {
+    if (!has(key)) {
+      throw new IllegalArgumentException("the key '" + key + "' is missing");
+    }
+    if (!isKind.test(root.get(key))) {
+      throw new IllegalArgumentException("'" + key + "' must be " + kind);
+    }
+    return root.get(key);
+  }
+
+  private static boolean allText(JsonNode container) {
+    return container.valueStream().allMatch(JsonNode::isTextual);
+  }
+
+  private static Path folderOf(Path file) {
+    return file.toAbsolutePath().resolveSibling(".").normalize();
+  }
+
+  private static String shortest(Path path, Path folder) {
+    Path whole = path.toAbsolutePath().normalize();
+    return (whole.startsWith(folder) ? folder.relativize(whole) : whole).toString();
+  }
+}

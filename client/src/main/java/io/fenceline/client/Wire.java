@@ -1,0 +1,55 @@
+package io.fenceline.client;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/** What the client and the server agree on in version 1 of the HTTP API. */
+public final class Wire {
+  public static final String JSON_LINES = "application/jsonl";
+  public static final String IDEMPOTENCY_KEY = "idempotency-key";
+
+  /** On every reply: "true" if the node leads. */
+  public static final String LEADS = "fenceline-leads";
+
+  /** Every log node's certificate holds this name, so any address may lead to any node. */
+  public static final String SERVER_NAME = "log.fenceline.internal";
+
+  /** The most items in one batch. */
+  public static final int MAX_BATCH = 10_000;
+
+  /** The longest that one request may wait for completion. */
+  public static final int MAX_WAIT_MILLIS = 30_000;
+
+  private static final ObjectMapper JSON =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .defaultPropertyInclusion(
+              JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.ALWAYS))
+          // A newer node may say more.
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .build();
+
+  private Wire() {}
+
+  /** The JSON of one of the API's records, on one line. */
+  public static byte[] encode(Object value) {
+    try {
+      return JSON.writeValueAsBytes(value);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public static <T> T decode(byte[] json, Class<T> type) {
+    try {
+      return JSON.readValue(json, type);
+    } catch (IOException e) {
+      throw new UncheckedIOException("the reply is not a " + type.getSimpleName(), e);
+    }
+  }
+}

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.regex.Pattern;
 
 /** What the client and the server agree on in version 1 of the HTTP API. */
 public final class Wire {
@@ -25,6 +26,11 @@ public final class Wire {
   /** The longest that one request may wait for completion. */
   public static final int MAX_WAIT_MILLIS = 30_000;
 
+  public static final String IDEMPOTENCY_KEY_RULE =
+      "an idempotency key is 1 to 128 visible ASCII characters";
+
+  private static final Pattern KEY = Pattern.compile("[!-~]{1,128}");
+
   private static final ObjectMapper JSON =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -35,6 +41,10 @@ public final class Wire {
           .build();
 
   private Wire() {}
+
+  public static boolean isIdempotencyKey(String text) {
+    return KEY.matcher(text).matches();
+  }
 
   /** The JSON of one of the API's records, on one line. */
   public static byte[] encode(Object value) {

@@ -1,0 +1,233 @@
+package io.fenceline.api;
+
+import static com.fasterxml.jackson.core.JsonToken.END_ARRAY;
+import static com.fasterxml.jackson.core.JsonToken.START_ARRAY;
+import static com.fasterxml.jackson.core.JsonToken.START_OBJECT;
+import static com.fasterxml.jackson.core.JsonToken.VALUE_NUMBER_INT;
+import static com.fasterxml.jackson.core.JsonToken.VALUE_STRING;
+import static io.fenceline.client.Problem.Kind.INVALID;
+import static io.fenceline.client.Problem.Kind.TOO_LARGE;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import io.fenceline.client.FencelineException;
+import io.fenceline.client.Wire;
+import io.fenceline.protocol.pb.GrantItem;
+import io.fenceline.protocol.pb.Target;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Reads request bodies in one streaming pass. It is strict, because a misspelt, null or empty field
+ * that was passed over would turn the revoke of one grant into the revoke of a patient or an app.
+ * Its errors never repeat a value, since that may identify a patient.
+ */
+final class RequestReader {
+  private static final JsonFactory JSON =
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+          .disable(JsonFactory.Feature.CHARSET_DETECTION)
+          .build();
+  private static final List<String> TARGET_FIELDS = List.of("patient", "app", "scope");
+  private static final List<String> GRANT_FIELDS = List.of("patient", "app", "scope", "epoch");
+
+  /** What an item of a request may be. */
+  enum Shape {
+    /** A grant, a patient or an app. */
+    TARGET,
+    GRANT,
+    GRANT_WITH_EPOCH
+  }
+
+  private interface Reading<T> {
+    T read(RequestReader reader) throws IOException;
+  }
+
+  private final JsonParser parser;
+  private String list = "";
+  private int index;
+
+  private RequestReader(JsonParser parser) {
+    this.parser = parser;
+  }
+
+  /** Reads a body that is one item. */
+  static GrantItem one(byte[] body, Shape shape) {
+    return whole(body, reader -> reader.item(shape));
+  }
+
+  /** Reads a body that is an object with one list of items. */
+  static List<GrantItem> batch(byte[] body, String list, Shape shape) {
+    return whole(body, reader -> reader.items(list, shape));
+  }
+
+  /** Reads a flat object of texts and whole numbers, all optional, as texts. */
+  static Fields fields(byte[] body, List<String> names) {
+    return new Fields(whole(body, reader -> reader.flat(names)), "field");
+  }
+
+  /** A field's name if it looks like one. Anything else might be an identifier, or be huge. */
+  static String quote(String name) {
+    return name.matches("[A-Za-z_-]{1,32}") ? " '" + name + "'" : "";
+  }
+
+  private static <T> T whole(byte[] body, Reading<T> reading) {
+    try (JsonParser parser = JSON.createParser(body)) {
+      RequestReader reader = new RequestReader(parser);
+      try {
+        reader.expect(parser.nextToken(), START_OBJECT, "the body must be a JSON object");
+        T value = reading.read(reader);
+        if (parser.nextToken() != null) {
+          throw INVALID.because("there is more after the body's JSON object");
+        }
+        return value;
+      } catch (IOException _) {
+        throw reader.invalid(
+            "the body is not valid UTF-8 JSON at line %d, column %d"
+                .formatted(
+                    parser.currentLocation().getLineNr(), parser.currentLocation().getColumnNr()));
+      }
+    } catch (IOException _) {
+      throw INVALID.because("the body is not valid UTF-8 JSON");
+    }
+  }
+
+  private List<GrantItem> items(String name, Shape shape) throws IOException {
+    String first = parser.nextFieldName();
+    if (!name.equals(first)) {
+      throw first == null ? invalid("'" + name + "' is missing") : unknown(first, List.of(name));
+    }
+    expect(parser.nextToken(), START_ARRAY, "'" + name + "' must be a list");
+    List<GrantItem> items = new ArrayList<>();
+    list = name;
+    for (JsonToken token; (token = parser.nextToken()) != END_ARRAY; index++) {
+      if (index == Wire.MAX_BATCH) {
+        throw TOO_LARGE.because("a batch holds at most " + Wire.MAX_BATCH + " items");
+      }
+      expect(token, START_OBJECT, "an item must be an object");
+      items.add(item(shape));
+    }
+    list = "";
+    String second = parser.nextFieldName();
+    if (second != null) {
+      throw name.equals(second) ? twice(name) : unknown(second, List.of(name));
+    }
+    if (items.isEmpty()) {
+      throw invalid("'" + name + "' is empty");
+    }
+    return items;
+  }
+
+  private GrantItem item(Shape shape) throws IOException {
+    List<String> names = shape == Shape.GRANT_WITH_EPOCH ? GRANT_FIELDS : TARGET_FIELDS;
+    Target.Builder target = Target.newBuilder();
+    int epoch = 0;
+    int seen = 0;
+    for (String name; (name = parser.nextFieldName()) != null; ) {
+      int place = names.indexOf(name);
+      if (place < 0) {
+        throw unknown(name, names);
+      }
+      if ((seen & 1 << place) != 0) {
+        throw twice(name);
+      }
+      seen |= 1 << place;
+      switch (name) {
+        case "patient" -> target.setPatient(text(name));
+        case "app" -> target.setApp(text(name));
+        case "scope" -> target.setScope(text(name));
+        default -> epoch = epoch();
+      }
+    }
+    checkShape(target, shape);
+    return GrantItem.newBuilder().setTarget(target).setEpoch(epoch).build();
+  }
+
+  private void checkShape(Target.Builder target, Shape shape) {
+    boolean patient = !target.getPatient().isEmpty();
+    boolean app = !target.getApp().isEmpty();
+    boolean scope = !target.getScope().isEmpty();
+    if (patient && app && scope) {
+      return;
+    }
+    if (shape != Shape.TARGET) {
+      throw invalid("'" + (!patient ? "patient" : !app ? "app" : "scope") + "' is missing");
+    }
+    if (scope || patient == app) {
+      throw invalid("give 'patient', 'app' and 'scope' for a grant, or only 'patient' or only 'app'");
+    }
+  }
+
+  private Map<String, String> flat(List<String> names) throws IOException {
+    Map<String, String> values = new HashMap<>();
+    for (String name; (name = parser.nextFieldName()) != null; ) {
+      if (!names.contains(name)) {
+        throw unknown(name, names);
+      }
+      boolean number = parser.nextToken() == VALUE_NUMBER_INT;
+      if (values.put(name, number ? parser.getText() : currentText(name)) != null) {
+        throw twice(name);
+      }
+    }
+    return values;
+  }
+
+  private String text(String name) throws IOException {
+    parser.nextToken();
+    return currentText(name);
+  }
+
+  private String currentText(String name) throws IOException {
+    if (parser.currentToken() != VALUE_STRING || parser.getTextLength() == 0) {
+      throw invalid("'" + name + "' must be text, and not empty");
+    }
+    String text = parser.getText();
+    if (!isWellFormed(text)) {
+      throw invalid("'" + name + "' holds half of a surrogate pair");
+    }
+    return text;
+  }
+
+  /** In UTF-8 a lone surrogate would become '?', and two identifiers would be one. */
+  private static boolean isWellFormed(String text) {
+    for (int i = 0; i < text.length(); ) {
+      int point = text.codePointAt(i);
+      if (point >= Character.MIN_SURROGATE && point <= Character.MAX_SURROGATE) {
+        return false;
+      }
+      i += Character.charCount(point);
+    }
+    return true;
+  }
+
+  private int epoch() throws IOException {
+    if (parser.nextToken() != VALUE_NUMBER_INT
+        || parser.getNumberType() != JsonParser.NumberType.INT
+        || parser.getIntValue() < 0) {
+      throw invalid("'epoch' must be a whole number from 0 to " + Integer.MAX_VALUE);
+    }
+    return parser.getIntValue();
+  }
+
+  private void expect(JsonToken found, JsonToken wanted, String otherwise) {
+    if (found != wanted) {
+      throw invalid(otherwise);
+    }
+  }
+
+  private FencelineException unknown(String name, List<String> names) {
+    return invalid("unknown field" + quote(name) + "; the fields are " + String.join(", ", names));
+  }
+
+  private FencelineException twice(String name) {
+    return invalid("'" + name + "' is given twice");
+  }
+
+  private FencelineException invalid(String why) {
+    return INVALID.because(list.isEmpty() ? why : list + "[" + index + "]: " + why);
+  }
+}

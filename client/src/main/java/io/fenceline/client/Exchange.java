@@ -1,0 +1,34 @@
+package io.fenceline.client;
+
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpMethod;
+import java.util.Map;
+
+/** One HTTP request, which is safe to send again and to any node. */
+record Exchange(HttpMethod method, String uri, Map<String, String> headers, Buffer body) {
+  static Exchange get(String uri) {
+    return of(HttpMethod.GET, uri);
+  }
+
+  static Exchange of(HttpMethod method, String uri) {
+    return new Exchange(method, uri, Map.of(), Buffer.buffer(0));
+  }
+
+  static Exchange post(String uri, byte[] json) {
+    return new Exchange(
+        HttpMethod.POST, uri, Map.of("content-type", "application/json"), Buffer.buffer(json));
+  }
+
+  /** Asks for the acceptance and the completion as two lines of one reply. */
+  static Exchange revoke(String uri, byte[] json, String idempotencyKey) {
+    Map<String, String> headers =
+        Map.of(
+            "content-type",
+            "application/json",
+            "accept",
+            Wire.JSON_LINES,
+            Wire.IDEMPOTENCY_KEY,
+            idempotencyKey);
+    return new Exchange(HttpMethod.POST, uri, headers, Buffer.buffer(json));
+  }
+}

@@ -1,0 +1,37 @@
+package io.fenceline.client;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** A call that repeats one exchange until its answer is good enough. */
+record Query<T>(
+    Exchange next, Function<byte[], T> reader, Predicate<T> enough, CompletableFuture<T> result)
+    implements Call {
+
+  Query(Exchange next, Function<byte[], T> reader) {
+    this(next, reader, _ -> true, new CompletableFuture<>());
+  }
+
+  Query<T> until(Predicate<T> enough) {
+    return new Query<>(next, reader, enough, result);
+  }
+
+  @Override
+  public void received(byte[] document) {
+    T answer = reader.apply(document);
+    if (enough.test(answer)) {
+      result.complete(answer);
+    }
+  }
+
+  @Override
+  public boolean finished() {
+    return result.isDone();
+  }
+
+  @Override
+  public void fail(RuntimeException cause) {
+    result.completeExceptionally(cause);
+  }
+}

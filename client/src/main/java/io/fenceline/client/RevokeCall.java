@@ -1,0 +1,73 @@
+package io.fenceline.client;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A revoke and the wait for its completion: one exchange if all goes well. Once it is accepted,
+ * only the wait is ever repeated.
+ */
+final class RevokeCall<T> implements Call {
+  private final Exchange request;
+  private final Function<Accepted, Exchange> waitFor;
+  private final BiFunction<Accepted, byte[], Optional<T>> ifComplete;
+  private final Revocation<T> revocation;
+  private @Nullable Accepted accepted;
+
+  RevokeCall(
+      String path,
+      byte[] body,
+      String idempotencyKey,
+      Function<Accepted, Exchange> waitFor,
+      BiFunction<Accepted, byte[], Optional<T>> ifComplete) {
+    if (!Wire.isIdempotencyKey(idempotencyKey)) {
+      throw new IllegalArgumentException(Wire.IDEMPOTENCY_KEY_RULE);
+    }
+    this.request = Exchange.revoke(path, body, idempotencyKey);
+    this.waitFor = waitFor;
+    this.ifComplete = ifComplete;
+    this.revocation =
+        new Revocation<>(idempotencyKey, new CompletableFuture<>(), new CompletableFuture<>());
+  }
+
+  Revocation<T> revocation() {
+    return revocation;
+  }
+
+  @Override
+  public Exchange next() {
+    return accepted == null ? request : waitFor.apply(accepted);
+  }
+
+  @Override
+  public void received(byte[] document) {
+    if (accepted == null) {
+      accepted = Wire.decode(document, Accepted.class);
+      revocation.accepted().complete(accepted);
+    } else {
+      ifComplete.apply(accepted, document).ifPresent(revocation.complete()::complete);
+    }
+  }
+
+  @Override
+  public boolean finished() {
+    return revocation.accepted().isDone() && revocation.complete().isDone();
+  }
+
+  @Override
+  public void fail(RuntimeException cause) {
+    revocation.accepted().completeExceptionally(cause);
+    revocation.complete().completeExceptionally(cause);
+  }
+
+  @Override
+  public String ifUnanswered() {
+    return accepted == null
+        ? "the revoke may or may not have been accepted, so send it again with idempotency key "
+            + revocation.idempotencyKey()
+        : "the revoke was accepted as receipt " + accepted.first() + ", and its deadline holds";
+  }
+}

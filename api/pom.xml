@@ -21,7 +21,7 @@
     </dependency>
     <dependency>
       <groupId>io.vertx</groupId>
-      <artifactId>vertx-web</artifactId>
+      <artifactId>vertx-core</artifactId>
       <version>${vertx.version}</version>
     </dependency>
     <dependency>

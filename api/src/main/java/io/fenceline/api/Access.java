@@ -1,0 +1,46 @@
+package io.fenceline.api;
+
+import static io.fenceline.client.Problem.Kind.FORBIDDEN;
+import static io.fenceline.client.Problem.Kind.UNAUTHENTICATED;
+import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
+import static java.util.stream.Collectors.joining;
+
+import io.fenceline.log.Service;
+import java.util.Collections;
+import org.jspecify.annotations.Nullable;
+
+/** Decides who may use an endpoint. */
+record Access(Tokens tokens, Service service) {
+  /** The replicated setting {@code withdrawn/ID} marks a withdrawn token or credential. */
+  static final String WITHDRAWN = "withdrawn/";
+
+  static final int UNAVAILABLE_RETRY_MILLIS = 20;
+  private static final String BEARER = "Bearer ";
+
+  /** Returns the caller's token, or null if the endpoint needs none. Throws a refusal. */
+  @Nullable Token check(Endpoint endpoint, @Nullable String authorization) {
+    if (endpoint.roles().isEmpty()) {
+      return null;
+    }
+    if (authorization == null || !authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+      throw UNAUTHENTICATED.because("send a token in the header 'Authorization: Bearer TOKEN'");
+    }
+    Token token = tokens.check(authorization.substring(BEARER.length()));
+    if (service.settings().containsKey(WITHDRAWN + token.id())) {
+      throw UNAUTHENTICATED.because("the " + token + " has been withdrawn");
+    }
+    if (Collections.disjoint(token.roles(), endpoint.roles())) {
+      throw FORBIDDEN.because(
+          "this needs the role %s, which the %s lacks"
+              .formatted(
+                  endpoint.roles().stream().sorted().map(Role::toString).collect(joining(" or ")),
+                  token));
+    }
+    // A node that is out of touch may have missed a withdrawal, so it shows nothing of any patient.
+    if (endpoint.traffic() != Traffic.MONITOR && !service.inTouch()) {
+      throw UNAVAILABLE.retryAfter(
+          UNAVAILABLE_RETRY_MILLIS, "this node is not in touch with a leader; try another");
+    }
+    return token;
+  }
+}

@@ -1,0 +1,103 @@
+package io.fenceline.api;
+
+import static io.fenceline.client.Problem.Kind.INVALID;
+import static io.fenceline.client.Problem.Kind.NOT_DONE;
+
+import com.google.common.base.Throwables;
+import io.fenceline.protocol.Addresses;
+import io.fenceline.protocol.Identity;
+import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.SettingRequest;
+import io.vertx.core.Future;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Withdrawals, membership and compaction. Each is logged with who asked for it. */
+record AdminEndpoints(Submitter log) {
+  private static final Logger LOG = LoggerFactory.getLogger(AdminEndpoints.class);
+
+  List<Endpoint> all() {
+    Set<Role> roles = Set.of(Role.ADMIN);
+    return List.of(
+        Endpoint.of("PUT /v1/withdrawals/{id}", roles, Traffic.ADMIN, this::withdraw),
+        Endpoint.of("GET /v1/withdrawals", roles, Traffic.ADMIN, this::withdrawals),
+        Endpoint.of("PUT /v1/nodes/{name}", roles, Traffic.ADMIN, this::addNode),
+        Endpoint.of("DELETE /v1/nodes/{name}", roles, Traffic.ADMIN, this::removeNode),
+        Endpoint.of("POST /v1/compactions", roles, Traffic.ADMIN, this::compact));
+  }
+
+  private Future<Reply> withdraw(Call call) {
+    String id = call.variable();
+    // Nothing lists the ids ever issued, so the length is the only check against a slip.
+    if (!id.matches("[0-9a-f]{16}|[0-9a-f]{24}")) {
+      throw INVALID.because("a token's id is 16 lower-case hex digits, and a credential's is 24");
+    }
+    SettingRequest.Builder setting =
+        SettingRequest.newBuilder().setKey(Access.WITHDRAWN + id).setValue(call.token().name());
+    return log.submit(call, Request.newBuilder().setSetting(setting))
+        .map(_ -> done(call, "withdrew " + id));
+  }
+
+  private Future<Reply> withdrawals(Call call) {
+    return log.submit(call, Submitter.sync())
+        .map(_ -> Reply.json(Map.of("withdrawn", withdrawnIds())));
+  }
+
+  private List<String> withdrawnIds() {
+    return log.service().settings().keySet().stream()
+        .filter(key -> key.startsWith(Access.WITHDRAWN))
+        .map(key -> key.substring(Access.WITHDRAWN.length()))
+        .sorted()
+        .toList();
+  }
+
+  private Future<Reply> addNode(Call call) {
+    String name = nodeName(call);
+    return call.body()
+        .map(body -> peerAddress(RequestReader.fields(body, List.of("address"))))
+        .compose(at -> perform(call, log.service().addNode(name, at), "added " + name + " at " + at));
+  }
+
+  private Future<Reply> removeNode(Call call) {
+    String name = nodeName(call);
+    return perform(call, log.service().removeNode(name), "removed " + name);
+  }
+
+  private Future<Reply> compact(Call call) {
+    return perform(call, log.service().compact(), "compacted");
+  }
+
+  private static Future<Reply> perform(Call call, CompletableFuture<Void> work, String what) {
+    return call.await(work)
+        .map(_ -> done(call, what))
+        .recover(
+            cause ->
+                Future.failedFuture(
+                    NOT_DONE.because(String.valueOf(Throwables.getRootCause(cause).getMessage()))));
+  }
+
+  private static Reply done(Call call, String what) {
+    LOG.atInfo().addKeyValue("by", call.token()).addKeyValue("done", what).log("Administration");
+    return Reply.json(Map.of("done", what));
+  }
+
+  private static String nodeName(Call call) {
+    try {
+      return Identity.checkName(call.variable());
+    } catch (IllegalArgumentException e) {
+      throw INVALID.because(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static String peerAddress(Fields fields) {
+    try {
+      return Addresses.format(Addresses.parse(fields.requiredText("address")));
+    } catch (IllegalArgumentException e) {
+      throw INVALID.because(String.valueOf(e.getMessage()));
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package io.fenceline.api;
+
+import static io.fenceline.client.Problem.Kind.OVERLOADED;
+import static java.util.Objects.requireNonNull;
+
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+
+/** Counts each kind's open requests over all event loops, and turns the excess away at once. */
+final class Admission {
+  private final Map<Traffic, Semaphore> places = new EnumMap<>(Traffic.class);
+
+  Admission() {
+    for (Traffic traffic : Traffic.values()) {
+      places.put(traffic, new Semaphore(traffic.maxOpen));
+    }
+  }
+
+  /** Takes a place, or throws a refusal with a retry hint. */
+  void enter(Traffic traffic) {
+    if (traffic.yieldsToRevokes && revokesAreQueuing()) {
+      throw OVERLOADED.retryAfter(traffic.retryMillis, "revokes are queuing, and they go first");
+    }
+    if (!tryEnter(traffic)) {
+      throw OVERLOADED.retryAfter(
+          traffic.retryMillis,
+          "this node has %d %s requests open, which is its limit"
+              .formatted(traffic.maxOpen, traffic.label()));
+    }
+  }
+
+  boolean tryEnter(Traffic traffic) {
+    return placesOf(traffic).tryAcquire();
+  }
+
+  void leave(Traffic traffic) {
+    placesOf(traffic).release();
+  }
+
+  int open(Traffic traffic) {
+    return traffic.maxOpen - placesOf(traffic).availablePermits();
+  }
+
+  private boolean revokesAreQueuing() {
+    return open(Traffic.REVOKE) > Traffic.REVOKE.maxOpen / 8
+        || open(Traffic.REVOKE_BATCH) > Traffic.REVOKE_BATCH.maxOpen / 2;
+  }
+
+  private Semaphore placesOf(Traffic traffic) {
+    return requireNonNull(places.get(traffic));
+  }
+}

@@ -1,0 +1,175 @@
+package io.fenceline.api;
+
+import static io.fenceline.client.Problem.Kind.INTERNAL;
+import static io.fenceline.client.Problem.Kind.INVALID;
+import static io.fenceline.client.Problem.Kind.METHOD_NOT_ALLOWED;
+import static io.fenceline.client.Problem.Kind.NOT_FOUND;
+import static io.fenceline.client.Problem.Kind.TOO_LARGE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Throwables;
+import io.fenceline.client.FencelineException;
+import io.fenceline.client.Problem;
+import io.fenceline.client.Wire;
+import io.netty.handler.codec.TooLongFrameException;
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.http.HttpVersion;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes a request through routing, access and admission to its endpoint, and sends the reply. */
+final class Dispatcher {
+  private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
+  private static final String NO_ENDPOINT = "none";
+  private static final long SEND_MILLIS = 10_000;
+  private static final long DRAIN_MILLIS = 1_000;
+
+  /** A receipt's page brings its own styles; no page may load or run anything from elsewhere. */
+  private static final String PAGE_POLICY =
+      "default-src 'self'; style-src 'self' 'unsafe-inline'; base-uri 'none'; form-action 'none';"
+          + " frame-ancestors 'none'";
+
+  private final List<Endpoint> endpoints;
+  private final Access access;
+  private final Admission admission;
+  private final ApiMeters meters;
+
+  Dispatcher(List<Endpoint> endpoints, Access access, Admission admission, ApiMeters meters) {
+    this.endpoints = List.copyOf(endpoints);
+    this.access = access;
+    this.admission = admission;
+    this.meters = meters;
+  }
+
+  void dispatch(HttpServerRequest request, Context loop) {
+    request
+        .response()
+        .putHeader(Wire.LEADS, Boolean.toString(access.service().leads()))
+        .putHeader("cache-control", "no-store");
+    String label = NO_ENDPOINT;
+    try {
+      Endpoint endpoint = route(request);
+      label = endpoint.label();
+      Token token = access.check(endpoint, request.getHeader("authorization"));
+      Fields parameters = parameters(request, endpoint);
+      run(endpoint, new Call(request, loop, token, parameters, admission, endpoint.traffic()), request, loop);
+    } catch (RuntimeException e) {
+      var _ = send(request, loop, label, refusal(request, label, e));
+    }
+  }
+
+  /** Answers what the HTTP/1.1 decoder could not read. */
+  void dispatchMalformed(HttpServerRequest request, Context loop) {
+    FencelineException why =
+        request.decoderResult().cause() instanceof TooLongFrameException
+            ? TOO_LARGE.because("the request line or the headers are too long")
+            : INVALID.because("that is not valid HTTP");
+    send(request, loop, NO_ENDPOINT, Reply.of(why.problem()))
+        .onComplete(_ -> request.connection().close());
+  }
+
+  private void run(Endpoint endpoint, Call call, HttpServerRequest request, Context loop) {
+    String label = endpoint.label();
+    Future.succeededFuture(call)
+        .compose(endpoint.handler())
+        .otherwise(cause -> refusal(request, label, cause))
+        .compose(reply -> send(request, loop, label, reply))
+        .onComplete(_ -> call.leave());
+  }
+
+  private Endpoint route(HttpServerRequest request) {
+    String path = request.path() == null ? "" : request.path();
+    for (Endpoint endpoint : endpoints) {
+      if (endpoint.matches(path) && endpoint.method().equals(request.method().name())) {
+        return endpoint;
+      }
+    }
+    String allowed =
+        endpoints.stream().filter(e -> e.matches(path)).map(Endpoint::method).collect(joining(", "));
+    if (allowed.isEmpty()) {
+      throw NOT_FOUND.because("no such path; /openapi.json lists those of API version 1");
+    }
+    request.response().putHeader("allow", allowed);
+    throw METHOD_NOT_ALLOWED.because("this path takes " + allowed);
+  }
+
+  private static Fields parameters(HttpServerRequest request, Endpoint endpoint) {
+    try {
+      return Fields.ofQuery(request.params(), endpoint.parameters());
+    } catch (IllegalArgumentException _) {
+      throw INVALID.because("the query string is not properly percent-encoded");
+    }
+  }
+
+  private static Reply refusal(HttpServerRequest request, String label, Throwable failure) {
+    Throwable cause =
+        failure instanceof CompletionException && failure.getCause() != null
+            ? failure.getCause()
+            : failure;
+    Problem problem = (cause instanceof FencelineException e ? e : bug(label, cause)).problem();
+    HttpServerResponse response = request.response();
+    if (!response.headWritten() && problem.retryAfterMillis() != null) {
+      response.putHeader("retry-after", "" + Math.ceilDiv(problem.retryAfterMillis(), 1_000));
+    }
+    if (!response.headWritten() && problem.status() == 401) {
+      response.putHeader("www-authenticate", "Bearer");
+    }
+    return Reply.of(problem);
+  }
+
+  /** Logs where it failed but not the exception's message, which might quote the request. */
+  private static FencelineException bug(String label, Throwable cause) {
+    Throwable root = Throwables.getRootCause(cause);
+    LOG.atError()
+        .addKeyValue("endpoint", label)
+        .addKeyValue("exception", root.getClass().getName())
+        .addKeyValue("stack", Arrays.toString(root.getStackTrace()))
+        .log("A request failed");
+    return INTERNAL.because("this node failed with " + root.getClass().getSimpleName() + "; see its log");
+  }
+
+  /** Completes when the reply has left, so that a slow reader still counts against the limits. */
+  private Future<Void> send(HttpServerRequest request, Context loop, String label, Reply reply) {
+    meters.answered(label, reply.status());
+    HttpServerResponse response = request.response();
+    if (response.closed()) {
+      return Future.succeededFuture();
+    }
+    if (response.headWritten() && reply.status() >= 300) {
+      // A streamed reply has only its acceptance then, and its reader asks for the receipt.
+      return response.end();
+    }
+    if (!response.headWritten()) {
+      response
+          .setStatusCode(reply.status())
+          .putHeader("content-type", reply.contentType())
+          .putHeader("x-content-type-options", "nosniff");
+      if (reply.contentType().equals(Reply.HTML)) {
+        response.putHeader("content-security-policy", PAGE_POLICY);
+      }
+    }
+    Future<Void> sent = response.end(reply.body());
+    if (!request.isEnded()) {
+      loop.owner().setTimer(DRAIN_MILLIS, _ -> cutOffUnless(request.isEnded(), request));
+    }
+    return sent.isComplete()
+        ? sent
+        : sent.timeout(SEND_MILLIS, MILLISECONDS).onFailure(_ -> cutOffUnless(false, request));
+  }
+
+  private static void cutOffUnless(boolean done, HttpServerRequest request) {
+    if (!done) {
+      var _ =
+          request.version() == HttpVersion.HTTP_2
+              ? request.response().reset()
+              : request.connection().close();
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package io.fenceline.api;
+
+import static io.fenceline.api.RequestReader.Shape.GRANT;
+import static io.fenceline.api.RequestReader.Shape.GRANT_WITH_EPOCH;
+import static io.fenceline.client.Problem.Kind.EPOCH_MISMATCH;
+
+import com.google.common.collect.Lists;
+import io.fenceline.client.GrantState;
+import io.fenceline.client.Granted;
+import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.GrantItem;
+import io.fenceline.protocol.pb.GrantRequest;
+import io.fenceline.protocol.pb.LookupRequest;
+import io.fenceline.protocol.pb.Request;
+import io.vertx.core.Future;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Granting, and looking grants up. */
+record GrantEndpoints(Submitter log, Executor workers) {
+  List<Endpoint> all() {
+    Set<Role> roles = Set.of(Role.GRANT);
+    return List.of(
+        Endpoint.of("POST /v1/grants", roles, Traffic.GRANT, this::grant),
+        Endpoint.of("POST /v1/grants/batch?tickets", roles, Traffic.GRANT_BATCH, this::grantBatch),
+        Endpoint.of("POST /v1/lookups", roles, Traffic.GRANT, this::lookUp),
+        Endpoint.of("POST /v1/lookups/batch", roles, Traffic.GRANT_BATCH, this::lookUpBatch));
+  }
+
+  private Future<Reply> grant(Call call) {
+    return call.body()
+        .compose(body -> log.submit(call, grants(List.of(RequestReader.one(body, GRANT_WITH_EPOCH)))))
+        .map(
+            answer -> {
+              GrantState state = state(answer, 0);
+              if (state.ticket() == null) {
+                throw EPOCH_MISMATCH.atEpoch(
+                    state.epoch(),
+                    "the grant is in epoch %d; name that epoch only if consent was given after the last revoke"
+                        .formatted(state.epoch()));
+              }
+              return Reply.json(state);
+            });
+  }
+
+  private Future<Reply> grantBatch(Call call) {
+    boolean tickets = call.parameters().choice("tickets", "true", "false").equals("true");
+    return call.body()
+        .compose(
+            body ->
+                log.submit(
+                    call, workers, () -> grants(RequestReader.batch(body, "grants", GRANT_WITH_EPOCH))))
+        .compose(answer -> call.offload(workers, () -> Reply.json(granted(answer, tickets))));
+  }
+
+  private Future<Reply> lookUp(Call call) {
+    return call.body()
+        .compose(body -> log.submit(call, lookups(List.of(RequestReader.one(body, GRANT)))))
+        .map(answer -> Reply.json(state(answer, 0)));
+  }
+
+  private Future<Reply> lookUpBatch(Call call) {
+    return call.body()
+        .compose(
+            body -> log.submit(call, workers, () -> lookups(RequestReader.batch(body, "grants", GRANT))))
+        .compose(answer -> call.offload(workers, () -> Reply.json(Map.of("grants", states(answer)))));
+  }
+
+  private static Request.Builder grants(List<GrantItem> items) {
+    return Request.newBuilder().setGrant(GrantRequest.newBuilder().addAllItems(items));
+  }
+
+  private static Request.Builder lookups(List<GrantItem> items) {
+    return Request.newBuilder()
+        .setLookup(LookupRequest.newBuilder().addAllTargets(Lists.transform(items, GrantItem::getTarget)));
+  }
+
+  private static Granted granted(Answer answer, boolean withTickets) {
+    List<Granted.Conflict> conflicts = new ArrayList<>();
+    List<@Nullable String> tickets = new ArrayList<>();
+    for (int i = 0; i < answer.getGrantsCount(); i++) {
+      GrantState state = state(answer, i);
+      if (state.ticket() == null) {
+        conflicts.add(new Granted.Conflict(i, state.epoch()));
+      }
+      if (withTickets) {
+        tickets.add(state.ticket());
+      }
+    }
+    return new Granted(answer.getGrantsCount() - conflicts.size(), conflicts, tickets);
+  }
+
+  private static List<GrantState> states(Answer answer) {
+    return IntStream.range(0, answer.getGrantsCount()).mapToObj(i -> state(answer, i)).toList();
+  }
+
+  private static GrantState state(Answer answer, int index) {
+    var state = answer.getGrants(index);
+    return new GrantState(state.getEpoch(), state.getTicket().isEmpty() ? null : state.getTicket());
+  }
+}

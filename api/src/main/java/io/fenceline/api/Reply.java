@@ -1,0 +1,34 @@
+package io.fenceline.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fenceline.client.Problem;
+import io.fenceline.client.Wire;
+import io.vertx.core.buffer.Buffer;
+
+/** An HTTP reply, or the last line of a streamed one. */
+record Reply(int status, String contentType, Buffer body) {
+  static final String JSON = "application/json";
+  static final String TEXT = "text/plain; charset=utf-8";
+  static final String HTML = "text/html; charset=utf-8";
+
+  static Reply json(Object value) {
+    return json(200, Wire.encode(value));
+  }
+
+  static Reply json(int status, byte[] json) {
+    return new Reply(status, JSON, Buffer.buffer(json.length + 1).appendBytes(json).appendString("\n"));
+  }
+
+  static Reply of(String contentType, String text) {
+    return new Reply(200, contentType, Buffer.buffer(text.getBytes(UTF_8)));
+  }
+
+  static Reply of(Problem problem) {
+    return new Reply(problem.status(), "application/problem+json", json(problem).body());
+  }
+
+  Reply withStatus(int status) {
+    return new Reply(status, contentType, body);
+  }
+}

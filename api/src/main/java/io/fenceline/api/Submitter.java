@@ -1,0 +1,60 @@
+package io.fenceline.api;
+
+import static io.fenceline.client.Problem.Kind.INVALID;
+import static io.fenceline.client.Problem.Kind.KEY_REUSED;
+import static io.fenceline.client.Problem.Kind.OVERLOADED;
+import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
+
+import io.fenceline.client.FencelineException;
+import io.fenceline.log.Service;
+import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.Rejection;
+import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.SyncRequest;
+import io.vertx.core.Future;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/** Submits requests to the log, and turns its rejections into the API's refusals. */
+record Submitter(Service service) {
+  private static final int OVERLOADED_RETRY_MILLIS = 50;
+
+  /** Changes nothing. Its answer tells how much history there was when it was asked. */
+  static Request.Builder sync() {
+    return Request.newBuilder().setSync(SyncRequest.getDefaultInstance());
+  }
+
+  Future<Answer> submit(Call call, Request.Builder request) {
+    return checked(call.await(service.submit(request.build())));
+  }
+
+  /** Makes a large request, and hands it to the log, without using the event loop. */
+  Future<Answer> submit(Call call, Executor workers, Supplier<Request.Builder> request) {
+    return checked(
+        call.await(
+            CompletableFuture.supplyAsync(() -> service.submit(request.get().build()), workers)
+                .thenCompose(answer -> answer)));
+  }
+
+  private static Future<Answer> checked(Future<Answer> answered) {
+    return answered.map(
+        answer -> {
+          if (answer.hasRejection()) {
+            throw refusal(answer.getRejection());
+          }
+          return answer;
+        });
+  }
+
+  private static FencelineException refusal(Rejection rejection) {
+    String reason = rejection.getReason();
+    return switch (rejection.getKind()) {
+      case KIND_INVALID -> INVALID.because(reason);
+      case KIND_KEY_REUSED -> KEY_REUSED.because(reason);
+      case KIND_OVERLOADED -> OVERLOADED.retryAfter(OVERLOADED_RETRY_MILLIS, reason);
+      case KIND_UNAVAILABLE, KIND_UNSPECIFIED, UNRECOGNIZED ->
+          UNAVAILABLE.retryAfter(Access.UNAVAILABLE_RETRY_MILLIS, reason);
+    };
+  }
+}

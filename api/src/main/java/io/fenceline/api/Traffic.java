@@ -1,0 +1,40 @@
+package io.fenceline.api;
+
+import java.util.Locale;
+
+/** The kinds of request. Each has its own limits, so that no kind can crowd out another. */
+enum Traffic {
+  REVOKE(4_096, Traffic.SMALL, 20, false),
+  REVOKE_BATCH(16, Traffic.LARGE, 50, false),
+  /** Following a revoke: reading its compact receipt. */
+  RECEIPT(4_096, 0, 100, false),
+  /** A request that only waits for completion has left its first kind for this one. */
+  WAIT(65_536, 0, 250, false),
+  GRANT(1_024, Traffic.SMALL, 100, true),
+  GRANT_BATCH(16, Traffic.LARGE, 50, true),
+  QUERY(64, Traffic.SMALL, 200, true),
+  /** Status and metrics matter most when the node is busy. */
+  MONITOR(64, 0, 200, false),
+  ADMIN(8, Traffic.SMALL, 500, false),
+  /** Answered from memory at once, with no token. A probe is never refused for being one too many. */
+  PUBLIC(Integer.MAX_VALUE, 0, 0, false);
+
+  private static final int SMALL = 8 << 10;
+  private static final int LARGE = 8 << 20;
+
+  final int maxOpen;
+  final int maxBodyBytes;
+  final int retryMillis;
+  final boolean yieldsToRevokes;
+
+  Traffic(int maxOpen, int maxBodyBytes, int retryMillis, boolean yieldsToRevokes) {
+    this.maxOpen = maxOpen;
+    this.maxBodyBytes = maxBodyBytes;
+    this.retryMillis = retryMillis;
+    this.yieldsToRevokes = yieldsToRevokes;
+  }
+
+  String label() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -63,6 +63,10 @@ final class Call {
     return Optional.ofNullable(request.getHeader(name));
   }
 
+  void setReplyHeader(String name, String value) {
+    request.response().putHeader(name, value);
+  }
+
   long elapsedNanos() {
     return System.nanoTime() - arrivedNanos;
   }

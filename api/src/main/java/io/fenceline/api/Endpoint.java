@@ -29,6 +29,11 @@ record Endpoint(
         words.get(0), words.get(1), roles, traffic, words.subList(2, words.size()), handler);
   }
 
+  /** Something that anyone may fetch, and that never changes. */
+  static Endpoint constant(String path, Reply reply) {
+    return of("GET " + path, Set.of(), Traffic.PUBLIC, _ -> Future.succeededFuture(reply));
+  }
+
   boolean matches(String requestPath) {
     int variable = path.indexOf('{');
     return variable < 0

@@ -6,6 +6,8 @@ import java.util.Map;
 
 /** One HTTP request, which is safe to send again and to any node. */
 record Exchange(HttpMethod method, String uri, Map<String, String> headers, Buffer body) {
+  private static final Map<String, String> JSON_BODY = Map.of("content-type", "application/json");
+
   static Exchange get(String uri) {
     return of(HttpMethod.GET, uri);
   }
@@ -15,8 +17,11 @@ record Exchange(HttpMethod method, String uri, Map<String, String> headers, Buff
   }
 
   static Exchange post(String uri, byte[] json) {
-    return new Exchange(
-        HttpMethod.POST, uri, Map.of("content-type", "application/json"), Buffer.buffer(json));
+    return new Exchange(HttpMethod.POST, uri, JSON_BODY, Buffer.buffer(json));
+  }
+
+  static Exchange put(String uri, byte[] json) {
+    return new Exchange(HttpMethod.PUT, uri, JSON_BODY, Buffer.buffer(json));
   }
 
   /** Asks for the acceptance and the completion as two lines of one reply. */

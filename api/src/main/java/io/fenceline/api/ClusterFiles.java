@@ -1,0 +1,239 @@
+package io.fenceline.api;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.fenceline.base.LeaseTerms;
+import io.fenceline.client.ConfigFile;
+import io.fenceline.client.Profile;
+import io.fenceline.client.Wire;
+import io.fenceline.protocol.Addresses;
+import io.fenceline.protocol.Authority;
+import io.fenceline.protocol.Credential;
+import io.fenceline.protocol.Identity;
+import io.fenceline.receipt.SigningKey;
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * An administrator's directory, which holds a cluster's keys and issues everything else:
+ *
+ * <pre>
+ * secrets/                   the authority, the receipt key and the token key; stays here
+ * nodes/NAME/                node.json and keys/; goes to that log node, which adds data/
+ * hosts/NAME/                a host's credential; goes to that host
+ * client.json, admin.token   a client profile with every role
+ * authority.pem, receipt.pub public
+ * </pre>
+ *
+ * Paths in the files are relative, so each directory can be copied to another machine.
+ */
+public record ClusterFiles(Path directory) {
+  private static final String CONFIG_FILE = "node.json";
+  private static final String ADMIN_TOKEN_FILE = "admin.token";
+
+  /** A log node's name and its three addresses as {@code host:port}, on which it also listens. */
+  public record Node(String name, String peer, String agent, String api) {}
+
+  /**
+   * Makes a new cluster's files.
+   *
+   * @throws FileAlreadyExistsException if the directory holds a cluster already
+   */
+  public static ClusterFiles create(Path directory, List<Node> founders, LeaseTerms lease)
+      throws IOException {
+    ClusterFiles files = new ClusterFiles(directory);
+    Map<String, String> members = new LinkedHashMap<>();
+    founders.forEach(node -> members.put(node.name(), node.peer()));
+    if (members.isEmpty() || members.size() < founders.size()) {
+      throw new IllegalArgumentException("a cluster needs log nodes, each with a name of its own");
+    }
+    List<ServerConfig> configs =
+        founders.stream().map(node -> files.configOf(node, members, false, lease)).toList();
+    files.writeSecrets();
+    for (ServerConfig config : configs) {
+      files.writeNode(config);
+    }
+    Token admin = files.issueToken("admin", EnumSet.allOf(Role.class));
+    writeSecret(directory.resolve(ADMIN_TOKEN_FILE), admin.text() + "\n");
+    files.writeProfile(founders.stream().map(Node::api).toList());
+    return files;
+  }
+
+  /**
+   * Opens a directory that {@link #create} filled.
+   *
+   * @throws IOException if it holds no cluster
+   */
+  public static ClusterFiles open(Path directory) throws IOException {
+    ClusterFiles files = new ClusterFiles(directory);
+    if (!Files.exists(files.profileFile())) {
+      throw new IOException(directory + " holds no cluster: it has no client.json");
+    }
+    return files;
+  }
+
+  public Path profileFile() {
+    return directory.resolve("client.json");
+  }
+
+  /** The administrator's profile, whose token has every role. */
+  public Profile profile() throws IOException {
+    return Profile.read(profileFile());
+  }
+
+  public Path authorityFile() {
+    return directory.resolve(Authority.CERTIFICATE_FILE);
+  }
+
+  /** All that is needed to verify the cluster's receipts. */
+  public Path publicKeyFile() {
+    return directory.resolve(NodeKeys.PUBLIC_KEY_FILE);
+  }
+
+  public Path configFile(String node) {
+    return nodeDirectory(node).resolve(CONFIG_FILE);
+  }
+
+  public ServerConfig config(String node) throws IOException {
+    return ServerConfig.read(configFile(node));
+  }
+
+  /** The configuration of every node that has files here, in order of name. */
+  public List<ServerConfig> configs() throws IOException {
+    List<ServerConfig> configs = new ArrayList<>();
+    try (Stream<Path> nodes = Files.list(directory.resolve("nodes"))) {
+      for (Path node : nodes.sorted().toList()) {
+        configs.add(ServerConfig.read(node.resolve(CONFIG_FILE)));
+      }
+    }
+    return configs;
+  }
+
+  /** Where {@link #issueHost} puts a host's credential, for {@link Credential#load}. */
+  public Path hostDirectory(String host) {
+    return directory.resolve("hosts").resolve(Identity.checkName(host));
+  }
+
+  /** Issues and saves a host's credential. One that is there already is never replaced. */
+  public Credential issueHost(String host) throws IOException {
+    Path home = hostDirectory(host);
+    if (Files.exists(home.resolve(Credential.CERTIFICATE_FILE))) {
+      throw new FileAlreadyExistsException(
+          home.toString(), null, "this host has a credential; withdraw it and move it away first");
+    }
+    Credential credential = authority().issueHost(host);
+    credential.save(home);
+    return credential;
+  }
+
+  /** Issues a token. It is not saved, so keep its id in case it must be withdrawn. */
+  public Token issueToken(String name, Set<Role> roles) throws IOException {
+    return Tokens.read(secret(NodeKeys.TOKEN_KEY_FILE)).issue(name, roles);
+  }
+
+  /** Makes the files of a node that will wait to be added, and enters it in the profile. */
+  public ServerConfig issueJoiningNode(Node node) throws IOException {
+    if (Files.exists(configFile(node.name()))) {
+      throw new FileAlreadyExistsException(
+          nodeDirectory(node.name()).toString(), null, "there is a node of this name already");
+    }
+    List<ServerConfig> others = configs();
+    Map<String, String> members = new LinkedHashMap<>();
+    others.forEach(other -> members.putAll(other.members()));
+    members.put(node.name(), node.peer());
+    ServerConfig config = configOf(node, members, true, others.getFirst().lease());
+    writeNode(config);
+    writeProfile(Stream.concat(profile().nodes().stream(), Stream.of(node.api())).toList());
+    return config;
+  }
+
+  /** Gives every node's directory a new signing key, for its next start. Old receipts still verify. */
+  public void rotateSigners() throws IOException {
+    for (ServerConfig config : configs()) {
+      writeReceiptKeys(config.keys());
+    }
+  }
+
+  private Path nodeDirectory(String node) {
+    return directory.resolve("nodes").resolve(Identity.checkName(node));
+  }
+
+  private Path secret(String file) {
+    return directory.resolve("secrets").resolve(file);
+  }
+
+  private Authority authority() throws IOException {
+    return Authority.load(secret(""));
+  }
+
+  private ServerConfig configOf(
+      Node node, Map<String, String> members, boolean joining, LeaseTerms lease) {
+    Path home = nodeDirectory(node.name()).toAbsolutePath().normalize();
+    return new ServerConfig(
+        node.name(),
+        home.resolve("data"),
+        home.resolve("keys"),
+        node.peer(),
+        node.agent(),
+        node.api(),
+        members,
+        Map.of(),
+        joining,
+        lease);
+  }
+
+  private void writeSecrets() throws IOException {
+    if (Files.exists(secret(""))) {
+      throw new FileAlreadyExistsException(directory.toString(), null, "it holds a cluster already");
+    }
+    Authority.create().save(secret(""));
+    Files.copy(secret(Authority.CERTIFICATE_FILE), authorityFile());
+    writeSecret(secret(NodeKeys.TOKEN_KEY_FILE), Tokens.newKey());
+    SigningKey key = SigningKey.generate("fenceline");
+    writeSecret(secret("receipt.key"), key.secretText());
+    Files.writeString(publicKeyFile(), key.publicKey() + "\n");
+  }
+
+  private void writeNode(ServerConfig config) throws IOException {
+    String apiHost = Addresses.parse(config.apiListen()).getHostString();
+    List<String> hosts = List.of(Wire.SERVER_NAME, apiHost, "localhost", "127.0.0.1", "::1");
+    authority().issueNode(config.name(), hosts).save(config.keys());
+    writeSecret(
+        config.keys().resolve(NodeKeys.TOKEN_KEY_FILE),
+        Files.readString(secret(NodeKeys.TOKEN_KEY_FILE)));
+    writeReceiptKeys(config.keys());
+    config.write(configFile(config.name()));
+  }
+
+  private void writeReceiptKeys(Path keys) throws IOException {
+    SigningKey key = NodeKeys.parse(secret("receipt.key"), SigningKey::parse);
+    writeSecret(keys.resolve(NodeKeys.SIGNER_FILE), key.newSigner().secretText());
+    writeSecret(keys.resolve(NodeKeys.PUBLIC_KEY_FILE), Files.readString(publicKeyFile()));
+  }
+
+  private void writeProfile(List<String> nodes) throws IOException {
+    Map<String, Object> values = new LinkedHashMap<>();
+    values.put("nodes", nodes);
+    values.put("authority", authorityFile());
+    values.put("token_file", ADMIN_TOKEN_FILE);
+    ConfigFile.write(profileFile(), values);
+  }
+
+  /** A temporary file starts out readable by its owner only. */
+  private static void writeSecret(Path file, String text) throws IOException {
+    Path partial = Files.createTempFile(file.resolveSibling("."), "key", ".tmp");
+    Files.writeString(partial, text, WRITE, SYNC);
+    Files.move(partial, file, ATOMIC_MOVE);
+  }
+}

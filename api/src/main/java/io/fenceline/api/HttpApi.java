@@ -1,0 +1,127 @@
+package io.fenceline.api;
+
+import io.fenceline.history.History;
+import io.fenceline.log.Service;
+import io.fenceline.protocol.Addresses;
+import io.fenceline.protocol.Credential;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.vertx.core.DeploymentOptions;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.Http2Settings;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.net.PemKeyCertOptions;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+
+/** A node's HTTPS API: its threads, its listeners and its endpoints. */
+final class HttpApi implements AutoCloseable {
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+  private static final int EVENT_LOOPS = Math.clamp(CORES / 2, 2, 4);
+  private static final int STREAM_WINDOW_BYTES = 1 << 20;
+  private static final int CONNECTION_WINDOW_BYTES = 2 << 20;
+
+  /** Above the sum of the limits on open requests, so that a probe always finds room. */
+  private static final int MAX_STREAMS = 100_000;
+
+  private final Vertx vertx =
+      Vertx.vertx(
+          new VertxOptions()
+              .setEventLoopPoolSize(EVENT_LOOPS)
+              .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+  private final List<ExecutorService> pools = new ArrayList<>();
+  private final List<Endpoint> endpoints;
+  private final Dispatcher dispatcher;
+
+  private HttpApi(
+      String node, NodeKeys keys, Service service, History history, PrometheusMeterRegistry registry) {
+    Admission admission = new Admission();
+    ApiMeters meters = new ApiMeters(registry, service, admission);
+    Submitter log = new Submitter(service);
+    Receipts receipts = new Receipts(log, history, pool("receipts", 2));
+    Executor queries = pool("queries", 2);
+    endpoints =
+        Stream.of(
+                new RevokeEndpoints(log, receipts, pool("revoke-batches", 2), meters).all(),
+                new MonitorEndpoints(node, service, meters, pool("monitor", 1)).all(),
+                new GrantEndpoints(log, pool("grant-batches", Math.clamp(CORES / 2, 1, 4))).all(),
+                new ReceiptEndpoints(receipts, keys.signer(), queries).all(),
+                new AuditEndpoints(receipts, keys, queries).all(),
+                new AdminEndpoints(log).all(),
+                StaticFiles.all())
+            .flatMap(List::stream)
+            .toList();
+    dispatcher = new Dispatcher(endpoints, new Access(keys.tokens(), service), admission, meters);
+  }
+
+  static HttpApi start(
+      ServerConfig config,
+      NodeKeys keys,
+      Service service,
+      History history,
+      PrometheusMeterRegistry registry)
+      throws IOException {
+    HttpServerOptions options = options(config);
+    HttpApi api = new HttpApi(config.name(), keys, service, history, registry);
+    try {
+      api.vertx
+          .deployVerticle(
+              () -> new Listener(options, api.dispatcher),
+              new DeploymentOptions().setInstances(EVENT_LOOPS))
+          .toCompletionStage()
+          .toCompletableFuture()
+          .join();
+      return api;
+    } catch (CompletionException e) {
+      api.close();
+      throw new IOException("cannot serve the API on " + config.apiListen() + ": " + e.getCause(), e);
+    }
+  }
+
+  List<Endpoint> endpoints() {
+    return endpoints;
+  }
+
+  @Override
+  public void close() {
+    vertx.close().await();
+    pools.forEach(ExecutorService::close);
+  }
+
+  /** Admission bounds its queue. */
+  private Executor pool(String name, int threads) {
+    pools.add(
+        Executors.newFixedThreadPool(
+            threads, Thread.ofPlatform().name("api-" + name + "-", 1).daemon().factory()));
+    return pools.getLast();
+  }
+
+  private static HttpServerOptions options(ServerConfig config) {
+    InetSocketAddress address = Addresses.resolve(config.apiListen());
+    return new HttpServerOptions()
+        .setHost(address.getAddress().getHostAddress())
+        .setPort(address.getPort())
+        .setSsl(true)
+        .setKeyCertOptions(
+            new PemKeyCertOptions()
+                .setKeyPath(config.keys().resolve(Credential.KEY_FILE).toString())
+                .setCertPath(config.keys().resolve(Credential.CERTIFICATE_FILE).toString()))
+        .setEnabledSecureTransportProtocols(Set.of("TLSv1.3"))
+        .setSslHandshakeTimeout(5)
+        .setUseAlpn(true)
+        .setInitialSettings(
+            new Http2Settings()
+                .setMaxConcurrentStreams(MAX_STREAMS)
+                .setInitialWindowSize(STREAM_WINDOW_BYTES))
+        .setHttp2ConnectionWindowSize(CONNECTION_WINDOW_BYTES);
+  }
+}

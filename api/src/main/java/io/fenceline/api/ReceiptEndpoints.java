@@ -1,0 +1,123 @@
+package io.fenceline.api;
+
+import static io.fenceline.client.Problem.Kind.FORBIDDEN;
+
+import io.fenceline.client.Completion;
+import io.fenceline.client.Summary;
+import io.fenceline.client.Wire;
+import io.fenceline.receipt.Receipt;
+import io.fenceline.receipt.ReceiptHtml;
+import io.fenceline.receipt.ReceiptJson;
+import io.fenceline.receipt.ReceiptText;
+import io.fenceline.receipt.Signer;
+import io.vertx.core.Future;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+
+/**
+ * Receipts by id, for auditors and for whoever asked for the revoke.
+ *
+ * @param workers for the forms that list every component, and for summaries
+ */
+record ReceiptEndpoints(Receipts receipts, Signer signer, Executor workers) {
+  List<Endpoint> all() {
+    Set<Role> roles = Set.of(Role.AUDIT, Role.REVOKE);
+    return List.of(
+        Endpoint.of("GET /v1/receipts/{id}?wait&format", roles, Traffic.RECEIPT, this::receipt),
+        Endpoint.of("GET /v1/completion?first&last&wait", roles, Traffic.WAIT, this::completion),
+        Endpoint.of("GET /v1/summary?first&last", roles, Traffic.QUERY, this::summary));
+  }
+
+  private Future<Reply> receipt(Call call) {
+    long id = new Fields(Map.of("id", call.variable()), "receipt's").number("id", 1, Long.MAX_VALUE);
+    int waitMillis = call.parameters().waitMillis();
+    String format = call.parameters().choice("format", "compact", "full", "text", "html");
+    if (waitMillis > 0) {
+      call.become(Traffic.WAIT);
+    }
+    return receipts
+        .exists(call, id)
+        .compose(_ -> receipts.complete(call, id, id, waitMillis))
+        .compose(_ -> receipts.compact(call, id))
+        .compose(
+            receipt -> {
+              checkReader(call.token(), receipt);
+              if (!receipt.isComplete() || !format.equals("compact")) {
+                call.become(Traffic.QUERY);
+              }
+              return receipt.isComplete() ? Future.succeededFuture(receipt) : receipts.current(call, id);
+            })
+        .compose(
+            receipt ->
+                format.equals("compact")
+                    ? Future.succeededFuture(Reply.json(receipt.with(null, null)))
+                    : call.offload(workers, () -> render(receipt, format)));
+  }
+
+  private Reply render(Receipt receipt, String format) {
+    Receipt full =
+        receipt.isComplete() ? receipts.history().full(receipt.id(), signer).orElseThrow() : receipt;
+    return switch (format) {
+      case "text" -> Reply.of(Reply.TEXT, ReceiptText.render(full));
+      case "html" -> Reply.of(Reply.HTML, ReceiptHtml.render(full));
+      default -> Reply.json(200, ReceiptJson.write(full));
+    };
+  }
+
+  private Future<Reply> completion(Call call) {
+    long first = call.parameters().number("first", 1, Long.MAX_VALUE);
+    long last = call.parameters().number("last", first, Long.MAX_VALUE);
+    int waitMillis = call.parameters().waitMillis();
+    return receipts
+        .exists(call, last)
+        .compose(_ -> receipts.complete(call, first, last, waitMillis))
+        .compose(
+            complete ->
+                complete
+                    ? Future.succeededFuture(true)
+                    : receipts.upToDate(call).compose(_ -> receipts.complete(call, first, last, 0)))
+        .map(complete -> Reply.json(new Completion(first, last, complete)));
+  }
+
+  private Future<Reply> summary(Call call) {
+    long first = call.parameters().number("first", 1, Long.MAX_VALUE);
+    long last = call.parameters().number("last", first, first + Wire.MAX_BATCH - 1);
+    return receipts
+        .upToDate(call)
+        .compose(_ -> receipts.exists(call, last))
+        .compose(_ -> call.offload(workers, () -> Reply.json(sumUp(call.token(), first, last))));
+  }
+
+  private Summary sumUp(Token reader, long first, long last) {
+    List<Long> unknown = new ArrayList<>();
+    int pending = 0;
+    int mostComponents = 0;
+    int mostFenced = 0;
+    Instant lastStale = Instant.EPOCH;
+    for (long id = first; id <= last; id++) {
+      Receipt receipt = receipts.history().compact(id).orElseThrow();
+      checkReader(reader, receipt);
+      if (!receipt.known()) {
+        unknown.add(id);
+      }
+      pending += receipt.isComplete() ? 0 : 1;
+      mostComponents = Math.max(mostComponents, receipt.counts().total());
+      mostFenced = Math.max(mostFenced, receipt.counts().fenced());
+      lastStale = Collections.max(List.of(lastStale, receipt.lastStale()));
+    }
+    return new Summary(
+        first, last, pending, unknown, lastStale.toString(), mostComponents, mostFenced);
+  }
+
+  private static void checkReader(Token token, Receipt receipt) {
+    if (!token.roles().contains(Role.AUDIT) && !token.name().equals(receipt.requester())) {
+      throw FORBIDDEN.because(
+          "receipt " + receipt.id() + " has another requester, so it needs the role audit");
+    }
+  }
+}

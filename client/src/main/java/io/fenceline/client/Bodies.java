@@ -1,0 +1,93 @@
+package io.fenceline.client;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.util.ByteArrayBuilder;
+import io.fenceline.receipt.Target;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+
+/** Writes request bodies. */
+final class Bodies {
+  private static final JsonFactory JSON = new JsonFactory();
+
+  private interface Writer<T> {
+    void write(JsonGenerator out, T value) throws IOException;
+  }
+
+  private Bodies() {}
+
+  static byte[] of(Target target) {
+    return object(target, Bodies::target);
+  }
+
+  static byte[] of(Grant grant) {
+    return object(grant, Bodies::grant);
+  }
+
+  static byte[] of(Search search) {
+    return object(search, Bodies::search);
+  }
+
+  static byte[] targets(String name, List<Target> targets) {
+    return list(name, targets, Bodies::target);
+  }
+
+  static byte[] grants(List<Grant> grants) {
+    return list("grants", grants, Bodies::grant);
+  }
+
+  private static <T> byte[] list(String name, List<T> items, Writer<T> fields) {
+    return object(
+        items,
+        (out, _) -> {
+          out.writeArrayFieldStart(name);
+          for (T item : items) {
+            out.writeStartObject();
+            fields.write(out, item);
+            out.writeEndObject();
+          }
+          out.writeEndArray();
+        });
+  }
+
+  private static <T> byte[] object(T value, Writer<T> fields) {
+    ByteArrayBuilder bytes = new ByteArrayBuilder();
+    try (JsonGenerator out = JSON.createGenerator(bytes)) {
+      out.writeStartObject();
+      fields.write(out, value);
+      out.writeEndObject();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
+  }
+
+  private static void grant(JsonGenerator out, Grant grant) throws IOException {
+    target(out, grant.target());
+    if (grant.epoch() != 0) {
+      out.writeNumberField("epoch", grant.epoch());
+    }
+  }
+
+  private static void search(JsonGenerator out, Search search) throws IOException {
+    target(out, search.target());
+    text(out, "from", search.from() == null ? "" : search.from().toString());
+    text(out, "until", search.until() == null ? "" : search.until().toString());
+    out.writeNumberField("after", search.after());
+    out.writeNumberField("limit", search.limit());
+  }
+
+  private static void target(JsonGenerator out, Target target) throws IOException {
+    text(out, "patient", target.patient());
+    text(out, "app", target.app());
+    text(out, "scope", target.scope());
+  }
+
+  private static void text(JsonGenerator out, String name, String value) throws IOException {
+    if (!value.isEmpty()) {
+      out.writeStringField(name, value);
+    }
+  }
+}

@@ -1,0 +1,263 @@
+package io.fenceline.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fenceline.client.Lane.Route;
+import io.fenceline.receipt.Checkpoint;
+import io.fenceline.receipt.ConsistencyProof;
+import io.fenceline.receipt.Receipt;
+import io.fenceline.receipt.Target;
+import io.vertx.core.http.HttpMethod;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+
+/**
+ * The Java client of the HTTP API. Make one and share it between threads.
+ *
+ * {@snippet :
+ * try (FencelineClient client = FencelineClient.open(Path.of("client.json"))) {
+ *   Receipt receipt = client.revoke(Targets.grant("patient-7", "sleep-app", "labs")).await();
+ * }
+ * }
+ *
+ * <p>It keeps a connection to every node, uses the leader, fails over by itself and honours retry
+ * hints, until the {@link Profile}'s patience runs out. Futures fail with a {@link
+ * FencelineException}. They complete on the client's own threads, so their callbacks must not
+ * block.
+ */
+public final class FencelineClient implements AutoCloseable {
+  private static final String WAIT = "wait=10s";
+
+  private final Transport transport;
+
+  private FencelineClient(Transport transport) {
+    this.transport = transport;
+  }
+
+  /** Starts to connect, and returns without waiting for any node. */
+  public static FencelineClient open(Profile profile) throws IOException {
+    return new FencelineClient(new Transport(profile));
+  }
+
+  public static FencelineClient open(Path profileFile) throws IOException {
+    return open(Profile.read(profileFile));
+  }
+
+  /**
+   * Blocks for the result of any method here.
+   *
+   * @throws FencelineException if it was refused, or the profile's patience ran out
+   */
+  public static <T> T await(CompletableFuture<T> result) {
+    try {
+      return result.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  /** Revokes a grant, a patient or an app: see {@link Targets}. */
+  public Revocation<Receipt> revoke(Target target) {
+    return revoke(target, UUID.randomUUID().toString());
+  }
+
+  /** The same requester's same key gives the first receipt again, and revokes nothing more. */
+  public Revocation<Receipt> revoke(Target target, String idempotencyKey) {
+    RevokeCall<Receipt> call =
+        new RevokeCall<>(
+            "/v1/revokes?" + WAIT,
+            Bodies.of(target),
+            idempotencyKey,
+            accepted -> receiptWait(accepted.first()),
+            (_, json) -> Optional.of(Wire.decode(json, Receipt.class)).filter(Receipt::isComplete));
+    transport.quick.submit(call, Route.HEALTHY);
+    return call.revocation();
+  }
+
+  /** Revokes up to {@link Wire#MAX_BATCH} targets, all or none. Each gets its own receipt. */
+  public Revocation<Accepted> revokeBatch(List<Target> targets) {
+    return revokeBatch(targets, UUID.randomUUID().toString());
+  }
+
+  public Revocation<Accepted> revokeBatch(List<Target> targets, String idempotencyKey) {
+    RevokeCall<Accepted> call =
+        new RevokeCall<>(
+            "/v1/revokes/batch?" + WAIT,
+            Bodies.targets("targets", targets),
+            idempotencyKey,
+            accepted -> rangeWait(accepted.first(), accepted.last()),
+            (accepted, json) ->
+                Optional.of(accepted).filter(_ -> Wire.decode(json, Completion.class).complete()));
+    transport.bulk.submit(call, Route.HEALTHY);
+    return call.revocation();
+  }
+
+  /**
+   * Grants, and yields the ticket. If the grant is in another epoch, this fails with {@link
+   * Problem.Kind#EPOCH_MISMATCH} and the problem has the current one.
+   */
+  public CompletableFuture<String> grant(Grant grant) {
+    record Issued(String ticket) {}
+    return quick(query(Exchange.post("/v1/grants", Bodies.of(grant)), Issued.class))
+        .thenApply(Issued::ticket);
+  }
+
+  /** Grants up to {@link Wire#MAX_BATCH} items. A bulk load is quicker without the tickets. */
+  public CompletableFuture<Granted> grantBatch(List<Grant> grants, boolean withTickets) {
+    String uri = "/v1/grants/batch?tickets=" + withTickets;
+    return bulk(query(Exchange.post(uri, Bodies.grants(grants)), Granted.class));
+  }
+
+  /** A grant's epoch and ticket. */
+  public CompletableFuture<GrantState> lookUp(Target grant) {
+    return quick(query(Exchange.post("/v1/lookups", Bodies.of(grant)), GrantState.class));
+  }
+
+  public CompletableFuture<List<GrantState>> lookUpBatch(List<Target> grants) {
+    record Found(List<GrantState> grants) {}
+    byte[] body = Bodies.targets("grants", grants);
+    return bulk(query(Exchange.post("/v1/lookups/batch", body), Found.class))
+        .thenApply(Found::grants);
+  }
+
+  /** The compact receipt as it stands now, which may be pending. */
+  public CompletableFuture<Receipt> receipt(long id) {
+    return quick(query(Exchange.get("/v1/receipts/" + id), Receipt.class));
+  }
+
+  /** The compact receipt, once it is complete. */
+  public CompletableFuture<Receipt> completeReceipt(long id) {
+    return quick(query(receiptWait(id), Receipt.class).until(Receipt::isComplete));
+  }
+
+  /** The receipt with every component and, if it is complete, its proof. */
+  public CompletableFuture<Receipt> fullReceipt(long id) {
+    return bulk(query(fullReceiptRequest(id), Receipt.class));
+  }
+
+  /** The full receipt as the node wrote it, to keep or to verify. */
+  public CompletableFuture<byte[]> receiptFile(long id) {
+    return bulk(new Query<>(fullReceiptRequest(id), Function.identity()));
+  }
+
+  /** Completes once every receipt from {@code first} to {@code last} is complete. */
+  public CompletableFuture<Completion> completion(long first, long last) {
+    return quick(query(rangeWait(first, last), Completion.class).until(Completion::complete));
+  }
+
+  /** Sums up at most {@link Wire#MAX_BATCH} receipts as they stand now. */
+  public CompletableFuture<Summary> summary(long first, long last) {
+    return bulk(query(Exchange.get("/v1/summary?first=" + first + "&last=" + last), Summary.class));
+  }
+
+  /** One page of receipts. It reflects every revoke that was accepted before this call. */
+  public CompletableFuture<Search.Page> search(Search search) {
+    return bulk(query(Exchange.post("/v1/searches", Bodies.of(search)), Search.Page.class));
+  }
+
+  public CompletableFuture<Registry> registry() {
+    return bulk(query(Exchange.get("/v1/registry"), Registry.class));
+  }
+
+  public CompletableFuture<Registry> registry(long version) {
+    return bulk(query(Exchange.get("/v1/registry?version=" + version), Registry.class));
+  }
+
+  public CompletableFuture<Checkpoint.Signed> checkpoint() {
+    return quick(query(Exchange.get("/v1/checkpoint"), Checkpoint.Signed.class));
+  }
+
+  /** Proves that the history of size {@code to} extends that of size {@code from}. */
+  public CompletableFuture<ConsistencyProof> consistency(long from, long to) {
+    String uri = "/v1/consistency?from=" + from + "&to=" + to;
+    return quick(query(Exchange.get(uri), ConsistencyProof.class));
+  }
+
+  /** The text of the public key file. An auditor should rather get it from a source they trust. */
+  public CompletableFuture<String> publicKey() {
+    return quick(new Query<>(Exchange.get("/v1/public-key"), text -> new String(text, UTF_8)));
+  }
+
+  /** The leader's view, or failing that the view of any node that answers. */
+  public CompletableFuture<Status> status() {
+    return send(transport.quick, query(Exchange.get("/v1/status"), Status.class), Route.ANY);
+  }
+
+  /** The Prometheus text of the node with this name or API address. */
+  public CompletableFuture<String> metrics(String node) {
+    Query<String> query = new Query<>(Exchange.get("/metrics"), text -> new String(text, UTF_8));
+    return send(transport.quick, query, new Route.Only(node));
+  }
+
+  /** Withdraws a token, or a host's or a node's credential, by its id and for good. */
+  public CompletableFuture<Void> withdraw(String id) {
+    return act(Exchange.of(HttpMethod.PUT, "/v1/withdrawals/" + segment(id)), Route.HEALTHY);
+  }
+
+  /** Adds a running node that was started to join. */
+  public CompletableFuture<Void> addNode(String name, String peerAddress) {
+    byte[] body = Wire.encode(Map.of("address", peerAddress));
+    return act(Exchange.put("/v1/nodes/" + segment(name), body), Route.HEALTHY);
+  }
+
+  public CompletableFuture<Void> removeNode(String name) {
+    return act(Exchange.of(HttpMethod.DELETE, "/v1/nodes/" + segment(name)), Route.HEALTHY);
+  }
+
+  /** Has the node with this name or API address take a snapshot and drop what that covers. */
+  public CompletableFuture<Void> compact(String node) {
+    return act(Exchange.of(HttpMethod.POST, "/v1/compactions"), new Route.Only(node));
+  }
+
+  /** Fails the calls that are still open. */
+  @Override
+  public void close() {
+    transport.close();
+  }
+
+  private static Exchange receiptWait(long id) {
+    return Exchange.get("/v1/receipts/" + id + "?" + WAIT);
+  }
+
+  private static Exchange rangeWait(long first, long last) {
+    return Exchange.get("/v1/completion?first=" + first + "&last=" + last + "&" + WAIT);
+  }
+
+  private static Exchange fullReceiptRequest(long id) {
+    return Exchange.get("/v1/receipts/" + id + "?format=full");
+  }
+
+  private static String segment(String text) {
+    return URLEncoder.encode(text, UTF_8);
+  }
+
+  private static <T> Query<T> query(Exchange exchange, Class<T> type) {
+    return new Query<>(exchange, json -> Wire.decode(json, type));
+  }
+
+  private CompletableFuture<Void> act(Exchange exchange, Route route) {
+    return send(transport.quick, new Query<>(exchange, Function.identity()), route)
+        .thenAccept(_ -> {});
+  }
+
+  private <T> CompletableFuture<T> quick(Query<T> query) {
+    return send(transport.quick, query, Route.HEALTHY);
+  }
+
+  private <T> CompletableFuture<T> bulk(Query<T> query) {
+    return send(transport.bulk, query, Route.HEALTHY);
+  }
+
+  private static <T> CompletableFuture<T> send(Lane lane, Query<T> query, Route route) {
+    lane.submit(query, route);
+    return query.result();
+  }
+}

@@ -1,0 +1,80 @@
+package io.fenceline.client;
+
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.Http2Settings;
+import io.vertx.core.http.HttpClientAgent;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpVersion;
+import io.vertx.core.net.PemTrustOptions;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Two lanes, each with its own thread and connections, so that a large body never stands in front
+ * of a single revoke.
+ */
+final class Transport implements AutoCloseable {
+  private static final int WINDOW_BYTES = 8 << 20;
+
+  final Lane quick;
+  final Lane bulk;
+  private final Vertx vertx;
+  private final HttpClientAgent http;
+
+  Transport(Profile profile) throws IOException {
+    HttpClientOptions options = options(profile);
+    vertx =
+        Vertx.vertx(
+            new VertxOptions()
+                .setEventLoopPoolSize(2)
+                .setUseDaemonThread(true)
+                .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+    http = vertx.createHttpClient(options);
+    quick = new Lane(newLoop(), http, profile, Duration.ofMillis(250), 60_000);
+    // Here a probe may have to queue behind megabytes.
+    bulk = new Lane(newLoop(), http, profile, Duration.ofMillis(600), 1_024);
+    quick.warmUp();
+  }
+
+  @Override
+  public void close() {
+    quick.close();
+    bulk.close();
+    var _ = vertx.close();
+  }
+
+  private Context newLoop() {
+    CompletableFuture<Context> loop = new CompletableFuture<>();
+    var _ = vertx.deployVerticle(context -> Future.succeededFuture(loop.complete(context)));
+    return loop.join();
+  }
+
+  private static HttpClientOptions options(Profile profile) throws IOException {
+    try (InputStream in = Files.newInputStream(profile.authority())) {
+      CertificateFactory.getInstance("X.509").generateCertificate(in);
+    } catch (CertificateException e) {
+      throw new IOException(profile.authority() + " is not a PEM certificate", e);
+    }
+    Buffer authority = Buffer.buffer(Files.readAllBytes(profile.authority()));
+    return new HttpClientOptions()
+        .setSsl(true)
+        .setTrustOptions(new PemTrustOptions().addCertValue(authority))
+        .setEnabledSecureTransportProtocols(Set.of("TLSv1.3"))
+        .setSslHandshakeTimeout(3)
+        .setUseAlpn(true)
+        .setProtocolVersion(HttpVersion.HTTP_2)
+        .setInitialSettings(new Http2Settings().setInitialWindowSize(WINDOW_BYTES))
+        .setHttp2ConnectionWindowSize(WINDOW_BYTES);
+  }
+}

@@ -22,7 +22,8 @@ record Access(Tokens tokens, Service service) {
     if (endpoint.roles().isEmpty()) {
       return null;
     }
-    if (authorization == null || !authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+    if (authorization == null
+        || !authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
       throw UNAUTHENTICATED.because("send a token in the header 'Authorization: Bearer TOKEN'");
     }
     Token token = tokens.check(authorization.substring(BEARER.length()));

@@ -59,7 +59,8 @@ record AdminEndpoints(Submitter log) {
     String name = nodeName(call);
     return call.body()
         .map(body -> peerAddress(RequestReader.fields(body, List.of("address"))))
-        .compose(at -> perform(call, log.service().addNode(name, at), "added " + name + " at " + at));
+        .compose(
+            at -> perform(call, log.service().addNode(name, at), "added " + name + " at " + at));
   }
 
   private Future<Reply> removeNode(Call call) {
@@ -74,10 +75,9 @@ record AdminEndpoints(Submitter log) {
   private static Future<Reply> perform(Call call, CompletableFuture<Void> work, String what) {
     return call.await(work)
         .map(_ -> done(call, what))
-        .recover(
-            cause ->
-                Future.failedFuture(
-                    NOT_DONE.because(String.valueOf(Throwables.getRootCause(cause).getMessage()))));
+        .recover(cause ->
+            Future.failedFuture(
+                NOT_DONE.because(String.valueOf(Throwables.getRootCause(cause).getMessage()))));
   }
 
   private static Reply done(Call call, String what) {

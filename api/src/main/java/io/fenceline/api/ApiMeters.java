@@ -18,7 +18,9 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The API's own metrics, and the cluster's as the status gives them. No label comes from a user. */
+/**
+ * The API's own metrics, and the cluster's as the status gives them. No label comes from a user.
+ */
 final class ApiMeters {
   private static final Duration[] BUCKETS =
       IntStream.of(1, 2, 5, 10, 20, 50, 100, 200, 500, 1_000, 2_000, 5_000)

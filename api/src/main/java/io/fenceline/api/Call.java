@@ -85,14 +85,13 @@ final class Call {
             .setTimer(
                 BODY_MILLIS,
                 _ -> whole.tryFail(TOO_SLOW.because("the body took over " + BODY_MILLIS + " ms")));
-    request.handler(
-        chunk -> {
-          if (body.length() + chunk.length() > limit) {
-            whole.tryFail(tooLarge(limit));
-          } else if (!whole.future().isComplete()) {
-            body.appendBuffer(chunk);
-          }
-        });
+    request.handler(chunk -> {
+      if (body.length() + chunk.length() > limit) {
+        whole.tryFail(tooLarge(limit));
+      } else if (!whole.future().isComplete()) {
+        body.appendBuffer(chunk);
+      }
+    });
     request.exceptionHandler(_ -> whole.tryFail(TOO_SLOW.because("the body broke off")));
     request.endHandler(_ -> whole.tryComplete(body.getBytes()));
     if (header("expect").filter("100-continue"::equalsIgnoreCase).isPresent()) {

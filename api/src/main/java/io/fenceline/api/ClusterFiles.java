@@ -158,7 +158,9 @@ public record ClusterFiles(Path directory) {
     return config;
   }
 
-  /** Gives every node's directory a new signing key, for its next start. Old receipts still verify. */
+  /**
+   * Gives every node's directory a new signing key, for its next start. Old receipts still verify.
+   */
   public void rotateSigners() throws IOException {
     for (ServerConfig config : configs()) {
       writeReceiptKeys(config.keys());
@@ -195,7 +197,8 @@ public record ClusterFiles(Path directory) {
 
   private void writeSecrets() throws IOException {
     if (Files.exists(secret(""))) {
-      throw new FileAlreadyExistsException(directory.toString(), null, "it holds a cluster already");
+      throw new FileAlreadyExistsException(
+          directory.toString(), null, "it holds a cluster already");
     }
     Authority.create().save(secret(""));
     Files.copy(secret(Authority.CERTIFICATE_FILE), authorityFile());

@@ -59,7 +59,11 @@ final class Dispatcher {
       label = endpoint.label();
       Token token = access.check(endpoint, request.getHeader("authorization"));
       Fields parameters = parameters(request, endpoint);
-      run(endpoint, new Call(request, loop, token, parameters, admission, endpoint.traffic()), request, loop);
+      run(
+          endpoint,
+          new Call(request, loop, token, parameters, admission, endpoint.traffic()),
+          request,
+          loop);
     } catch (RuntimeException e) {
       var _ = send(request, loop, label, refusal(request, label, e));
     }
@@ -92,7 +96,10 @@ final class Dispatcher {
       }
     }
     String allowed =
-        endpoints.stream().filter(e -> e.matches(path)).map(Endpoint::method).collect(joining(", "));
+        endpoints.stream()
+            .filter(e -> e.matches(path))
+            .map(Endpoint::method)
+            .collect(joining(", "));
     if (allowed.isEmpty()) {
       throw NOT_FOUND.because("no such path; /openapi.json lists those of API version 1");
     }
@@ -132,7 +139,8 @@ final class Dispatcher {
         .addKeyValue("exception", root.getClass().getName())
         .addKeyValue("stack", Arrays.toString(root.getStackTrace()))
         .log("A request failed");
-    return INTERNAL.because("this node failed with " + root.getClass().getSimpleName() + "; see its log");
+    return INTERNAL.because(
+        "this node failed with " + root.getClass().getSimpleName() + "; see its log");
   }
 
   /** Completes when the reply has left, so that a slow reader still counts against the limits. */

@@ -32,7 +32,8 @@ record Fields(Map<String, String> values, String noun) {
         throw INVALID.because(
             "unknown parameter%s; this path takes %s"
                 .formatted(
-                    RequestReader.quote(name), names.isEmpty() ? "none" : String.join(", ", names)));
+                    RequestReader.quote(name),
+                    names.isEmpty() ? "none" : String.join(", ", names)));
       }
       if (values.put(name, parameter.getValue()) != null) {
         throw INVALID.because("the parameter '" + name + "' is given twice");

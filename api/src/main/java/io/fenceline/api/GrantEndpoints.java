@@ -34,27 +34,26 @@ record GrantEndpoints(Submitter log, Executor workers) {
 
   private Future<Reply> grant(Call call) {
     return call.body()
-        .compose(body -> log.submit(call, grants(List.of(RequestReader.one(body, GRANT_WITH_EPOCH)))))
-        .map(
-            answer -> {
-              GrantState state = state(answer, 0);
-              if (state.ticket() == null) {
-                throw EPOCH_MISMATCH.atEpoch(
-                    state.epoch(),
-                    "the grant is in epoch %d; name that epoch only if consent was given after the last revoke"
-                        .formatted(state.epoch()));
-              }
-              return Reply.json(state);
-            });
+        .compose(
+            body -> log.submit(call, grants(List.of(RequestReader.one(body, GRANT_WITH_EPOCH)))))
+        .map(answer -> {
+          GrantState state = state(answer, 0);
+          if (state.ticket() == null) {
+            throw EPOCH_MISMATCH.atEpoch(
+                state.epoch(),
+                "the grant is in epoch %d; name that epoch only if consent was given after the last revoke"
+                    .formatted(state.epoch()));
+          }
+          return Reply.json(state);
+        });
   }
 
   private Future<Reply> grantBatch(Call call) {
     boolean tickets = call.parameters().choice("tickets", "true", "false").equals("true");
     return call.body()
-        .compose(
-            body ->
-                log.submit(
-                    call, workers, () -> grants(RequestReader.batch(body, "grants", GRANT_WITH_EPOCH))))
+        .compose(body ->
+            log.submit(
+                call, workers, () -> grants(RequestReader.batch(body, "grants", GRANT_WITH_EPOCH))))
         .compose(answer -> call.offload(workers, () -> Reply.json(granted(answer, tickets))));
   }
 
@@ -66,9 +65,10 @@ record GrantEndpoints(Submitter log, Executor workers) {
 
   private Future<Reply> lookUpBatch(Call call) {
     return call.body()
+        .compose(body ->
+            log.submit(call, workers, () -> lookups(RequestReader.batch(body, "grants", GRANT))))
         .compose(
-            body -> log.submit(call, workers, () -> lookups(RequestReader.batch(body, "grants", GRANT))))
-        .compose(answer -> call.offload(workers, () -> Reply.json(Map.of("grants", states(answer)))));
+            answer -> call.offload(workers, () -> Reply.json(Map.of("grants", states(answer)))));
   }
 
   private static Request.Builder grants(List<GrantItem> items) {
@@ -77,7 +77,8 @@ record GrantEndpoints(Submitter log, Executor workers) {
 
   private static Request.Builder lookups(List<GrantItem> items) {
     return Request.newBuilder()
-        .setLookup(LookupRequest.newBuilder().addAllTargets(Lists.transform(items, GrantItem::getTarget)));
+        .setLookup(
+            LookupRequest.newBuilder().addAllTargets(Lists.transform(items, GrantItem::getTarget)));
   }
 
   private static Granted granted(Answer answer, boolean withTickets) {

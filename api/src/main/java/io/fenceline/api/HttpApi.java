@@ -43,7 +43,11 @@ final class HttpApi implements AutoCloseable {
   private final Dispatcher dispatcher;
 
   private HttpApi(
-      String node, NodeKeys keys, Service service, History history, PrometheusMeterRegistry registry) {
+      String node,
+      NodeKeys keys,
+      Service service,
+      History history,
+      PrometheusMeterRegistry registry) {
     Admission admission = new Admission();
     ApiMeters meters = new ApiMeters(registry, service, admission);
     Submitter log = new Submitter(service);
@@ -83,7 +87,8 @@ final class HttpApi implements AutoCloseable {
       return api;
     } catch (CompletionException e) {
       api.close();
-      throw new IOException("cannot serve the API on " + config.apiListen() + ": " + e.getCause(), e);
+      throw new IOException(
+          "cannot serve the API on " + config.apiListen() + ": " + e.getCause(), e);
     }
   }
 

@@ -6,9 +6,7 @@ import io.fenceline.client.Completion;
 import io.fenceline.client.Summary;
 import io.fenceline.client.Wire;
 import io.fenceline.receipt.Receipt;
-import io.fenceline.receipt.ReceiptHtml;
 import io.fenceline.receipt.ReceiptJson;
-import io.fenceline.receipt.ReceiptText;
 import io.fenceline.receipt.Signer;
 import io.vertx.core.Future;
 import java.time.Instant;
@@ -34,7 +32,8 @@ record ReceiptEndpoints(Receipts receipts, Signer signer, Executor workers) {
   }
 
   private Future<Reply> receipt(Call call) {
-    long id = new Fields(Map.of("id", call.variable()), "receipt's").number("id", 1, Long.MAX_VALUE);
+    long id =
+        new Fields(Map.of("id", call.variable()), "receipt's").number("id", 1, Long.MAX_VALUE);
     int waitMillis = call.parameters().waitMillis();
     String format = call.parameters().choice("format", "compact", "full", "text", "html");
     if (waitMillis > 0) {
@@ -44,27 +43,27 @@ record ReceiptEndpoints(Receipts receipts, Signer signer, Executor workers) {
         .exists(call, id)
         .compose(_ -> receipts.complete(call, id, id, waitMillis))
         .compose(_ -> receipts.compact(call, id))
-        .compose(
-            receipt -> {
-              checkReader(call.token(), receipt);
-              if (!receipt.isComplete() || !format.equals("compact")) {
-                call.become(Traffic.QUERY);
-              }
-              return receipt.isComplete() ? Future.succeededFuture(receipt) : receipts.current(call, id);
-            })
-        .compose(
-            receipt ->
-                format.equals("compact")
-                    ? Future.succeededFuture(Reply.json(receipt.with(null, null)))
-                    : call.offload(workers, () -> render(receipt, format)));
+        .compose(receipt -> {
+          checkReader(call.token(), receipt);
+          if (!receipt.isComplete() || !format.equals("compact")) {
+            call.become(Traffic.QUERY);
+          }
+          return receipt.isComplete()
+              ? Future.succeededFuture(receipt)
+              : receipts.current(call, id);
+        })
+        .compose(receipt ->
+            format.equals("compact")
+                ? Future.succeededFuture(Reply.json(receipt.with(null, null)))
+                : call.offload(workers, () -> render(receipt, format)));
   }
 
   private Reply render(Receipt receipt, String format) {
     Receipt full =
-        receipt.isComplete() ? receipts.history().full(receipt.id(), signer).orElseThrow() : receipt;
+        receipt.isComplete()
+            ? receipts.history().full(receipt.id(), signer).orElseThrow()
+            : receipt;
     return switch (format) {
-      case "text" -> Reply.of(Reply.TEXT, ReceiptText.render(full));
-      case "html" -> Reply.of(Reply.HTML, ReceiptHtml.render(full));
       default -> Reply.json(200, ReceiptJson.write(full));
     };
   }
@@ -76,11 +75,10 @@ record ReceiptEndpoints(Receipts receipts, Signer signer, Executor workers) {
     return receipts
         .exists(call, last)
         .compose(_ -> receipts.complete(call, first, last, waitMillis))
-        .compose(
-            complete ->
-                complete
-                    ? Future.succeededFuture(true)
-                    : receipts.upToDate(call).compose(_ -> receipts.complete(call, first, last, 0)))
+        .compose(complete ->
+            complete
+                ? Future.succeededFuture(true)
+                : receipts.upToDate(call).compose(_ -> receipts.complete(call, first, last, 0)))
         .map(complete -> Reply.json(new Completion(first, last, complete)));
   }
 

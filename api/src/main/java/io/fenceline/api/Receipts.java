@@ -31,17 +31,17 @@ record Receipts(Submitter log, History history, Executor workers) {
       return Future.succeededFuture();
     }
     return upToDate(call)
-        .compose(
-            _ ->
-                id <= history.position()
-                    ? Future.succeededFuture()
-                    : Future.failedFuture(NOT_FOUND.because("there is no receipt " + id)));
+        .compose(_ ->
+            id <= history.position()
+                ? Future.succeededFuture()
+                : Future.failedFuture(NOT_FOUND.because("there is no receipt " + id)));
   }
 
   /** Waits for {@code completion}, and tells whether it came in time. */
   static Future<Boolean> within(Call call, int waitMillis, CompletableFuture<Void> completion) {
     if (completion.isDone() || waitMillis == 0) {
-      return Future.succeededFuture(completion.state() == java.util.concurrent.Future.State.SUCCESS);
+      return Future.succeededFuture(
+          completion.state() == java.util.concurrent.Future.State.SUCCESS);
     }
     return call.await(completion).timeout(waitMillis, MILLISECONDS).map(true).otherwise(false);
   }

@@ -17,7 +17,8 @@ record Reply(int status, String contentType, Buffer body) {
   }
 
   static Reply json(int status, byte[] json) {
-    return new Reply(status, JSON, Buffer.buffer(json.length + 1).appendBytes(json).appendString("\n"));
+    return new Reply(
+        status, JSON, Buffer.buffer(json.length + 1).appendBytes(json).appendString("\n"));
   }
 
   static Reply of(String contentType, String text) {

@@ -158,7 +158,8 @@ final class RequestReader {
       throw invalid("'" + (!patient ? "patient" : !app ? "app" : "scope") + "' is missing");
     }
     if (scope || patient == app) {
-      throw invalid("give 'patient', 'app' and 'scope' for a grant, or only 'patient' or only 'app'");
+      throw invalid(
+          "give 'patient', 'app' and 'scope' for a grant, or only 'patient' or only 'app'");
     }
   }
 

@@ -37,11 +37,11 @@ record RevokeEndpoints(Submitter log, Receipts receipts, Executor workers, ApiMe
     int waitMillis = call.parameters().waitMillis();
     RevokeRequest.Builder request = request(call);
     return call.body()
-        .compose(body -> log.submit(call, naming(request, List.of(RequestReader.one(body, TARGET)))))
         .compose(
-            answer ->
-                accepted(call, answer, 1, waitMillis)
-                    .compose(complete -> receipt(call, answer, complete)))
+            body -> log.submit(call, naming(request, List.of(RequestReader.one(body, TARGET)))))
+        .compose(answer ->
+            accepted(call, answer, 1, waitMillis)
+                .compose(complete -> receipt(call, answer, complete)))
         .map(receipt -> Reply.json(receipt).withStatus(receipt.isComplete() ? 200 : 202));
   }
 
@@ -49,20 +49,18 @@ record RevokeEndpoints(Submitter log, Receipts receipts, Executor workers, ApiMe
     int waitMillis = call.parameters().waitMillis();
     RevokeRequest.Builder request = request(call);
     return call.body()
-        .compose(
-            body -> {
-              Supplier<Request.Builder> parse =
-                  () -> naming(request, RequestReader.batch(body, "targets", TARGET));
-              return log.submit(call, workers, parse);
-            })
-        .compose(
-            answer -> {
-              long first = answer.getFirstPosition();
-              int count = request.getTargetsCount();
-              request.clear();
-              return accepted(call, answer, count, waitMillis)
-                  .map(complete -> new Completion(first, first + count - 1, complete));
-            })
+        .compose(body -> {
+          Supplier<Request.Builder> parse =
+              () -> naming(request, RequestReader.batch(body, "targets", TARGET));
+          return log.submit(call, workers, parse);
+        })
+        .compose(answer -> {
+          long first = answer.getFirstPosition();
+          int count = request.getTargetsCount();
+          request.clear();
+          return accepted(call, answer, count, waitMillis)
+              .map(complete -> new Completion(first, first + count - 1, complete));
+        })
         .map(range -> Reply.json(range).withStatus(range.complete() ? 200 : 202));
   }
 
@@ -105,7 +103,8 @@ record RevokeEndpoints(Submitter log, Receipts receipts, Executor workers, ApiMe
     String lag = "the revoke was accepted, but this node lags; ask for receipt " + id;
     return receipts
         .held(call, answer.getEvent())
-        .recover(_ -> Future.failedFuture(UNAVAILABLE.retryAfter(Access.UNAVAILABLE_RETRY_MILLIS, lag)))
+        .recover(
+            _ -> Future.failedFuture(UNAVAILABLE.retryAfter(Access.UNAVAILABLE_RETRY_MILLIS, lag)))
         .compose(_ -> receipts.compact(call, id));
   }
 }

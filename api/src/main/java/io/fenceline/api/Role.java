@@ -25,10 +25,9 @@ public enum Role {
     return Arrays.stream(values())
         .filter(role -> role.toString().equals(name))
         .findAny()
-        .orElseThrow(
-            () ->
-                new IllegalArgumentException(
-                    "unknown role '" + name + "'; the roles are " + Arrays.toString(values())));
+        .orElseThrow(() ->
+            new IllegalArgumentException(
+                "unknown role '" + name + "'; the roles are " + Arrays.toString(values())));
   }
 
   @Override

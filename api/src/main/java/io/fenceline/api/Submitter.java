@@ -38,13 +38,12 @@ record Submitter(Service service) {
   }
 
   private static Future<Answer> checked(Future<Answer> answered) {
-    return answered.map(
-        answer -> {
-          if (answer.hasRejection()) {
-            throw refusal(answer.getRejection());
-          }
-          return answer;
-        });
+    return answered.map(answer -> {
+      if (answer.hasRejection()) {
+        throw refusal(answer.getRejection());
+      }
+      return answer;
+    });
   }
 
   private static FencelineException refusal(Rejection rejection) {

@@ -16,7 +16,9 @@ enum Traffic {
   /** Status and metrics matter most when the node is busy. */
   MONITOR(64, 0, 200, false),
   ADMIN(8, Traffic.SMALL, 500, false),
-  /** Answered from memory at once, with no token. A probe is never refused for being one too many. */
+  /**
+   * Answered from memory at once, with no token. A probe is never refused for being one too many.
+   */
   PUBLIC(Integer.MAX_VALUE, 0, 0, false);
 
   private static final int SMALL = 8 << 10;

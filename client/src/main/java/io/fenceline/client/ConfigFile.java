@@ -44,7 +44,8 @@ public final class ConfigFile {
       return reader.apply(config);
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException(
-          "%s, line %d: %s".formatted(file, e.getLocation().getLineNr(), e.getOriginalMessage()), e);
+          "%s, line %d: %s".formatted(file, e.getLocation().getLineNr(), e.getOriginalMessage()),
+          e);
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
     }
@@ -53,9 +54,8 @@ public final class ConfigFile {
   /** Writes values, with paths inside the file's directory made relative so that it can move. */
   public static void write(Path file, Map<String, Object> values) throws IOException {
     Map<String, Object> plain = new LinkedHashMap<>(Map.of("version", VERSION));
-    values.forEach(
-        (key, value) ->
-            plain.put(key, value instanceof Path path ? shortest(path, folderOf(file)) : value));
+    values.forEach((key, value) ->
+        plain.put(key, value instanceof Path path ? shortest(path, folderOf(file)) : value));
     Files.writeString(file, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(plain) + "\n");
   }
 
@@ -99,13 +99,12 @@ public final class ConfigFile {
       throw new IllegalArgumentException(
           "it has format version " + number("version") + ", and this build reads only " + VERSION);
     }
-    root.forEachEntry(
-        (key, _) -> {
-          if (!key.equals("version") && !keys.contains(key)) {
-            throw new IllegalArgumentException(
-                "unknown key '" + key + "'; the keys are " + String.join(", ", keys));
-          }
-        });
+    root.forEachEntry((key, _) -> {
+      if (!key.equals("version") && !keys.contains(key)) {
+        throw new IllegalArgumentException(
+            "unknown key '" + key + "'; the keys are " + String.join(", ", keys));
+      }
+    });
   }
 
   private JsonNode value(String key, String kind, Predicate<JsonNode> isKind) {

@@ -108,11 +108,10 @@ final class Lane {
       close();
       return;
     }
-    loop.runOnContext(
-        _ -> {
-          startTicking();
-          dispatch(entry);
-        });
+    loop.runOnContext(_ -> {
+      startTicking();
+      dispatch(entry);
+    });
   }
 
   /** Fails every open call, now and later. */
@@ -202,7 +201,10 @@ final class Lane {
 
   private @Nullable Link answering(Predicate<Link> wanted) {
     long nowNanos = System.nanoTime();
-    return links.stream().filter(wanted.and(link -> link.answers(nowNanos))).findFirst().orElse(null);
+    return links.stream()
+        .filter(wanted.and(link -> link.answers(nowNanos)))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Starts a new attempt. An earlier one is ignored, not reset: servers limit stream resets. */

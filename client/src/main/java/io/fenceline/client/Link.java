@@ -105,12 +105,11 @@ final class Link {
     exchange.headers().forEach(options::putHeader);
     return connection
         .request(options)
-        .compose(
-            request -> {
-              Future<T> reply = request.response().compose(head -> reader.apply(heard(head)));
-              var _ = exchange.body().length() == 0 ? request.send() : request.send(exchange.body());
-              return reply;
-            });
+        .compose(request -> {
+          Future<T> reply = request.response().compose(head -> reader.apply(heard(head)));
+          var _ = exchange.body().length() == 0 ? request.send() : request.send(exchange.body());
+          return reply;
+        });
   }
 
   private HttpClientResponse heard(HttpClientResponse response) {
@@ -158,8 +157,8 @@ final class Link {
             answer -> {
               if (on.equals(connection)) {
                 asking = false;
-readiness = answer;
-changed.run();
+                readiness = answer;
+                changed.run();
               }
             },
             cause -> drop(on, cause.toString()));

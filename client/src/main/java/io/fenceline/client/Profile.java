@@ -43,7 +43,8 @@ public record Profile(List<String> nodes, Path authority, String token, Duration
         ConfigFile.read(
             file,
             List.of("nodes", "authority", "token_file"),
-            keys -> new Named(keys.texts("nodes"), keys.path("authority"), keys.path("token_file")));
+            keys ->
+                new Named(keys.texts("nodes"), keys.path("authority"), keys.path("token_file")));
     return new Profile(named.nodes(), named.authority(), Files.readString(named.token()).strip());
   }
 

@@ -1,0 +1,171 @@
+package io.fenceline.log;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.fenceline.log.core.Core;
+import io.fenceline.log.core.Link;
+import io.fenceline.log.ledger.Ledger;
+import io.fenceline.protocol.pb.FromAgent;
+import io.fenceline.protocol.pb.PeerMessage;
+import io.fenceline.raft.Replica;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Carries everything that the replicated log and the agents bring onto the core's thread. */
+final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(CoreHost.class);
+
+  private final WorkingState state;
+  private final CoreThread thread;
+  private final Consumer<Core> afterStep;
+
+  /** The log loads its snapshot before it can be handed over, so the core is made later. */
+  private final CompletableFuture<Core.Setting> setting = new CompletableFuture<>();
+
+  private @Nullable Core core;
+  private CompletableFuture<?> applying = CompletableFuture.completedFuture(null);
+
+  CoreHost(WorkingState state, Consumer<Core> afterStep, Consumer<Throwable> onFatal) {
+    this.state = state;
+    this.afterStep = afterStep;
+    thread = new CoreThread(this::step, onFatal);
+    thread.start();
+  }
+
+  CoreThread thread() {
+    return thread;
+  }
+
+  void start(Core.Setting ready) {
+    setting.complete(ready);
+  }
+
+  /** Has the core's thread do something for a user. False if too much is waiting. */
+  boolean offer(Consumer<Core> task) {
+    return thread.offer(() -> task.accept(core()));
+  }
+
+  <T> CompletableFuture<T> ask(Function<Core, T> question) {
+    return thread.submit(() -> question.apply(core()));
+  }
+
+  /** The log reads its next entries while these are applied, and no further ahead. */
+  @Override
+  public void apply(List<Entry> entries) {
+    thread.await(applying);
+    CompletableFuture<?> applied = new CompletableFuture<>();
+    applying = applied;
+    thread.execute(() -> {
+      for (Entry entry : entries) {
+        applyOne(entry);
+        thread.stepIfDue();
+      }
+      applied.complete(null);
+    });
+  }
+
+  @Override
+  public void abandoned(Object proposal) {
+    thread.execute(() -> core().abandoned(proposal));
+  }
+
+  @Override
+  public void leading(long term) {
+    thread.execute(() -> core().leading(term));
+  }
+
+  @Override
+  public void following() {
+    thread.execute(() -> core().following());
+  }
+
+  @Override
+  public CompletableFuture<Void> save(Path directory) {
+    return CompletableFuture.completedFuture(directory).thenComposeAsync(state::save, thread);
+  }
+
+  @Override
+  public void load(Path directory) throws IOException {
+    Callable<Boolean> load =
+        () -> {
+          if (core != null) {
+            core.retire("this node is loading a snapshot");
+            core = null;
+          }
+          state.load(directory);
+          return true;
+        };
+    try {
+      thread.await(thread.submit(load));
+    } catch (CompletionException e) {
+      thread.close();
+      throw new IOException("cannot load the snapshot in " + directory, e.getCause());
+    }
+  }
+
+  @Override
+  public void received(String node, byte[] bytes) {
+    try {
+      PeerMessage message = PeerMessage.parseFrom(bytes);
+      Ledger.checkVersion("the message", message.getVersion());
+      if (setting.isDone()) {
+        offer(running -> running.received(node, message));
+      }
+    } catch (InvalidProtocolBufferException | IllegalStateException e) {
+      LOG.warn("dropped a message from {}: {}", node, e.getMessage());
+    }
+  }
+
+  @Override
+  public void received(Link link, FromAgent message, Runnable handled) {
+    thread.execute(() -> {
+      core().received(link, message);
+      handled.run();
+    });
+  }
+
+  @Override
+  public void closed(Link link) {
+    thread.execute(() -> core().closed(link));
+  }
+
+  @Override
+  public void close() {
+    setting.cancel(false);
+    thread.close();
+    if (core != null) {
+      core.retire("this node is stopping");
+    }
+  }
+
+  private void applyOne(Entry entry) {
+    try {
+      core().apply(List.of(entry));
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("log entry " + entry.index() + " cannot be read", e);
+    }
+  }
+
+  private void step() {
+    if (setting.state() == Future.State.SUCCESS) {
+      core().step();
+      afterStep.accept(core());
+    }
+  }
+
+  private Core core() {
+    if (core == null) {
+      core = new Core(setting.join(), state.ledger());
+    }
+    return core;
+  }
+}

@@ -1,0 +1,112 @@
+package io.fenceline.log;
+
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+
+/** The one thread that owns a node's core. An exception from any task stops it for good. */
+final class CoreThread implements Executor, AutoCloseable {
+  private static final int OFFER_LIMIT = 100_000;
+  private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+  private final Runnable step;
+  private final Consumer<Throwable> onFatal;
+  private final Thread thread = Thread.ofPlatform().name("log-core").daemon().unstarted(this::run);
+  private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+  private volatile boolean running = true;
+  private long steppedNanos;
+
+  CoreThread(Runnable step, Consumer<Throwable> onFatal) {
+    this.step = step;
+    this.onFatal = onFatal;
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  /** For tasks whose number is already limited by their source. */
+  @Override
+  public void execute(Runnable task) {
+    if (running) {
+      tasks.add(task);
+    }
+  }
+
+  /** For tasks that outsiders cause. False if there is no room. */
+  boolean offer(Runnable task) {
+    return running && tasks.size() < OFFER_LIMIT && tasks.add(task);
+  }
+
+  /** Runs a task whose failure is the caller's to handle. */
+  <T> CompletableFuture<T> submit(Callable<T> task) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    execute(() -> {
+      try {
+        result.complete(task.call());
+      } catch (Exception e) {
+        result.completeExceptionally(e);
+      }
+    });
+    return result;
+  }
+
+  /** Waits for a submitted task, but not for a thread that has stopped. */
+  void await(CompletableFuture<?> result) {
+    while (!stopped.isDone()) {
+      try {
+        result.get(100, TimeUnit.MILLISECONDS);
+        return;
+      } catch (TimeoutException _) {
+        // Look again at whether the thread is alive.
+      } catch (ExecutionException | InterruptedException e) {
+        throw new CompletionException(e instanceof ExecutionException ? e.getCause() : e);
+      }
+    }
+    throw new IllegalStateException("the node has stopped");
+  }
+
+  /** Lets a long task on this thread keep feeds and leases moving. */
+  void stepIfDue() {
+    if (System.nanoTime() - steppedNanos >= STEP_NANOS) {
+      stepNow();
+    }
+  }
+
+  @Override
+  public void close() {
+    running = false;
+    stopped.join();
+  }
+
+  private void run() {
+    try {
+      while (running) {
+        Runnable task = tasks.poll(STEP_NANOS, TimeUnit.NANOSECONDS);
+        for (; task != null && running; task = tasks.poll()) {
+          task.run();
+          stepIfDue();
+        }
+        stepNow();
+      }
+      stopped.complete(null);
+    } catch (Throwable e) {
+      running = false;
+      stopped.complete(null);
+      onFatal.accept(e);
+    }
+  }
+
+  private void stepNow() {
+    step.run();
+    steppedNanos = System.nanoTime();
+  }
+}

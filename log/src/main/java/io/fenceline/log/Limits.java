@@ -1,0 +1,119 @@
+package io.fenceline.log;
+
+import com.google.common.base.Utf8;
+import io.fenceline.protocol.pb.ComponentInfo;
+import io.fenceline.protocol.pb.GrantItem;
+import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.Target;
+import java.util.List;
+
+/** The sizes that the log accepts, and the checks that need no state. */
+public final class Limits {
+  public static final int BATCH_ITEMS = 10_000;
+  public static final int TEXT_BYTES = 128;
+  public static final int SETTING_BYTES = 4_096;
+  public static final int SETTINGS = 100_000;
+  public static final int GRANTS = 2_000_000_000;
+  public static final int GRANTS_PER_PATIENT = 10_000;
+  public static final int APPS = 1_000_000;
+  public static final int TABLES = 100_000;
+  public static final int COMPONENTS_PER_TABLE = 10_000;
+
+  private Limits() {}
+
+  /**
+   * Checks a request's form. Messages quote no identifier, so they are safe to log.
+   *
+   * @throws IllegalArgumentException naming the item and the cause
+   */
+  public static void check(Request request) {
+    switch (request.getKindCase()) {
+      case GRANT -> {
+        List<GrantItem> items = request.getGrant().getItemsList();
+        targets(items.stream().map(GrantItem::getTarget).toList(), false);
+      }
+      case LOOKUP -> targets(request.getLookup().getTargetsList(), false);
+      case REVOKE -> {
+        targets(request.getRevoke().getTargetsList(), true);
+        text("the requester", request.getRevoke().getRequester());
+        if (!request.getRevoke().getIdempotencyKey().isEmpty()) {
+          text("the idempotency key", request.getRevoke().getIdempotencyKey());
+        }
+      }
+      case SETTING -> {
+        text("the setting's key", request.getSetting().getKey());
+        if (request.getSetting().getValueBytes().size() > SETTING_BYTES) {
+          throw new IllegalArgumentException("the setting is over " + SETTING_BYTES + " bytes");
+        }
+        if (request.getSetting().getValue().indexOf('\0') >= 0) {
+          throw new IllegalArgumentException("the setting holds a NUL character");
+        }
+      }
+      case SYNC -> {}
+      case KIND_NOT_SET -> throw new IllegalArgumentException("the request is empty");
+    }
+  }
+
+  /** Checks what a component says about itself. */
+  public static void check(ComponentInfo info) {
+    text("the component's name", info.getName());
+    text("the component's kind", info.getKind());
+    text("the component's owner", info.getOwner());
+    text("the component's enforcement", info.getEnforcement());
+  }
+
+  /** Checks one target; {@code wide} also allows a patient alone or an app alone. */
+  public static void check(Target target, boolean wide) {
+    boolean patient = !target.getPatient().isEmpty();
+    boolean app = !target.getApp().isEmpty();
+    if (wide && target.getScope().isEmpty()) {
+      if (patient == app) {
+        throw new IllegalArgumentException(
+            "give a patient, an app and a scope; or a patient alone; or an app alone");
+      }
+      text(patient ? "the patient" : "the app", patient ? target.getPatient() : target.getApp());
+      return;
+    }
+    text("the patient", target.getPatient());
+    text("the app", target.getApp());
+    text("the scope", target.getScope());
+  }
+
+  private static void targets(List<Target> targets, boolean wide) {
+    if (targets.isEmpty() || targets.size() > BATCH_ITEMS) {
+      throw new IllegalArgumentException(
+          "a request takes 1 to " + BATCH_ITEMS + " items, not " + targets.size());
+    }
+    for (int i = 0; i < targets.size(); i++) {
+      try {
+        check(targets.get(i), wide);
+      } catch (IllegalArgumentException e) {
+        throw targets.size() == 1
+            ? e
+            : new IllegalArgumentException("item " + (i + 1) + ": " + e.getMessage(), e);
+      }
+    }
+  }
+
+  private static void text(String what, String text) {
+    if (text.isEmpty()) {
+      throw new IllegalArgumentException(what + " is missing");
+    }
+    if (Utf8.encodedLength(text) > TEXT_BYTES) {
+      throw new IllegalArgumentException(what + " is over " + TEXT_BYTES + " bytes");
+    }
+    // "p1 " would be revoked with a complete receipt while "p1" stayed readable.
+    if (isSpace(text.charAt(0)) || isSpace(text.charAt(text.length() - 1))) {
+      throw new IllegalArgumentException(what + " starts or ends with white space");
+    }
+    for (int i = 0; i < text.length(); i++) {
+      if (Character.isISOControl(text.charAt(i))) {
+        throw new IllegalArgumentException(what + " holds a control character");
+      }
+    }
+  }
+
+  private static boolean isSpace(char c) {
+    return Character.isSpaceChar(c) || Character.getType(c) == Character.FORMAT;
+  }
+}

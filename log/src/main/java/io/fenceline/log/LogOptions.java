@@ -1,0 +1,25 @@
+package io.fenceline.log;
+
+import io.fenceline.base.LeaseTerms;
+import io.fenceline.raft.RaftOptions;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+
+/**
+ * How to run a log node.
+ *
+ * @param directory the node's working state, which it rebuilds at each start. It must be on the
+ *     same file system as the Raft directory, since snapshots are made of hard links.
+ * @param raft the node sets its {@code withdrawn} and {@code onFatal}
+ * @param agentAddress where to listen for agents, as {@code host:port}
+ * @param terms used only if this node founds the cluster
+ * @param onFatal told, once, why the node has stopped. The owner should then close it.
+ */
+public record LogOptions(
+    Path directory,
+    RaftOptions.Builder raft,
+    String agentAddress,
+    LeaseTerms terms,
+    MeterRegistry meters,
+    Consumer<Throwable> onFatal) {}

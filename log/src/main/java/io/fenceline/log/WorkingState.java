@@ -1,0 +1,135 @@
+package io.fenceline.log;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.fenceline.history.History;
+import io.fenceline.log.ledger.Cells;
+import io.fenceline.log.ledger.Ledger;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+
+/**
+ * A node's ledger and history on disk, and their snapshots. None of it outlives the process: each
+ * start begins empty, then loads the log's latest snapshot. The core thread makes every call.
+ */
+final class WorkingState implements AutoCloseable {
+  private static final String LEDGER = "ledger";
+  private static final String CELLS = "cells";
+  private static final String HISTORY = "history";
+
+  private final Path ledgerDirectory;
+  private final FileChannel lock;
+  private final History history;
+  private final ExecutorService saver =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("log-snapshot").factory());
+  private CompletableFuture<?> saving = CompletableFuture.completedFuture(null);
+  private RocksStore store;
+  private volatile Ledger ledger;
+
+  WorkingState(Path directory, String node, Consumer<Throwable> onFatal) throws IOException {
+    Files.createDirectories(directory);
+    lock =
+        FileChannel.open(
+            directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    if (lock.tryLock() == null) {
+      lock.close();
+      throw new IOException("another log node is running in " + directory);
+    }
+    ledgerDirectory = directory.resolve(LEDGER);
+    history = History.open(directory.resolve(HISTORY), node, onFatal);
+    emptyLedgerDirectory();
+    store = new RocksStore(ledgerDirectory);
+    ledger = openLedger(new Cells());
+  }
+
+  /** Any thread may call, but only to read the ledger's settings. */
+  Ledger ledger() {
+    return ledger;
+  }
+
+  History history() {
+    return history;
+  }
+
+  /**
+   * Copies the rows, then the cells, then the history, while entries go on being applied. Each part
+   * therefore holds at least what the one before it does, and the rows say where replay resumes.
+   */
+  CompletableFuture<Void> save(Path directory) {
+    RocksStore rows = store;
+    Cells cells = ledger.cells();
+    CompletableFuture<Void> saved =
+        CompletableFuture.runAsync(
+                () -> {
+                  rows.checkpoint(directory.resolve(LEDGER));
+                  write(cells, directory.resolve(CELLS));
+                },
+                saver)
+            .thenCompose(_ -> history.save(directory.resolve(HISTORY)));
+    saving = saved.exceptionally(_ -> null);
+    return saved;
+  }
+
+  void load(Path snapshot) throws IOException {
+    saving.join();
+    Cells cells;
+    try (InputStream in = new BufferedInputStream(Files.newInputStream(snapshot.resolve(CELLS)))) {
+      cells = Cells.readFrom(in);
+    }
+    store.close();
+    emptyLedgerDirectory();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(snapshot.resolve(LEDGER))) {
+      for (Path file : files) {
+        Path copy = ledgerDirectory.resolve(file.getFileName());
+        if (file.toString().endsWith(".sst")) {
+          Files.createLink(copy, file);
+        } else {
+          Files.copy(file, copy);
+        }
+      }
+    }
+    store = new RocksStore(ledgerDirectory);
+    history.load(snapshot.resolve(HISTORY));
+    ledger = openLedger(cells);
+  }
+
+  @Override
+  public void close() throws IOException {
+    saver.close();
+    history.close();
+    store.close();
+    lock.close();
+  }
+
+  private Ledger openLedger(Cells cells) {
+    return new Ledger(
+        store, cells, event -> history.append(List.of(event)), Ledger.Retention.DEFAULT);
+  }
+
+  private void emptyLedgerDirectory() throws IOException {
+    Files.createDirectories(ledgerDirectory);
+    MoreFiles.deleteDirectoryContents(ledgerDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+
+  private static void write(Cells cells, Path file) {
+    try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(file), 1 << 20)) {
+      cells.writeTo(out);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

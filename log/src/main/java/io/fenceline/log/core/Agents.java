@@ -1,0 +1,172 @@
+package io.fenceline.log.core;
+
+import io.fenceline.log.Limits;
+import io.fenceline.log.ledger.Ledger;
+import io.fenceline.log.ledger.Registry.TableKey;
+import io.fenceline.protocol.pb.AgentMessage;
+import io.fenceline.protocol.pb.Cause;
+import io.fenceline.protocol.pb.Departure;
+import io.fenceline.protocol.pb.FromAgent;
+import io.fenceline.protocol.pb.Hello;
+import io.fenceline.protocol.pb.Lease;
+import io.fenceline.protocol.pb.NodeState;
+import io.fenceline.protocol.pb.Refusal;
+import io.fenceline.protocol.pb.ToAgent;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+
+/** The agents that are connected to this node. */
+final class Agents {
+  private static final int LINK_VERSION = 1;
+  private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private static final class Session {
+    final Link link;
+    final TableKey table;
+    final int incarnation;
+    long announcedNanos;
+
+    Session(Link link, Hello hello, long nowNanos) {
+      this.link = link;
+      this.table = new TableKey(link.host(), hello.getGeneration());
+      this.incarnation = hello.getIncarnation();
+      this.announcedNanos = nowNanos - HEARTBEAT_NANOS;
+    }
+  }
+
+  private final Ledger ledger;
+  private final Consumer<AgentMessage> toLeader;
+  private final Feeder feeder;
+  private final Map<Link, Session> sessions = new LinkedHashMap<>();
+  private final Map<TableKey, Session> subscribed = new HashMap<>();
+
+  Agents(Ledger ledger, Consumer<AgentMessage> toLeader, long nowNanos) {
+    this.ledger = ledger;
+    this.toLeader = toLeader;
+    this.feeder = new Feeder(ledger, (link, reason) -> refuse(link, reason, true), nowNanos);
+  }
+
+  Feeder feeder() {
+    return feeder;
+  }
+
+  void received(Link link, FromAgent message, long nowNanos) {
+    Session session = sessions.get(link);
+    if (session == null) {
+      greet(link, message, nowNanos);
+      return;
+    }
+    switch (message.getKindCase()) {
+      case SUBSCRIBE -> {
+        subscribed.put(session.table, session);
+        feeder.subscribe(link, message.getSubscribe());
+        sendRoster(session.table);
+      }
+      case UNSUBSCRIBE -> unsubscribe(session);
+      case JOIN, AMEND, RENEW, REPORT -> forward(session, message);
+      case HELLO, KIND_NOT_SET -> refuse(link, "that message has no place here", false);
+    }
+  }
+
+  void closed(Link link) {
+    Session session = sessions.remove(link);
+    if (session != null) {
+      unsubscribe(session);
+    }
+  }
+
+  void closeAll() {
+    List.copyOf(sessions.keySet()).forEach(Link::close);
+  }
+
+  void sendRoster(TableKey table) {
+    Session session = subscribed.get(table);
+    if (session != null) {
+      session.link.send(ToAgent.newBuilder().setRoster(ledger.registry().roster(table)).build());
+    }
+  }
+
+  void sendLease(TableKey table, Lease lease) {
+    Session session = subscribed.get(table);
+    if (session != null && session.link.writable()) {
+      session.link.send(ToAgent.newBuilder().setLease(lease).build());
+    }
+  }
+
+  /**
+   * Tells agents how this node stands: all of them if that has changed, else those that are due.
+   *
+   * @param preferred whether the agent of a generation should take its feed from this node
+   */
+  void announce(NodeState state, boolean changed, LongPredicate preferred, long nowNanos) {
+    for (Session session : sessions.values()) {
+      if ((changed || nowNanos - session.announcedNanos >= HEARTBEAT_NANOS)
+          && session.link.writable()) {
+        session.announcedNanos = nowNanos;
+        NodeState.Builder own =
+            state.toBuilder().setPreferred(preferred.test(session.table.generation()));
+        session.link.send(ToAgent.newBuilder().setNodeState(own).build());
+      }
+    }
+  }
+
+  private void greet(Link link, FromAgent message, long nowNanos) {
+    Hello hello = message.getHello();
+    if (!message.hasHello() || hello.getIncarnation() <= 0) {
+      refuse(link, "a connection starts with a Hello that names an incarnation", false);
+    } else if (hello.getVersion() != LINK_VERSION) {
+      String versions = "the agent speaks link version %d, and this node version %d";
+      refuse(link, versions.formatted(hello.getVersion(), LINK_VERSION), false);
+    } else {
+      sessions.put(link, new Session(link, hello, nowNanos));
+    }
+  }
+
+  private void forward(Session session, FromAgent message) {
+    try {
+      message.getAmend().getEnrolList().forEach(enrolment -> Limits.check(enrolment.getInfo()));
+      message.getAmend().getDepartList().forEach(Agents::check);
+      message.getReport().getLaggardsList().forEach(laggard -> check(laggard.getCause()));
+    } catch (IllegalArgumentException e) {
+      refuse(session.link, String.valueOf(e.getMessage()), false);
+      return;
+    }
+    toLeader.accept(
+        AgentMessage.newBuilder()
+            .setHost(session.table.host())
+            .setGeneration(session.table.generation())
+            .setIncarnation(session.incarnation)
+            .setMessage(message)
+            .build());
+  }
+
+  private static void check(Departure departure) {
+    if (departure.getCause() == Cause.CAUSE_UNSPECIFIED) {
+      throw new IllegalArgumentException("a departure needs a cause");
+    }
+    check(departure.getCause());
+  }
+
+  private static void check(Cause cause) {
+    if (cause == Cause.UNRECOGNIZED) {
+      throw new IllegalArgumentException("the agent gave a cause that this node does not know");
+    }
+  }
+
+  private void unsubscribe(Session session) {
+    subscribed.remove(session.table, session);
+    feeder.unsubscribe(session.link);
+  }
+
+  private void refuse(Link link, String reason, boolean otherHistory) {
+    closed(link);
+    Refusal.Builder refusal = Refusal.newBuilder().setReason(reason).setOtherHistory(otherHistory);
+    link.send(ToAgent.newBuilder().setRefusal(refusal).build());
+    link.close();
+  }
+}

@@ -1,0 +1,72 @@
+package io.fenceline.log.core;
+
+import io.fenceline.protocol.pb.Call;
+import io.fenceline.protocol.pb.Rejection;
+import io.fenceline.protocol.pb.Reply;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Calls that this node's users are waiting on. Each gets exactly one reply. */
+final class Calls {
+  private static final int LIMIT = 20_000;
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** A new node has to copy a snapshot before it is added. */
+  private static final long MEMBERSHIP_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  private record Waiting(Consumer<Reply> reply, long deadlineNanos) {}
+
+  private final Map<Long, Waiting> waiting = new LinkedHashMap<>();
+  private long nextId;
+
+  /**
+   * The first id is random, so that a late reply to an earlier run of this node matches nothing.
+   */
+  Calls(long firstId) {
+    nextId = firstId;
+  }
+
+  static Reply rejected(Rejection.Kind kind, String reason) {
+    return Reply.newBuilder()
+        .setRejection(Rejection.newBuilder().setKind(kind).setReason(reason))
+        .build();
+  }
+
+  static Reply unavailable(String reason) {
+    return rejected(Rejection.Kind.KIND_UNAVAILABLE, reason);
+  }
+
+  boolean full() {
+    return waiting.size() >= LIMIT;
+  }
+
+  /** Returns the call with its id. */
+  Call add(Call call, Consumer<Reply> reply, long nowNanos) {
+    boolean membership = call.hasAddNode() || call.hasRemoveNode();
+    long timeoutNanos = membership ? MEMBERSHIP_TIMEOUT_NANOS : TIMEOUT_NANOS;
+    waiting.put(nextId, new Waiting(reply, nowNanos + timeoutNanos));
+    return call.toBuilder().setId(nextId++).build();
+  }
+
+  void complete(long id, Reply reply) {
+    Waiting call = waiting.remove(id);
+    if (call != null) {
+      call.reply().accept(reply);
+    }
+  }
+
+  void expire(long nowNanos) {
+    waiting.entrySet().stream()
+        .filter(entry -> nowNanos - entry.getValue().deadlineNanos() > 0)
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(id -> complete(id, unavailable("the leader did not answer in time")));
+  }
+
+  void failAll(String reason) {
+    List.copyOf(waiting.keySet()).forEach(id -> complete(id, unavailable(reason)));
+  }
+}

@@ -1,0 +1,350 @@
+package io.fenceline.log.core;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.fenceline.base.Clock;
+import io.fenceline.base.LeaseTerms;
+import io.fenceline.log.ledger.Ledger;
+import io.fenceline.log.ledger.Registry.TableKey;
+import io.fenceline.protocol.pb.AgentMessage;
+import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.Call;
+import io.fenceline.protocol.pb.ClusterStatus;
+import io.fenceline.protocol.pb.Founded;
+import io.fenceline.protocol.pb.FromAgent;
+import io.fenceline.protocol.pb.Lease;
+import io.fenceline.protocol.pb.LogEntry;
+import io.fenceline.protocol.pb.NodeState;
+import io.fenceline.protocol.pb.PeerMessage;
+import io.fenceline.protocol.pb.Rejection;
+import io.fenceline.protocol.pb.Renewals;
+import io.fenceline.protocol.pb.Reply;
+import io.fenceline.protocol.pb.TableRow;
+import io.fenceline.raft.Replica;
+import io.fenceline.raft.ReplicatedLog;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A log node's logic, with no thread, socket or file of its own, so that a simulator can run it.
+ * One thread makes every call, and calls {@link #step} after each run of them and every few
+ * milliseconds. Loading a snapshot makes a new core.
+ */
+public final class Core {
+  private static final long CHORES_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final int FORWARD_BATCH_BYTES = 256 << 10;
+
+  /**
+   * What a core runs in.
+   *
+   * @param terms used only if this node founds the cluster
+   * @param thread runs a task on the core's thread
+   */
+  public record Setting(
+      String node,
+      ReplicatedLog log,
+      Clock clock,
+      RandomGenerator random,
+      LeaseTerms terms,
+      MeterRegistry meters,
+      Executor thread) {}
+
+  private final Setting setting;
+  private final ReplicatedLog log;
+  private final Clock clock;
+  private final Ledger ledger;
+  private final Fleet fleet;
+  private final Agents agents;
+  private final Calls calls;
+  private final Stages stages;
+  private final long clockId;
+  private final List<AgentMessage> forLeader = new ArrayList<>();
+  private int forLeaderBytes;
+  private @Nullable Leader leader;
+  private String knownLeader = "";
+  private long knownTerm;
+  private long lastChoresNanos;
+
+  public Core(Setting setting, Ledger ledger) {
+    this.setting = setting;
+    this.log = setting.log();
+    this.clock = setting.clock();
+    this.ledger = ledger;
+    long nowNanos = clock.bootNanos();
+    fleet = new Fleet(ledger, nowNanos);
+    agents = new Agents(ledger, this::toLeader, nowNanos);
+    calls = new Calls(setting.random().nextLong());
+    stages = new Stages(clock, setting.meters());
+    clockId = setting.random().nextLong();
+    lastChoresNanos = nowNanos;
+  }
+
+  public void apply(List<Replica.Entry> entries) throws InvalidProtocolBufferException {
+    for (Replica.Entry entry : entries) {
+      Answer answer =
+          ledger.holds(entry.index())
+              ? null
+              : apply(entry.index(), LogEntry.parseFrom(entry.data()));
+      if (entry.proposal() instanceof Leader.Proposal proposal) {
+        proposal.appliedOrAbandoned().accept(answer);
+      }
+    }
+  }
+
+  public void abandoned(Object proposal) {
+    ((Leader.Proposal) proposal).appliedOrAbandoned().accept(null);
+  }
+
+  public void leading(long term) {
+    leader = new Leader(term, log, ledger, fleet, stages, clock.bootNanos());
+    if (!ledger.founded()) {
+      byte[] secret = new byte[32];
+      setting.random().nextBytes(secret);
+      leader.found(
+          Founded.newBuilder()
+              .setCluster(setting.random().nextLong() | 1)
+              .setLeaseMillis(setting.terms().leaseMillis())
+              .setSecret(ByteString.copyFrom(secret))
+              .build());
+    }
+  }
+
+  public void following() {
+    leader = null;
+  }
+
+  /** A message from another log node. */
+  public void received(String node, PeerMessage message) {
+    message.getFromAgentsList().forEach(this::fromAgent);
+    if (message.hasReply()) {
+      calls.complete(message.getReply().getId(), message.getReply());
+    }
+    if (message.hasCall()) {
+      long id = message.getCall().getId();
+      serve(
+          message.getCall(),
+          reply -> send(node, PeerMessage.newBuilder().setReply(reply.toBuilder().setId(id))));
+    }
+  }
+
+  public void received(Link link, FromAgent message) {
+    agents.received(link, message, clock.bootNanos());
+  }
+
+  public void closed(Link link) {
+    agents.closed(link);
+  }
+
+  /** Has the leader serve a call whose request has passed {@code Limits.check}. Replies once. */
+  public void call(Call call, Consumer<Reply> reply) {
+    long nowNanos = clock.bootNanos();
+    noticeLeader(nowNanos);
+    if (knownLeader.isEmpty()) {
+      reply.accept(Calls.unavailable("this node knows of no leader"));
+    } else if (calls.full()) {
+      reply.accept(Calls.rejected(Rejection.Kind.KIND_OVERLOADED, "too many requests are waiting"));
+    } else {
+      Call numbered = calls.add(call, reply, nowNanos);
+      long id = numbered.getId();
+      if (knownLeader.equals(setting.node())) {
+        serve(numbered, result -> calls.complete(id, result));
+      } else {
+        send(knownLeader, PeerMessage.newBuilder().setCall(numbered));
+      }
+    }
+  }
+
+  /** Sends what the calls since the last step have made due. */
+  public void step() {
+    long nowNanos = clock.bootNanos();
+    noticeLeader(nowNanos);
+    if (ledger.founded()) {
+      agents.feeder().step(nowNanos);
+    }
+    if (leader != null) {
+      leader.step(nowNanos);
+    }
+    forward();
+    if (nowNanos - lastChoresNanos >= CHORES_NANOS) {
+      lastChoresNanos = nowNanos;
+      calls.expire(nowNanos);
+      announce(false, nowNanos);
+    }
+  }
+
+  /** Lets go of agents and callers, who then try again. */
+  public void retire(String reason) {
+    agents.closeAll();
+    calls.failAll(reason);
+  }
+
+  /** The cluster as this node alone sees it. */
+  public ClusterStatus ownStatus() {
+    return StatusReport.of(log, ledger, fleet, clock.bootNanos()).build();
+  }
+
+  /** How long the oldest open receipt has been open. */
+  public long oldestOpenNanos() {
+    long nanos = stages.nanosOpen(ledger.firstOpen(), clock.bootNanos());
+    return ledger.firstOpen() > ledger.position() ? 0 : nanos;
+  }
+
+  private Answer apply(long index, LogEntry entry) {
+    long positionBefore = ledger.position();
+    TableRow evicted =
+        entry.hasEvictTable() ? ledger.registry().table(entry.getEvictTable()) : null;
+    Answer answer = ledger.apply(index, entry);
+    // Read after the entry was committed, and so after every lease in it was asked for.
+    long nowNanos = clock.bootNanos();
+    if (entry.hasRenewals()) {
+      renewed(entry.getRenewals(), nowNanos);
+    } else if (entry.hasRegistry()) {
+      rosterChanged(TableKey.of(entry.getRegistry()), nowNanos);
+    } else if (evicted != null) {
+      rosterChanged(TableKey.of(evicted), nowNanos);
+    } else if (entry.hasRequest()) {
+      agents.feeder().ledgerChanged();
+      if (ledger.position() > positionBefore) {
+        stages.applied(positionBefore + 1, nowNanos);
+      }
+    } else if (entry.hasSeals()) {
+      stages.forgetBefore(ledger.firstOpen());
+    }
+    return answer;
+  }
+
+  private void renewed(Renewals renewals, long nowNanos) {
+    for (int i = 0; i < renewals.getTablesCount(); i++) {
+      TableRow row = ledger.registry().table(renewals.getTables(i));
+      TableWatch table = row == null ? null : fleet.get(TableKey.of(row));
+      if (table != null && table.row().getIncarnation() == renewals.getIncarnations(i)) {
+        table.renewed(ledger.position(), nowNanos);
+        agents.sendLease(
+            TableKey.of(table.row()),
+            Lease.newBuilder()
+                .setIncarnation(renewals.getIncarnations(i))
+                .setRequest(renewals.getRequests(i))
+                .setPosition(ledger.position())
+                .setRosterVersion(table.row().getVersion())
+                .setClockId(clockId)
+                .setClockNanos(nowNanos)
+                .build());
+      }
+    }
+  }
+
+  private void rosterChanged(TableKey table, long nowNanos) {
+    fleet.refresh(table, nowNanos);
+    agents.sendRoster(table);
+  }
+
+  private void toLeader(AgentMessage message) {
+    if (knownLeader.equals(setting.node())) {
+      fromAgent(message);
+      return;
+    }
+    forLeader.add(message);
+    forLeaderBytes += message.getSerializedSize();
+    if (forLeaderBytes > FORWARD_BATCH_BYTES) {
+      forward();
+    }
+  }
+
+  private void forward() {
+    if (!forLeader.isEmpty() && !knownLeader.isEmpty()) {
+      send(knownLeader, PeerMessage.newBuilder().addAllFromAgents(forLeader));
+    }
+    forLeader.clear();
+    forLeaderBytes = 0;
+  }
+
+  private void fromAgent(AgentMessage from) {
+    FromAgent message = from.getMessage();
+    TableWatch table = fleet.get(TableKey.of(from));
+    if (message.hasReport() && table != null) {
+      table.reported(from.getIncarnation(), message.getReport());
+    } else if (message.hasRenew() && table != null && leader != null) {
+      leader.renew(table, from.getIncarnation(), message.getRenew());
+    } else if ((message.hasJoin() || message.hasAmend()) && leader != null && ledger.founded()) {
+      leader.amend(from);
+    }
+  }
+
+  private void serve(Call call, Consumer<Reply> reply) {
+    if (leader == null || !ledger.founded()) {
+      reply.accept(Calls.unavailable("the leader is changing"));
+      return;
+    }
+    switch (call.getKindCase()) {
+      case REQUEST -> leader.request(call.getRequest(), reply);
+      case STATUS ->
+          reply.accept(
+              Reply.newBuilder()
+                  .setStatus(ownStatus().toBuilder().setLeader(setting.node()))
+                  .build());
+      case PROGRESS ->
+          reply.accept(
+              Reply.newBuilder()
+                  .setProgress(leader.sealer().progress(call.getProgress(), clock.bootNanos()))
+                  .build());
+      case ADD_NODE ->
+          whenDone(log.addNode(call.getAddNode().getName(), call.getAddNode().getAddress()), reply);
+      case REMOVE_NODE -> whenDone(log.removeNode(call.getRemoveNode()), reply);
+      case KIND_NOT_SET ->
+          reply.accept(Calls.rejected(Rejection.Kind.KIND_INVALID, "the call is of no known kind"));
+    }
+  }
+
+  private void whenDone(CompletableFuture<Void> change, Consumer<Reply> reply) {
+    var _ =
+        change.whenCompleteAsync(
+            (_, failure) ->
+                reply.accept(
+                    failure == null
+                        ? Reply.newBuilder().setDone(true).build()
+                        : Calls.unavailable(String.valueOf(failure.getMessage()))),
+            setting.thread());
+  }
+
+  /** Callers and agents hear of a new leader at once, instead of waiting for a timeout. */
+  private void noticeLeader(long nowNanos) {
+    String current = log.leader().orElse("");
+    if (current.equals(setting.node()) && leader == null) {
+      current = "";
+    }
+    long term = log.term();
+    if (!current.equals(knownLeader) || term != knownTerm) {
+      knownLeader = current;
+      knownTerm = term;
+      calls.failAll("the leader changed");
+      announce(true, nowNanos);
+    }
+  }
+
+  private void announce(boolean changed, long nowNanos) {
+    if (ledger.founded()) {
+      NodeState state =
+          NodeState.newBuilder()
+              .setNode(setting.node())
+              .setCluster(ledger.cluster())
+              .setLeaseMillis(ledger.terms().leaseMillis())
+              .setPosition(ledger.position())
+              .setInTouch(!knownLeader.isEmpty())
+              .setTerm(knownTerm)
+              .build();
+      var preferred = Placement.on(setting.node(), knownLeader, log.nodes(), fleet.all().size());
+      agents.announce(state, changed, preferred, nowNanos);
+    }
+  }
+
+  private void send(String node, PeerMessage.Builder message) {
+    log.send(node, message.setVersion(Ledger.FORMAT_VERSION).build().toByteArray());
+  }
+}

@@ -1,0 +1,65 @@
+package io.fenceline.log.core;
+
+import io.fenceline.log.ledger.Ledger;
+import io.fenceline.log.ledger.Registry.TableKey;
+import io.fenceline.protocol.pb.TableRow;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A watch on each table of the registry. Every replica keeps one, so a new leader has it. */
+final class Fleet {
+  /** Long enough that no cut-off worth riding out makes a whole fleet enrol again. */
+  private static final long EVICT_AFTER_NANOS = TimeUnit.HOURS.toNanos(1);
+
+  private final Ledger ledger;
+  private final Map<TableKey, TableWatch> watches = new LinkedHashMap<>();
+
+  Fleet(Ledger ledger, long nowNanos) {
+    this.ledger = ledger;
+    ledger.registry().tables().forEach(table -> refresh(TableKey.of(table), nowNanos));
+  }
+
+  Collection<TableWatch> all() {
+    return watches.values();
+  }
+
+  @Nullable TableWatch get(TableKey key) {
+    return watches.get(key);
+  }
+
+  /** Follows a change of the registry. */
+  void refresh(TableKey key, long nowNanos) {
+    TableRow row = ledger.registry().table(key);
+    TableWatch watch = watches.get(key);
+    if (row == null) {
+      watches.remove(key);
+    } else if (watch == null) {
+      watches.put(key, new TableWatch(row, ledger.terms().fenceWaitNanos(), nowNanos));
+    } else {
+      watch.changed(row);
+    }
+  }
+
+  /** Tables with no lease left that have been silent for long, or that their host has replaced. */
+  List<TableWatch> evictable(long nowNanos) {
+    Map<String, TableWatch> newest = new HashMap<>();
+    watches.values().forEach(watch -> newest.put(watch.row().getHost(), watch));
+    List<TableWatch> evictable = new ArrayList<>();
+    for (TableWatch watch : watches.values()) {
+      if (watch.lapsed(nowNanos)
+          && (watch.nanosSinceRenewal(nowNanos) > EVICT_AFTER_NANOS
+              || newest
+                  .getOrDefault(watch.row().getHost(), watch)
+                  .joinedAfterLastRenewalOf(watch))) {
+        evictable.add(watch);
+      }
+    }
+    return evictable;
+  }
+}

@@ -1,0 +1,226 @@
+package io.fenceline.log.core;
+
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import io.fenceline.log.ledger.Ledger;
+import io.fenceline.log.ledger.Registry.TableKey;
+import io.fenceline.protocol.pb.AgentMessage;
+import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.Founded;
+import io.fenceline.protocol.pb.LogEntry;
+import io.fenceline.protocol.pb.OrderedRequest;
+import io.fenceline.protocol.pb.Rejection;
+import io.fenceline.protocol.pb.Renew;
+import io.fenceline.protocol.pb.Renewals;
+import io.fenceline.protocol.pb.Reply;
+import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.Seal;
+import io.fenceline.protocol.pb.Sealed;
+import io.fenceline.raft.ReplicatedLog;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that goes into the log, for one term. One thread stamps and proposes all entries, so
+ * any renewal that precedes a revoke in the log was asked for before the revoke's stamp.
+ */
+final class Leader {
+  /**
+   * Work in flight, in items, above which revokes are refused. It bounds how long a renewal can
+   * wait behind them. Grants and queries are refused earlier, which leaves revokes the rest.
+   */
+  private static final int REVOKE_ROOM = 60_000;
+
+  private static final int OTHER_ROOM = 30_000;
+
+  /** What an entry costs beside its items. */
+  private static final int ENTRY_WEIGHT = 10;
+
+  private static final long RENEWAL_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long ALLOWED_LAG_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long EVICTION_SPACING_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** What to do once an entry's fate on this node is known. */
+  record Proposal(Consumer<@Nullable Answer> appliedOrAbandoned) {}
+
+  private record Sample(long position, long nanos) {}
+
+  private record Asked(int incarnation, long request) {}
+
+  private final long term;
+  private final ReplicatedLog log;
+  private final Ledger ledger;
+  private final Fleet fleet;
+  private final Sealer sealer;
+  private final Stages stages;
+  private final RangeSet<Long> sealing = TreeRangeSet.create();
+  private final Map<TableWatch, Asked> renewals = new LinkedHashMap<>();
+  private final Set<TableKey> amending = new HashSet<>();
+  private final Deque<Sample> samples = new ArrayDeque<>();
+  private long positionDueAtAgents;
+  private int weightInFlight;
+  private long lastRenewalsNanos;
+  private long lastEvictionNanos;
+
+  Leader(long term, ReplicatedLog log, Ledger ledger, Fleet fleet, Stages stages, long nowNanos) {
+    this.term = term;
+    this.log = log;
+    this.ledger = ledger;
+    this.fleet = fleet;
+    this.sealer = new Sealer(ledger, fleet);
+    this.stages = stages;
+    this.lastRenewalsNanos = nowNanos - RENEWAL_SPACING_NANOS;
+    this.lastEvictionNanos = nowNanos;
+  }
+
+  Sealer sealer() {
+    return sealer;
+  }
+
+  void found(Founded founded) {
+    propose(
+        LogEntry.newBuilder().setFound(founded),
+        answer -> {
+          if (answer == null && log.term() == term) {
+            found(founded);
+          }
+        });
+  }
+
+  void request(Request request, Consumer<Reply> reply) {
+    int weight = ENTRY_WEIGHT + items(request);
+    if (weightInFlight + weight > (request.hasRevoke() ? REVOKE_ROOM : OTHER_ROOM)) {
+      stages.overloaded();
+      reply.accept(Calls.rejected(Rejection.Kind.KIND_OVERLOADED, "the log is at its capacity"));
+      return;
+    }
+    weightInFlight += weight;
+    Runnable committed = stages.startCommit(request);
+    propose(
+        LogEntry.newBuilder()
+            .setRequest(OrderedRequest.newBuilder().setRequest(request).setOrdered(log.now())),
+        answer -> {
+          weightInFlight -= weight;
+          if (answer == null) {
+            reply.accept(Calls.unavailable("the leader lost its majority"));
+          } else {
+            committed.run();
+            reply.accept(Reply.newBuilder().setAnswer(answer).build());
+          }
+        });
+  }
+
+  /** A Join or an Amend. The agent sends it again if nothing comes of it. */
+  void amend(AgentMessage message) {
+    TableKey table = TableKey.of(message);
+    if (amending.add(table)) {
+      propose(LogEntry.newBuilder().setRegistry(message), _ -> amending.remove(table));
+    }
+  }
+
+  /** An agent that can send but not hear falls behind, is turned down, and so gets fenced. */
+  void renew(TableWatch table, int incarnation, Renew renew) {
+    if (incarnation != table.row().getIncarnation()) {
+      return;
+    }
+    if (ledger.recent().contradicts(renew.getPosition(), renew.getDigest())) {
+      table.trouble("its table holds another history");
+    } else if (renew.getPosition() < positionDueAtAgents) {
+      table.trouble("its table is more than a second behind the log");
+    } else {
+      table.trouble(renew.getTrouble());
+      renewals.put(table, new Asked(incarnation, renew.getRequest()));
+    }
+  }
+
+  void step(long nowNanos) {
+    seal(nowNanos);
+    if (nowNanos - lastRenewalsNanos >= RENEWAL_SPACING_NANOS) {
+      lastRenewalsNanos = nowNanos;
+      samplePosition(nowNanos);
+      proposeRenewals();
+    }
+    if (nowNanos - lastEvictionNanos >= EVICTION_SPACING_NANOS) {
+      lastEvictionNanos = nowNanos;
+      evict(nowNanos);
+    }
+  }
+
+  private void seal(long nowNanos) {
+    RangeSet<Long> candidates = ledger.open();
+    candidates.removeAll(sealing);
+    List<Seal> seals = candidates.isEmpty() ? List.of() : sealer.seal(candidates, nowNanos);
+    if (seals.isEmpty()) {
+      return;
+    }
+    var ranges = seals.stream().map(s -> Ledger.positions(s.getFirst(), s.getLast())).toList();
+    sealing.addAll(ranges);
+    Runnable committed = stages.startSeal(seals);
+    // The time is read after the facts, so they were all true by then.
+    propose(
+        LogEntry.newBuilder().setSeals(Sealed.newBuilder().addAllSeals(seals).setAt(log.now())),
+        answer -> {
+          sealing.removeAll(ranges);
+          if (answer != null) {
+            committed.run();
+          }
+        });
+  }
+
+  private void samplePosition(long nowNanos) {
+    samples.addLast(new Sample(ledger.position(), nowNanos));
+    while (nowNanos - samples.getFirst().nanos() > ALLOWED_LAG_NANOS) {
+      positionDueAtAgents = samples.removeFirst().position();
+    }
+  }
+
+  private void proposeRenewals() {
+    if (renewals.isEmpty()) {
+      return;
+    }
+    Renewals.Builder batch = Renewals.newBuilder();
+    renewals.forEach((table, asked) -> {
+      table.renewalProposed();
+      batch.addTables(table.row().getNumber());
+      batch.addIncarnations(asked.incarnation()).addRequests(asked.request());
+    });
+    List<TableWatch> tables = List.copyOf(renewals.keySet());
+    renewals.clear();
+    propose(
+        LogEntry.newBuilder().setRenewals(batch), _ -> tables.forEach(TableWatch::renewalSettled));
+  }
+
+  /**
+   * No renewal of an evictable table is on its way into the log, and one that comes after the
+   * eviction finds no table. So no lease outlives the eviction.
+   */
+  private void evict(long nowNanos) {
+    for (TableWatch table : fleet.evictable(nowNanos)) {
+      TableKey key = TableKey.of(table.row());
+      if (amending.add(key)) {
+        propose(
+            LogEntry.newBuilder().setEvictTable(table.row().getNumber()),
+            _ -> amending.remove(key));
+      }
+    }
+  }
+
+  private void propose(LogEntry.Builder entry, Consumer<@Nullable Answer> then) {
+    byte[] bytes = entry.setVersion(Ledger.FORMAT_VERSION).build().toByteArray();
+    log.propose(term, bytes, new Proposal(then));
+  }
+
+  private static int items(Request request) {
+    return request.getGrant().getItemsCount()
+        + request.getRevoke().getTargetsCount()
+        + request.getLookup().getTargetsCount();
+  }
+}

@@ -1,0 +1,109 @@
+package io.fenceline.log.core;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import io.fenceline.log.ledger.Ledger;
+import io.fenceline.protocol.pb.DepartedRow;
+import io.fenceline.protocol.pb.Departure;
+import io.fenceline.protocol.pb.Fenced;
+import io.fenceline.protocol.pb.Laggard;
+import io.fenceline.protocol.pb.Progress;
+import io.fenceline.protocol.pb.Seal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
+/**
+ * Works out which revokes have no component left pending. All that it relies on stays true once it
+ * is true, so a seal is right however late it commits, and whichever leader proposed it.
+ */
+final class Sealer {
+  /** Keeps one log entry small when thousands of tables expire together. */
+  private static final int EXCEPTIONS_PER_ENTRY = 100_000;
+
+  private final Ledger ledger;
+  private final Fleet fleet;
+
+  Sealer(Ledger ledger, Fleet fleet) {
+    this.ledger = ledger;
+    this.fleet = fleet;
+  }
+
+  /** Seals for those of the candidates that are complete. It consumes the set. */
+  List<Seal> seal(RangeSet<Long> candidates, long nowNanos) {
+    long first = candidates.span().lowerEndpoint();
+    long through = ledger.position();
+    NavigableSet<Long> cuts = new TreeSet<>();
+    for (TableWatch table : fleet.all()) {
+      long expired = table.expiredThrough(nowNanos);
+      through = Math.min(through, Math.max(table.accountedThrough(), expired));
+      if (through < first) {
+        return List.of();
+      }
+      if (through > table.reportedThrough()) {
+        cuts.add(table.reportedThrough() + 1);
+      }
+      for (Laggard laggard : table.laggards()) {
+        for (long held : laggard.getHeldList()) {
+          if (held > expired) {
+            candidates.remove(Ledger.positions(held, held));
+          } else {
+            cuts.add(held);
+            cuts.add(held + 1);
+          }
+        }
+      }
+    }
+    candidates.remove(Range.atLeast(through + 1));
+    return seals(candidates, cuts);
+  }
+
+  Progress progress(long position, long nowNanos) {
+    Progress.Builder progress = Progress.newBuilder().setEvent(ledger.event());
+    if (!ledger.open().contains(position)) {
+      return progress.setSealed(position <= ledger.position()).build();
+    }
+    for (TableWatch table : fleet.all()) {
+      table.explain(position, position <= table.expiredThrough(nowNanos), progress);
+    }
+    Seal.Builder departures = Seal.newBuilder().setFirst(position).setLast(position);
+    explainDepartures(departures);
+    departures.getFencedList().forEach(f -> progress.putComponents(f.getComponent(), f.getCause()));
+    return progress.build();
+  }
+
+  /** One seal for each run of complete revokes, with a new run starting at each cut. */
+  private List<Seal> seals(RangeSet<Long> complete, NavigableSet<Long> cuts) {
+    List<Seal> seals = new ArrayList<>();
+    int exceptions = 0;
+    for (Range<Long> range : complete.asRanges()) {
+      long first = range.lowerEndpoint();
+      while (first < range.upperEndpoint() && exceptions < EXCEPTIONS_PER_ENTRY) {
+        Long cut = cuts.higher(first);
+        long end = cut == null ? range.upperEndpoint() : Math.min(cut, range.upperEndpoint());
+        Seal.Builder seal = Seal.newBuilder().setFirst(first).setLast(end - 1);
+        fleet.all().forEach(table -> table.explain(seal));
+        explainDepartures(seal);
+        exceptions += 1 + seal.getFencedCount() + seal.getExpiredTablesCount();
+        seals.add(seal.build());
+        first = end;
+      }
+    }
+    return seals;
+  }
+
+  private void explainDepartures(Seal.Builder seal) {
+    for (DepartedRow row : ledger.registry().departed()) {
+      Departure departure = row.getDeparture();
+      if (row.getLeftAt() >= seal.getFirst()
+          && departure.getAcknowledgedThrough() < Math.min(row.getLeftAt(), seal.getLast())) {
+        seal.addFenced(
+            Fenced.newBuilder()
+                .setComponent(departure.getComponent())
+                .setAfter(TableWatch.after(seal, departure.getAcknowledgedThrough()))
+                .setCause(departure.getCause()));
+      }
+    }
+  }
+}

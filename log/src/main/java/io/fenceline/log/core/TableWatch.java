@@ -1,0 +1,220 @@
+package io.fenceline.log.core;
+
+import io.fenceline.protocol.pb.Cause;
+import io.fenceline.protocol.pb.Fenced;
+import io.fenceline.protocol.pb.Laggard;
+import io.fenceline.protocol.pb.MemberRow;
+import io.fenceline.protocol.pb.Progress;
+import io.fenceline.protocol.pb.Report;
+import io.fenceline.protocol.pb.Seal;
+import io.fenceline.protocol.pb.TableRow;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * What this node knows about one table that the ledger does not hold: when it saw each renewal, and
+ * the agent's latest report. Losing it only delays receipts.
+ */
+final class TableWatch {
+  private record Renewal(long position, long seenNanos) {}
+
+  private final long fenceWaitNanos;
+  private final long firstSeenNanos;
+  private final Deque<Renewal> unexpired = new ArrayDeque<>();
+  private long lastRenewalNanos;
+  private int renewalsInFlight;
+  private TableRow row;
+  private Report report = Report.getDefaultInstance();
+  private int reportIncarnation;
+  private List<Laggard> laggards = List.of();
+  private long accountedThrough;
+  private String trouble = "";
+
+  /** Counts from now, as if the table had renewed just before every revoke that is still open. */
+  TableWatch(TableRow row, long fenceWaitNanos, long nowNanos) {
+    this.row = row;
+    this.fenceWaitNanos = fenceWaitNanos;
+    this.firstSeenNanos = nowNanos;
+    renewed(0, nowNanos);
+    derive();
+  }
+
+  TableRow row() {
+    return row;
+  }
+
+  void changed(TableRow next) {
+    row = next;
+    derive();
+  }
+
+  /** A renewal has been applied, after the revoke at this position. */
+  void renewed(long position, long nowNanos) {
+    unexpired.addLast(new Renewal(position, nowNanos));
+    lastRenewalNanos = nowNanos;
+    dropExpired(nowNanos);
+  }
+
+  void renewalProposed() {
+    renewalsInFlight++;
+  }
+
+  void renewalSettled() {
+    renewalsInFlight--;
+  }
+
+  /** Every lease that lacks a revoke up to here has run out. */
+  long expiredThrough(long nowNanos) {
+    dropExpired(nowNanos);
+    return unexpired.isEmpty() ? Long.MAX_VALUE : unexpired.getFirst().position();
+  }
+
+  long nanosSinceRenewal(long nowNanos) {
+    return nowNanos - lastRenewalNanos;
+  }
+
+  /** No lease of it is left, and this node has none on its way into the log. */
+  boolean lapsed(long nowNanos) {
+    return expiredThrough(nowNanos) == Long.MAX_VALUE && renewalsInFlight == 0;
+  }
+
+  boolean joinedAfterLastRenewalOf(TableWatch other) {
+    return firstSeenNanos - other.lastRenewalNanos > 0;
+  }
+
+  /**
+   * Takes a report if it is the newest. One from a roster that this node has not applied yet is
+   * dropped: it may be silent about a component that has departed without acknowledging.
+   */
+  void reported(int incarnation, Report next) {
+    if (incarnation == row.getIncarnation()
+        && next.getRosterVersion() <= row.getVersion()
+        && (incarnation != reportIncarnation || next.getSequence() > report.getSequence())) {
+      report = next;
+      reportIncarnation = incarnation;
+      derive();
+    }
+  }
+
+  long reportedThrough() {
+    return report.getThrough();
+  }
+
+  /** Up to here every member has acknowledged or is fenced, but for the laggards' held revokes. */
+  long accountedThrough() {
+    return accountedThrough;
+  }
+
+  /** The members that have not simply acknowledged all that the report covers. */
+  List<Laggard> laggards() {
+    return laggards;
+  }
+
+  /**
+   * Adds this table's exceptions to a seal. Whatever is still pending is put down as lease expired,
+   * so each of the seal's revokes must be accounted for or expired. The seal must not straddle
+   * {@link #reportedThrough}, and a held revoke must be alone in its seal.
+   */
+  void explain(Seal.Builder seal) {
+    if (seal.getLast() > report.getThrough()) {
+      if (seal.getLast() > accountedThrough) {
+        seal.addExpiredTables(row.getNumber());
+      }
+      return;
+    }
+    for (Laggard laggard : laggards) {
+      boolean held = laggard.getHeldList().contains(seal.getFirst());
+      if (held || laggard.getAcknowledgedThrough() < seal.getLast()) {
+        seal.addFenced(
+            Fenced.newBuilder()
+                .setComponent(laggard.getComponent())
+                .setAfter(held ? 0 : after(seal, laggard.getAcknowledgedThrough()))
+                .setCause(cause(laggard, held, Cause.CAUSE_LEASE_EXPIRED)));
+      }
+    }
+  }
+
+  /** Adds where this table's members stand on one open revoke. */
+  void explain(long position, boolean expired, Progress.Builder progress) {
+    if (position > report.getThrough()) {
+      if (expired) {
+        progress.addExpiredTables(row.getNumber());
+      } else {
+        progress.addPendingTables(row.getNumber());
+      }
+      return;
+    }
+    Cause otherwise = expired ? Cause.CAUSE_LEASE_EXPIRED : Cause.CAUSE_UNSPECIFIED;
+    for (Laggard laggard : laggards) {
+      boolean held = laggard.getHeldList().contains(position);
+      if (held || laggard.getAcknowledgedThrough() < position) {
+        progress.putComponents(laggard.getComponent(), cause(laggard, held, otherwise));
+      }
+    }
+  }
+
+  private static Cause cause(Laggard laggard, boolean held, Cause ifPending) {
+    return held || pending(laggard) ? ifPending : laggard.getCause();
+  }
+
+  /** Zero wherever it means the same, so that a long pause makes identical, compressible seals. */
+  static long after(Seal.Builder seal, long acknowledgedThrough) {
+    return acknowledgedThrough < seal.getFirst() ? 0 : acknowledgedThrough;
+  }
+
+  String trouble() {
+    return trouble;
+  }
+
+  void trouble(String text) {
+    trouble = text;
+  }
+
+  private void dropExpired(long nowNanos) {
+    while (!unexpired.isEmpty() && nowNanos - unexpired.getFirst().seenNanos() >= fenceWaitNanos) {
+      unexpired.removeFirst();
+    }
+  }
+
+  /** An agent speaks only for its own members, and only for those that it knew of. */
+  private void derive() {
+    laggards = new ArrayList<>();
+    if (report.getLaggardsCount() > 0) {
+      Set<Integer> known =
+          row.getMembersList().stream()
+              .filter(member -> member.getJoinedVersion() <= report.getRosterVersion())
+              .map(member -> member.getMember().getComponent())
+              .collect(Collectors.toSet());
+      report.getLaggardsList().stream()
+          .filter(laggard -> known.contains(laggard.getComponent()))
+          .forEach(laggards::add);
+    }
+    long firstJoinedAt = Long.MAX_VALUE;
+    for (MemberRow member : row.getMembersList()) {
+      firstJoinedAt = Math.min(firstJoinedAt, member.getMember().getJoinedAt());
+      if (member.getJoinedVersion() > report.getRosterVersion()) {
+        laggards.add(
+            Laggard.newBuilder()
+                .setComponent(member.getMember().getComponent())
+                .setAcknowledgedThrough(member.getMember().getJoinedAt())
+                .build());
+      }
+    }
+    long through = report.getThrough();
+    for (Laggard laggard : laggards) {
+      if (pending(laggard)) {
+        through = Math.min(through, laggard.getAcknowledgedThrough());
+      }
+    }
+    // Revokes from before the first member joined list nobody from this table.
+    accountedThrough = Math.max(through, firstJoinedAt);
+  }
+
+  private static boolean pending(Laggard laggard) {
+    return laggard.getCause() == Cause.CAUSE_UNSPECIFIED;
+  }
+}

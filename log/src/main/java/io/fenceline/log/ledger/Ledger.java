@@ -1,0 +1,282 @@
+package io.fenceline.log.ledger;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import io.fenceline.base.LeaseTerms;
+import io.fenceline.log.Limits;
+import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.Event;
+import io.fenceline.protocol.pb.Founded;
+import io.fenceline.protocol.pb.HeadRow;
+import io.fenceline.protocol.pb.LogEntry;
+import io.fenceline.protocol.pb.Moment;
+import io.fenceline.protocol.pb.OrderedRequest;
+import io.fenceline.protocol.pb.Rejection;
+import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.RevokeRequest;
+import io.fenceline.protocol.pb.Revoked;
+import io.fenceline.protocol.pb.RevokedItem;
+import io.fenceline.protocol.pb.Seal;
+import io.fenceline.protocol.pb.Sealed;
+import io.fenceline.protocol.pb.SettingRequest;
+import io.fenceline.protocol.pb.TableRow;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+
+/**
+ * The replicated state: a function of the log's entries and nothing else, so it reads no clock.
+ *
+ * <p>Each entry's rows are written as one, with the entry's index. The store is therefore whole at
+ * every moment, a snapshot can copy it while entries are applied, and entries that such a copy
+ * already holds are skipped when the log is replayed over it.
+ */
+public final class Ledger {
+  /** Of the log's entries, the stored rows and the messages between log nodes. */
+  public static final int FORMAT_VERSION = 1;
+
+  /**
+   * How much is remembered.
+   *
+   * @param recentRevokes how far back an agent can resume without being sent the whole table
+   * @param idempotencyKeys a key outlives at least this many later ones; the same on every node
+   */
+  public record Retention(int recentRevokes, long idempotencyKeys) {
+    public static final Retention DEFAULT = new Retention(1 << 21, 20_000_000);
+  }
+
+  private final Rows rows;
+  private final HeadRow.Builder head = HeadRow.newBuilder().setVersion(FORMAT_VERSION);
+  private final Consumer<Event> history;
+  private final Cells cells;
+  private final RecentRevokes recent;
+  private final Apps apps;
+  private final Grants grants;
+  private final IdempotencyKeys keys;
+  private final Registry registry;
+  private final RangeSet<Long> open = TreeRangeSet.create();
+  private final Map<String, String> settings = new ConcurrentHashMap<>();
+
+  /**
+   * Opens the state that a store holds.
+   *
+   * @param cells copied no earlier than the store was
+   * @param history gets each event before the store holds its entry
+   */
+  public Ledger(Store store, Cells cells, Consumer<Event> history, Retention retention) {
+    this.rows = new Rows(store);
+    this.history = history;
+    this.cells = cells;
+    rows.scan(Rows.HEAD, HeadRow.parser(), head::mergeFrom);
+    checkVersion("the snapshot", head.getVersion());
+    for (int i = 0; i < head.getOpenCount(); i += 2) {
+      open.add(positions(head.getOpen(i), head.getOpen(i + 1)));
+    }
+    rows.scan(Rows.SETTING, SettingRequest.parser(), s -> settings.put(s.getKey(), s.getValue()));
+    recent = new RecentRevokes(retention.recentRevokes(), head.getPosition(), head.getDigest());
+    apps = new Apps(rows);
+    grants = new Grants(rows, head, apps, cells, recent);
+    keys = new IdempotencyKeys(rows, head, retention.idempotencyKeys());
+    registry = new Registry(rows, head, this::emit);
+  }
+
+  /** The positions from first to last, in the half-open form that lets neighbours merge. */
+  public static Range<Long> positions(long first, long last) {
+    return Range.closedOpen(first, last + 1);
+  }
+
+  /** Refuses data of another release. */
+  public static void checkVersion(String what, int version) {
+    if (version != FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "%s has format version %d, and this release reads version %d"
+              .formatted(what, version, FORMAT_VERSION));
+    }
+  }
+
+  /** Whether the state already holds the entry with this index. */
+  public boolean holds(long index) {
+    return index <= head.getAppliedIndex();
+  }
+
+  /** Applies a committed entry. Only a request's answer says anything. */
+  public Answer apply(long index, LogEntry entry) {
+    checkVersion("a log entry", entry.getVersion());
+    Answer.Builder answer = Answer.newBuilder();
+    switch (entry.getKindCase()) {
+      case FOUND -> found(entry.getFound());
+      case REQUEST -> request(entry.getRequest(), answer);
+      case REGISTRY -> registry.apply(entry.getRegistry());
+      case SEALS -> seal(entry.getSeals());
+      case EVICT_TABLE -> {
+        TableRow table = registry.table(entry.getEvictTable());
+        if (table != null) {
+          registry.evict(table);
+        }
+      }
+      // A renewal's whole effect is its place in the order.
+      case RENEWALS -> {
+        return answer.build();
+      }
+      case KIND_NOT_SET -> throw new IllegalStateException("a log entry is of an unknown kind");
+    }
+    commit(index);
+    return answer.setEvent(head.getEvent()).build();
+  }
+
+  public boolean founded() {
+    return head.hasFounded();
+  }
+
+  public long cluster() {
+    return head.getFounded().getCluster();
+  }
+
+  /** Only once {@link #founded}. */
+  public LeaseTerms terms() {
+    return new LeaseTerms(head.getFounded().getLeaseMillis());
+  }
+
+  public long position() {
+    return head.getPosition();
+  }
+
+  public long event() {
+    return head.getEvent();
+  }
+
+  public int grantCount() {
+    return head.getGrantCount();
+  }
+
+  /** A copy of the positions that are not sealed. */
+  public RangeSet<Long> open() {
+    return TreeRangeSet.create(open);
+  }
+
+  /** The lowest position that is not sealed, or the next one. */
+  public long firstOpen() {
+    return open.isEmpty() ? position() + 1 : open.span().lowerEndpoint();
+  }
+
+  public long openCount() {
+    return open.asRanges().stream().mapToLong(r -> r.upperEndpoint() - r.lowerEndpoint()).sum();
+  }
+
+  public Cells cells() {
+    return cells;
+  }
+
+  public RecentRevokes recent() {
+    return recent;
+  }
+
+  public Apps apps() {
+    return apps;
+  }
+
+  public Registry registry() {
+    return registry;
+  }
+
+  /** A live view that any thread may read. */
+  public Map<String, String> settings() {
+    return Collections.unmodifiableMap(settings);
+  }
+
+  private void found(Founded founded) {
+    if (!founded()) {
+      head.setFounded(founded);
+      emit(Event.newBuilder().setFounded(founded));
+    }
+  }
+
+  private void request(OrderedRequest ordered, Answer.Builder answer) {
+    Request request = ordered.getRequest();
+    try {
+      switch (request.getKindCase()) {
+        case GRANT -> answer.addAllGrants(grants.grant(request.getGrant().getItemsList()));
+        case LOOKUP -> answer.addAllGrants(grants.lookup(request.getLookup().getTargetsList()));
+        case REVOKE -> revoke(request.getRevoke(), ordered.getOrdered(), answer);
+        case SETTING -> set(request.getSetting());
+        case SYNC -> {}
+        case KIND_NOT_SET -> throw new IllegalStateException("a request is of an unknown kind");
+      }
+    } catch (Rejected e) {
+      answer.setRejection(e.rejection());
+    }
+  }
+
+  private void revoke(RevokeRequest request, Moment accepted, Answer.Builder answer)
+      throws Rejected {
+    OptionalLong earlier = keys.earlier(request);
+    if (earlier.isPresent()) {
+      answer.setFirstPosition(earlier.getAsLong()).setRepeated(true);
+      return;
+    }
+    long first = position() + 1;
+    List<RevokedItem> items = grants.revoke(request.getTargetsList(), accepted.getLatestMicros());
+    keys.remember(request, first);
+    head.setPosition(recent.position()).setDigest(recent.digest());
+    open.add(positions(first, position()));
+    answer.setFirstPosition(first);
+    emit(
+        Event.newBuilder()
+            .setRevoked(
+                Revoked.newBuilder()
+                    .setFirst(first)
+                    .setRequester(request.getRequester())
+                    .setRequested(request.getRequested())
+                    .setAccepted(accepted)
+                    .setRegistryVersion(registry.version())
+                    .addAllItems(items)));
+  }
+
+  private void set(SettingRequest setting) throws Rejected {
+    byte[] key = Rows.key(Rows.SETTING, setting.getKey());
+    if (setting.getValue().isEmpty()) {
+      settings.remove(setting.getKey());
+      rows.delete(key);
+    } else if (settings.size() < Limits.SETTINGS || settings.containsKey(setting.getKey())) {
+      settings.put(setting.getKey(), setting.getValue());
+      rows.put(key, setting);
+    } else {
+      throw new Rejected(
+          Rejection.Kind.KIND_INVALID, "there are " + Limits.SETTINGS + " settings, the limit");
+    }
+  }
+
+  /** A seal that overlaps an earlier one is dropped, and the leader seals what is left anew. */
+  private void seal(Sealed proposed) {
+    Sealed.Builder sealed = Sealed.newBuilder().setAt(proposed.getAt());
+    for (Seal seal : proposed.getSealsList()) {
+      Range<Long> range = positions(seal.getFirst(), seal.getLast());
+      if (open.encloses(range)) {
+        open.remove(range);
+        sealed.addSeals(seal);
+      }
+    }
+    if (sealed.getSealsCount() > 0) {
+      emit(Event.newBuilder().setSealed(sealed));
+    }
+  }
+
+  private void emit(Event.Builder event) {
+    head.setEvent(head.getEvent() + 1);
+    history.accept(event.setNumber(head.getEvent()).build());
+  }
+
+  private void commit(long index) {
+    registry.forgetDepartedBefore(firstOpen());
+    head.setAppliedIndex(index).clearOpen();
+    for (Range<Long> range : open.asRanges()) {
+      head.addOpen(range.lowerEndpoint()).addOpen(range.upperEndpoint() - 1);
+    }
+    rows.put(new byte[] {Rows.HEAD}, head.build());
+    rows.commit();
+  }
+}

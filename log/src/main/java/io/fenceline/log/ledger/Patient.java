@@ -1,0 +1,75 @@
+package io.fenceline.log.ledger;
+
+import io.fenceline.protocol.pb.GrantRow;
+import io.fenceline.protocol.pb.PatientRow;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One patient's row while a request works on it. */
+final class Patient {
+  final byte[] key;
+  private final List<GrantRow> grants = new ArrayList<>();
+  private int revokes;
+  private boolean changed;
+
+  Patient(byte[] key) {
+    this.key = key;
+  }
+
+  void read(byte[] stored) {
+    PatientRow row = Rows.parse(PatientRow.parser(), stored);
+    revokes = row.getRevokes();
+    grants.addAll(row.getGrantsList());
+  }
+
+  void writeIfChanged(Rows rows) {
+    if (changed) {
+      rows.put(key, PatientRow.newBuilder().setRevokes(revokes).addAllGrants(grants).build());
+    }
+  }
+
+  int revokes() {
+    return revokes;
+  }
+
+  void countRevoke() {
+    revokes++;
+    changed = true;
+  }
+
+  int size() {
+    return grants.size();
+  }
+
+  /** The grant's place in this row, or -1. */
+  int indexOf(int app, String scope) {
+    for (int i = 0; i < grants.size(); i++) {
+      if (grants.get(i).getApp() == app && grants.get(i).getScope().equals(scope)) {
+        return i;
+      }
+    }
+    return -1;
+  }
+
+  GrantRow get(int index) {
+    return grants.get(index);
+  }
+
+  void set(int index, GrantRow.Builder grant) {
+    grants.set(index, grant.build());
+    changed = true;
+  }
+
+  /** Adds a grant that has not been granted yet, and returns its place. */
+  int add(int app, String scope, int number) {
+    grants.add(
+        GrantRow.newBuilder()
+            .setApp(app)
+            .setScope(scope)
+            .setNumber(number)
+            .setBase(revokes)
+            .build());
+    changed = true;
+    return grants.size() - 1;
+  }
+}

@@ -1,0 +1,17 @@
+package io.fenceline.log.ledger;
+
+import io.fenceline.protocol.pb.Rejection;
+
+/** A request that the ledger's state rules out. It is thrown before anything has changed. */
+final class Rejected extends Exception {
+  private final Rejection rejection;
+
+  Rejected(Rejection.Kind kind, String reason) {
+    super(reason, null, false, false);
+    rejection = Rejection.newBuilder().setKind(kind).setReason(reason).build();
+  }
+
+  Rejection rejection() {
+    return rejection;
+  }
+}

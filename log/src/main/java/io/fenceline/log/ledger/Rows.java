@@ -1,0 +1,73 @@
+package io.fenceline.log.ledger;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The store's key layout, and the changes that one log entry has made so far. */
+final class Rows {
+  static final byte APP = 'a';
+  static final byte DEPARTED = 'd';
+  static final byte HEAD = 'h';
+  static final byte KEY = 'k';
+  static final byte PATIENT = 'p';
+  static final byte SETTING = 's';
+  static final byte TABLE = 't';
+
+  private final Store store;
+  private final List<Store.Change> changes = new ArrayList<>();
+
+  Rows(Store store) {
+    this.store = store;
+  }
+
+  static byte[] key(byte family, int number) {
+    return ByteBuffer.allocate(5).put(family).putInt(number).array();
+  }
+
+  static byte[] key(byte family, String name) {
+    byte[] text = name.getBytes(UTF_8);
+    return ByteBuffer.allocate(1 + text.length).put(family).put(text).array();
+  }
+
+  static <T> T parse(Parser<T> parser, byte[] row) {
+    try {
+      return parser.parseFrom(row);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("a row of the ledger is damaged", e);
+    }
+  }
+
+  /** Reads what earlier entries wrote; this entry's changes do not show until it commits. */
+  List<byte @Nullable []> get(List<byte[]> keys) {
+    return store.get(keys);
+  }
+
+  <T> void scan(byte family, Parser<T> parser, Consumer<T> visitor) {
+    store.scan(family, row -> visitor.accept(parse(parser, row)));
+  }
+
+  void put(byte[] key, MessageLite row) {
+    changes.add(new Store.Put(key, row.toByteArray()));
+  }
+
+  void delete(byte[] key) {
+    changes.add(new Store.Delete(key));
+  }
+
+  void deleteRange(byte[] from, byte[] to) {
+    changes.add(new Store.DeleteRange(from, to));
+  }
+
+  void commit() {
+    store.write(changes);
+    changes.clear();
+  }
+}

@@ -1,0 +1,30 @@
+package io.fenceline.log.ledger;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The ledger's rows. It need not be durable: a node starts from a snapshot and the log. */
+public interface Store {
+  /** One write. */
+  sealed interface Change {}
+
+  @SuppressWarnings("ArrayRecordComponent") // Handed over, never compared.
+  record Put(byte[] key, byte[] value) implements Change {}
+
+  @SuppressWarnings("ArrayRecordComponent")
+  record Delete(byte[] key) implements Change {}
+
+  /** Deletes the keys from {@code from} up to but not including {@code to}. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record DeleteRange(byte[] from, byte[] to) implements Change {}
+
+  /** Each key's value, or null, in the same order. */
+  List<byte @Nullable []> get(List<byte[]> keys);
+
+  /** Visits the value of every key that starts with this byte, in key order. */
+  void scan(byte family, Consumer<byte[]> visitor);
+
+  /** Makes all the changes, in order, as one. */
+  void write(List<Change> changes);
+}

@@ -1,0 +1,124 @@
+package io.fenceline.log;
+
+import static io.fenceline.log.OneNode.granting;
+import static io.fenceline.log.OneNode.revoking;
+import static io.fenceline.log.OneNode.target;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.log.ledger.Cells;
+import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.Rejection;
+import io.fenceline.protocol.pb.RevokedItem;
+import io.fenceline.protocol.pb.Target;
+import io.fenceline.raft.Replica;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class EpochsTest extends OnOneNode {
+  @Test
+  void grantingTwiceGivesOneTicket() {
+    assertThat(node.grant(LABS, 0).getTicket())
+        .isNotEmpty()
+        .isEqualTo(node.grant(LABS, 0).getTicket());
+    assertThat(node.ledger.grantCount()).isEqualTo(1);
+  }
+
+  @Test
+  void aNewGrantKeepsTheNumberAndMustNameTheEpoch() {
+    Ticket old = Ticket.parse(node.grant(LABS, 0).getTicket());
+    node.revoke(LABS);
+    assertThat(node.grant(LABS, 0).getTicket()).isEmpty();
+    Ticket fresh = Ticket.parse(node.grant(LABS, 1).getTicket());
+    assertThat(fresh).isEqualTo(new Ticket(old.cluster(), old.grant(), old.app(), old.stamp() + 1));
+    assertThat(node.grant(LABS, 0).getTicket()).as("a replay learns no ticket").isEmpty();
+  }
+
+  @Test
+  void aLateGrantLosesToEveryKindOfRevoke() {
+    node.revoke(LABS);
+    node.revoke(target("p1", "", ""));
+    node.revoke(target("", "diary", ""));
+    for (int epoch = 0; epoch < 3; epoch++) {
+      assertThat(node.grant(LABS, epoch).getTicket()).isEmpty();
+    }
+    assertThat(node.grant(LABS, 0).getEpoch()).isEqualTo(3);
+    assertThat(node.grant(NOTES, 0).getEpoch()).isEqualTo(1);
+    assertThat(node.grant(OTHER, 0).getEpoch()).isEqualTo(1);
+    assertThat(node.grant(LABS, 3).getTicket()).isNotEmpty();
+  }
+
+  @Test
+  void aRevokeSaysWhetherItMatchedAnything() {
+    node.grant(LABS, 0);
+    node.revoke(LABS, OTHER, target("p1", "", ""), target("p2", "", ""), target("", "coach", ""));
+    assertThat(node.events.get(1).getRevoked().getItemsList())
+        .extracting(RevokedItem::getKnown)
+        .containsExactly(true, false, true, false, false);
+  }
+
+  @Test
+  void aRetriedRevokeDoesNotUndoALaterGrant() {
+    long first = node.ask(revoking("k", LABS)).getFirstPosition();
+    String ticket = node.grant(LABS, 1).getTicket();
+    for (int i = 0; i < 4; i++) {
+      node.ask(revoking("later" + i, OTHER));
+    }
+    Answer retry = node.ask(revoking("k", LABS));
+    assertThat(retry.getRepeated()).isTrue();
+    assertThat(retry.getFirstPosition()).isEqualTo(first);
+    assertThat(node.grant(LABS, 1).getTicket()).isEqualTo(ticket);
+    assertThat(node.ask(revoking("k", NOTES)).getRejection().getKind())
+        .isEqualTo(Rejection.Kind.KIND_KEY_REUSED);
+  }
+
+  @Test
+  void revokesHaveRoomWhenGrantsDoNot() {
+    Target[] batch = Collections.nCopies(Limits.BATCH_ITEMS, LABS).toArray(Target[]::new);
+    for (int i = 0; i < 5; i++) {
+      assertThat(node.offer(revoking("", batch))).isNotDone();
+    }
+    assertThat(node.offer(granting(OTHER, 0)).resultNow().getRejection().getKind())
+        .isEqualTo(Rejection.Kind.KIND_OVERLOADED);
+    assertThat(node.offer(revoking("", batch)).resultNow().hasRejection()).isTrue();
+    assertThat(node.revoke(OTHER)).isEqualTo(50_001);
+  }
+
+  @Test
+  void badTargetsAreNamed() {
+    assertThatThrownBy(() -> Limits.check(revoking("", LABS, target("p1 ", "", ""))))
+        .hasMessage("item 2: the patient starts or ends with white space");
+    assertThatThrownBy(() -> Limits.check(revoking("", target("p1", "diary", ""))))
+        .hasMessageContaining("or a patient alone");
+    assertThatThrownBy(() -> Limits.check(granting(target("p1", "", ""), 0)))
+        .hasMessage("the app is missing");
+  }
+
+  @Test
+  void replayOverASnapshotTakenMidwayGivesTheSameState() throws IOException {
+    node.grant(LABS, 0);
+    node.ask(revoking("k", LABS, target("", "diary", "")));
+    node.store.checkpoint(directory.resolve("copy"));
+    int eventsInCopy = node.events.size();
+    node.revoke(target("p1", "", ""));
+    ByteArrayOutputStream cells = new ByteArrayOutputStream();
+    node.ledger.cells().writeTo(cells);
+    node.revoke(LABS, OTHER);
+
+    Cells copied = Cells.readFrom(new ByteArrayInputStream(cells.toByteArray()));
+    try (OneNode replica = new OneNode(directory.resolve("copy"), copied)) {
+      for (Replica.Entry entry : node.entries) {
+        replica.apply(new Replica.Entry(entry.index(), entry.data().duplicate(), null));
+      }
+      List<?> later = node.events.subList(eventsInCopy, node.events.size());
+      assertThat(replica.events).isNotEmpty().isEqualTo(later);
+      assertThat(replica.ledger.recent().digest()).isEqualTo(node.ledger.recent().digest());
+      assertThat(replica.ledger.cells().part(0, 2).getEpochsList()).containsExactly(3, 1);
+    }
+  }
+}

@@ -1,0 +1,250 @@
+package io.fenceline.log;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.fenceline.base.Clock;
+import io.fenceline.base.LeaseTerms;
+import io.fenceline.log.core.Core;
+import io.fenceline.log.core.Link;
+import io.fenceline.log.ledger.Cells;
+import io.fenceline.log.ledger.Ledger;
+import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.Call;
+import io.fenceline.protocol.pb.Event;
+import io.fenceline.protocol.pb.FromAgent;
+import io.fenceline.protocol.pb.GrantItem;
+import io.fenceline.protocol.pb.GrantRequest;
+import io.fenceline.protocol.pb.GrantState;
+import io.fenceline.protocol.pb.Hello;
+import io.fenceline.protocol.pb.Moment;
+import io.fenceline.protocol.pb.Reply;
+import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.RevokeRequest;
+import io.fenceline.protocol.pb.Seal;
+import io.fenceline.protocol.pb.Target;
+import io.fenceline.protocol.pb.ToAgent;
+import io.fenceline.raft.Replica;
+import io.fenceline.raft.ReplicatedLog;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** A core on a real store, with a log of one node and a clock that the test moves. */
+final class OneNode implements ReplicatedLog, Clock {
+  final List<Event> events = new ArrayList<>();
+  final List<Replica.Entry> entries = new ArrayList<>();
+  final RocksStore store;
+  final Ledger ledger;
+  final Core core;
+  private int applied;
+  private long nanos;
+  private long term = 1;
+
+  OneNode(Path directory, Cells cells) throws IOException {
+    store = new RocksStore(directory);
+    ledger = new Ledger(store, cells, events::add, new Ledger.Retention(64, 4));
+    var meters = new SimpleMeterRegistry();
+    var random = new SplittableRandom(1);
+    core =
+        new Core(
+            new Core.Setting("n1", this, this, random, LeaseTerms.DEFAULT, meters, Runnable::run),
+            ledger);
+  }
+
+  static OneNode leading(Path directory) throws IOException {
+    OneNode node = new OneNode(directory, new Cells());
+    node.elect();
+    return node;
+  }
+
+  static Target target(String patient, String app, String scope) {
+    return Target.newBuilder().setPatient(patient).setApp(app).setScope(scope).build();
+  }
+
+  static Request revoking(String key, Target... targets) {
+    var revoke = RevokeRequest.newBuilder().setRequester("desk").setIdempotencyKey(key);
+    return Request.newBuilder().setRevoke(revoke.addAllTargets(List.of(targets))).build();
+  }
+
+  static Request granting(Target target, int epoch) {
+    var item = GrantItem.newBuilder().setTarget(target).setEpoch(epoch);
+    return Request.newBuilder().setGrant(GrantRequest.newBuilder().addItems(item)).build();
+  }
+
+  void elect() {
+    core.following();
+    core.leading(++term);
+    pass(1);
+  }
+
+  /** Moves the clock a millisecond at a time, committing whatever is proposed. */
+  void pass(int millis) {
+    for (int i = 0; i < millis; i++) {
+      nanos += 1_000_000;
+      core.step();
+      while (applied < entries.size()) {
+        Replica.Entry entry = entries.get(applied++);
+        apply(new Replica.Entry(entry.index(), entry.data().duplicate(), entry.proposal()));
+        core.step();
+      }
+    }
+  }
+
+  void apply(Replica.Entry entry) {
+    try {
+      core.apply(List.of(entry));
+    } catch (InvalidProtocolBufferException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  CompletableFuture<Reply> offer(Request request) {
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    core.call(Call.newBuilder().setRequest(request).build(), reply::complete);
+    return reply;
+  }
+
+  Answer ask(Request request) {
+    CompletableFuture<Reply> reply = offer(request);
+    pass(1);
+    return reply.resultNow().getAnswer();
+  }
+
+  GrantState grant(Target target, int epoch) {
+    return ask(granting(target, epoch)).getGrants(0);
+  }
+
+  long revoke(Target... targets) {
+    return ask(revoking("", targets)).getFirstPosition();
+  }
+
+  Optional<Seal> sealOf(long position) {
+    return events.stream()
+        .flatMap(event -> event.getSealed().getSealsList().stream())
+        .filter(seal -> seal.getFirst() <= position && position <= seal.getLast())
+        .findFirst();
+  }
+
+  Agent connect(String host, long generation, int incarnation) {
+    Agent agent = new Agent(host);
+    var hello = Hello.newBuilder().setVersion(1).setGeneration(generation);
+    agent.say(FromAgent.newBuilder().setHello(hello.setIncarnation(incarnation)));
+    return agent;
+  }
+
+  /** The test's end of a link. */
+  final class Agent implements Link {
+    final List<ToAgent> heard = new ArrayList<>();
+    final String host;
+    boolean writable = true;
+    boolean closed;
+
+    Agent(String host) {
+      this.host = host;
+    }
+
+    void say(FromAgent.Builder message) {
+      core.received(this, message.build());
+      pass(11);
+    }
+
+    <T> List<T> heard(Predicate<ToAgent> has, Function<ToAgent, T> get) {
+      return heard.stream().filter(has).map(get).toList();
+    }
+
+    @Override
+    public String host() {
+      return host;
+    }
+
+    @Override
+    public void send(ToAgent message) {
+      heard.add(message);
+    }
+
+    @Override
+    public boolean writable() {
+      return writable;
+    }
+
+    @Override
+    public void close() {
+      closed = true;
+    }
+  }
+
+  @Override
+  public void propose(long proposedTerm, byte[] entry, Object proposal) {
+    entries.add(new Replica.Entry(entries.size() + 1, ByteBuffer.wrap(entry), proposal));
+  }
+
+  @Override
+  public void send(String node, byte[] message) {
+    throw new AssertionError("a lone node has nobody to send to");
+  }
+
+  @Override
+  public Optional<String> leader() {
+    return Optional.of("n1");
+  }
+
+  @Override
+  public long term() {
+    return term;
+  }
+
+  @Override
+  public Moment now() {
+    return Moment.newBuilder()
+        .setEarliestMicros(wallMicros())
+        .setLatestMicros(wallMicros())
+        .build();
+  }
+
+  @Override
+  public List<NodeView> nodes() {
+    return List.of(new NodeView("n1", "localhost:1", true, null));
+  }
+
+  @Override
+  public CompletableFuture<Void> compact() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Void> addNode(String node, String address) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Void> removeNode(String node) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void close() {
+    store.close();
+  }
+
+  @Override
+  public long bootNanos() {
+    return nanos;
+  }
+
+  @Override
+  public long wallMicros() {
+    return nanos / 1_000;
+  }
+
+  @Override
+  public long kernelNanosAt(long bootNanos) {
+    return bootNanos;
+  }
+}

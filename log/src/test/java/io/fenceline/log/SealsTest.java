@@ -1,0 +1,177 @@
+package io.fenceline.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.protocol.pb.Amend;
+import io.fenceline.protocol.pb.Cause;
+import io.fenceline.protocol.pb.ComponentInfo;
+import io.fenceline.protocol.pb.Departure;
+import io.fenceline.protocol.pb.Enrolment;
+import io.fenceline.protocol.pb.Fenced;
+import io.fenceline.protocol.pb.FromAgent;
+import io.fenceline.protocol.pb.Join;
+import io.fenceline.protocol.pb.Laggard;
+import io.fenceline.protocol.pb.Renew;
+import io.fenceline.protocol.pb.Report;
+import io.fenceline.protocol.pb.Roster;
+import io.fenceline.protocol.pb.Subscribe;
+import io.fenceline.protocol.pb.ToAgent;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SealsTest extends OnOneNode {
+  private static final int FENCE_WAIT_MILLIS = 4_400;
+  private long sequence;
+
+  @Test
+  void aSealWaitsForEveryHost() {
+    var a = host("a", 1);
+    var b = host("b", 2);
+    node.revoke(LABS);
+    report(a, 1);
+    assertThat(node.sealOf(1)).isEmpty();
+    report(b, 1);
+    assertThat(node.sealOf(1).orElseThrow().getFencedList()).isEmpty();
+  }
+
+  @Test
+  void aSilentHostIsCountedFromItsLastRenewalBeforeTheRevokeAcrossElections() {
+    var a = host("a", 1);
+    node.pass(1_000);
+    renew(a, 0, 0);
+    node.pass(1_000);
+    node.revoke(LABS);
+    renew(a, 1, node.ledger.recent().digest());
+    node.elect();
+    node.pass(FENCE_WAIT_MILLIS - 1_050);
+    assertThat(node.sealOf(1)).isEmpty();
+    node.pass(50);
+    assertThat(node.sealOf(1).orElseThrow().getExpiredTablesList()).containsExactly(1);
+  }
+
+  @Test
+  void anOpenEffectHoldsOnlyItsOwnRevoke() {
+    var a = host("a", 1);
+    node.revoke(LABS, NOTES, OTHER);
+    report(a, 3, laggard(1, 0, Cause.CAUSE_BARRED).addHeld(2).build());
+    assertThat(fenced(1)).containsExactly(fenced(1, Cause.CAUSE_BARRED));
+    assertThat(node.sealOf(2)).isEmpty();
+    assertThat(node.sealOf(3)).isPresent();
+    node.pass(FENCE_WAIT_MILLIS);
+    assertThat(fenced(2)).containsExactly(fenced(1, Cause.CAUSE_LEASE_EXPIRED));
+  }
+
+  @Test
+  void aReportSaysNothingOfComponentsThatItsRosterLacks() {
+    var a = host("a", 1);
+    long before = roster(a).getVersion();
+    enrol(a, 77);
+    node.revoke(LABS);
+    a.say(report(1, before));
+    assertThat(node.sealOf(1)).isEmpty();
+    a.say(report(1, roster(a).getVersion() + 1));
+    assertThat(node.sealOf(1)).isEmpty();
+    report(a, 1);
+    assertThat(node.sealOf(1)).isPresent();
+  }
+
+  @Test
+  void noAgentSpeaksForAnotherHost() {
+    var a = host("a", 1);
+    var b = host("b", 2);
+    node.revoke(LABS);
+    node.connect("b", 1, 1).say(report(1, roster(a).getVersion()));
+    report(b, 1, laggard(1, 0, Cause.CAUSE_EXITED).build());
+    assertThat(node.sealOf(1)).isEmpty();
+    report(a, 1);
+    assertThat(fenced(1)).isEmpty();
+  }
+
+  @Test
+  void aComponentThatLeftStaysInTheReceiptsThatWereOpen() {
+    var a = host("a", 1);
+    node.revoke(LABS);
+    var departure = Departure.newBuilder().setComponent(1).setCause(Cause.CAUSE_EXITED);
+    amend(a, Amend.newBuilder().addDepart(departure));
+    assertThat(fenced(1)).containsExactly(fenced(1, Cause.CAUSE_EXITED));
+    assertThat(fenced(node.revoke(LABS))).isEmpty();
+    assertThat(node.ledger.registry().departed()).isEmpty();
+  }
+
+  @Test
+  void anAgentThatLagsOrWasReplacedGetsNoLease() {
+    var a = host("a", 1);
+    renew(a, 0, 0);
+    node.revoke(LABS);
+    node.pass(1_100);
+    renew(a, 0, 0);
+    renew(a, 1, 12345);
+    node.connect("a", 1, 2).say(FromAgent.newBuilder().setJoin(Join.getDefaultInstance()));
+    renew(a, 1, node.ledger.recent().digest());
+    assertThat(a.heard(ToAgent::hasLease, ToAgent::getLease)).hasSize(1);
+  }
+
+  @Test
+  void aRebootedHostsOldTableLeavesOnlyOnceItsLeaseIsOut() {
+    var old = host("a", 1);
+    host("a", 2);
+    node.pass(FENCE_WAIT_MILLIS - 200);
+    assertThat(roster(old).getMembersCount()).isEqualTo(1);
+    node.pass(1_300);
+    assertThat(roster(old).getIncarnation()).isZero();
+    assertThat(node.ledger.registry().tables()).hasSize(1);
+  }
+
+  private OneNode.Agent host(String name, long generation) {
+    var agent = node.connect(name, generation, 1);
+    agent.say(FromAgent.newBuilder().setSubscribe(Subscribe.getDefaultInstance()));
+    agent.say(FromAgent.newBuilder().setJoin(Join.getDefaultInstance()));
+    enrol(agent, generation);
+    return agent;
+  }
+
+  private static void enrol(OneNode.Agent agent, long slot) {
+    var info = ComponentInfo.newBuilder().setName("w").setKind("k").setOwner("o");
+    var enrolment = Enrolment.newBuilder().setSlot(slot).setInfo(info.setEnforcement("e"));
+    amend(agent, Amend.newBuilder().addEnrol(enrolment));
+  }
+
+  private static void amend(OneNode.Agent agent, Amend.Builder amend) {
+    agent.say(FromAgent.newBuilder().setAmend(amend.setRosterVersion(roster(agent).getVersion())));
+  }
+
+  private static void renew(OneNode.Agent agent, long position, long digest) {
+    var renew = Renew.newBuilder().setPosition(position).setDigest(digest);
+    agent.say(FromAgent.newBuilder().setRenew(renew));
+  }
+
+  private void report(OneNode.Agent agent, long through, Laggard... laggards) {
+    FromAgent.Builder message = report(through, roster(agent).getVersion());
+    message.getReportBuilder().addAllLaggards(List.of(laggards));
+    agent.say(message);
+  }
+
+  private FromAgent.Builder report(long through, long rosterVersion) {
+    var report = Report.newBuilder().setSequence(++sequence).setThrough(through);
+    return FromAgent.newBuilder().setReport(report.setRosterVersion(rosterVersion));
+  }
+
+  private static Roster roster(OneNode.Agent agent) {
+    return agent.heard(ToAgent::hasRoster, ToAgent::getRoster).getLast();
+  }
+
+  private static Laggard.Builder laggard(int component, long through, Cause cause) {
+    return Laggard.newBuilder()
+        .setComponent(component)
+        .setAcknowledgedThrough(through)
+        .setCause(cause);
+  }
+
+  private List<Fenced> fenced(long position) {
+    return node.sealOf(position).orElseThrow().getFencedList();
+  }
+
+  private static Fenced fenced(int component, Cause cause) {
+    return Fenced.newBuilder().setComponent(component).setCause(cause).build();
+  }
+}

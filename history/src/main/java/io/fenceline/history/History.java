@@ -1,5 +1,8 @@
 package io.fenceline.history;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
 import io.fenceline.protocol.pb.Event;
 import io.fenceline.protocol.pb.Progress;
 import io.fenceline.receipt.Checkpoint;
@@ -9,80 +12,218 @@ import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Signer;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Signatures only; the store follows in the next commit. */
+/**
+ * A log node's record of revokes, seals and registry versions, and the receipts that follow from
+ * them. The ledger feeds it from one thread; any thread may ask it.
+ *
+ * <p>A question about a recent revoke is answered from memory. Others may read the disk, and throw
+ * {@link HistoryException} if what they need is damaged or missing. Futures complete on the writer
+ * thread, so their callbacks must only hand over.
+ */
 public final class History implements AutoCloseable {
-  private History() {}
+  /** About 400 MB, and three hours of a normal day. */
+  private static final long ERA_LEAVES = 1 << 22;
 
+  private static final Duration ARCHIVE_PERIOD = Duration.ofSeconds(30);
+  private static final int ROUNDS_PER_SCRUB = 20;
+  private static final Logger LOG = LoggerFactory.getLogger(History.class);
+
+  private final String node;
+  private final Writer writer;
+  private final ScheduledExecutorService archiveThread =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("history-archiver").daemon().factory());
+  private volatile List<Path> archives = List.of();
+  private volatile List<String> archiveTrouble = List.of();
+
+  History(Path directory, String node, Consumer<Throwable> fatal, long eraLeaves)
+      throws IOException {
+    this.node = node;
+    this.writer = new Writer(directory, Store.create(directory, eraLeaves), fatal);
+  }
+
+  /**
+   * Starts empty, and deletes what an earlier run left in the directory.
+   *
+   * @param directory on the same file system as the snapshots, which share its files
+   * @param node this log node's name
+   * @param fatal told once if a write fails or an event is impossible. The history stops then. It
+   *     is called on the writer thread, so it must not wait for {@link #close}.
+   */
   public static History open(Path directory, String node, Consumer<Throwable> fatal)
       throws IOException {
-    throw new UnsupportedOperationException();
+    History history = new History(directory, node, fatal, ERA_LEAVES);
+    // A random start, so that nodes scrub different segments and restarts neglect none.
+    AtomicLong rounds = new AtomicLong(new SplittableRandom().nextInt(Integer.MAX_VALUE));
+    var _ =
+        history.archiveThread.scheduleWithFixedDelay(
+            () ->
+                history.archiveRound(
+                    rounds.incrementAndGet() % ROUNDS_PER_SCRUB == 0
+                        ? rounds.get() / ROUNDS_PER_SCRUB
+                        : -1),
+            ARCHIVE_PERIOD.toSeconds(),
+            ARCHIVE_PERIOD.toSeconds(),
+            TimeUnit.SECONDS);
+    return history;
   }
 
+  /** Queues events, in order, and blocks while the queue is full. It skips those that it holds. */
   public void append(List<Event> events) {
-    throw new UnsupportedOperationException();
+    writer.append(events);
   }
 
+  /** Writes a state that holds every event appended so far, by hard links, while appends go on. */
   public CompletableFuture<Void> save(Path directory) {
-    throw new UnsupportedOperationException();
+    return writer.save(directory);
   }
 
+  /** Replaces the state with one that {@link #save} wrote. On failure, nothing has changed. */
   public void load(Path directory) throws IOException {
-    throw new UnsupportedOperationException();
+    try {
+      writer.load(directory).join();
+    } catch (CompletionException e) {
+      throw new IOException(requireNonNull(e.getCause()).getMessage(), e);
+    }
   }
 
+  /** Sets the directories that old history moves to and is read from. With none, all is kept. */
   public void archiveTo(List<Path> directories) {
-    throw new UnsupportedOperationException();
+    archives = List.copyOf(directories);
   }
 
+  /** What kept the last round of archiving from its work, if anything. */
+  public List<String> archiveTrouble() {
+    return archiveTrouble;
+  }
+
+  /** Completes once this event is held. The limits of {@link #completion} apply. */
   public CompletableFuture<Void> held(long event) {
-    throw new UnsupportedOperationException();
+    return writer.forEvents.await(() -> writer.head().event() >= event ? 0 : event);
   }
 
+  /**
+   * Completes once the receipts from {@code first} to {@code last} all exist and are complete.
+   * Cancel the future, or time it out, to give up. With 65,536 waiting already, it fails with a
+   * {@link RejectedExecutionException}.
+   */
   public CompletableFuture<Void> completion(long first, long last) {
-    throw new UnsupportedOperationException();
+    checkArgument(
+        1 <= first && first <= last, "%s to %s is not a range of receipt ids", first, last);
+    return writer.forSeals.await(() -> writer.head().lastIncomplete(first, last));
   }
 
+  /** The id of the newest receipt, or 0. */
   public long position() {
-    throw new UnsupportedOperationException();
+    return writer.head().position();
   }
 
   public long registryVersion() {
-    throw new UnsupportedOperationException();
+    return writer.head().registry().version();
   }
 
+  /** The compact receipt. While it is pending, every component counts as pending. */
   public Optional<Receipt> compact(long position) {
-    throw new UnsupportedOperationException();
+    return read(reading -> new Receipts(reading).compact(position));
   }
 
+  /** The receipt with every component, and with its proof if it is complete. */
   public Optional<Receipt> full(long position, Signer signer) {
-    throw new UnsupportedOperationException();
+    return read(reading -> new Receipts(reading).full(position, signer));
   }
 
+  /**
+   * The receipt with every component and no proof: by its seal if that is here, or by the leader.
+   */
   public Optional<Receipt> pending(long position, Progress progress) {
-    throw new UnsupportedOperationException();
+    return read(reading -> new Receipts(reading).pending(position, progress));
   }
 
   public Page search(Query query) {
-    throw new UnsupportedOperationException();
+    return read(reading -> new Search(reading, query).page());
   }
 
+  /** The members of a registry version, in order of number. */
   public Optional<List<Member>> registry(long version) {
-    throw new UnsupportedOperationException();
+    return read(reading -> {
+      RegistryVersion newest = reading.head.registry();
+      if (version < 0 || version > newest.version()) {
+        return Optional.empty();
+      }
+      return Optional.of(
+          (version == newest.version() ? newest : reading.registry(version)).roster().members());
+    });
   }
 
+  /** Signs the log as this node has it now. */
   public Checkpoint.Signed checkpoint(Signer signer) {
-    throw new UnsupportedOperationException();
+    return read(reading -> new Receipts(reading).checkpoint(signer));
   }
 
+  /**
+   * Proves that the log of size {@code to} extends that of size {@code from}.
+   *
+   * @throws IllegalArgumentException if this node's log has not had both sizes
+   */
   public ConsistencyProof consistency(long from, long to) {
-    throw new UnsupportedOperationException();
+    return read(reading -> new Receipts(reading).consistency(from, to));
   }
 
   @Override
-  public void close() {}
+  public void close() {
+    archiveThread.shutdownNow();
+    archiveThread.close();
+    writer.close();
+  }
+
+  /** See {@link Archiver#round}. */
+  void archiveRound(long scrub) {
+    List<String> trouble;
+    try {
+      trouble = archives.isEmpty() ? List.of() : archive(writer.acquire(), scrub);
+    } catch (IOException | RuntimeException e) {
+      trouble = List.of(Objects.requireNonNullElse(e.getMessage(), e.toString()));
+    }
+    if (!trouble.equals(archiveTrouble) && !archiveThread.isShutdown()) {
+      trouble.forEach(cause -> LOG.warn("archive: {}", cause));
+    }
+    archiveTrouble = trouble;
+  }
+
+  private List<String> archive(Store store, long scrub) throws IOException {
+    try {
+      return new Archiver(store, archives, node)
+          .round(
+              scrub,
+              archiveTrouble,
+              (era, digest) -> {
+                writer.drop(store, era.number(), digest).join();
+                store.reclaim(era.number());
+              });
+    } finally {
+      store.release();
+    }
+  }
+
+  private <T> T read(Function<Reading, T> question) {
+    try (Reading reading = new Reading(writer.acquire(), archives)) {
+      return question.apply(reading);
+    }
+  }
 }

@@ -1,0 +1,145 @@
+package io.fenceline.history;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.rocksdb.RocksDBException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies old eras into the archive directories, says when the store may drop one, and mends the
+ * archive. It never deletes a segment.
+ *
+ * <p>An era may be dropped only once two or more directories each hold a copy that this node has
+ * just compared with its own records, and that another node has vouched for <em>in that
+ * directory</em>. The second rule proves that the directories are shared: were they local disks,
+ * the era would vanish as nodes were replaced.
+ */
+final class Archiver {
+  /** Has the store forget an era. */
+  interface Dropper {
+    void drop(Era era, ByteString digest) throws RocksDBException;
+  }
+
+  static final int MIN_COPIES = 2;
+
+  /** The newest eras stay in the store, since most requests are for them. */
+  private static final int HOT_ERAS = 2;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
+
+  private final Store store;
+  private final List<Path> directories;
+  private final String node;
+
+  /** Throws unless the directories exist, and are enough. */
+  Archiver(Store store, List<Path> directories, String node) throws IOException {
+    Set<Path> distinct = new LinkedHashSet<>();
+    for (Path directory : directories) {
+      if (!directory.isAbsolute() || !Files.isDirectory(directory)) {
+        throw new IOException(directory + " is not the absolute path of a directory");
+      }
+      distinct.add(directory.toRealPath());
+    }
+    if (distinct.size() < MIN_COPIES) {
+      throw new IOException("the archive needs at least " + MIN_COPIES + " different directories");
+    }
+    this.store = store;
+    this.directories = List.copyOf(distinct);
+    this.node = node;
+  }
+
+  /**
+   * Does what is due, and returns what went wrong.
+   *
+   * @param scrub picks one archived era to read in full, if it is not negative
+   * @param earlierTrouble the last round's result. The eras that it names are read in full too.
+   */
+  List<String> round(long scrub, List<String> earlierTrouble, Dropper dropper) {
+    List<Era> eras = store.head().eras();
+    List<Era> old = eras.subList(0, Math.max(0, eras.size() - HOT_ERAS));
+    List<String> trouble = new ArrayList<>();
+    for (Era era : old) {
+      try {
+        if (!era.archived()) {
+          archive(era, dropper);
+        } else if ((scrub >= 0 && scrub % old.size() == era.number() - 1)
+            || earlierTrouble.stream().anyMatch(cause -> cause.startsWith(era.segmentName()))
+            || !copies(era).stream().allMatch(Files::exists)) {
+          mend(era);
+        }
+      } catch (IOException | RocksDBException | HistoryException e) {
+        trouble.add(era.segmentName() + ": " + e.getMessage());
+      }
+    }
+    return trouble;
+  }
+
+  private void archive(Era era, Dropper dropper) throws IOException, RocksDBException {
+    if (copies(era).stream().allMatch(copy -> Files.exists(voucher(copy, node)))
+        && !isVouchedByOthers(era)) {
+      throw new IOException(
+          "kept on this node until another node has read it in each archive directory; are they shared?");
+    }
+    ByteString digest;
+    try (Cursor hot = store.cursor()) {
+      digest = hot.scan(era.number(), (_, _) -> {});
+      for (Path copy : copies(era)) {
+        if (!Segment.isSound(copy, era, digest)) {
+          Segment.write(hot, era, digest, copy, node);
+        }
+        Files.write(voucher(copy, node), new byte[0]);
+      }
+    }
+    if (isVouchedByOthers(era)) {
+      dropper.drop(era, digest);
+    }
+  }
+
+  private void mend(Era era) throws IOException, RocksDBException {
+    List<Path> sound = new ArrayList<>();
+    for (Path copy : copies(era)) {
+      if (Segment.isSound(copy, era, era.archivedDigest())) {
+        sound.add(copy);
+      }
+    }
+    if (sound.isEmpty()) {
+      throw new IOException("no archive directory has a sound copy; restore one from a backup");
+    }
+    for (Path copy : copies(era)) {
+      if (!sound.contains(copy)) {
+        LOG.warn("{} is missing or damaged; copying it from {}", copy, sound.getFirst());
+        try (Cursor source = Segment.open(sound.getFirst(), era)) {
+          Segment.write(source, era, era.archivedDigest(), copy, node);
+        }
+      }
+      Files.write(voucher(copy, node), new byte[0]);
+    }
+  }
+
+  private boolean isVouchedByOthers(Era era) throws IOException {
+    for (Path copy : copies(era)) {
+      try (var vouchers =
+          Files.newDirectoryStream(copy.getParent(), voucher(copy, "*").getFileName().toString())) {
+        if (com.google.common.collect.Iterables.all(vouchers, voucher(copy, node)::equals)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private List<Path> copies(Era era) {
+    return directories.stream().map(directory -> directory.resolve(era.segmentName())).toList();
+  }
+
+  private static Path voucher(Path copy, String node) {
+    return copy.resolveSibling(copy.getFileName() + ".read-by-" + node);
+  }
+}

@@ -1,0 +1,76 @@
+package io.fenceline.history;
+
+import com.google.protobuf.ByteString;
+import java.util.HexFormat;
+
+/**
+ * A stretch of the event stream. Every replica cuts the same eras with the same records, and only
+ * the last era is ever written to.
+ *
+ * @param firstVersion the registry's version when the era began
+ * @param root the Merkle root when the era closed; empty until then
+ * @param archivedDigest the digest of its records, once only the archive has them; empty until then
+ */
+record Era(
+    int number,
+    Founding founding,
+    long firstLeaf,
+    long firstVersion,
+    Span revokes,
+    ByteString root,
+    ByteString archivedDigest) {
+  static Era unpack(Unpacker in) {
+    return new Era(
+        in.integer(),
+        Founding.unpack(in),
+        in.number(),
+        in.number(),
+        Span.unpack(in),
+        in.bytes(),
+        in.bytes());
+  }
+
+  void pack(Packer out) {
+    founding.pack(out.number(number));
+    revokes.pack(out.number(firstLeaf).number(firstVersion)).bytes(root).bytes(archivedDigest);
+  }
+
+  Era with(Span span) {
+    return new Era(number, founding, firstLeaf, firstVersion, span, root, archivedDigest);
+  }
+
+  Era closedAt(byte[] closingRoot) {
+    return new Era(
+        number,
+        founding,
+        firstLeaf,
+        firstVersion,
+        revokes,
+        ByteString.copyFrom(closingRoot),
+        archivedDigest);
+  }
+
+  Era archivedAs(ByteString digest) {
+    return new Era(number, founding, firstLeaf, firstVersion, revokes, root, digest);
+  }
+
+  boolean archived() {
+    return !archivedDigest.isEmpty();
+  }
+
+  Key headerKey() {
+    return Key.of(number, Key.Kind.HEADER, 0);
+  }
+
+  /** The record that tells this closed era's segment from any other. */
+  byte[] header() {
+    Packer out = new Packer().number(Key.FORMAT);
+    archivedAs(ByteString.EMPTY).pack(out);
+    return out.finish();
+  }
+
+  /** The root keeps apart the segments of clusters that share a directory or a backup. */
+  String segmentName() {
+    return "era-%06d-%s.seg".formatted(number, HexFormat.of().formatHex(root.toByteArray(), 0, 12));
+  }
+}

@@ -1,0 +1,108 @@
+package io.fenceline.history;
+
+import io.fenceline.protocol.pb.Fenced;
+import io.fenceline.protocol.pb.Progress;
+import io.fenceline.protocol.pb.RegistryChanged;
+import io.fenceline.protocol.pb.Revoked;
+import io.fenceline.protocol.pb.RevokedItem;
+import io.fenceline.receipt.Cause;
+import io.fenceline.receipt.Member;
+import io.fenceline.receipt.Moment;
+import io.fenceline.receipt.Outcomes;
+import io.fenceline.receipt.Revoke;
+import io.fenceline.receipt.Roster;
+import io.fenceline.receipt.Seal;
+import io.fenceline.receipt.Target;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Translates the ledger's messages into the terms of receipts. */
+final class Events {
+  private Events() {}
+
+  static Moment moment(io.fenceline.protocol.pb.Moment moment) {
+    return Moment.ofMicros(moment.getEarliestMicros(), moment.getLatestMicros());
+  }
+
+  static List<Revoke> revokes(Revoked request, Founding founding) {
+    Moment requested = moment(request.getRequested());
+    Moment accepted = moment(request.getAccepted());
+    List<Revoke> revokes = new ArrayList<>(request.getItemsCount());
+    for (RevokedItem item : request.getItemsList()) {
+      Target target =
+          new Target(
+              item.getTarget().getPatient(),
+              item.getTarget().getApp(),
+              item.getTarget().getScope());
+      revokes.add(
+          new Revoke(
+              founding.cluster(),
+              request.getFirst() + revokes.size(),
+              target,
+              item.getEpoch(),
+              item.getKnown(),
+              request.getRequester(),
+              requested,
+              accepted,
+              founding.boundMillis(),
+              request.getRegistryVersion()));
+    }
+    return revokes;
+  }
+
+  static List<Member> joined(RegistryChanged change) {
+    return change.getJoinedList().stream()
+        .map(j ->
+            new Member(
+                j.getComponent(),
+                j.getInfo().getName(),
+                j.getInfo().getKind(),
+                j.getInfo().getOwner(),
+                change.getHost(),
+                change.getTable(),
+                j.getInfo().getEnforcement()))
+        .toList();
+  }
+
+  /** What covers all of a seal's revokes. Of two fences of one component, the later one counts. */
+  static ExceptionSet exceptions(io.fenceline.protocol.pb.Seal seal) {
+    Map<Integer, Cause> fenced = new HashMap<>();
+    seal.getFencedList().stream()
+        .filter(f -> f.getAfter() < seal.getFirst())
+        .sorted(Comparator.comparingLong(Fenced::getAfter))
+        .forEachOrdered(f -> fenced.put(f.getComponent(), Cause.ofCode(f.getCauseValue())));
+    return ExceptionSet.of(fenced, seal.getExpiredTablesList());
+  }
+
+  static List<Seal.Fence> partialFences(io.fenceline.protocol.pb.Seal seal) {
+    return seal.getFencedList().stream()
+        .filter(f -> f.getAfter() >= seal.getFirst() && f.getAfter() < seal.getLast())
+        .map(f -> new Seal.Fence(f.getComponent(), f.getAfter(), Cause.ofCode(f.getCauseValue())))
+        .toList();
+  }
+
+  static Outcomes outcomes(Roster roster, Progress progress) {
+    NavigableMap<Integer, Cause> fenced = new TreeMap<>();
+    Set<Integer> pending = new HashSet<>();
+    progress
+        .getComponentsValueMap()
+        .forEach((component, code) -> {
+          if (code == io.fenceline.protocol.pb.Cause.CAUSE_UNSPECIFIED_VALUE) {
+            pending.add(component);
+          } else {
+            fenced.put(component, Cause.ofCode(code));
+          }
+        });
+    Set<Integer> pendingTables = new HashSet<>(progress.getPendingTablesList());
+    Set<Integer> expiredTables = new HashSet<>(progress.getExpiredTablesList());
+    expiredTables.removeAll(pendingTables);
+    return new Outcomes(roster, fenced, pending, expiredTables, pendingTables);
+  }
+}

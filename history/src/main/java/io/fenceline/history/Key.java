@@ -1,0 +1,91 @@
+package io.fenceline.history;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * Where a record is stored. Keys sort by era first, so that an era can move to the archive whole.
+ *
+ * @param group a tile's level or an index's hashed term; otherwise 0
+ */
+record Key(int era, Kind kind, int group, long number) {
+  static final int FORMAT = 1;
+
+  /** The one record outside the eras, which count from 1. */
+  static final Key SAVED_STATE = of(0, Kind.HEADER, 0);
+
+  enum Kind {
+    /** Identifies a closed era. */
+    HEADER('H'),
+    /** A {@link Chunk}, under its last position. */
+    REVOKES('R'),
+    /** A {@link StoredSeal}, under its last position. */
+    SEAL('S'),
+    /** A link of an {@link ExceptionSet} chain, under the leaf of the first seal to use it. */
+    EXCEPTIONS('X'),
+    /** A link of a {@link RegistryVersion} chain, under its version. */
+    REGISTRY('V'),
+    /** A full tile of the {@link Tree}. */
+    TILE('T'),
+    /** A {@link Span} of about a thousand revokes, under its last position. */
+    ZONE('Z'),
+    /** Empty index records, under the last position of each chunk that has the term. */
+    BY_PATIENT('p'),
+    BY_APP('a'),
+    BY_WHOLE_APP('w');
+
+    private final byte tag;
+
+    Kind(char tag) {
+      this.tag = (byte) tag;
+    }
+  }
+
+  private static final int PREFIX_BYTES = 9;
+
+  static Key of(int era, Kind kind, long number) {
+    return new Key(era, kind, 0, number);
+  }
+
+  /** Terms may collide, so whoever follows an index must compare the records themselves. */
+  static Key indexing(int era, Kind kind, String term, long position) {
+    return new Key(era, kind, Hashing.murmur3_32_fixed().hashString(term, UTF_8).asInt(), position);
+  }
+
+  /** Sorts before every key of the era, and after every key of those before it. */
+  static byte[] startOf(int era) {
+    return ByteBuffer.allocate(Integer.BYTES).putInt(era).array();
+  }
+
+  static long numberOf(byte[] key) {
+    return ByteBuffer.wrap(key).getLong(PREFIX_BYTES);
+  }
+
+  /** Whether the two differ in their numbers at most. */
+  static boolean inSameRun(byte[] one, byte[] other) {
+    return Arrays.equals(one, 0, PREFIX_BYTES, other, 0, PREFIX_BYTES);
+  }
+
+  static void requireFormat(long format, String what) {
+    if (format != FORMAT) {
+      throw new HistoryException(
+          what + " has history format " + format + ", and only format " + FORMAT + " is known");
+    }
+  }
+
+  Key at(long otherNumber) {
+    return new Key(era, kind, group, otherNumber);
+  }
+
+  byte[] bytes() {
+    return ByteBuffer.allocate(PREFIX_BYTES + Long.BYTES)
+        .putInt(era)
+        .put(kind.tag)
+        .putInt(group)
+        .putLong(number)
+        .array();
+  }
+}

@@ -1,0 +1,174 @@
+package io.fenceline.history;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.fenceline.protocol.pb.Progress;
+import io.fenceline.receipt.Checkpoint;
+import io.fenceline.receipt.Component;
+import io.fenceline.receipt.ConsistencyProof;
+import io.fenceline.receipt.Leaves;
+import io.fenceline.receipt.Merkle;
+import io.fenceline.receipt.Moment;
+import io.fenceline.receipt.Outcome;
+import io.fenceline.receipt.Outcomes;
+import io.fenceline.receipt.Proof;
+import io.fenceline.receipt.Receipt;
+import io.fenceline.receipt.Revoke;
+import io.fenceline.receipt.Roster;
+import io.fenceline.receipt.Seal;
+import io.fenceline.receipt.Signer;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Derives receipts and proofs from a revoke, its seal and its registry version. */
+final class Receipts {
+  /** The summary for the revokes of one seal and version that as many partial fences cover. */
+  record Memo(long sealLeaf, long version, long partialFences, Outcomes.Summary summary) {}
+
+  private final Reading reading;
+
+  Receipts(Reading reading) {
+    this.reading = reading;
+  }
+
+  Optional<Receipt> compact(long position) {
+    return reading.chunk(position).map(chunk -> compact(chunk.revoke(position)));
+  }
+
+  Receipt compact(Revoke revoke) {
+    return reading
+        .seal(revoke.id())
+        .map(seal -> Receipt.of(revoke, seal.at(), summary(revoke, seal)))
+        .orElseGet(
+            () -> Receipt.of(revoke, null, Outcomes.Summary.allPending(roster(revoke).size())));
+  }
+
+  Optional<Receipt> full(long position, Signer signer) {
+    return reading
+        .chunk(position)
+        .map(chunk ->
+            reading
+                .seal(position)
+                .map(seal -> proven(chunk, position, seal, signer))
+                .orElseGet(() -> unsealed(chunk.revoke(position))));
+  }
+
+  Optional<Receipt> pending(long position, Progress progress) {
+    return reading
+        .chunk(position)
+        .map(chunk -> chunk.revoke(position))
+        .map(revoke -> {
+          Optional<StoredSeal> seal = reading.seal(position);
+          if (seal.isPresent()) {
+            return listed(
+                revoke,
+                seal.get().at(),
+                Outcomes.of(roster(revoke), seal.get().seal(), position),
+                null);
+          }
+          // Word of a seal that is not here yet names no exceptions, so it vouches for nobody.
+          return progress.getSealed()
+              ? unsealed(revoke)
+              : listed(revoke, null, Events.outcomes(roster(revoke), progress), null);
+        });
+  }
+
+  Checkpoint.Signed checkpoint(Signer signer) {
+    Head head = reading.head;
+    if (head.eras().isEmpty()) {
+      throw new HistoryException("this node has no history yet");
+    }
+    Checkpoint checkpoint =
+        new Checkpoint(
+            "fenceline/" + head.eras().getLast().founding().cluster(),
+            head.tree().size(),
+            base64(head.tree().root()));
+    return new Checkpoint.Signed(signer.sign(checkpoint), signer.endorsement());
+  }
+
+  ConsistencyProof consistency(long from, long to) {
+    long size = reading.head.tree().size();
+    checkArgument(
+        1 <= from && from <= to && to <= size,
+        "a consistency proof needs 1 <= from <= to <= %s, the size of this node's log",
+        size);
+    return new ConsistencyProof(
+        from, to, base64(Merkle.consistencyPath(reading.subtrees(), from, to)));
+  }
+
+  private Receipt proven(Chunk chunk, long position, StoredSeal stored, Signer signer) {
+    Revoke revoke = chunk.revoke(position);
+    RegistryVersion registry = reading.registry(revoke.registryVersion());
+    Seal seal = stored.seal();
+    byte[] salt = reading.head.eraOfPosition(position).founding().salts().apply(position);
+    Merkle.Subtrees tree = reading.subtrees();
+    Checkpoint.Signed signed = checkpoint(signer);
+    Proof proof =
+        new Proof(
+            base64(salt),
+            seal,
+            inclusion(tree, chunk.leaf(position), Leaves.revoke(revoke, salt)),
+            inclusion(
+                tree, registry.leaf(), Leaves.registry(registry.version(), registry.roster())),
+            inclusion(tree, stored.leaf(), Leaves.seal(seal)),
+            signed.checkpoint(),
+            signed.endorsement());
+    return listed(revoke, seal.at(), Outcomes.of(registry.roster(), seal, position), proof);
+  }
+
+  /** Checks the path too, so that damage which got past the checksums is not handed out. */
+  private Proof.Inclusion inclusion(Merkle.Subtrees subtrees, long index, byte[] leaf) {
+    Tree tree = reading.head.tree();
+    List<byte[]> path = Merkle.inclusionPath(subtrees, index, tree.size());
+    if (!Merkle.includes(tree.root(), tree.size(), index, leaf, path)) {
+      throw new HistoryException(
+          "the history is damaged: leaf " + index + " does not match its record");
+    }
+    return new Proof.Inclusion(index, base64(path));
+  }
+
+  private Receipt unsealed(Revoke revoke) {
+    Roster roster = roster(revoke);
+    return Receipt.of(revoke, null, Outcomes.Summary.allPending(roster.size()))
+        .with(
+            roster.members().stream().map(m -> Component.of(m, Outcome.PENDING, null)).toList(),
+            null);
+  }
+
+  private static Receipt listed(
+      Revoke revoke, @Nullable Moment completed, Outcomes outcomes, @Nullable Proof proof) {
+    return Receipt.of(revoke, completed, outcomes.summary()).with(outcomes.components(), proof);
+  }
+
+  private Outcomes.Summary summary(Revoke revoke, StoredSeal seal) {
+    long partial = seal.partial().stream().filter(fence -> revoke.id() > fence.after()).count();
+    Memo memo = reading.recent.summary.get();
+    if (memo == null
+        || memo.sealLeaf() != seal.leaf()
+        || memo.version() != revoke.registryVersion()
+        || memo.partialFences() != partial) {
+      memo =
+          new Memo(
+              seal.leaf(),
+              revoke.registryVersion(),
+              partial,
+              Outcomes.of(roster(revoke), seal.seal(), revoke.id()).summary());
+      reading.recent.summary.set(memo);
+    }
+    return memo.summary();
+  }
+
+  private Roster roster(Revoke revoke) {
+    return reading.registry(revoke.registryVersion()).roster();
+  }
+
+  private static List<String> base64(List<byte[]> hashes) {
+    return hashes.stream().map(Receipts::base64).toList();
+  }
+
+  private static String base64(byte[] bytes) {
+    return Base64.getEncoder().encodeToString(bytes);
+  }
+}

@@ -1,0 +1,61 @@
+package io.fenceline.history;
+
+import io.fenceline.receipt.Cause;
+import io.fenceline.receipt.Moment;
+import io.fenceline.receipt.Seal;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+
+/**
+ * A seal as it is stored.
+ *
+ * @param setLeaf the leaf of the first seal in a row to have these {@code exceptions}
+ * @param partial the fences that cover only some of its revokes
+ */
+record StoredSeal(
+    long first,
+    long last,
+    long leaf,
+    Moment at,
+    long setLeaf,
+    ExceptionSet exceptions,
+    List<Seal.Fence> partial) {
+  private static final Comparator<Seal.Fence> ORDER =
+      Comparator.comparingInt(Seal.Fence::component).thenComparingLong(Seal.Fence::after);
+
+  /** The first position of the seal in a record. */
+  static long firstOf(long last, byte[] record) {
+    return last - new Unpacker(record).number();
+  }
+
+  static StoredSeal unpack(long last, Unpacker in, LongFunction<ExceptionSet> sets) {
+    long first = last - in.number();
+    long leaf = last + in.number();
+    Moment at = in.moment(0);
+    long setLeaf = leaf - in.number();
+    List<Seal.Fence> partial =
+        in.list(
+            () -> new Seal.Fence(in.integer(), first + in.number(), Cause.ofCode(in.integer())));
+    return new StoredSeal(first, last, leaf, at, setLeaf, sets.apply(setLeaf), partial);
+  }
+
+  byte[] pack() {
+    Packer out =
+        new Packer().number(last - first).number(leaf - last).moment(at, 0).number(leaf - setLeaf);
+    return out.list(
+            partial,
+            f -> out.number(f.component()).number(f.after() - first).number(f.cause().code()))
+        .finish();
+  }
+
+  Seal seal() {
+    return new Seal(
+        first,
+        last,
+        at,
+        Stream.concat(exceptions.fences(), partial.stream()).sorted(ORDER).toList(),
+        exceptions.expiredTables());
+  }
+}

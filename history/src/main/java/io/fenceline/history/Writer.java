@@ -1,0 +1,195 @@
+package io.fenceline.history;
+
+import com.google.protobuf.ByteString;
+import io.fenceline.protocol.pb.Event;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+
+/** The one thread that changes the history, its bounded queue, and those who wait for it. */
+final class Writer {
+  private interface Step {
+    void run() throws IOException, RocksDBException;
+  }
+
+  /** In revokes or components; an event weighs at least {@link #EVENT_WEIGHT}. */
+  private static final int QUEUE_WEIGHT = 1 << 17;
+
+  private static final int EVENT_WEIGHT = 8;
+
+  final Waiters forEvents = new Waiters();
+  final Waiters forSeals = new Waiters();
+
+  private final Path directory;
+  private final Consumer<Throwable> fatal;
+  private final ExecutorService thread =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("history-writer").daemon().factory());
+  private final ExecutorService saver =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("history-saver").daemon().factory());
+  private final Semaphore room = new Semaphore(QUEUE_WEIGHT);
+  private final AtomicInteger saving = new AtomicInteger();
+  private final AtomicBoolean closed = new AtomicBoolean();
+  private volatile Store store;
+  private volatile @Nullable HistoryException stopped;
+
+  Writer(Path directory, Store store, Consumer<Throwable> fatal) {
+    this.directory = directory;
+    this.store = store;
+    this.fatal = fatal;
+  }
+
+  Head head() {
+    return store.head();
+  }
+
+  /** The current store, which the caller must release. */
+  Store acquire() {
+    while (true) {
+      requireRunning();
+      Store current = store;
+      if (current.acquire()) {
+        return current;
+      }
+    }
+  }
+
+  void append(List<Event> events) {
+    List<Event> own = List.copyOf(events);
+    int weight = (int) Math.min(QUEUE_WEIGHT, own.stream().mapToLong(Writer::weight).sum());
+    room.acquireUninterruptibly(weight);
+    var _ = submit(() -> vital(() -> write(own))).whenComplete((_, _) -> room.release(weight));
+  }
+
+  CompletableFuture<Void> save(Path snapshot) {
+    CompletableFuture<Store> marked = new CompletableFuture<>();
+    return submit(
+            () -> {
+              vital(store::markSavePoint);
+              marked.complete(acquire());
+              saving.incrementAndGet();
+            })
+        .thenComposeAsync(_ -> checkpoint(marked.resultNow(), snapshot), saver);
+  }
+
+  CompletableFuture<Void> load(Path snapshot) {
+    return submit(() -> {
+      Store old = store;
+      store = Store.restore(directory, snapshot);
+      old.release();
+      forEvents.wake(1, Long.MAX_VALUE);
+      forSeals.wake(1, Long.MAX_VALUE);
+    });
+  }
+
+  /**
+   * Drops an era, unless the store has been replaced or a save is under way: that save's state has
+   * the era as not archived, so its checkpoint must have the records.
+   */
+  CompletableFuture<Void> drop(Store from, int era, ByteString digest) {
+    return submit(() -> {
+      if (from == store && saving.get() == 0) {
+        vital(() -> from.drop(era, digest));
+      }
+    });
+  }
+
+  /** Lets what is queued finish. */
+  void close() {
+    if (closed.compareAndSet(false, true)) {
+      thread.close();
+      saver.close();
+      stop(new HistoryException("the history is closed"));
+      store.release();
+    }
+  }
+
+  private void write(List<Event> events) throws RocksDBException {
+    store.append(events);
+    for (Event event : events) {
+      event
+          .getSealed()
+          .getSealsList()
+          .forEach(seal -> forSeals.wake(seal.getFirst(), seal.getLast()));
+    }
+    forEvents.wake(1, head().event());
+  }
+
+  private CompletableFuture<Void> checkpoint(Store marked, Path snapshot) {
+    try {
+      marked.checkpoint(snapshot);
+      return CompletableFuture.completedFuture(null);
+    } catch (IOException | RocksDBException e) {
+      return CompletableFuture.failedFuture(
+          new IOException("cannot save the history in " + snapshot + ": " + e.getMessage(), e));
+    } finally {
+      saving.decrementAndGet();
+      marked.release();
+    }
+  }
+
+  /** Runs a step whose failure leaves the history in doubt, so that it must stop answering. */
+  private void vital(Step step) {
+    try {
+      step.run();
+    } catch (IOException | RocksDBException | RuntimeException | Error e) {
+      HistoryException failure = new HistoryException("the history has stopped", e);
+      stop(failure);
+      fatal.accept(failure);
+      throw failure;
+    }
+  }
+
+  private CompletableFuture<Void> submit(Step step) {
+    try {
+      return CompletableFuture.runAsync(
+          () -> {
+            requireRunning();
+            try {
+              step.run();
+            } catch (IOException | RocksDBException e) {
+              throw new CompletionException(e);
+            }
+          },
+          thread);
+    } catch (RejectedExecutionException e) {
+      return CompletableFuture.failedFuture(new HistoryException("the history is closed"));
+    }
+  }
+
+  private void requireRunning() {
+    HistoryException cause = stopped;
+    if (cause != null) {
+      throw cause;
+    }
+  }
+
+  private void stop(HistoryException cause) {
+    stopped = cause;
+    forEvents.fail(cause);
+    forSeals.fail(cause);
+  }
+
+  private static long weight(Event event) {
+    long exceptions =
+        event.getSealed().getSealsList().stream()
+            .mapToLong(seal -> seal.getFencedCount() + seal.getExpiredTablesCount())
+            .sum();
+    return EVENT_WEIGHT
+        + exceptions / EVENT_WEIGHT
+        + event.getRevoked().getItemsCount()
+        + event.getRegistryChanged().getJoinedCount();
+  }
+}

@@ -1,0 +1,104 @@
+package io.fenceline.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.receipt.Moment;
+import io.fenceline.receipt.Target;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+class SearchTest extends Nodes {
+  private static final Target ANY = new Target("", "", "");
+
+  @Test
+  void aGrantsSearchFindsTheWiderRevokesThatCoveredIt() throws Exception {
+    Script script = new Script();
+    script.revoke(
+        List.of(
+            Script.grant("ann", "fit"),
+            new Target("ann", "", ""),
+            new Target("", "fit", ""),
+            new Target("ann", "fit", "notes"),
+            Script.grant("ann", "diet"),
+            Script.grant("bo", "fit"),
+            new Target("", "diet", "")));
+    History history = open("n1", script);
+
+    assertThat(ids(history, Script.grant("ann", "fit"), null, null, 2)).containsExactly(1L, 2L, 3L);
+    assertThat(ids(history, new Target("ann", "fit", ""), null, null, 2))
+        .containsExactly(1L, 2L, 3L, 4L);
+    assertThat(ids(history, new Target("ann", "", ""), null, null, 2))
+        .containsExactly(1L, 2L, 4L, 5L);
+    assertThat(ids(history, new Target("", "fit", ""), null, null, 2))
+        .containsExactly(1L, 3L, 4L, 6L);
+    assertThat(ids(history, new Target("cy", "", ""), null, null, 2)).isEmpty();
+  }
+
+  @Test
+  void pagesAddUpToAScanOfEverything() throws Exception {
+    Script script = Script.random(4, 2_000);
+    History history = open("n1", script);
+    Random random = new Random(4);
+    for (int i = 0; i < 100; i++) {
+      String patient = "p" + random.nextInt(40);
+      String app = "app" + random.nextInt(5);
+      Target wanted =
+          List.of(
+                  ANY,
+                  new Target(patient, "", ""),
+                  new Target("", app, ""),
+                  new Target(patient, app, "s1"))
+              .get(i % 4);
+      long from =
+          random.nextBoolean()
+              ? 0
+              : script
+                  .facts
+                  .ceilingEntry(random.nextLong(script.position))
+                  .getValue()
+                  .acceptedMicros();
+      long until = from == 0 ? Long.MAX_VALUE : from + random.nextInt(3_000_000);
+      Set<Target> covering =
+          Set.of(
+              new Target(patient, app, "s1"), new Target(patient, "", ""), new Target("", app, ""));
+      Predicate<Target> matches =
+          List.<Predicate<Target>>of(
+                  _ -> true,
+                  t -> t.patient().equals(patient),
+                  t -> t.app().equals(app),
+                  covering::contains)
+              .get(i % 4);
+      List<Long> expected =
+          script.facts.values().stream()
+              .filter(f ->
+                  matches.test(f.target())
+                      && from <= f.acceptedMicros()
+                      && f.acceptedMicros() < until)
+              .map(Script.Fact::id)
+              .toList();
+
+      Moment range = Moment.ofMicros(from, until);
+      assertThat(
+              ids(
+                  history,
+                  wanted,
+                  from == 0 ? null : range.earliest(),
+                  from == 0 ? null : range.latest(),
+                  1 + random.nextInt(200)))
+          .isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void badQueriesAreRefusedByName() {
+    assertThatThrownBy(() -> new Query(ANY, null, null, 0, 1_001))
+        .hasMessageContaining("1 to 1000");
+    assertThatThrownBy(() -> new Query(ANY, null, null, -1, 1)).hasMessageContaining("negative");
+    assertThatThrownBy(() -> new Query(new Target("", "", "labs"), null, null, 0, 1))
+        .hasMessageContaining("scope");
+  }
+}

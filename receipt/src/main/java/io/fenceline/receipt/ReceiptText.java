@@ -1,0 +1,54 @@
+package io.fenceline.receipt;
+
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A receipt for a terminal. It lists every component if the receipt does. */
+public final class ReceiptText {
+  private static final Pattern LINE = Pattern.compile("(\\S.{0,95}|\\S+)(?: +|$)");
+
+  private ReceiptText() {}
+
+  public static String render(Receipt receipt) {
+    Wording wording = Wording.of(receipt);
+    StringBuilder out = new StringBuilder(wording.title()).append("\n\n");
+    wording.lead().forEach(paragraph -> wrap(paragraph, out));
+    wording.tables().forEach(table -> table(table, out));
+    out.append('\n');
+    wording.notes().forEach(note -> wrap(note, out));
+    return out.toString();
+  }
+
+  /** Later lines are indented, so that a user's text never starts what looks like a paragraph. */
+  private static void wrap(String paragraph, StringBuilder out) {
+    out.append(
+        LINE.matcher(paragraph)
+            .results()
+            .map(line -> line.group(1))
+            .collect(Collectors.joining("\n  ", "", "\n")));
+  }
+
+  private static void table(Wording.Table table, StringBuilder out) {
+    List<List<String>> rows =
+        Stream.concat(Stream.of(table.header()), table.rows().stream())
+            .filter(row -> !row.isEmpty())
+            .toList();
+    int[] widths =
+        IntStream.range(0, rows.getFirst().size())
+            .map(column -> rows.stream().mapToInt(row -> row.get(column).length()).max().orElse(0))
+            .toArray();
+    out.append('\n').append(table.title()).append('\n');
+    for (List<String> row : rows) {
+      for (int column = 0; column < widths.length; column++) {
+        String cell = row.get(column);
+        out.append("  ")
+            .append(cell)
+            .repeat(' ', column == widths.length - 1 ? 0 : widths[column] - cell.length());
+      }
+      out.append('\n');
+    }
+  }
+}

@@ -1,20 +1,159 @@
 package io.fenceline.agent;
 
+import io.fenceline.guard.host.DamagedFileException;
+import io.fenceline.protocol.Tls;
+import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** A running agent. */
-public interface Agent extends AutoCloseable {
-  /** Returns at once; the agent connects in the background. */
-  @SuppressWarnings("DoNotCallSuggester")
-  static Agent start(AgentOptions options) throws IOException {
-    throw new UnsupportedOperationException("not built yet");
+/**
+ * A host's agent: it keeps the epoch table, leases to the host's guards, and reports their
+ * acknowledgements. A component that is alone on its machine may start one in its own process, and
+ * open its guard on the same directory.
+ */
+public final class Agent implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
+  private static final Duration FAREWELL = Duration.ofMillis(500);
+  private static final long POLL_MILLIS = 5;
+  private static final long RETRY_MILLIS = 1_000;
+
+  private final AgentOptions options;
+  private final SslContext tls;
+  private final AgentThreads threads;
+  private final EventLoop loop;
+  private final AtomicBoolean closed = new AtomicBoolean();
+
+  // The loop's thread owns these.
+  private @Nullable Incarnation running;
+  private String whyStopped = "";
+  private long failedNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(RETRY_MILLIS);
+
+  private Agent(AgentOptions options) {
+    this.options = options;
+    tls = Tls.client(options.credential());
+    threads = options.threads() == null ? new AgentThreads(1) : options.threads();
+    loop = threads.next();
   }
 
-  AgentStatus status();
+  /**
+   * Takes over the host directory, and connects in the background.
+   *
+   * @throws IOException if another agent has the directory, or its table has another format version
+   */
+  public static Agent start(AgentOptions options) throws IOException {
+    Agent agent = new Agent(options);
+    Future<Boolean> started = agent.loop.submit(agent::incarnate).awaitUninterruptibly();
+    if (started.isSuccess()) {
+      return agent;
+    }
+    agent.close();
+    throw started.cause() instanceof IOException cause ? cause : new IOException(started.cause());
+  }
 
-  boolean awaitServing(Duration timeout) throws InterruptedException;
+  private boolean incarnate() throws IOException {
+    running = new Incarnation(options, tls, loop, this::failed);
+    running.tick();
+    return true;
+  }
 
+  /** Whatever went wrong, memory is not trusted: a new incarnation starts from the files. */
+  private void failed(Throwable cause) {
+    whyStopped = "starting again after " + cause;
+    LOG.warn(
+        "The agent in {} is {}",
+        options.directory(),
+        whyStopped,
+        cause instanceof IOException ? null : cause);
+    boolean again = System.nanoTime() - failedNanos < TimeUnit.MILLISECONDS.toNanos(RETRY_MILLIS);
+    failedNanos = System.nanoTime();
+    Incarnation old = running;
+    running = null;
+    try (old) {
+      if (old != null && cause instanceof DamagedFileException) {
+        old.retireTable();
+      }
+    } catch (IOException | InternalError e) {
+      LOG.warn("Cannot retire the table in {}: {}", options.directory(), e.toString());
+    }
+    var _ = loop.schedule(this::restart, again ? RETRY_MILLIS : 0, TimeUnit.MILLISECONDS);
+  }
+
+  private void restart() {
+    try {
+      if (!closed.get()) {
+        incarnate();
+      }
+    } catch (IOException | RuntimeException | InternalError e) {
+      failed(e);
+    }
+  }
+
+  public AgentStatus status() {
+    if (closed.get()) {
+      return AgentStatus.stopped("the agent is closed");
+    }
+    return onLoop(() -> running == null ? AgentStatus.stopped(whyStopped) : running.status());
+  }
+
+  /** Waits until the agent holds a lease, and returns false if it has none in time. */
+  public boolean awaitServing(Duration timeout) throws InterruptedException {
+    return await(() -> status().serving(), timeout);
+  }
+
+  /**
+   * Stops, after a short wait for the log to record the guards that have closed. The table and the
+   * slots stay: an agent that starts within the lease carries on, and no job is refused.
+   */
   @Override
-  void close();
+  public void close() {
+    if (closed.getAndSet(true)) {
+      return;
+    }
+    try {
+      await(() -> !onLoop(this::anyDeparting), FAREWELL);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    onLoop(this::stop);
+    if (options.threads() == null) {
+      threads.close();
+    }
+  }
+
+  private boolean anyDeparting() {
+    Incarnation incarnation = running;
+    return incarnation != null && incarnation.anyDeparting();
+  }
+
+  private boolean stop() {
+    if (running != null) {
+      running.close();
+      running = null;
+    }
+    return true;
+  }
+
+  private <T> T onLoop(Callable<T> task) {
+    return loop.submit(task).syncUninterruptibly().getNow();
+  }
+
+  private static boolean await(BooleanSupplier done, Duration timeout) throws InterruptedException {
+    long start = System.nanoTime();
+    while (!done.getAsBoolean()) {
+      if (Duration.ofNanos(System.nanoTime() - start).compareTo(timeout) >= 0) {
+        return false;
+      }
+      Thread.sleep(POLL_MILLIS);
+    }
+    return true;
+  }
 }

@@ -28,4 +28,23 @@ public record AgentStatus(
   public boolean serving() {
     return leaseMillisLeft > 0;
   }
+
+  AgentStatus withTrouble(String text) {
+    return new AgentStatus(
+        feeder,
+        nodesInTouch,
+        generation,
+        incarnation,
+        position,
+        reportedThrough,
+        grants,
+        leaseMillisLeft,
+        components,
+        laggards,
+        text);
+  }
+
+  static AgentStatus stopped(String why) {
+    return new AgentStatus("", 0, 0, 0, 0, 0, 0, 0, 0, 0, why);
+  }
 }

@@ -31,9 +31,8 @@ public interface Guard extends AutoCloseable {
    *
    * @throws IllegalStateException if the options ask for the kernel timer where it cannot work
    */
-  @SuppressWarnings("DoNotCallSuggester")
   static Guard open(GuardOptions options) throws IOException {
-    throw new UnsupportedOperationException("not built yet");
+    return new HostGuard(options);
   }
 
   /** Runs a direct effect with {@link EffectOptions#DEFAULT}. */

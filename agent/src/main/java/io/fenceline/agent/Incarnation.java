@@ -1,0 +1,170 @@
+package io.fenceline.agent;
+
+import io.fenceline.agent.core.AgentCore;
+import io.fenceline.guard.host.HostDirectory;
+import io.fenceline.guard.host.SharedFile;
+import io.fenceline.protocol.pb.FromAgent;
+import io.fenceline.protocol.pb.ToAgent;
+import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One start of an agent: its core, wired to files, connections and a timer on one event loop. */
+final class Incarnation implements Links.Listener, AutoCloseable {
+  private static final long TEND_NANOS = 20_000_000;
+  private static final long VERIFY_NANOS = 500_000_000;
+
+  private final EventLoop loop;
+  private final Consumer<Throwable> onFailure;
+  private final SharedFile lock;
+  private final TableFile table;
+  private final SlotFiles slots;
+  private final Links links;
+  private final AgentCore core;
+
+  private @Nullable Future<?> timer;
+  private long timerNanos;
+  private long tendedNanos = System.nanoTime() - TEND_NANOS;
+  private long verifiedNanos = System.nanoTime();
+  private boolean stopped;
+
+  /** After a failure it does nothing more, and waits to be closed. */
+  Incarnation(AgentOptions options, SslContext tls, EventLoop loop, Consumer<Throwable> onFailure)
+      throws IOException {
+    this.loop = loop;
+    this.onFailure = onFailure;
+    HostDirectory directory = new HostDirectory(options.directory());
+    lock = lock(directory);
+    try {
+      SlotFiles.createDirectory(directory.slots());
+      table = TableFile.open(directory);
+    } catch (IOException e) {
+      lock.close();
+      throw e;
+    }
+    slots = new SlotFiles(directory.slots(), table.writer.table().generation(), table.bell);
+    links = new Links(options.logs(), tls, loop, this);
+    core =
+        new AgentCore(
+            table.writer, slots, links, options.logs().size(), options.clock(), options.pace());
+  }
+
+  private static SharedFile lock(HostDirectory directory) throws IOException {
+    if (Files.notExists(directory.root())) {
+      Files.createDirectories(directory.root());
+      Files.setAttribute(directory.root(), "unix:mode", 0700);
+    }
+    SharedFile lock =
+        Files.exists(directory.lock())
+            ? SharedFile.open(directory.lock(), 1, true)
+            : SharedFile.create(directory.lock(), 1, 0600);
+    if (!lock.tryLock()) {
+      lock.close();
+      throw new IOException("another agent is running in " + directory.root());
+    }
+    return lock;
+  }
+
+  void tick() {
+    guarded(() -> {
+      long delayNanos = core.tick();
+      long now = System.nanoTime();
+      schedule(now, delayNanos);
+      if (now - tendedNanos >= TEND_NANOS) {
+        tendedNanos = now;
+        links.tend();
+      }
+      if (now - verifiedNanos >= VERIFY_NANOS) {
+        verifiedNanos = now;
+        table.verify();
+      }
+    });
+  }
+
+  /** A timer that is due sooner is left alone: an early tick costs less than a new timer. */
+  private void schedule(long nowNanos, long delayNanos) {
+    if (timer != null && timerNanos - nowNanos <= delayNanos) {
+      return;
+    }
+    if (timer != null) {
+      timer.cancel(false);
+    }
+    timerNanos = nowNanos + delayNanos;
+    timer = loop.schedule(this::onTimer, delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  private void onTimer() {
+    timer = null;
+    tick();
+  }
+
+  @Override
+  public FromAgent hello() {
+    return core.hello();
+  }
+
+  @Override
+  public void received(int node, ToAgent message) {
+    guarded(() -> core.received(node, message));
+  }
+
+  @Override
+  public void receivedAll() {
+    tick();
+  }
+
+  @Override
+  public void disconnected(int node) {
+    // Later, since a failed send gets here from inside the core.
+    loop.execute(() -> {
+      core.disconnected(node);
+      tick();
+    });
+  }
+
+  private void guarded(Step step) {
+    if (stopped) {
+      return;
+    }
+    try {
+      step.run();
+    } catch (IOException | RuntimeException | InternalError e) {
+      stopped = true;
+      onFailure.accept(e);
+    }
+  }
+
+  AgentStatus status() {
+    AgentStatus status = core.status();
+    boolean cutOff = status.nodesInTouch() == 0 && status.trouble().isEmpty();
+    String detail = links.lastFailure().isEmpty() ? "" : " (" + links.lastFailure() + ")";
+    return cutOff ? status.withTrouble("no log node is in touch" + detail) : status;
+  }
+
+  boolean anyDeparting() {
+    tick();
+    return !stopped && core.anyDeparting();
+  }
+
+  void retireTable() throws IOException {
+    table.retire();
+  }
+
+  @Override
+  public void close() {
+    stopped = true;
+    links.close();
+    slots.close();
+    table.close();
+    lock.close();
+  }
+
+  private interface Step {
+    void run() throws IOException;
+  }
+}

@@ -1,0 +1,136 @@
+package io.fenceline.agent;
+
+import java.util.Arrays;
+import java.util.random.RandomGenerator;
+
+/**
+ * When to give a connection up, and when to try another. In a silent cut-off, TCP's own retries
+ * soon come a minute apart, so a cut-off agent keeps starting afresh. It dials one node at a time,
+ * and the others only slowly once one has answered, so that a fleet's return costs the log about
+ * one handshake an agent.
+ */
+final class Redial {
+  private static final long MILLIS = 1_000_000;
+
+  /** A node speaks at least every 250 ms. */
+  private static final long SILENT_NANOS = 1_500 * MILLIS;
+
+  private static final long CUT_OFF_GAP_NANOS = 300 * MILLIS;
+  private static final long SERVED_GAP_NANOS = 1_500 * MILLIS;
+
+  /** An attempt that has had no byte back is replaced after this long. */
+  private static final long HASTY_NANOS = 550 * MILLIS;
+
+  /** One attempt at a time waits this long, for a slow network; so does any that has had a byte. */
+  private static final long PATIENT_NANOS = 5_000 * MILLIS;
+
+  /** A longer gap between calls was this process's own pause, and says nothing about a node. */
+  private static final long OWN_PAUSE_NANOS = 500 * MILLIS;
+
+  /** Opens and closes connections. Either call may report {@link #ended} before it returns. */
+  interface Dialler {
+    void dial(int node);
+
+    void hangUp(int node);
+  }
+
+  private enum Phase {
+    IDLE,
+    HASTY,
+    PATIENT,
+    ANSWERING,
+    UP
+  }
+
+  private final Dialler dialler;
+  private final RandomGenerator random;
+  private final Phase[] phases;
+  private final long[] sinceNanos;
+
+  private boolean started;
+  private int turn;
+  private long tendedNanos;
+  private long dialledNanos;
+  private double jitter = 1;
+
+  Redial(int nodes, Dialler dialler, RandomGenerator random) {
+    this.dialler = dialler;
+    this.random = random;
+    phases = new Phase[nodes];
+    sinceNanos = new long[nodes];
+    Arrays.fill(phases, Phase.IDLE);
+    turn = random.nextInt(nodes);
+  }
+
+  /** Some bytes have arrived, such as part of a handshake or of a long message. */
+  void stirred(int node, long nowNanos) {
+    phases[node] = phases[node] == Phase.UP ? Phase.UP : Phase.ANSWERING;
+    sinceNanos[node] = nowNanos;
+  }
+
+  void heard(int node, long nowNanos) {
+    phases[node] = Phase.UP;
+    sinceNanos[node] = nowNanos;
+  }
+
+  void ended(int node) {
+    phases[node] = Phase.IDLE;
+  }
+
+  void tend(long nowNanos) {
+    boolean paused = nowNanos - tendedNanos > OWN_PAUSE_NANOS;
+    tendedNanos = nowNanos;
+    for (int node = 0; node < phases.length; node++) {
+      if (!started) {
+        dial(node, Phase.PATIENT, nowNanos);
+      } else if (paused) {
+        sinceNanos[node] = nowNanos;
+      } else if (phases[node] == Phase.UP && nowNanos - sinceNanos[node] > SILENT_NANOS) {
+        dialler.hangUp(node);
+      }
+    }
+    started = true;
+    if (nowNanos - dialledNanos
+        >= jitter * (any(Phase.UP) ? SERVED_GAP_NANOS : CUT_OFF_GAP_NANOS)) {
+      dialNext(nowNanos);
+    }
+  }
+
+  private void dialNext(long nowNanos) {
+    for (int i = 0; i < phases.length; i++) {
+      int node = (turn + i) % phases.length;
+      if (isDue(node, nowNanos)) {
+        boolean wasPatient = phases[node] == Phase.PATIENT;
+        turn = node + 1;
+        dialler.hangUp(node);
+        // With fewer than three nodes, a patient attempt would leave too few to try.
+        boolean patient =
+            phases.length >= 3 ? !wasPatient && !any(Phase.PATIENT) : random.nextInt(16) == 0;
+        dial(node, patient || any(Phase.UP) ? Phase.PATIENT : Phase.HASTY, nowNanos);
+        return;
+      }
+    }
+  }
+
+  private boolean isDue(int node, long nowNanos) {
+    long age = nowNanos - sinceNanos[node];
+    return switch (phases[node]) {
+      case IDLE -> true;
+      case HASTY -> age > HASTY_NANOS;
+      case PATIENT, ANSWERING -> age > PATIENT_NANOS;
+      case UP -> false;
+    };
+  }
+
+  private void dial(int node, Phase phase, long nowNanos) {
+    phases[node] = phase;
+    sinceNanos[node] = nowNanos;
+    dialledNanos = nowNanos;
+    jitter = random.nextDouble(0.7, 1.3);
+    dialler.dial(node);
+  }
+
+  private boolean any(Phase phase) {
+    return Arrays.asList(phases).contains(phase);
+  }
+}

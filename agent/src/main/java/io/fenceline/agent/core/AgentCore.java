@@ -1,0 +1,360 @@
+package io.fenceline.agent.core;
+
+import static io.fenceline.agent.core.Times.LONG_AGO;
+import static io.fenceline.agent.core.Times.MILLIS;
+
+import io.fenceline.agent.AgentStatus;
+import io.fenceline.agent.Pace;
+import io.fenceline.base.Clock;
+import io.fenceline.base.LeaseTerms;
+import io.fenceline.guard.host.DamagedFileException;
+import io.fenceline.guard.host.Table;
+import io.fenceline.guard.host.TableWriter;
+import io.fenceline.protocol.pb.Amend;
+import io.fenceline.protocol.pb.Feed;
+import io.fenceline.protocol.pb.FromAgent;
+import io.fenceline.protocol.pb.Hello;
+import io.fenceline.protocol.pb.Join;
+import io.fenceline.protocol.pb.Lease;
+import io.fenceline.protocol.pb.NodeState;
+import io.fenceline.protocol.pb.Report;
+import io.fenceline.protocol.pb.Roster;
+import io.fenceline.protocol.pb.Subscribe;
+import io.fenceline.protocol.pb.TablePart;
+import io.fenceline.protocol.pb.ToAgent;
+import io.fenceline.protocol.pb.Unsubscribe;
+import java.io.IOException;
+import java.util.stream.Stream;
+
+/**
+ * One incarnation of an agent on one generation of its table. Tell it what arrives, then call
+ * {@link #tick}, and call that again when it asks.
+ *
+ * <p>After any exception it must be thrown away. After a {@link DamagedFileException}, so must the
+ * table.
+ */
+public final class AgentCore {
+  public static final int LINK_VERSION = 1;
+
+  private static final long CHORES_NANOS = 50 * MILLIS;
+  private static final long RESEND_NANOS = 500 * MILLIS;
+  private static final long REFUSED_NANOS = 2_000 * MILLIS;
+
+  /** The whole table is checked once in this many rounds of chores: 100 s. */
+  private static final int SCRUB_STEPS = 2_000;
+
+  private static final int MIN_SCRUB_CELLS = 256;
+
+  private final TableWriter table;
+  private final Slots slots;
+  private final Outbox outbox;
+  private final Clock clock;
+  private final Nodes nodes;
+  private final AgentLease lease = new AgentLease();
+  private final Tenants tenants;
+
+  private Roster roster = Roster.getDefaultInstance();
+  private Report reported = Report.getDefaultInstance();
+  private long reportSequence;
+  private boolean reportWanted;
+  private long amendAtNanos = LONG_AGO;
+  private long choresAtNanos = LONG_AGO;
+  private long subscribedNanos = LONG_AGO;
+  private long catchUpTo;
+  private String linkTrouble = "";
+
+  public AgentCore(
+      TableWriter table, Slots slots, Outbox outbox, int nodeCount, Clock clock, Pace pace) {
+    this.table = table;
+    this.slots = slots;
+    this.outbox = outbox;
+    this.clock = clock;
+    nodes = new Nodes(nodeCount);
+    tenants = new Tenants(table, slots, lease, clock, pace);
+    tenants.discover();
+  }
+
+  /** The first message on every connection. */
+  public FromAgent hello() {
+    Hello.Builder hello =
+        Hello.newBuilder()
+            .setVersion(LINK_VERSION)
+            .setGeneration(table.table().generation())
+            .setIncarnation(table.incarnation());
+    return FromAgent.newBuilder().setHello(hello).build();
+  }
+
+  public void disconnected(int node) {
+    nodes.lost(node);
+  }
+
+  public void received(int node, ToAgent message) throws IOException {
+    long now = clock.bootNanos();
+    nodes.heard(node, now);
+    try {
+      if (message.hasRefusal()) {
+        throw new BadMessage(
+            message.getRefusal().getReason(), message.getRefusal().getOtherHistory());
+      } else if (message.hasNodeState()) {
+        onNodeState(node, message.getNodeState());
+      } else if (nodes.isIntroduced(node)) {
+        dispatch(node, message, now);
+      }
+    } catch (BadMessage bad) {
+      String name = (message.hasNodeState() ? message.getNodeState() : nodes.state(node)).getNode();
+      linkTrouble =
+          "no service from log node "
+              + (name.isEmpty() ? "#" + (node + 1) : name)
+              + ": "
+              + bad.getMessage();
+      nodes.setOtherHistory(node, bad.otherHistory || nodes.hasOtherHistory(node));
+      nodes.busy(node, now + REFUSED_NANOS);
+    }
+  }
+
+  private void dispatch(int node, ToAgent message, long now) throws IOException, BadMessage {
+    switch (message.getKindCase()) {
+      case FEED -> onFeed(node, message.getFeed(), now);
+      case TABLE_PART -> onTablePart(node, message.getTablePart(), now);
+      case ROSTER -> onRoster(message.getRoster());
+      case LEASE -> onLease(node, message.getLease(), now);
+      case BUSY ->
+          nodes.busy(
+              node,
+              now
+                  + Math.min(
+                      REFUSED_NANOS,
+                      Integer.toUnsignedLong(message.getBusy().getRetryMillis()) * MILLIS));
+      default -> {}
+    }
+  }
+
+  private void onNodeState(int node, NodeState state) throws BadMessage {
+    try {
+      LeaseTerms terms = new LeaseTerms(state.getLeaseMillis());
+      if (!table.hasCluster()) {
+        table.setCluster(state.getCluster());
+      } else if (state.getCluster() != table.table().cluster()) {
+        throw new IllegalArgumentException(
+            "it belongs to cluster %016x, and this host's table to %016x. To move the host, stop its agent and remove the table"
+                .formatted(state.getCluster(), table.table().cluster()));
+      }
+      lease.setTerms(terms);
+    } catch (IllegalArgumentException e) {
+      nodes.lost(node);
+      throw new BadMessage(String.valueOf(e.getMessage()), false);
+    }
+    NodeState before = nodes.state(node);
+    if (node == nodes.feeder() && (state.getTerm() != before.getTerm() || !before.getInTouch())) {
+      askAgain();
+    }
+    nodes.introduced(node, state);
+  }
+
+  private void onFeed(int node, Feed feed, long now) throws IOException, BadMessage {
+    if (feed.getAfter() > table.position()) {
+      if (node == nodes.feeder() && now - subscribedNanos > RESEND_NANOS) {
+        subscribe(now);
+      }
+      return;
+    }
+    if (TableFeed.apply(feed, table)) {
+      // The guards wake while the slots are scanned.
+      tenants.ringIfDue(now);
+      tenants.scan(feed);
+      nodes.fed(now, false);
+    }
+    if (feed.getThrough() == table.position()) {
+      nodes.setOtherHistory(node, false);
+    }
+  }
+
+  /** Parts count from any node: each connection carries a whole table from its first part on. */
+  private void onTablePart(int node, TablePart part, long now) throws IOException, BadMessage {
+    long before = table.position();
+    if (TableFeed.apply(part, table)) {
+      tenants.scanBlind(before);
+    }
+    if (node == nodes.feeder()) {
+      nodes.fed(now, !part.getLast());
+    }
+  }
+
+  private void onRoster(Roster received) throws DamagedFileException {
+    if (received.getIncarnation() > table.incarnation()) {
+      throw new DamagedFileException("another agent runs on a copy of this table");
+    }
+    if (received.getVersion() < roster.getVersion()
+        || (received.getVersion() == roster.getVersion()
+            && received.getIncarnation() <= roster.getIncarnation())) {
+      return;
+    }
+    boolean wasJoined = isJoined();
+    roster = received;
+    tenants.setRoster(roster);
+    amendAtNanos = LONG_AGO;
+    if (isJoined() && !wasJoined) {
+      nodes.answered();
+      askAgain();
+    }
+  }
+
+  private void onLease(int node, Lease granted, long now) throws BadMessage {
+    if (granted.getIncarnation() != table.incarnation() || nodes.hasOtherHistory(node)) {
+      return;
+    }
+    boolean wasFaulty = !lease.clockFault().isEmpty();
+    lease.granted(granted, now);
+    nodes.answered();
+    if (wasFaulty == lease.clockFault().isEmpty()) {
+      table.setState(wasFaulty ? Table.State.SERVING : Table.State.CLOCK_FAULT);
+      tenants.ringSoon();
+    }
+  }
+
+  /** Does what is due, and returns the nanoseconds until the next call. */
+  public long tick() throws IOException {
+    long now = clock.bootNanos();
+    boolean renewed = isJoined() && lease.takeUsable(table.position(), roster.getVersion());
+    if (renewed) {
+      linkTrouble = "";
+    }
+    if (lease.leftNanos(now) > 0) {
+      tenants.offerLeases(renewed);
+    }
+    tenants.ringIfDue(now);
+    tenants.poll();
+    chooseFeeder(now);
+    long due = nodes.feederState().getInTouch() ? talk(now) : Times.NEVER;
+    if (now >= choresAtNanos) {
+      choresAtNanos = now + CHORES_NANOS;
+      table.verifyHeader();
+      table.scrub(Math.max(MIN_SCRUB_CELLS, table.grants() / SCRUB_STEPS));
+      tenants.discover();
+    }
+    now = clock.bootNanos();
+    return Math.max(0, Math.min(Math.min(due, choresAtNanos), tenants.nextDueNanos(now)) - now);
+  }
+
+  private void chooseFeeder(long now) {
+    int before = nodes.feeder();
+    if (nodes.choose(now, table.position())) {
+      if (before != Nodes.NONE) {
+        outbox.send(
+            before,
+            FromAgent.newBuilder().setUnsubscribe(Unsubscribe.getDefaultInstance()).build());
+      }
+      subscribe(now);
+      askAgain();
+    }
+  }
+
+  private void subscribe(long now) {
+    subscribedNanos = now;
+    catchUpTo = nodes.feederState().getPosition();
+    send(
+        FromAgent.newBuilder()
+            .setSubscribe(
+                Subscribe.newBuilder().setPosition(table.position()).setDigest(table.digest())));
+  }
+
+  private void askAgain() {
+    lease.renewSoon();
+    amendAtNanos = LONG_AGO;
+    reportWanted = true;
+  }
+
+  /** Sends what is due to the feeder, and returns when something next will be. */
+  private long talk(long now) {
+    if (!isJoined()) {
+      if (now >= amendAtNanos) {
+        amendAtNanos = now + RESEND_NANOS;
+        nodes.asked(now);
+        send(FromAgent.newBuilder().setJoin(Join.getDefaultInstance()));
+      }
+      return amendAtNanos;
+    }
+    // The log turns down an agent that lags, so there is no point in asking before then.
+    boolean caughtUp = table.position() >= catchUpTo;
+    boolean renew = caughtUp && now >= lease.renewAtNanos();
+    report(renew);
+    if (renew) {
+      nodes.asked(now);
+      send(
+          FromAgent.newBuilder()
+              .setRenew(lease.request(now, table.position(), table.digest(), trouble(now))));
+    }
+    if (now >= amendAtNanos) {
+      amend(now);
+    }
+    return caughtUp ? lease.renewAtNanos() : Times.NEVER;
+  }
+
+  private void report(boolean evenIfUnchanged) {
+    Report report = tenants.report(roster.getVersion());
+    if (evenIfUnchanged || reportWanted || !report.equals(reported)) {
+      reported = report;
+      reportWanted = false;
+      send(FromAgent.newBuilder().setReport(report.toBuilder().setSequence(++reportSequence)));
+    }
+  }
+
+  private void amend(long now) {
+    // A component of a host that is not serving yet would only be listed as fenced.
+    Amend amend = tenants.amendment(roster.getVersion(), lease.leftNanos(now) > 0);
+    boolean empty = amend.getEnrolCount() + amend.getDepartCount() == 0;
+    amendAtNanos = now + (empty ? CHORES_NANOS / 5 : RESEND_NANOS);
+    if (!empty) {
+      send(FromAgent.newBuilder().setAmend(amend));
+    }
+  }
+
+  private void send(FromAgent.Builder message) {
+    outbox.send(nodes.feeder(), message.build());
+  }
+
+  private boolean isJoined() {
+    return roster.getIncarnation() == table.incarnation();
+  }
+
+  /** Whether a guard has stopped for good and the log has yet to record it. */
+  public boolean anyDeparting() {
+    return tenants.anyDeparting();
+  }
+
+  private String trouble(long now) {
+    long logPosition = nodes.feederState().getPosition();
+    boolean rewound =
+        nodes.feederState().getInTouch()
+            && logPosition < table.position()
+            && lease.leftNanos(now) == 0
+            && now - subscribedNanos > RESEND_NANOS;
+    String behind =
+        rewound
+            ? "no service from log node "
+                + nodes.feederState().getNode()
+                + ": "
+                + BadMessage.rewound(logPosition, table.position()).getMessage()
+            : "";
+    return Stream.of(lease.clockFault(), linkTrouble, slots.trouble(), behind)
+        .filter(text -> !text.isEmpty())
+        .findFirst()
+        .orElse("");
+  }
+
+  public AgentStatus status() {
+    long now = clock.bootNanos();
+    return new AgentStatus(
+        nodes.feederState().getNode(),
+        nodes.countInTouch(now),
+        table.table().generation(),
+        table.incarnation(),
+        table.position(),
+        reported.getThrough(),
+        table.grants(),
+        lease.leftNanos(now) / MILLIS,
+        roster.getMembersCount(),
+        reported.getLaggardsCount(),
+        trouble(now));
+  }
+}

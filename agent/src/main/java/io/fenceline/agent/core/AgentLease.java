@@ -1,0 +1,98 @@
+package io.fenceline.agent.core;
+
+import io.fenceline.base.LeaseTerms;
+import io.fenceline.protocol.pb.Lease;
+import io.fenceline.protocol.pb.Renew;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** The agent's lease from the log. It runs from the moment of asking, so a late answer is dead. */
+final class AgentLease {
+  private static final int RENEWALS_PER_LEASE = 14;
+  private static final int MAX_OUTSTANDING = 32;
+
+  /** A request's name is the clock's reading when it was made. */
+  private record Request(long askedNanos, long position) {}
+
+  private final Deque<Request> requests = new ArrayDeque<>();
+  private final Deque<Lease> notYetUsable = new ArrayDeque<>();
+  private final ClockCheck clockCheck = new ClockCheck();
+
+  private LeaseTerms terms = LeaseTerms.DEFAULT;
+  private long askedNanos = Times.LONG_AGO;
+  private long renewAtNanos = Times.LONG_AGO;
+
+  void setTerms(LeaseTerms value) {
+    terms = value;
+  }
+
+  LeaseTerms terms() {
+    return terms;
+  }
+
+  /** When the lease in use was asked for. */
+  long askedNanos() {
+    return askedNanos;
+  }
+
+  long leftNanos(long nowNanos) {
+    return clockFault().isEmpty() ? Math.max(0, askedNanos + terms.leaseNanos() - nowNanos) : 0;
+  }
+
+  String clockFault() {
+    return clockCheck.fault();
+  }
+
+  long renewAtNanos() {
+    return renewAtNanos;
+  }
+
+  void renewSoon() {
+    renewAtNanos = Times.LONG_AGO;
+  }
+
+  Renew request(long nowNanos, long position, long digest, String trouble) {
+    append(requests, new Request(nowNanos, position));
+    renewAtNanos = nowNanos + terms.leaseNanos() / RENEWALS_PER_LEASE;
+    return Renew.newBuilder()
+        .setRequest(nowNanos)
+        .setPosition(position)
+        .setDigest(digest)
+        .setTrouble(trouble)
+        .build();
+  }
+
+  void granted(Lease lease, long nowNanos) throws BadMessage {
+    for (Request request : requests) {
+      if (request.askedNanos() == lease.getRequest()) {
+        if (lease.getPosition() < request.position()) {
+          throw BadMessage.rewound(lease.getPosition(), request.position());
+        }
+        clockCheck.sample(
+            lease.getClockId(), request.askedNanos(), lease.getClockNanos(), nowNanos);
+        append(notYetUsable, lease);
+        return;
+      }
+    }
+  }
+
+  /** Takes the leases that the table and the roster have caught up with; true if it got longer. */
+  boolean takeUsable(long position, long rosterVersion) {
+    long before = askedNanos;
+    for (var leases = notYetUsable.iterator(); leases.hasNext(); ) {
+      Lease lease = leases.next();
+      if (lease.getPosition() <= position && lease.getRosterVersion() <= rosterVersion) {
+        askedNanos = Math.max(askedNanos, lease.getRequest());
+        leases.remove();
+      }
+    }
+    return askedNanos > before;
+  }
+
+  private static <T> void append(Deque<T> queue, T item) {
+    if (queue.size() == MAX_OUTSTANDING) {
+      queue.removeFirst();
+    }
+    queue.addLast(item);
+  }
+}

@@ -1,0 +1,31 @@
+package io.fenceline.agent.core;
+
+import io.fenceline.guard.host.AgentSlot;
+import java.util.List;
+
+/** The host's guards, as the agent reaches them. */
+public interface Slots {
+  /** The slots that have appeared since the last call. */
+  List<Found> discover();
+
+  /** Wakes every guard. */
+  void ring();
+
+  /** Why some slot cannot be read, or empty. */
+  default String trouble() {
+    return "";
+  }
+
+  /** One guard's slot. */
+  interface Found {
+    long id();
+
+    AgentSlot slot();
+
+    /** True only if the guard's process will never run again. */
+    boolean hasExited();
+
+    /** Removes the slot for good. A guard that still lives registers again with a new one. */
+    void remove();
+  }
+}

@@ -1,0 +1,93 @@
+package io.fenceline.agent.core;
+
+import io.fenceline.guard.host.TableLayout;
+import io.fenceline.guard.host.TableWriter;
+import io.fenceline.protocol.pb.Feed;
+import io.fenceline.protocol.pb.TablePart;
+import java.io.IOException;
+
+/**
+ * Writes what the log sends into the table. A message is checked whole before any of it is used.
+ */
+final class TableFeed {
+  private TableFeed() {}
+
+  /** Applies a feed that starts at or before the table's position; true if the position moved. */
+  static boolean apply(Feed feed, TableWriter table) throws IOException, BadMessage {
+    check(feed);
+    if (feed.getThrough() == table.position() && feed.getDigest() != table.digest()) {
+      throw new BadMessage(
+          "its history differs from this host's at revoke " + table.position(), true);
+    }
+    table.grow(feed.getGrantCount(), feed.getAppCount());
+    if (feed.getThrough() <= table.position()) {
+      return false;
+    }
+    for (int i = 0; i < feed.getCellsCount(); i++) {
+      table.raise(feed.getCells(i), feed.getEpochs(i));
+    }
+    table.advance(feed.getThrough(), feed.getDigest());
+    return true;
+  }
+
+  /** Applies one part of a whole table; true if the position moved. */
+  static boolean apply(TablePart part, TableWriter table) throws IOException, BadMessage {
+    check(part);
+    table.grow(part.getGrantCount(), part.getAppCount());
+    for (int i = 0; i < part.getEpochsCount(); i++) {
+      int epoch = part.getEpochs(i);
+      int number = part.getFirst() + i;
+      if (epoch != 0) {
+        table.raise(part.getApps() ? TableLayout.appCell(number) : number, epoch);
+      }
+    }
+    if (!part.getLast() || part.getPosition() <= table.position()) {
+      return false;
+    }
+    table.advance(part.getPosition(), part.getDigest());
+    return true;
+  }
+
+  private static void check(Feed feed) throws BadMessage {
+    checkCounts(feed.getGrantCount(), feed.getAppCount());
+    int changes = feed.getCellsCount();
+    require(
+        feed.getAfter() >= 0 && feed.getThrough() >= feed.getAfter(), "a feed that runs backwards");
+    require(
+        feed.getOffsetsCount() == changes && feed.getEpochsCount() == changes,
+        "a feed whose lists differ in length");
+    for (int i = 0; i < changes; i++) {
+      int cell = feed.getCells(i);
+      require(
+          cell < feed.getGrantCount() && cell >= -feed.getAppCount(), "a cell that is not in use");
+      require(feed.getEpochs(i) >= 0, "an epoch above 2^31");
+      int offset = feed.getOffsets(i);
+      require(
+          offset > 0 && offset <= feed.getThrough() - feed.getAfter(), "a change outside its feed");
+    }
+  }
+
+  private static void check(TablePart part) throws BadMessage {
+    checkCounts(part.getGrantCount(), part.getAppCount());
+    long end = Integer.toUnsignedLong(part.getFirst()) + part.getEpochsCount();
+    require(
+        part.getEpochsCount() == 0
+            || end <= (part.getApps() ? part.getAppCount() : part.getGrantCount()),
+        "a cell that is not in use");
+    for (int i = 0; i < part.getEpochsCount(); i++) {
+      require(part.getEpochs(i) >= 0, "an epoch above 2^31");
+    }
+  }
+
+  private static void checkCounts(int grants, int apps) throws BadMessage {
+    require(
+        grants >= 0 && apps >= 0 && apps <= TableLayout.MAX_APPS,
+        "more grants or apps than a table holds");
+  }
+
+  private static void require(boolean sound, String otherwise) throws BadMessage {
+    if (!sound) {
+      throw new BadMessage("it sent " + otherwise, false);
+    }
+  }
+}

@@ -1,0 +1,188 @@
+package io.fenceline.agent.core;
+
+import static io.fenceline.agent.core.Times.LONG_AGO;
+import static io.fenceline.agent.core.Times.MILLIS;
+import static io.fenceline.agent.core.Times.NEVER;
+
+import io.fenceline.agent.Pace;
+import io.fenceline.agent.core.Tenant.Limits;
+import io.fenceline.agent.core.Tenant.Round;
+import io.fenceline.base.Clock;
+import io.fenceline.guard.host.DamagedFileException;
+import io.fenceline.guard.host.TableWriter;
+import io.fenceline.protocol.pb.Amend;
+import io.fenceline.protocol.pb.Departure;
+import io.fenceline.protocol.pb.Enrolment;
+import io.fenceline.protocol.pb.Feed;
+import io.fenceline.protocol.pb.Laggard;
+import io.fenceline.protocol.pb.Member;
+import io.fenceline.protocol.pb.Report;
+import io.fenceline.protocol.pb.Roster;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.OptionalInt;
+
+/** All the guards of a host: it wakes them in rounds, leases to them, and gathers their answers. */
+final class Tenants {
+  private static final long MIN_POLL_NANOS = 100_000;
+  private static final long MAX_POLL_NANOS = MILLIS;
+  private static final int MAX_ENROLMENTS = 64;
+
+  private final TableWriter table;
+  private final Slots slots;
+  private final AgentLease lease;
+  private final Clock clock;
+  private final long spacingNanos;
+  private final long graceNanos;
+  private final long startNanos;
+  private final Map<Long, Tenant> byId = new LinkedHashMap<>();
+
+  private Round round = new Round(0, 0, LONG_AGO);
+  private boolean ringWanted;
+  private Limits limits = new Limits(LONG_AGO, LONG_AGO);
+  private long through;
+  private boolean awaiting;
+
+  Tenants(TableWriter table, Slots slots, AgentLease lease, Clock clock, Pace pace) {
+    this.table = table;
+    this.slots = slots;
+    this.lease = lease;
+    this.clock = clock;
+    spacingNanos = pace.roundSpacing().toNanos();
+    graceNanos = pace.grace().toNanos();
+    startNanos = clock.bootNanos();
+  }
+
+  void discover() {
+    for (Slots.Found found : slots.discover()) {
+      if (byId.containsKey(found.id())) {
+        // It was given up as lost, and may already have been reported so.
+        found.remove();
+      } else {
+        Tenant tenant = new Tenant(found.id(), found, startNanos);
+        tenant.scanBlind(table, 0);
+        byId.put(found.id(), tenant);
+      }
+    }
+  }
+
+  void setRoster(Roster roster) {
+    Map<Long, Member> members = new HashMap<>();
+    for (Member member : roster.getMembersList()) {
+      members.put(member.getSlot(), member);
+      byId.computeIfAbsent(member.getSlot(), id -> new Tenant(id, null, startNanos));
+    }
+    byId.forEach((id, tenant) -> tenant.setMember(members.get(id)));
+  }
+
+  void scan(Feed feed) {
+    byId.values().forEach(tenant -> tenant.scan(table, feed));
+  }
+
+  void scanBlind(long after) {
+    byId.values().forEach(tenant -> tenant.scanBlind(table, after));
+  }
+
+  /**
+   * Has the guards ask for a lease, if the agent's own is new or some guard has become fit for one.
+   */
+  void offerLeases(boolean renewed) throws DamagedFileException {
+    boolean offer = renewed;
+    for (Tenant tenant : byId.values()) {
+      offer |= tenant.offerLease(table.position(), table.leaseSerial() + 1);
+    }
+    if (offer) {
+      table.raiseLeaseSerial();
+    }
+  }
+
+  void ringSoon() {
+    ringWanted = true;
+  }
+
+  /** Starts a round if one is due. Guards that still owe an answer to the last do not delay it. */
+  void ringIfDue(long nowNanos) {
+    if (nowNanos >= nextRingNanos()) {
+      ringWanted = false;
+      round = new Round(table.position(), table.leaseSerial(), nowNanos);
+      slots.ring();
+    }
+  }
+
+  private long nextRingNanos() {
+    boolean news = table.position() > round.position() || table.leaseSerial() > round.leaseSerial();
+    return news || ringWanted ? round.startNanos() + spacingNanos : NEVER;
+  }
+
+  /** Reads every slot, and answers the requests for leases. */
+  void poll() throws DamagedFileException {
+    // Read first, so that a pause of the agent's own cannot make a guard look silent.
+    long before = clock.bootNanos();
+    limits = new Limits(before - graceNanos, before - lease.terms().fenceWaitNanos());
+    for (Tenant tenant : byId.values()) {
+      OptionalInt suspect = tenant.poll(table, round, before);
+      if (suspect.isPresent()) {
+        table.verify(suspect.getAsInt());
+      }
+    }
+    // Read again, since a guard counts its lease from before its request and we from after.
+    long now = clock.bootNanos();
+    boolean leased = lease.leftNanos(now) > 0;
+    long reportable = table.position();
+    awaiting = false;
+    for (Tenant tenant : byId.values()) {
+      ringWanted |= leased && tenant.grantLease(lease, table.position(), now);
+      reportable = Math.min(reportable, tenant.reportableThrough(limits));
+      awaiting |= tenant.isAwaited(limits);
+    }
+    through = Math.max(through, reportable);
+  }
+
+  /** The state of things at the last poll, without a sequence number. */
+  Report report(long rosterVersion) {
+    Report.Builder report = Report.newBuilder().setThrough(through).setRosterVersion(rosterVersion);
+    for (Tenant tenant : byId.values()) {
+      Laggard laggard = tenant.laggard(through, limits);
+      if (laggard != null) {
+        report.addLaggards(laggard);
+        awaiting |= laggard.getHeldCount() > 0 || laggard.getCauseValue() == 0;
+      }
+    }
+    return report.build();
+  }
+
+  /** Who should leave the roster and, if {@code enrol} is set, who should enter it. */
+  Amend amendment(long rosterVersion, boolean enrol) {
+    Amend.Builder amend = Amend.newBuilder().setRosterVersion(rosterVersion);
+    for (var tenants = byId.values().iterator(); tenants.hasNext(); ) {
+      Tenant tenant = tenants.next();
+      Departure departure = tenant.departure(limits);
+      Enrolment enrolment =
+          enrol && amend.getEnrolCount() < MAX_ENROLMENTS ? tenant.enrolment(rosterVersion) : null;
+      if (departure != null) {
+        amend.addDepart(departure);
+      } else if (enrolment != null) {
+        amend.addEnrol(enrolment);
+      } else if (tenant.canBeForgotten(rosterVersion, limits)) {
+        tenant.remove();
+        tenants.remove();
+      }
+    }
+    return amend.build();
+  }
+
+  /** Whether some guard has stopped for good and is still in the roster. */
+  boolean anyDeparting() {
+    return byId.values().stream()
+        .anyMatch(tenant -> tenant.isMember() && tenant.isFinished(limits));
+  }
+
+  /**
+   * When to ring or poll next. Answers come within a millisecond or much later, so it backs off.
+   */
+  long nextDueNanos(long nowNanos) {
+    long pause = Math.clamp((nowNanos - round.startNanos()) / 4, MIN_POLL_NANOS, MAX_POLL_NANOS);
+    return Math.min(nextRingNanos(), awaiting ? nowNanos + pause : NEVER);
+  }
+}

@@ -1,0 +1,171 @@
+package io.fenceline.guard;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.host.KernelTimer;
+import io.fenceline.guard.host.Table;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+
+/** The guard over a host directory. It adds waiting, and the current incarnation, to the core. */
+final class HostGuard implements Guard {
+  /** Long enough for a new grant to reach the table across an election. */
+  private static final long NEW_TICKET_WAIT_NANOS = 2_000_000_000;
+
+  private static final long MIN_POLL_NANOS = 100_000;
+  private static final long MAX_POLL_NANOS = 10_000_000;
+
+  private final Enforcement enforcement;
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Condition woken = lock.newCondition();
+  private final AtomicInteger waiters = new AtomicInteger();
+  private final Keeper keeper;
+
+  HostGuard(GuardOptions options) throws IOException {
+    enforcement = options.enforcement();
+    if (enforcement == Enforcement.KERNEL_TIMER) {
+      KernelTimer.checkUsable();
+    }
+    keeper = Keeper.start(options, this::signalWaiters);
+  }
+
+  @Override
+  public Permit begin(List<Ticket> tickets, EffectOptions options) throws Refused {
+    if (tickets.isEmpty()) {
+      throw new IllegalArgumentException("an effect needs at least one ticket");
+    }
+    if (options.enforcement() == Enforcement.KERNEL_TIMER && enforcement == Enforcement.RECEIVER) {
+      throw new IllegalStateException(
+          "this guard was opened with Enforcement.RECEIVER, so it starts no direct effect");
+    }
+    List<Ticket> fixed = List.copyOf(tickets);
+    for (long waited = 0; waited < NEW_TICKET_WAIT_NANOS; ) {
+      Attachment attachment = attached();
+      try {
+        Permit permit = attachment.core.tryBegin(fixed, options);
+        if (permit != null) {
+          return permit;
+        }
+      } catch (InternalError truncated) {
+        String why = "a file in the host directory was truncated";
+        Keeper.retire(attachment, why);
+        throw Refused.leaseExpired(why);
+      }
+      // New grants ring no bell, since that would wake every guard for each of them.
+      long before = System.nanoTime();
+      LockSupport.parkNanos(Math.clamp(waited / 4, MIN_POLL_NANOS, MAX_POLL_NANOS));
+      waited += System.nanoTime() - before;
+      if (Thread.currentThread().isInterrupted()) {
+        break;
+      }
+    }
+    throw Refused.leaseExpired("the ticket is newer than this host's table, or was never issued");
+  }
+
+  private Attachment attached() throws Refused {
+    requireOpen();
+    Attachment attachment = keeper.current();
+    if (attachment == null) {
+      throw Refused.leaseExpired(keeper.whyDetached());
+    }
+    return attachment;
+  }
+
+  private void requireOpen() {
+    if (keeper.isClosed()) {
+      throw new IllegalStateException("the guard is closed");
+    }
+  }
+
+  @Override
+  public BitSet findRevoked(List<Ticket> tickets) {
+    return fromTable(table -> table.findRevoked(tickets), new BitSet());
+  }
+
+  @Override
+  public long position() {
+    return Math.max(0, fromTable(Table::position, 0L));
+  }
+
+  private <T> T fromTable(Function<Table, T> reader, T withoutTable) {
+    Attachment attachment = keeper.current();
+    try {
+      return attachment == null ? withoutTable : reader.apply(attachment.table);
+    } catch (InternalError truncated) {
+      return withoutTable;
+    } catch (IllegalStateException e) {
+      // The keeper unmaps a table only after it has moved on.
+      if (attachment != null && attachment.equals(keeper.current())) {
+        throw e;
+      }
+      return withoutTable;
+    }
+  }
+
+  @Override
+  public boolean awaitLease(EffectOptions options, Duration timeout) throws InterruptedException {
+    return await(() -> hasRoom(options), timeout);
+  }
+
+  private boolean hasRoom(EffectOptions options) {
+    Attachment attachment = keeper.current();
+    try {
+      return attachment != null && attachment.core.hasRoom(options);
+    } catch (InternalError truncated) {
+      return false;
+    }
+  }
+
+  @Override
+  public long awaitPositionAfter(long seen, Duration timeout) throws InterruptedException {
+    await(() -> position() > seen, timeout);
+    return position();
+  }
+
+  /** Returns early, and false, once the guard is closed. */
+  private boolean await(BooleanSupplier done, Duration timeout) throws InterruptedException {
+    if (done.getAsBoolean()) {
+      return true;
+    }
+    waiters.incrementAndGet();
+    lock.lock();
+    try {
+      long leftNanos = TimeUnit.NANOSECONDS.convert(timeout);
+      while (!done.getAsBoolean()) {
+        if (leftNanos <= 0 || keeper.isClosed()) {
+          return false;
+        }
+        leftNanos = woken.awaitNanos(leftNanos);
+      }
+      return true;
+    } finally {
+      lock.unlock();
+      waiters.decrementAndGet();
+    }
+  }
+
+  private void signalWaiters() {
+    if (waiters.get() > 0) {
+      lock.lock();
+      try {
+        woken.signalAll();
+      } finally {
+        lock.unlock();
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    keeper.close();
+    signalWaiters();
+  }
+}

@@ -1,0 +1,150 @@
+package io.fenceline.guard;
+
+import io.fenceline.guard.host.DamagedFileException;
+import io.fenceline.guard.host.GuardCore;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A guard's one background thread. It answers the agent's bell, and moves to a new incarnation when
+ * the old one's table or slot is lost.
+ */
+final class Keeper implements Runnable {
+  private static final long RETRY_NANOS = 50_000_000;
+  private static final long STACK_BYTES = 256 * 1024;
+  private static final long UNRENEWED_NANOS = 1_000_000_000;
+
+  private final GuardOptions options;
+  private final Runnable onWake;
+  private final List<Attachment> draining = new ArrayList<>();
+
+  private volatile @Nullable Attachment current;
+  private volatile String whyDetached = "";
+  private volatile boolean closed;
+  private long lookedAtNanos = System.nanoTime();
+
+  private Keeper(GuardOptions options, Runnable onWake) {
+    this.options = options;
+    this.onWake = onWake;
+  }
+
+  /** A table that is missing or damaged is waited for. Any other failure is the caller's. */
+  static Keeper start(GuardOptions options, Runnable onWake) throws IOException {
+    Keeper keeper = new Keeper(options, onWake);
+    keeper.attach();
+    Thread.ofPlatform().name("fenceline-guard").daemon().stackSize(STACK_BYTES).start(keeper);
+    return keeper;
+  }
+
+  @Nullable Attachment current() {
+    return current;
+  }
+
+  String whyDetached() {
+    return whyDetached;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** The thread ends by itself, once no effect is open. */
+  synchronized void close() {
+    closed = true;
+    Attachment attachment = current;
+    if (attachment != null) {
+      retire(attachment, "the guard is closed");
+    }
+  }
+
+  static void retire(Attachment attachment, String why) {
+    try {
+      attachment.core.retire(why);
+    } catch (InternalError truncated) {
+      // Only the note in the slot is lost, and the agent waits out the lease of such a slot.
+    }
+  }
+
+  @Override
+  public void run() {
+    while (!closed || current != null || !draining.isEmpty()) {
+      Attachment attachment = current;
+      try {
+        long sleepNanos = draining.isEmpty() ? GuardCore.MAX_SLEEP_NANOS : drain();
+        if (attachment == null) {
+          reattach(sleepNanos);
+        } else {
+          serve(attachment, sleepNanos);
+        }
+      } catch (InternalError truncated) {
+        if (attachment != null) {
+          retire(attachment, "a file in the host directory was truncated");
+          detach(attachment);
+        }
+      }
+    }
+  }
+
+  private void serve(Attachment attachment, long maxSleepNanos) {
+    int rings = attachment.bell.rings();
+    long sleepNanos = attachment.core.wake();
+    onWake.run();
+    long now = System.nanoTime();
+    if (now - lookedAtNanos >= GuardCore.MAX_SLEEP_NANOS) {
+      lookedAtNanos = now;
+      if (!attachment.core.renewedWithin(UNRENEWED_NANOS) && attachment.isDismissed()) {
+        retire(attachment, "the agent has dismissed this incarnation");
+      }
+    }
+    if (attachment.core.isRetired()) {
+      detach(attachment);
+    } else {
+      attachment.bell.await(rings, Math.min(sleepNanos, maxSleepNanos));
+    }
+  }
+
+  private synchronized void detach(Attachment attachment) {
+    if (attachment.equals(current)) {
+      whyDetached = "this component is registering again";
+      current = null;
+      draining.add(attachment);
+    }
+  }
+
+  private long drain() {
+    long sleepNanos = RETRY_NANOS;
+    for (Attachment old : List.copyOf(draining)) {
+      sleepNanos = Math.min(sleepNanos, old.core.tend());
+      if (old.core.isDrained()) {
+        draining.remove(old);
+        old.close();
+      }
+    }
+    return sleepNanos;
+  }
+
+  private void reattach(long maxSleepNanos) {
+    LockSupport.parkNanos(Math.min(maxSleepNanos, RETRY_NANOS));
+    try {
+      attach();
+    } catch (IOException e) {
+      whyDetached = e.toString();
+    }
+  }
+
+  private synchronized void attach() throws IOException {
+    try {
+      if (!closed) {
+        current = Attachment.open(options);
+      }
+    } catch (NoSuchFileException e) {
+      whyDetached = "no agent has set up " + options.directory();
+    } catch (DamagedFileException | InternalError e) {
+      whyDetached = "the host's table is damaged or is being replaced";
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package io.fenceline.guard.host;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The agent's side of a guard's slot. It can answer, and has no way to acknowledge. */
+public final class AgentSlot {
+  /** A ticket that the guard shows as open. */
+  public record Entry(int grant, int app, int stamp) {}
+
+  private final MemorySegment memory;
+  private final long id;
+  private final List<String> texts;
+
+  public AgentSlot(MemorySegment memory, long id, long generation, long inode) throws IOException {
+    SlotLayout.FORMAT.check(memory);
+    this.memory = memory;
+    this.id = id;
+    byte[] raw = SlotLayout.rawTexts(memory);
+    texts = IntStream.range(0, 4).mapToObj(i -> SlotLayout.text(raw, i)).toList();
+    if (Words.get(memory, SlotLayout.BINDING) != SlotLayout.binding(id, generation, inode, raw)
+        || texts.contains("")) {
+      throw new DamagedFileException("the slot is damaged, a copy, or for another generation");
+    }
+  }
+
+  public String name() {
+    return texts.get(0);
+  }
+
+  public String kind() {
+    return texts.get(1);
+  }
+
+  public String owner() {
+    return texts.get(2);
+  }
+
+  public String enforcement() {
+    return texts.get(3);
+  }
+
+  /** The last position that the guard has recorded, which cannot be beyond the table's. */
+  public long acknowledged(long tablePosition) throws DamagedFileException {
+    return read(SlotLayout.ACKNOWLEDGED, tablePosition);
+  }
+
+  /** The guard's latest request for a lease, which cannot be beyond the table's serial. */
+  public long asked(long tableSerial) throws DamagedFileException {
+    return read(SlotLayout.ASKED, tableSerial);
+  }
+
+  public boolean released() throws DamagedFileException {
+    return read(SlotLayout.RELEASED, 1) == 1;
+  }
+
+  /** The table cell that the guard last found damaged. */
+  public OptionalInt suspect() throws DamagedFileException {
+    long cell = read(SlotLayout.SUSPECT, SlotLayout.NO_SUSPECT);
+    return cell == SlotLayout.NO_SUSPECT ? OptionalInt.empty() : OptionalInt.of((int) cell);
+  }
+
+  /** Every entry from this index on is free. */
+  public int entriesUsed() throws DamagedFileException {
+    return (int) read(SlotLayout.ENTRIES_USED, SlotLayout.MAX_OPEN_TICKETS);
+  }
+
+  /** How long the slot's file must be for its entries to be readable. */
+  public long bytesInUse() throws DamagedFileException {
+    return SlotLayout.entry(entriesUsed());
+  }
+
+  /**
+   * The ticket in an entry that has been used, or null if it is free. A mix of two tickets is
+   * possible only if the first has closed and the second will be checked after this call began.
+   */
+  public @Nullable Entry entry(int index) throws DamagedFileException {
+    long offset = SlotLayout.entry(index);
+    long grant = read(offset, 1L << 31) - 1;
+    if (grant < 0) {
+      return null;
+    }
+    return new Entry(
+        (int) grant,
+        (int) read(offset + 8, Integer.MAX_VALUE),
+        (int) read(offset + 16, Integer.MAX_VALUE));
+  }
+
+  /** Grants a lease. The caller measured {@code leftNanos} after it read that request. */
+  public void answer(long serial, long tablePosition, long leftNanos) {
+    Words.write(memory, SlotLayout.ANSWER_POSITION, id, tablePosition);
+    Words.write(memory, SlotLayout.ANSWER_MICROS, Words.hash(id, serial), leftNanos / 1_000);
+  }
+
+  private long read(long offset, long max) throws DamagedFileException {
+    long value = Words.read(memory, offset, id, max);
+    if (value < 0) {
+      throw new DamagedFileException("the slot is damaged at byte " + offset);
+    }
+    return value;
+  }
+}

@@ -1,0 +1,62 @@
+package io.fenceline.guard.host;
+
+import io.fenceline.base.Clock;
+
+/** A guard's lease from its agent: read the clock, ask, and count the answer from that reading. */
+final class GuardLease {
+  /** Far enough in the past that no subtraction overflows. */
+  private static final long NEVER = Long.MIN_VALUE / 2;
+
+  private final GuardSlot slot;
+  private final Clock clock;
+
+  private long serial;
+  private long askedAtNanos = NEVER;
+  private boolean awaitingAnswer;
+  private long endNanos = NEVER;
+  private long renewedAtNanos = NEVER;
+  private long position;
+
+  GuardLease(GuardSlot slot, Clock clock) {
+    this.slot = slot;
+    this.clock = clock;
+  }
+
+  long endNanos() {
+    return endNanos;
+  }
+
+  /** Whether the table is one that this lease is good for, and not an older copy of it. */
+  boolean fits(Table table) {
+    return table.position() >= position && table.leaseSerial() >= serial;
+  }
+
+  /** When the last request that was granted was made. */
+  long renewedAtNanos() {
+    return renewedAtNanos;
+  }
+
+  void askIfOffered(long offeredSerial) {
+    if (offeredSerial > serial) {
+      serial = offeredSerial;
+      askedAtNanos = clock.bootNanos();
+      awaitingAnswer = true;
+      slot.ask(serial);
+    }
+  }
+
+  /** Takes the answer if there is one, and says whether it made the lease longer. */
+  boolean takeAnswer() {
+    long leftNanos = awaitingAnswer ? slot.answerNanos(serial) : -1;
+    long answerPosition = leftNanos < 0 ? -1 : slot.answerPosition();
+    if (answerPosition < 0) {
+      return false;
+    }
+    awaitingAnswer = false;
+    renewedAtNanos = askedAtNanos;
+    position = Math.max(position, answerPosition);
+    long before = endNanos;
+    endNanos = Math.max(endNanos, askedAtNanos + leftNanos);
+    return endNanos > before;
+  }
+}

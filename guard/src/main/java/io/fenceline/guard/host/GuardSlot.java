@@ -1,0 +1,143 @@
+package io.fenceline.guard.host;
+
+import io.fenceline.base.LeaseTerms;
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.GuardOptions;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.VarHandle;
+import java.util.BitSet;
+import java.util.List;
+
+/** The guard's side of its slot. Apart from {@link #acknowledge}, one thread at a time. */
+public final class GuardSlot {
+  private final MemorySegment memory;
+  private final TableWriter.Storage storage;
+  private final long id;
+  private final BitSet used = new BitSet();
+  private int usedCount;
+  private long backedBytes = SlotLayout.FIRST_BYTES;
+
+  /** Fills in zeroed memory. */
+  public GuardSlot(
+      MemorySegment memory,
+      TableWriter.Storage storage,
+      long id,
+      long generation,
+      long inode,
+      GuardOptions who)
+      throws IOException {
+    this.memory = memory;
+    this.storage = storage;
+    this.id = id;
+    storage.allocate(0, backedBytes);
+    SlotLayout.writeTexts(
+        memory, List.of(who.name(), who.kind(), who.owner(), who.enforcement().label()));
+    Words.put(
+        memory,
+        SlotLayout.BINDING,
+        SlotLayout.binding(id, generation, inode, SlotLayout.rawTexts(memory)));
+    write(SlotLayout.ACKNOWLEDGED, 0);
+    write(SlotLayout.ASKED, 0);
+    write(SlotLayout.ENTRIES_USED, 0);
+    write(SlotLayout.RELEASED, 0);
+    write(SlotLayout.SUSPECT, SlotLayout.NO_SUSPECT);
+    SlotLayout.FORMAT.write(memory);
+  }
+
+  /** Records that this guard has seen the position. False means that the slot is damaged. */
+  boolean acknowledge(long position) {
+    long offset = SlotLayout.ACKNOWLEDGED;
+    while (true) {
+      long stored = Words.get(memory, offset);
+      long recorded = Words.decode(stored, offset, id, Words.MAX_VALUE);
+      if (recorded < 0 || recorded >= position) {
+        return recorded >= 0;
+      }
+      if ((boolean)
+          Words.LONG.compareAndSet(memory, offset, stored, Words.encode(position, offset, id))) {
+        return true;
+      }
+    }
+  }
+
+  /** Asks for a lease. Each serial may be used once, after reading the clock. */
+  void ask(long serial) {
+    write(SlotLayout.ASKED, serial);
+  }
+
+  /** The lease that the agent gave for that very request, or a negative number. */
+  long answerNanos(long serial) {
+    long salt = Words.hash(id, serial);
+    return 1_000
+        * Words.read(memory, SlotLayout.ANSWER_MICROS, salt, LeaseTerms.MAX_LEASE_MILLIS * 1_000L);
+  }
+
+  /** The position that the table had reached when the agent last answered, or -1. */
+  long answerPosition() {
+    return Words.read(memory, SlotLayout.ANSWER_POSITION, id, Words.MAX_VALUE);
+  }
+
+  /** Shows tickets as open, and returns their entries. The caller reads the table afterwards. */
+  int[] show(List<Ticket> tickets) {
+    makeRoom(usedCount + tickets.size());
+    int[] entries = new int[tickets.size()];
+    for (int i = 0, free = 0; i < entries.length; i++) {
+      free = used.nextClearBit(free);
+      used.set(free);
+      entries[i] = free;
+      long entry = SlotLayout.entry(free);
+      write(entry + 8, tickets.get(i).app());
+      write(entry + 16, tickets.get(i).stamp());
+      write(entry, tickets.get(i).grant() + 1L);
+    }
+    usedCount += entries.length;
+    write(SlotLayout.ENTRIES_USED, used.length());
+    // Pairs with the fence in TableWriter.advance: one side always sees the other's write.
+    VarHandle.fullFence();
+    return entries;
+  }
+
+  private void makeRoom(int count) {
+    if (count > SlotLayout.MAX_OPEN_TICKETS) {
+      throw new IllegalStateException(
+          "a guard may have "
+              + SlotLayout.MAX_OPEN_TICKETS
+              + " tickets open at once, not "
+              + count);
+    }
+    if (SlotLayout.entry(count) > backedBytes) {
+      long bytes = Math.min(2 * SlotLayout.entry(count), SlotLayout.MAPPED_BYTES);
+      try {
+        storage.allocate(0, bytes);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      backedBytes = bytes;
+    }
+  }
+
+  void hide(int[] entries) {
+    for (int entry : entries) {
+      used.clear(entry);
+      write(SlotLayout.entry(entry), 0);
+    }
+    usedCount -= entries.length;
+    write(SlotLayout.ENTRIES_USED, used.length());
+  }
+
+  /** Asks the agent to check a cell that looks damaged. */
+  void suspect(int cell) {
+    write(SlotLayout.SUSPECT, Integer.toUnsignedLong(cell));
+  }
+
+  /** Promises that no effect starts after those that are showing. */
+  void release() {
+    write(SlotLayout.RELEASED, 1);
+  }
+
+  private void write(long offset, long value) {
+    Words.write(memory, offset, id, value);
+  }
+}

@@ -1,0 +1,77 @@
+package io.fenceline.guard.host;
+
+import io.fenceline.base.Clock;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+
+/** A POSIX timer on CLOCK_BOOTTIME that sends SIGKILL. It is created when first armed. */
+public final class KernelTimer implements KillTimer, AutoCloseable {
+  private static final int CLOCK_BOOTTIME = 7;
+  private static final int TIMER_ABSTIME = 1;
+  private static final int SIGKILL = 9;
+  private static final int SIGEVENT_BYTES = 64;
+  private static final long SIGEVENT_SIGNAL = 8;
+  private static final long ITIMERSPEC_VALUE = 16;
+  private static final int NONE = -1;
+
+  private final Clock clock;
+  private final MemorySegment setting = Arena.ofAuto().allocate(32, 8);
+  private int id = NONE;
+
+  public KernelTimer(Clock clock) {
+    this.clock = clock;
+  }
+
+  /** Throws unless such a timer would end this process. */
+  public static void checkUsable() {
+    if (ProcessHandle.current().pid() == 1) {
+      throw new IllegalStateException(
+          "this process is PID 1, which the kernel's timer cannot end. Start it under an init"
+              + " (docker run --init, or tini), or open the guard with Enforcement.RECEIVER");
+    }
+    Linux.TIMER_DELETE.call(create(), 0, 0, 0);
+  }
+
+  private static int create() {
+    try (Arena scratch = Arena.ofConfined()) {
+      MemorySegment event = scratch.allocate(SIGEVENT_BYTES, 8);
+      MemorySegment result = scratch.allocate(4, 4);
+      Words.INT.setVolatile(event, SIGEVENT_SIGNAL, SIGKILL);
+      if (Linux.TIMER_CREATE.call(CLOCK_BOOTTIME, event.address(), result.address(), 0) != 0) {
+        throw new IllegalStateException(
+            "the kernel gives no CLOCK_BOOTTIME timer; check ulimit -i and the seccomp profile,"
+                + " or open the guard with Enforcement.RECEIVER");
+      }
+      return (int) Words.INT.getVolatile(result, 0L);
+    }
+  }
+
+  @Override
+  public void arm(long deadlineNanos) {
+    if (id == NONE) {
+      id = create();
+    }
+    // Zero would disarm it.
+    set(Math.max(1, clock.kernelNanosAt(deadlineNanos)));
+  }
+
+  @Override
+  public void disarm() {
+    set(0);
+  }
+
+  private void set(long kernelNanos) {
+    Words.putTimespec(setting, ITIMERSPEC_VALUE, kernelNanos);
+    if (Linux.TIMER_SETTIME.call(id, TIMER_ABSTIME, setting.address(), 0) != 0) {
+      throw new IllegalStateException("the kernel refused to set the kill timer");
+    }
+  }
+
+  @Override
+  public void close() {
+    if (id != NONE) {
+      Linux.TIMER_DELETE.call(id, 0, 0, 0);
+      id = NONE;
+    }
+  }
+}

@@ -1,0 +1,9 @@
+package io.fenceline.guard.host;
+
+/** Ends the process at a deadline, whether or not it is running. One thread at a time. */
+public interface KillTimer {
+  /** Replaces any earlier deadline. The time is on the guard's clock. */
+  void arm(long deadlineNanos);
+
+  void disarm();
+}

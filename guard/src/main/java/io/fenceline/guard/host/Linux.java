@@ -1,0 +1,68 @@
+package io.fenceline.guard.host;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+
+/**
+ * The system calls that Java does not offer. All go through one handle, because each further shape
+ * of native call adds to the start-up of every component.
+ */
+enum Linux {
+  CLOSE(3, 57),
+  LSEEK(8, 62),
+  MMAP(9, 222),
+  MUNMAP(11, 215),
+  FLOCK(73, 32),
+  FUTEX(202, 98),
+  TIMER_CREATE(222, 107),
+  TIMER_SETTIME(223, 110),
+  TIMER_DELETE(226, 111),
+  OPENAT(257, 56),
+  FALLOCATE(285, 47);
+
+  private final long number;
+
+  Linux(int x86, int arm) {
+    number = isArm() ? arm : x86;
+  }
+
+  static boolean isArm() {
+    String system = System.getProperty("os.name") + " " + System.getProperty("os.arch");
+    return switch (system) {
+      case "Linux amd64" -> false;
+      case "Linux aarch64" -> true;
+      default ->
+          throw new IllegalStateException(
+              "Fenceline needs Linux on x86-64 or AArch64, not " + system);
+    };
+  }
+
+  /** Returns -1 on failure. */
+  long call(long a, long b, long c, long d) {
+    return call(a, b, c, d, 0, 0);
+  }
+
+  long call(long a, long b, long c, long d, long e, long f) {
+    try {
+      return (long) Libc.SYSCALL.invokeExact(number, a, b, c, d, e, f);
+    } catch (RuntimeException | Error unchecked) {
+      throw unchecked;
+    } catch (Throwable impossible) {
+      throw new IllegalStateException(impossible);
+    }
+  }
+
+  private static final class Libc {
+    static final MethodHandle SYSCALL =
+        Linker.nativeLinker()
+            .downcallHandle(
+                Linker.nativeLinker().defaultLookup().findOrThrow("syscall"),
+                FunctionDescriptor.of(
+                    JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG,
+                    JAVA_LONG),
+                Linker.Option.firstVariadicArg(1));
+  }
+}

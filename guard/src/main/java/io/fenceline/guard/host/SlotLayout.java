@@ -1,0 +1,72 @@
+package io.fenceline.guard.host;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
+import java.util.List;
+
+/** The slot file, format 1: what one incarnation of a component and its agent tell each other. */
+public final class SlotLayout {
+  public static final int MAX_OPEN_TICKETS = 16_384;
+
+  /** The part that is always backed by storage. It has room for 128 open tickets. */
+  public static final int FIRST_BYTES = 4096;
+
+  public static final long MAPPED_BYTES = entry(MAX_OPEN_TICKETS);
+
+  static final Format FORMAT = new Format("slot", 0x4c534c46, 1);
+
+  /** Ties the slot to its name, its inode, its table's generation and its texts. */
+  static final long BINDING = 8;
+
+  // The guard writes this cache line.
+  static final long ACKNOWLEDGED = 64;
+  static final long ASKED = 72;
+  static final long ENTRIES_USED = 80;
+  static final long RELEASED = 88;
+  static final long SUSPECT = 96;
+
+  // The agent writes this one.
+  static final long ANSWER_POSITION = 128;
+  static final long ANSWER_MICROS = 136;
+
+  static final long NO_SUSPECT = 1L << 32;
+
+  /** Name, kind, owner and enforcement, each after one byte of length. */
+  private static final long TEXTS = 192;
+
+  private static final int TEXT_COUNT = 4;
+  private static final int TEXT_BYTES = 129;
+
+  private SlotLayout() {}
+
+  /** An entry is three words: the grant plus one, or 0 if it is free; the app; the stamp. */
+  static long entry(int index) {
+    return 1024 + 24L * index;
+  }
+
+  static void writeTexts(MemorySegment memory, List<String> texts) {
+    byte[] all = new byte[TEXT_COUNT * TEXT_BYTES];
+    for (int i = 0; i < TEXT_COUNT; i++) {
+      byte[] text = texts.get(i).getBytes(UTF_8);
+      all[i * TEXT_BYTES] = (byte) text.length;
+      System.arraycopy(text, 0, all, i * TEXT_BYTES + 1, text.length);
+    }
+    MemorySegment.copy(MemorySegment.ofArray(all), 0, memory, TEXTS, all.length);
+  }
+
+  static byte[] rawTexts(MemorySegment memory) {
+    return memory.asSlice(TEXTS, TEXT_COUNT * TEXT_BYTES).toArray(ValueLayout.JAVA_BYTE);
+  }
+
+  static String text(byte[] raw, int index) {
+    int length = Math.min(Byte.toUnsignedInt(raw[index * TEXT_BYTES]), TEXT_BYTES - 1);
+    return new String(raw, index * TEXT_BYTES + 1, length, UTF_8);
+  }
+
+  static long binding(long id, long generation, long inode, byte[] rawTexts) {
+    return Words.hash(Words.hash(Words.hash(id, generation), inode), Arrays.hashCode(rawTexts));
+  }
+}

@@ -1,0 +1,52 @@
+package io.fenceline.guard.host;
+
+/**
+ * The table file, format 1: a header page, room for every app's cell, then the grants' cells. The
+ * byte order is the host's, since the file never leaves it.
+ */
+public final class TableLayout {
+  public static final int MAX_APPS = 1 << 20;
+  public static final int HEADER_BYTES = 4096;
+
+  /** Everyone maps this much, so that the file can grow without anyone mapping it again. */
+  public static final long MAPPED_BYTES = bytesFor(Integer.MAX_VALUE);
+
+  static final Format FORMAT = new Format("table", 0x42544c46, 1);
+
+  static final long GENERATION = 8;
+  static final long GENERATION_CHECK = 16;
+  static final long BINDING = 24;
+  static final long INCARNATION = 32;
+  static final long CLUSTER = 40;
+  static final long CLUSTER_CHECK = 48;
+
+  // What a waking guard reads shares one cache line.
+  static final long BELL = 64;
+  static final long POSITION = 72;
+  static final long LEASE_SERIAL = 80;
+  static final long STATE = 88;
+  static final long GRANTS = 96;
+  static final long APPS = 104;
+  static final long HIGHEST_EPOCH = 112;
+
+  /** Two pairs of digest and check, used in turn, so that a crash leaves the position's own. */
+  static final long DIGESTS = 128;
+
+  private static final long FIRST_GRANT = HEADER_BYTES + 4L * MAX_APPS;
+
+  private TableLayout() {}
+
+  /** The length of a table with that many grants. */
+  public static long bytesFor(int grants) {
+    return HEADER_BYTES + 4L * MAX_APPS + 4L * grants;
+  }
+
+  /** The cell of an app. A grant's cell is its own number. */
+  public static int appCell(int app) {
+    return -1 - app;
+  }
+
+  static long offset(int cell) {
+    return FIRST_GRANT + 4L * cell;
+  }
+}

@@ -1,0 +1,277 @@
+package io.fenceline.guard.host;
+
+import static io.fenceline.guard.host.TableLayout.appCell;
+import static io.fenceline.guard.host.TableLayout.offset;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.VarHandle;
+
+/**
+ * The agent's side of the epoch table. It remembers what it wrote, and throws {@link
+ * DamagedFileException} when it meets anything else. One thread owns it.
+ */
+public final class TableWriter {
+  /** Backs the bytes that the table is about to grow into. */
+  @FunctionalInterface
+  public interface Storage {
+    void allocate(long offset, long bytes) throws IOException;
+  }
+
+  private static final long UNKNOWN = -1;
+
+  private final MemorySegment memory;
+  private final Storage storage;
+  private final Table table;
+  private final long salt;
+  private final int incarnation;
+
+  private long position;
+  private long digestOffset;
+  private long digest;
+  private long leaseSerial;
+  private int grants;
+  private int apps;
+  private int highestEpoch;
+  private boolean hasCluster;
+  private Table.State state = Table.State.SERVING;
+
+  // A page that was put back from an older copy holds sound cells, but changes their sum.
+  private long sumOfCells = UNKNOWN;
+  private long sumScrubbed;
+  private int nextToScrub;
+
+  private TableWriter(MemorySegment memory, Storage storage) throws IOException {
+    this.memory = memory;
+    this.storage = storage;
+    table = new Table(memory);
+    salt = table.generation();
+    position = table.position();
+    leaseSerial = table.leaseSerial();
+    grants = table.grants();
+    apps = table.apps();
+    highestEpoch = table.highestEpoch();
+    hasCluster = table.hasCluster();
+    long starts = table.word(TableLayout.INCARNATION, Integer.MAX_VALUE - 1);
+    digestOffset =
+        holdsDigest(TableLayout.DIGESTS) ? TableLayout.DIGESTS : other(TableLayout.DIGESTS);
+    require((position | leaseSerial | grants | apps | highestEpoch | starts) >= 0, "its header");
+    require(holdsDigest(digestOffset), "its digest");
+    require(hasCluster || (position == 0 && grants == 0), "its cluster's id");
+    if (table.state() == Table.State.RETIRED) {
+      throw new DamagedFileException("the table was retired");
+    }
+    digest = Words.get(memory, digestOffset);
+    nextToScrub = -apps;
+    incarnation = (int) starts + 1;
+    write(TableLayout.INCARNATION, incarnation);
+    setState(Table.State.SERVING);
+  }
+
+  /**
+   * Starts an empty generation in zeroed memory.
+   *
+   * @param binding identifies this boot and this very file
+   */
+  public static TableWriter create(
+      MemorySegment memory, Storage storage, long generation, long binding) throws IOException {
+    storage.allocate(0, TableLayout.HEADER_BYTES);
+    Words.put(memory, TableLayout.GENERATION, generation);
+    Words.put(memory, TableLayout.BINDING, Words.hash(generation, binding));
+    long[] zeroes = {
+      TableLayout.GENERATION_CHECK, TableLayout.INCARNATION, TableLayout.POSITION,
+      TableLayout.LEASE_SERIAL, TableLayout.STATE, TableLayout.GRANTS,
+      TableLayout.APPS, TableLayout.HIGHEST_EPOCH, TableLayout.DIGESTS + 8
+    };
+    for (long offset : zeroes) {
+      Words.write(memory, offset, generation, 0);
+    }
+    TableLayout.FORMAT.write(memory);
+    TableWriter writer = new TableWriter(memory, storage);
+    writer.sumOfCells = 0;
+    return writer;
+  }
+
+  /** Takes over from an earlier agent, as the generation's next incarnation. */
+  public static TableWriter adopt(MemorySegment memory, Storage storage, long binding)
+      throws IOException {
+    if (Words.get(memory, TableLayout.BINDING)
+        != Words.hash(new Table(memory).generation(), binding)) {
+      throw new DamagedFileException("the table is a copy, or is from before a reboot");
+    }
+    return new TableWriter(memory, storage);
+  }
+
+  public Table table() {
+    return table;
+  }
+
+  public int incarnation() {
+    return incarnation;
+  }
+
+  public long position() {
+    return position;
+  }
+
+  public long digest() {
+    return digest;
+  }
+
+  public long leaseSerial() {
+    return leaseSerial;
+  }
+
+  public int grants() {
+    return grants;
+  }
+
+  public boolean hasCluster() {
+    return hasCluster;
+  }
+
+  public boolean inUse(int cell) {
+    return cell < grants && cell >= -apps;
+  }
+
+  public void setCluster(long cluster) {
+    Words.put(memory, TableLayout.CLUSTER, cluster);
+    Words.write(memory, TableLayout.CLUSTER_CHECK, salt ^ cluster, 0);
+    hasCluster = true;
+  }
+
+  public void setState(Table.State value) {
+    state = value;
+    write(TableLayout.STATE, Table.STATES.indexOf(value));
+  }
+
+  /** Tells the guards to ask for a lease again. */
+  public void raiseLeaseSerial() throws DamagedFileException {
+    verifyHeader();
+    write(TableLayout.LEASE_SERIAL, ++leaseSerial);
+  }
+
+  /** Brings more cells into use, at epoch 0. Lower counts change nothing. */
+  public void grow(int grantCount, int appCount) throws IOException {
+    if (appCount > TableLayout.MAX_APPS) {
+      throw new IOException(
+          appCount + " apps are more than the " + TableLayout.MAX_APPS + " that a table holds");
+    }
+    if (appCount > apps) {
+      clear(appCell(appCount - 1), appCount - apps);
+      apps = appCount;
+      write(TableLayout.APPS, apps);
+    }
+    if (grantCount > grants) {
+      clear(grants, grantCount - grants);
+      grants = grantCount;
+      write(TableLayout.GRANTS, grants);
+    }
+  }
+
+  private void clear(int firstCell, int count) throws IOException {
+    verifyHeader();
+    long first = offset(firstCell);
+    storage.allocate(first, 4L * count);
+    for (long at = first; at < first + 4L * count; at += 4) {
+      memory.set(JAVA_INT, at, Words.encodeCell(0, at, salt));
+    }
+  }
+
+  /** Raises a cell that is in use. A lower epoch changes nothing. */
+  public void raise(int cell, int epoch) throws DamagedFileException {
+    int old = soundEpoch(cell);
+    if (epoch <= old) {
+      return;
+    }
+    if (epoch > highestEpoch) {
+      highestEpoch = epoch;
+      write(TableLayout.HIGHEST_EPOCH, epoch);
+    }
+    Words.INT.setRelease(memory, offset(cell), Words.encodeCell(epoch, offset(cell), salt));
+    sumOfCells += sumOfCells == UNKNOWN ? 0 : epoch - old;
+    sumScrubbed += cell < nextToScrub ? epoch - old : 0;
+  }
+
+  /** Publishes a later position. Whatever the caller reads next is read after all of the writes. */
+  public void advance(long newPosition, long newDigest) throws DamagedFileException {
+    verifyHeader();
+    position = newPosition;
+    digest = newDigest;
+    digestOffset = other(digestOffset);
+    Words.put(memory, digestOffset, digest);
+    Words.write(memory, digestOffset + 8, salt ^ digest, position);
+    write(TableLayout.POSITION, position);
+    // Pairs with the fence in GuardSlot.show: one side always sees the other's write.
+    VarHandle.fullFence();
+  }
+
+  /** Checks that the header is as this writer left it. */
+  public void verifyHeader() throws DamagedFileException {
+    require(
+        TableLayout.FORMAT.matches(memory)
+            && Words.get(memory, TableLayout.GENERATION) == salt
+            && table.word(TableLayout.GENERATION_CHECK, 0) == 0
+            && table.position() == position
+            && table.leaseSerial() == leaseSerial
+            && table.state() == state
+            && table.grants() == grants
+            && table.apps() == apps
+            && table.highestEpoch() == highestEpoch
+            && table.hasCluster() == hasCluster,
+        "its header");
+  }
+
+  /** Checks one cell, if it is in use. */
+  public void verify(int cell) throws DamagedFileException {
+    if (inUse(cell)) {
+      soundEpoch(cell);
+    }
+  }
+
+  /** Checks the next cells in turn, and the sum of all of them at the end of each pass. */
+  public void scrub(int cells) throws DamagedFileException {
+    int end = (int) Math.min(grants, (long) nextToScrub + cells);
+    for (; nextToScrub < end; nextToScrub++) {
+      sumScrubbed += soundEpoch(nextToScrub);
+    }
+    if (nextToScrub == grants) {
+      require(sumOfCells == UNKNOWN || sumOfCells == sumScrubbed, "the sum of its cells");
+      sumOfCells = sumScrubbed;
+      sumScrubbed = 0;
+      nextToScrub = -apps;
+    }
+  }
+
+  private int soundEpoch(int cell) throws DamagedFileException {
+    int epoch = table.epoch(cell);
+    if (epoch < 0 || epoch > highestEpoch) {
+      throw damage("cell " + cell);
+    }
+    return epoch;
+  }
+
+  private boolean holdsDigest(long offset) {
+    return Words.read(memory, offset + 8, salt ^ Words.get(memory, offset), Words.MAX_VALUE)
+        == position;
+  }
+
+  private static long other(long digestOffset) {
+    return digestOffset ^ 16;
+  }
+
+  private void write(long offset, long value) {
+    Words.write(memory, offset, salt, value);
+  }
+
+  private static void require(boolean sound, String part) throws DamagedFileException {
+    if (!sound) {
+      throw damage(part);
+    }
+  }
+
+  private static DamagedFileException damage(String part) {
+    return new DamagedFileException("the table is damaged in " + part);
+  }
+}

@@ -1,0 +1,81 @@
+package io.fenceline.guard.host;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.VarHandle;
+
+/**
+ * Numbers in shared memory that show their own damage.
+ *
+ * <p>A number is stored as {@code (value ^ mask) * odd}, where the mask is a hash of its file and
+ * place, with the top bit set. That is one-to-one, so no bit is spent on a check, and yet zeroes
+ * decode to a negative number, one flipped bit to a huge one, and foreign data to a random one. The
+ * reader rejects whatever is above the largest value that the field can have.
+ */
+final class Words {
+  static final VarHandle LONG = ValueLayout.JAVA_LONG.varHandle().withInvokeExactBehavior();
+  static final VarHandle INT = ValueLayout.JAVA_INT.varHandle().withInvokeExactBehavior();
+
+  static final long DAMAGED = -1;
+  static final long MAX_VALUE = (1L << 48) - 1;
+
+  private static final long SPREAD = 0x9e3779b97f4a7c15L;
+  private static final long GATHER = 0xf1de83e19937733dL;
+
+  private Words() {}
+
+  /** Returns {@link #DAMAGED} unless the word holds a value from 0 to {@code max}. */
+  static long read(MemorySegment memory, long offset, long salt, long max) {
+    return decode((long) LONG.getVolatile(memory, offset), offset, salt, max);
+  }
+
+  /** Everything written before is visible to whoever reads this. */
+  static void write(MemorySegment memory, long offset, long salt, long value) {
+    LONG.setRelease(memory, offset, encode(value, offset, salt));
+  }
+
+  static long encode(long value, long offset, long salt) {
+    return (value ^ mask(offset, salt)) * GATHER;
+  }
+
+  static long decode(long stored, long offset, long salt, long max) {
+    long value = (stored * SPREAD) ^ mask(offset, salt);
+    return value >= 0 && value <= max ? value : DAMAGED;
+  }
+
+  static int encodeCell(int epoch, long offset, long salt) {
+    return (epoch ^ cellMask(offset, salt)) * (int) GATHER;
+  }
+
+  /** The caller rejects a result that is negative or above the table's highest epoch. */
+  static int decodeCell(int stored, long offset, long salt) {
+    return (stored * (int) SPREAD) ^ cellMask(offset, salt);
+  }
+
+  private static int cellMask(long offset, long salt) {
+    return (int) (mask(offset, salt) >>> 32);
+  }
+
+  private static long mask(long offset, long salt) {
+    return hash(salt, offset) | Long.MIN_VALUE;
+  }
+
+  /** Detects accidents, not forgery. */
+  static long hash(long a, long b) {
+    long mixed = (a ^ b) * SPREAD;
+    return (mixed ^ (mixed >>> 32) ^ a) * GATHER;
+  }
+
+  static long get(MemorySegment memory, long offset) {
+    return (long) LONG.getVolatile(memory, offset);
+  }
+
+  static void put(MemorySegment memory, long offset, long value) {
+    LONG.setRelease(memory, offset, value);
+  }
+
+  static void putTimespec(MemorySegment memory, long offset, long nanos) {
+    put(memory, offset, nanos / 1_000_000_000L);
+    put(memory, offset + 8, nanos % 1_000_000_000L);
+  }
+}

@@ -4,6 +4,7 @@ import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.ClusterStatus;
 import io.fenceline.protocol.pb.Progress;
 import io.fenceline.protocol.pb.Request;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -30,6 +31,13 @@ public interface Service {
 
   /** Takes a snapshot on this node and drops the log entries that it covers. */
   CompletableFuture<Void> compact();
+
+  /**
+   * Writes a backup on this node that holds every request accepted before the call.
+   *
+   * @return its directory, for the operator to copy away
+   */
+  CompletableFuture<Path> backUp();
 
   /** Has the leader add a running node that was started to join. */
   CompletableFuture<Void> addNode(String node, String address);

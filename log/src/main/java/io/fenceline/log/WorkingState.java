@@ -24,7 +24,8 @@ import java.util.function.Consumer;
 
 /**
  * A node's ledger and history on disk, and their snapshots. None of it outlives the process: each
- * start begins empty, then loads the log's latest snapshot. The core thread makes every call.
+ * start begins empty, or from a restored backup, then loads the log's latest snapshot. The core
+ * thread makes every call.
  */
 final class WorkingState implements AutoCloseable {
   private static final String LEDGER = "ledger";
@@ -32,6 +33,7 @@ final class WorkingState implements AutoCloseable {
   private static final String HISTORY = "history";
 
   private final Path ledgerDirectory;
+  private final Path backups;
   private final FileChannel lock;
   private final History history;
   private final ExecutorService saver =
@@ -54,6 +56,11 @@ final class WorkingState implements AutoCloseable {
     emptyLedgerDirectory();
     store = new RocksStore(ledgerDirectory);
     ledger = openLedger(new Cells());
+    backups = directory.resolve(Backups.TAKEN);
+    if (Files.exists(directory.resolve(Backups.RESTORED))) {
+      load(directory.resolve(Backups.RESTORED));
+      ledger.restore();
+    }
   }
 
   /** Any thread may call, but only to read the ledger's settings. */
@@ -80,8 +87,19 @@ final class WorkingState implements AutoCloseable {
                 },
                 saver)
             .thenCompose(_ -> history.save(directory.resolve(HISTORY)));
-    saving = saved.exceptionally(_ -> null);
+    saving = CompletableFuture.allOf(saving, saved.exceptionally(_ -> null));
     return saved;
+  }
+
+  /** Saves into a new directory that stays, and returns it. */
+  CompletableFuture<Path> backUp() {
+    try {
+      String name = "at-" + ledger.position() + "-";
+      Path backup = Files.createTempDirectory(Files.createDirectories(backups), name);
+      return save(backup).thenApplyAsync(_ -> Backups.seal(backup));
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
   }
 
   void load(Path snapshot) throws IOException {

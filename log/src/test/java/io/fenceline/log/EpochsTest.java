@@ -121,4 +121,25 @@ class EpochsTest extends OnOneNode {
       assertThat(replica.ledger.cells().part(0, 2).getEpochsList()).containsExactly(3, 1);
     }
   }
+
+  @Test
+  void aRestoreBringsBackNoGrantAndNoTicket() throws IOException {
+    Ticket old = Ticket.parse(node.grant(LABS, 0).getTicket());
+    node.store.checkpoint(directory.resolve("backup"));
+    long lostReceipt = node.revoke(LABS);
+    try (OneNode restored = new OneNode(directory.resolve("backup"), new Cells())) {
+      restored.ledger.restore();
+      restored.elect();
+      assertThat(restored.grant(LABS, 0).getTicket()).isEmpty();
+      assertThat(restored.grant(LABS, 1).getTicket()).isEmpty();
+      int epoch = restored.grant(LABS, 0).getEpoch();
+      assertThat(Ticket.parse(restored.grant(LABS, epoch).getTicket()).cluster())
+          .isNotEqualTo(old.cluster());
+      assertThat(restored.revoke(LABS)).isGreaterThan(lostReceipt);
+      try (OneNode unrestored = new OneNode(directory.resolve("empty"), new Cells())) {
+        assertThatThrownBy(() -> unrestored.apply(restored.entries.getFirst()))
+            .hasMessageContaining("the same backup");
+      }
+    }
+  }
 }

@@ -51,7 +51,7 @@ final class OneNode implements ReplicatedLog, Clock {
     store = new RocksStore(directory);
     ledger = new Ledger(store, cells, events::add, new Ledger.Retention(64, 4));
     var meters = new SimpleMeterRegistry();
-    var random = new SplittableRandom(1);
+    var random = new SplittableRandom(directory.getFileName().toString().hashCode());
     core =
         new Core(
             new Core.Setting("n1", this, this, random, LeaseTerms.DEFAULT, meters, Runnable::run),

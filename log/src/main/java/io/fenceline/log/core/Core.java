@@ -111,6 +111,8 @@ public final class Core {
           Founded.newBuilder()
               .setCluster(setting.random().nextLong() | 1)
               .setLeaseMillis(setting.terms().leaseMillis())
+              .setRestoredCluster(ledger.cluster())
+              .setRestoredEvent(ledger.event())
               .setSecret(ByteString.copyFrom(secret))
               .build());
     }

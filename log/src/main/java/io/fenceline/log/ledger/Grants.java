@@ -138,7 +138,9 @@ final class Grants {
     int index = app == null ? -1 : patient.indexOf(app.getNumber(), target.getScope());
     if (app == null || index < 0) {
       int appRevokes = app == null ? 0 : app.getRevokes();
-      return GrantState.newBuilder().setEpoch(patient.revokes() + appRevokes).build();
+      return GrantState.newBuilder()
+          .setEpoch(head.getEpochFloor() + patient.revokes() + appRevokes)
+          .build();
     }
     GrantRow grant = patient.get(index);
     GrantState.Builder state = GrantState.newBuilder().setEpoch(epoch(grant, app));
@@ -150,8 +152,8 @@ final class Grants {
     return state.build();
   }
 
-  private static int epoch(GrantRow grant, AppRow app) {
-    return grant.getBase() + grant.getCell() + app.getRevokes();
+  private int epoch(GrantRow grant, AppRow app) {
+    return head.getEpochFloor() + grant.getBase() + grant.getCell() + app.getRevokes();
   }
 
   /** A limit stops requests that need a new number once it is reached; one batch may pass it. */

@@ -49,6 +49,14 @@ public final class Ledger {
     public static final Retention DEFAULT = new Retention(1 << 21, 20_000_000);
   }
 
+  /**
+   * A backup cannot know which grants were revoked after it, so a restore ends them all. It jumps
+   * past any epoch and receipt id that the lost cluster can have given out since.
+   */
+  private static final int EPOCHS_SKIPPED_BY_RESTORE = 10_000_000;
+
+  private static final long POSITIONS_SKIPPED_BY_RESTORE = 1_000_000_000_000L;
+
   private final Rows rows;
   private final HeadRow.Builder head = HeadRow.newBuilder().setVersion(FORMAT_VERSION);
   private final Consumer<Event> history;
@@ -98,6 +106,12 @@ public final class Ledger {
     }
   }
 
+  /** Makes this state, read from a backup, the starting point of a new cluster's log. */
+  public void restore() {
+    head.setRestoring(true);
+    commit(0);
+  }
+
   /** Whether the state already holds the entry with this index. */
   public boolean holds(long index) {
     return index <= head.getAppliedIndex();
@@ -129,7 +143,7 @@ public final class Ledger {
   }
 
   public boolean founded() {
-    return head.hasFounded();
+    return head.hasFounded() && !head.getRestoring();
   }
 
   public long cluster() {
@@ -189,10 +203,21 @@ public final class Ledger {
   }
 
   private void found(Founded founded) {
-    if (!founded()) {
-      head.setFounded(founded);
-      emit(Event.newBuilder().setFounded(founded));
+    if (founded()) {
+      return;
     }
+    if (founded.getRestoredCluster() != cluster() || founded.getRestoredEvent() != event()) {
+      throw new IllegalStateException(
+          "this node and the cluster's first leader did not start from the same backup; restore"
+              + " the same one on every node of a restored cluster, and none on any other");
+    }
+    if (head.getRestoring()) {
+      recent.skip(POSITIONS_SKIPPED_BY_RESTORE);
+      head.setPosition(recent.position()).setRestoring(false);
+      head.setEpochFloor(head.getEpochFloor() + EPOCHS_SKIPPED_BY_RESTORE);
+    }
+    head.setFounded(founded);
+    emit(Event.newBuilder().setFounded(founded));
   }
 
   private void request(OrderedRequest ordered, Answer.Builder answer) {

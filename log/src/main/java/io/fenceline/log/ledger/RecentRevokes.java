@@ -11,7 +11,7 @@ public final class RecentRevokes {
   private final long[] changesThrough;
   private final int[] cells;
   private final int[] epochs;
-  private final long start;
+  private long start;
   private long position;
   private long digest;
   private long changes;
@@ -76,6 +76,14 @@ public final class RecentRevokes {
   void endRevoke(long acceptedMicros) {
     mix(acceptedMicros);
     position++;
+    digests[slot(position)] = digest;
+    changesThrough[slot(position)] = changes;
+  }
+
+  /** Leaves a gap of positions. No feed crosses it. */
+  void skip(long positions) {
+    position += positions;
+    start = position;
     digests[slot(position)] = digest;
     changesThrough[slot(position)] = changes;
   }

@@ -5,6 +5,8 @@ import io.fenceline.log.ledger.Store;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +26,7 @@ import org.rocksdb.WriteOptions;
 /** The ledger's rows in RocksDB, without a write-ahead log: the replicated log is that. */
 final class RocksStore implements Store, AutoCloseable {
   /** A large request's reads miss the block cache, so they are spread over the common pool. */
-  private static final int KEYS_PER_READER = 256;
+  private static final int KEYS_PER_READER = 64;
 
   static {
     RocksDB.loadLibrary();
@@ -85,7 +87,7 @@ final class RocksStore implements Store, AutoCloseable {
   public void write(List<Change> changes) {
     try {
       batch.clear();
-      for (Change change : changes) {
+      for (Change change : inKeyOrder(changes)) {
         switch (change) {
           case Put put -> batch.put(put.key(), put.value());
           case Delete delete -> batch.delete(delete.key());
@@ -115,6 +117,15 @@ final class RocksStore implements Store, AutoCloseable {
     unlogged.close();
     filter.close();
     cache.close();
+  }
+
+  /** Neighbouring keys go into the memtable faster. The sort is stable, so the last put wins. */
+  private static List<Change> inKeyOrder(List<Change> changes) {
+    return changes.stream().allMatch(Put.class::isInstance)
+        ? changes.stream()
+            .sorted(Comparator.comparing(put -> ((Put) put).key(), Arrays::compareUnsigned))
+            .toList()
+        : changes;
   }
 
   /** One get at a time: the binding's multiGet reports a damaged block as a missing key. */

@@ -40,6 +40,7 @@ final class WorkingState implements AutoCloseable {
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("log-snapshot").factory());
   private CompletableFuture<?> saving = CompletableFuture.completedFuture(null);
   private RocksStore store;
+  private WriteBehind writes;
   private volatile Ledger ledger;
 
   WorkingState(Path directory, String node, Consumer<Throwable> onFatal) throws IOException {
@@ -55,6 +56,7 @@ final class WorkingState implements AutoCloseable {
     history = History.open(directory.resolve(HISTORY), node, onFatal);
     emptyLedgerDirectory();
     store = new RocksStore(ledgerDirectory);
+    writes = new WriteBehind(store);
     ledger = openLedger(new Cells());
     backups = directory.resolve(Backups.TAKEN);
     if (Files.exists(directory.resolve(Backups.RESTORED))) {
@@ -80,7 +82,9 @@ final class WorkingState implements AutoCloseable {
     RocksStore rows = store;
     Cells cells = ledger.cells();
     CompletableFuture<Void> saved =
-        CompletableFuture.runAsync(
+        writes
+            .written()
+            .thenRunAsync(
                 () -> {
                   rows.checkpoint(directory.resolve(LEDGER));
                   write(cells, directory.resolve(CELLS));
@@ -108,6 +112,7 @@ final class WorkingState implements AutoCloseable {
     try (InputStream in = new BufferedInputStream(Files.newInputStream(snapshot.resolve(CELLS)))) {
       cells = Cells.readFrom(in);
     }
+    writes.close();
     store.close();
     emptyLedgerDirectory();
     try (DirectoryStream<Path> files = Files.newDirectoryStream(snapshot.resolve(LEDGER))) {
@@ -121,6 +126,7 @@ final class WorkingState implements AutoCloseable {
       }
     }
     store = new RocksStore(ledgerDirectory);
+    writes = new WriteBehind(store);
     history.load(snapshot.resolve(HISTORY));
     ledger = openLedger(cells);
   }
@@ -129,13 +135,14 @@ final class WorkingState implements AutoCloseable {
   public void close() throws IOException {
     saver.close();
     history.close();
+    writes.close();
     store.close();
     lock.close();
   }
 
   private Ledger openLedger(Cells cells) {
     return new Ledger(
-        store, cells, event -> history.append(List.of(event)), Ledger.Retention.DEFAULT);
+        writes, cells, event -> history.append(List.of(event)), Ledger.Retention.DEFAULT);
   }
 
   private void emptyLedgerDirectory() throws IOException {

@@ -103,7 +103,7 @@ class EpochsTest extends OnOneNode {
   void replayOverASnapshotTakenMidwayGivesTheSameState() throws IOException {
     node.grant(LABS, 0);
     node.ask(revoking("k", LABS, target("", "diary", "")));
-    node.store.checkpoint(directory.resolve("copy"));
+    node.checkpoint(directory.resolve("copy"));
     int eventsInCopy = node.events.size();
     node.revoke(target("p1", "", ""));
     ByteArrayOutputStream cells = new ByteArrayOutputStream();
@@ -125,7 +125,7 @@ class EpochsTest extends OnOneNode {
   @Test
   void aRestoreBringsBackNoGrantAndNoTicket() throws IOException {
     Ticket old = Ticket.parse(node.grant(LABS, 0).getTicket());
-    node.store.checkpoint(directory.resolve("backup"));
+    node.checkpoint(directory.resolve("backup"));
     long lostReceipt = node.revoke(LABS);
     try (OneNode restored = new OneNode(directory.resolve("backup"), new Cells())) {
       restored.ledger.restore();

@@ -40,7 +40,8 @@ import java.util.function.Predicate;
 final class OneNode implements ReplicatedLog, Clock {
   final List<Event> events = new ArrayList<>();
   final List<Replica.Entry> entries = new ArrayList<>();
-  final RocksStore store;
+  private final RocksStore store;
+  private final WriteBehind writes;
   final Ledger ledger;
   final Core core;
   private int applied;
@@ -49,7 +50,8 @@ final class OneNode implements ReplicatedLog, Clock {
 
   OneNode(Path directory, Cells cells) throws IOException {
     store = new RocksStore(directory);
-    ledger = new Ledger(store, cells, events::add, new Ledger.Retention(64, 4));
+    writes = new WriteBehind(store);
+    ledger = new Ledger(writes, cells, events::add, new Ledger.Retention(64, 4));
     var meters = new SimpleMeterRegistry();
     var random = new SplittableRandom(directory.getFileName().toString().hashCode());
     core =
@@ -76,6 +78,11 @@ final class OneNode implements ReplicatedLog, Clock {
   static Request granting(Target target, int epoch) {
     var item = GrantItem.newBuilder().setTarget(target).setEpoch(epoch);
     return Request.newBuilder().setGrant(GrantRequest.newBuilder().addItems(item)).build();
+  }
+
+  void checkpoint(Path directory) {
+    writes.written().join();
+    store.checkpoint(directory);
   }
 
   void elect() {
@@ -230,6 +237,7 @@ final class OneNode implements ReplicatedLog, Clock {
 
   @Override
   public void close() {
+    writes.close();
     store.close();
   }
 

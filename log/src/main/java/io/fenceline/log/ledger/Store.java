@@ -19,7 +19,7 @@ public interface Store {
   @SuppressWarnings("ArrayRecordComponent")
   record DeleteRange(byte[] from, byte[] to) implements Change {}
 
-  /** Each key's value, or null, in the same order. */
+  /** Each key's value, or null, in the same order. The ledger never asks for a deleted key. */
   List<byte @Nullable []> get(List<byte[]> keys);
 
   /** Visits the value of every key that starts with this byte, in key order. */

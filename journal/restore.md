@@ -1,0 +1,20 @@
+# What a restore may bring back
+
+## The problem
+A backup is older than the disaster. Some grants that it shows as granted have been revoked since, and
+nothing in it says which.
+
+## Options, weighed on paper
+| option | flaw |
+| --- | --- |
+| Carry on under the same cluster id | Tickets revoked since the backup work again, and grant numbers are given out twice |
+| New cluster id, grants kept | Old tickets die, but a lookup hands out a new ticket for a grant that the patient has revoked |
+| Merge the newest epochs from agents' tables | Needs an agent that had seen the last accepted revoke, which nobody can confirm |
+| **New cluster id, and every grant ended** | The operator must grant again from the system that records consent |
+
+The last is the only one that cannot let revoked data be read. Epochs jump by 10 million, so a grant request
+delayed from before the disaster loses, and receipt ids jump by 10^12, so that no id means two things. What
+the backup is worth is the receipts and their Merkle log, which carry on unbroken up to the backup.
+
+The backup seeds each node outside Raft, so a node without it would silently diverge. The founding entry
+names the backup, and a node that holds anything else stops.

@@ -1,0 +1,103 @@
+package io.fenceline.raft;
+
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when to take a snapshot. Each one drops the entries that the one before it covered, so a
+ * follower that lags by less than an interval needs none.
+ */
+final class Compactor {
+  private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
+
+  /**
+   * While a follower installs a snapshot, the entries after it must stay, or it would need another
+   * and might never catch up. The log may grow to this many times its usual size for that.
+   */
+  private static final int GROWTH_WHILE_SENDING = 8;
+
+  private final RaftOptions options;
+  private final Engine engine;
+  private final ReplicaDriver driver;
+  private final SnapshotSender sender;
+  private @Nullable CompletableFuture<Void> requested;
+  private boolean stopped;
+  private long dueNanos;
+
+  Compactor(RaftOptions options, Engine engine, ReplicaDriver driver, SnapshotSender sender) {
+    this.options = options;
+    this.engine = engine;
+    this.driver = driver;
+    this.sender = sender;
+    this.dueNanos = nextDueNanos();
+  }
+
+  /** Asks for a snapshot that begins after this call, and for all it covers to be dropped. */
+  synchronized CompletableFuture<Void> request() {
+    if (stopped) {
+      return CompletableFuture.failedFuture(new IllegalStateException("the node has stopped"));
+    }
+    if (requested == null) {
+      requested = new CompletableFuture<>();
+    }
+    return requested.copy();
+  }
+
+  synchronized void stop() {
+    stopped = true;
+    if (requested != null) {
+      requested.completeExceptionally(new IllegalStateException("the node has stopped"));
+    }
+  }
+
+  /** One thread calls this, often. It blocks while a snapshot is taken. */
+  void poll() throws InterruptedException {
+    CompletableFuture<Void> request = takeRequest();
+    if (request == null && !isDue()) {
+      return;
+    }
+    try {
+      Engine.await("take a snapshot", engine.node()::snapshot).get();
+      if (request != null) {
+        engine.dropEntriesInSnapshot();
+        request.complete(null);
+      }
+    } catch (ExecutionException e) {
+      // It was installing one. A failure of the disk or the replica is reported where it happens.
+      LOG.debug("no snapshot was taken", e);
+      if (request != null) {
+        request.completeExceptionally(Objects.requireNonNullElse(e.getCause(), e));
+      }
+    } finally {
+      if (request != null) {
+        request.completeExceptionally(new IllegalStateException("the node has stopped"));
+      }
+      dueNanos = nextDueNanos();
+    }
+  }
+
+  private synchronized @Nullable CompletableFuture<Void> takeRequest() {
+    CompletableFuture<Void> request = requested;
+    requested = null;
+    return request;
+  }
+
+  private boolean isDue() {
+    long bytes = driver.unsavedBytes();
+    if (sender.isSending()) {
+      return bytes / GROWTH_WHILE_SENDING >= options.snapshotBytes();
+    }
+    return bytes >= options.snapshotBytes() || (bytes > 0 && System.nanoTime() - dueNanos >= 0);
+  }
+
+  /** Spread out, so that a majority of disks are seldom busy at once. */
+  private long nextDueNanos() {
+    double share = ThreadLocalRandom.current().nextDouble(0.75, 1.0);
+    return System.nanoTime() + (long) (options.snapshotInterval().toNanos() * share);
+  }
+}

@@ -1,0 +1,49 @@
+package io.fenceline.raft;
+
+import java.io.IOException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Runs the writes that Raft waits for, and knows when one has stalled. A failure is fatal. */
+final class DiskWatch {
+  private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+  interface Write {
+    void run() throws IOException;
+  }
+
+  private final Runnable beforeSync;
+  private final Consumer<Throwable> fatal;
+  private final ConcurrentMap<Thread, Long> startedNanos = new ConcurrentHashMap<>();
+
+  DiskWatch(Runnable beforeSync, Consumer<Throwable> fatal) {
+    this.beforeSync = beforeSync;
+    this.fatal = fatal;
+  }
+
+  /** Returns whether the write is on the disk. */
+  boolean sync(Write write) {
+    startedNanos.put(Thread.currentThread(), System.nanoTime());
+    try {
+      beforeSync.run();
+      write.run();
+      return true;
+    } catch (IOException | RuntimeException e) {
+      fail(e);
+      return false;
+    } finally {
+      startedNanos.remove(Thread.currentThread());
+    }
+  }
+
+  void fail(Exception cause) {
+    fatal.accept(cause);
+  }
+
+  boolean isStalled() {
+    long nowNanos = System.nanoTime();
+    return startedNanos.values().stream().anyMatch(started -> nowNanos - started > STALL_NANOS);
+  }
+}

@@ -1,0 +1,166 @@
+package io.fenceline.raft;
+
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.codec.v2.V2Decoder;
+import com.alipay.sofa.jraft.entity.codec.v2.V2Encoder;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.CompressionType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Status;
+import org.rocksdb.WALRecoveryMode;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/** Log entries by index, in RocksDB, each with a CRC-32C. Any thread may call. */
+final class EntryDb implements AutoCloseable {
+  static {
+    RocksDB.loadLibrary();
+  }
+
+  private interface Operation<T extends @Nullable Object> {
+    T run() throws RocksDBException, IOException;
+  }
+
+  private final Path directory;
+  private final Options options;
+  private final RocksDB db;
+  private final WriteOptions synced = new WriteOptions().setSync(true);
+  private final ReadWriteLock closing = new ReentrantReadWriteLock();
+  private boolean closed;
+
+  /** Without {@code mayBeNew}, a directory that holds no database is damaged. */
+  EntryDb(Path directory, boolean mayBeNew) throws IOException {
+    this.directory = directory;
+    options = options().setCreateIfMissing(mayBeNew);
+    try {
+      db = RocksDB.open(options, directory.toString());
+    } catch (RocksDBException e) {
+      options.close();
+      synced.close();
+      throw translate(e);
+    }
+  }
+
+  private static Options options() {
+    return new Options()
+        // The default would drop everything after a damaged record without a word.
+        .setWalRecoveryMode(WALRecoveryMode.TolerateCorruptedTailRecords)
+        .setCompressionType(CompressionType.NO_COMPRESSION)
+        .setWriteBufferSize(32L << 20)
+        .setMaxWriteBufferNumber(4)
+        // Trickle files out, so that a sync of the log never finds megabytes ahead of it.
+        .setBytesPerSync(1L << 20)
+        .setAvoidUnnecessaryBlockingIO(true)
+        .setMaxBackgroundJobs(4)
+        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+        .setKeepLogFileNum(3);
+  }
+
+  @Nullable LogEntry get(long index) throws IOException {
+    byte[] stored = this.<byte @Nullable []>use(() -> db.get(key(index)));
+    return stored == null ? null : decode(index, stored);
+  }
+
+  void forEach(Consumer<LogEntry> action) throws IOException {
+    use(() -> {
+      try (RocksIterator entries = db.newIterator()) {
+        for (entries.seekToFirst(); entries.isValid(); entries.next()) {
+          action.accept(decode(ByteBuffer.wrap(entries.key()).getLong(), entries.value()));
+        }
+        entries.status();
+      }
+      return true;
+    });
+  }
+
+  /** Writes all or none, and syncs. */
+  void put(List<LogEntry> entries) throws IOException {
+    use(() -> {
+      try (WriteBatch batch = new WriteBatch()) {
+        for (LogEntry entry : entries) {
+          batch.put(key(entry.getId().getIndex()), Durable.seal(V2Encoder.INSTANCE.encode(entry)));
+        }
+        db.write(synced, batch);
+      }
+      return true;
+    });
+  }
+
+  /** Deletes from {@code from} up to but not including {@code to}, all or none, and syncs. */
+  void delete(long from, long to) throws IOException {
+    use(() -> {
+      db.deleteRange(synced, key(from), key(to));
+      return true;
+    });
+  }
+
+  /** Frees the files that hold only deleted entries, which are all those before {@code index}. */
+  void reclaim(long index) throws IOException {
+    use(() -> {
+      db.deleteFilesInRanges(db.getDefaultColumnFamily(), List.of(key(0), key(index)), false);
+      return true;
+    });
+  }
+
+  @Override
+  public void close() {
+    closing.writeLock().lock();
+    try {
+      closed = true;
+      db.close();
+      synced.close();
+      options.close();
+    } finally {
+      closing.writeLock().unlock();
+    }
+  }
+
+  /** A call on a closed database would crash the process. */
+  private <T extends @Nullable Object> T use(Operation<T> operation) throws IOException {
+    closing.readLock().lock();
+    try {
+      if (closed) {
+        throw new IOException("the log in " + directory + " is closed");
+      }
+      return operation.run();
+    } catch (RocksDBException e) {
+      throw translate(e);
+    } finally {
+      closing.readLock().unlock();
+    }
+  }
+
+  private LogEntry decode(long index, byte[] stored) throws DamageException {
+    LogEntry entry = V2Decoder.INSTANCE.decode(Durable.unseal(stored, "a log entry"));
+    if (entry == null || entry.getId().getIndex() != index) {
+      throw new DamageException("entry " + index + " of the log in " + directory + " is damaged");
+    }
+    return entry;
+  }
+
+  /** RocksDB reports a missing file as an invalid argument or as an I/O error. */
+  private IOException translate(RocksDBException e) {
+    boolean diskFailed =
+        e.getStatus() != null
+            && e.getStatus().getCode() == Status.Code.IOError
+            && !String.valueOf(e.getMessage()).contains("No such file");
+    return diskFailed
+        ? new IOException("cannot use the log in " + directory + ": " + e.getMessage(), e)
+        : new DamageException("the log in " + directory + " is damaged: " + e.getMessage(), e);
+  }
+
+  private static byte[] key(long index) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(index).array();
+  }
+}

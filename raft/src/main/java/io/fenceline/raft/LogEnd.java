@@ -1,0 +1,20 @@
+package io.fenceline.raft;
+
+import java.util.Comparator;
+
+/** The last entry of a log. Logs are ordered as Raft's voters order them. */
+record LogEnd(long term, long index) implements Comparable<LogEnd> {
+  static final LogEnd EMPTY = new LogEnd(0, 0);
+
+  private static final Comparator<LogEnd> ORDER =
+      Comparator.comparingLong(LogEnd::term).thenComparingLong(LogEnd::index);
+
+  boolean reaches(LogEnd other) {
+    return compareTo(other) >= 0;
+  }
+
+  @Override
+  public int compareTo(LogEnd other) {
+    return ORDER.compare(this, other);
+  }
+}

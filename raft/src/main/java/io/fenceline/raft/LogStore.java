@@ -1,0 +1,177 @@
+package io.fenceline.raft;
+
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.error.LogEntryCorruptedException;
+import com.alipay.sofa.jraft.option.LogStorageOptions;
+import com.alipay.sofa.jraft.storage.LogStorage;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The Raft library's log, on {@link EntryDb}. Unlike the library's own store it names the cause of
+ * a failure, checks every entry at the start, and compacts off the thread that appends.
+ */
+final class LogStore implements LogStorage, AutoCloseable {
+  private final EntryDb db;
+  private final DiskWatch disk;
+  private final List<LogEntry> configurations = new ArrayList<>();
+
+  /** The library's disk thread writes these. It will ask for no entry before {@code first}. */
+  private volatile long first = 1;
+
+  private volatile long last;
+
+  /** The library asks for the last entry's term with each append and heartbeat. */
+  private volatile @Nullable LogEntry newest;
+
+  /** Only the thread that calls {@link #compact} uses these. */
+  private long firstAtLastCompaction = 1;
+
+  private long deletedBefore = 1;
+
+  LogStore(Path directory, boolean mayBeNew, DiskWatch disk) throws IOException {
+    this.db = new EntryDb(directory, mayBeNew);
+    this.disk = disk;
+    try {
+      scan(directory);
+    } catch (IOException e) {
+      db.close();
+      throw e;
+    }
+  }
+
+  private void scan(Path directory) throws IOException {
+    var indexes = new LongSummaryStatistics();
+    db.forEach(entry -> {
+      indexes.accept(entry.getId().getIndex());
+      if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
+        configurations.add(entry);
+      }
+    });
+    if (indexes.getCount() > 0) {
+      first = indexes.getMin();
+      last = indexes.getMax();
+    }
+    if (indexes.getCount() != last - first + 1) {
+      throw new DamageException("entries are missing from the log in " + directory);
+    }
+  }
+
+  @Override
+  public boolean init(LogStorageOptions options) {
+    for (LogEntry entry : configurations) {
+      List<PeerId> old = Objects.requireNonNullElse(entry.getOldPeers(), List.of());
+      options
+          .getConfigurationManager()
+          .add(
+              new ConfigurationEntry(
+                  entry.getId(), new Configuration(entry.getPeers()), new Configuration(old)));
+    }
+    return true;
+  }
+
+  @Override
+  public long getFirstLogIndex() {
+    return first;
+  }
+
+  @Override
+  public long getLastLogIndex() {
+    return last;
+  }
+
+  @Override
+  public @Nullable LogEntry getEntry(long index) {
+    LogEntry cached = newest;
+    if (cached != null && cached.getId().getIndex() == index) {
+      return cached;
+    }
+    try {
+      return db.get(index);
+    } catch (IOException e) {
+      disk.fail(e);
+      throw new LogEntryCorruptedException(e);
+    }
+  }
+
+  @Override
+  @Deprecated
+  public long getTerm(long index) {
+    LogEntry entry = getEntry(index);
+    return entry == null ? 0 : entry.getId().getTerm();
+  }
+
+  @Override
+  public boolean appendEntry(LogEntry entry) {
+    return appendEntries(List.of(entry)) == 1;
+  }
+
+  @Override
+  public int appendEntries(List<LogEntry> entries) {
+    if (entries.isEmpty() || !disk.sync(() -> db.put(entries))) {
+      return 0;
+    }
+    newest = entries.getLast();
+    last = entries.getLast().getId().getIndex();
+    return entries.size();
+  }
+
+  @Override
+  public boolean truncatePrefix(long firstKept) {
+    if (firstKept > last + 1) {
+      return reset(firstKept);
+    }
+    first = Math.max(first, firstKept);
+    return true;
+  }
+
+  @Override
+  public boolean truncateSuffix(long lastKept) {
+    return drop(lastKept + 1, lastKept);
+  }
+
+  @Override
+  public boolean reset(long nextIndex) {
+    first = nextIndex;
+    return drop(0, nextIndex - 1);
+  }
+
+  private boolean drop(long from, long newLast) {
+    newest = null;
+    last = newLast;
+    return disk.sync(() -> db.delete(from, Long.MAX_VALUE));
+  }
+
+  /**
+   * Deletes the entries that had been given up by the previous call. The delay lets a read that
+   * began just before they were given up succeed: the library takes a failed one for damage.
+   */
+  void compact() throws IOException {
+    long before = firstAtLastCompaction;
+    firstAtLastCompaction = first;
+    if (before > deletedBefore) {
+      db.delete(0, before);
+      db.reclaim(before);
+      deletedBefore = before;
+    }
+  }
+
+  @Override
+  public void shutdown() {
+    // Storage closes the database, whether or not the library got as far as starting.
+  }
+
+  @Override
+  public void close() {
+    db.close();
+  }
+}

@@ -1,0 +1,105 @@
+package io.fenceline.raft;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.ByteString;
+import io.fenceline.protocol.Addresses;
+import io.fenceline.protocol.Identity;
+import io.fenceline.raft.pb.Kind;
+import io.fenceline.raft.pb.Pulse;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Adds and removes members, one at a time, and refuses changes that would stop the log. */
+record MemberChanges(Engine engine, Peers peers, Pulses pulses) {
+  private static final int READY_TRIES = 50;
+  private static final int READY_PAUSE_MILLIS = 100;
+
+  /** A lone node elects itself without asking, so the start gate could not hold its old disk. */
+  private static final String NOT_ONE =
+      "a log of one node and a log of several cannot become each other";
+
+  CompletableFuture<Void> add(String name, String address) {
+    return checked(() -> {
+      Member member = new Member(Identity.checkName(name), address);
+      Addresses.parse(address);
+      Set<Member> members = leaderMembers();
+      if (members.contains(member)) {
+        return CompletableFuture.completedFuture(null);
+      }
+      for (Member other : members) {
+        require(
+            !other.name().equals(name) && !other.address().equals(address),
+            other + " is a member; remove it first");
+      }
+      require(members.size() > 1, NOT_ONE);
+      return whenReady(member, READY_TRIES)
+          .thenComposeAsync(ready ->
+              Engine.await("add " + member, done -> engine.node().addPeer(member.peerId(), done)));
+    });
+  }
+
+  CompletableFuture<Void> remove(String name) {
+    return checked(() -> {
+      Set<Member> members = leaderMembers();
+      Optional<Member> found = members.stream().filter(m -> m.name().equals(name)).findAny();
+      Member member =
+          found.orElseThrow(() -> new IllegalArgumentException(name + " is not a member"));
+      require(members.size() > 2, NOT_ONE);
+      long reachable =
+          members.stream().filter(m -> !m.equals(member) && pulses.view(m).reachable()).count();
+      require(
+          reachable > (members.size() - 1) / 2,
+          "without " + name + ", too few of the members could be reached to make a majority");
+      return Engine.await(
+          "remove " + member, done -> engine.node().removePeer(member.peerId(), done));
+    });
+  }
+
+  /** The library would drop a node that does not take entries within an election timeout. */
+  private CompletableFuture<Void> whenReady(Member member, int tries) {
+    CompletableFuture<String> obstacle = new CompletableFuture<>();
+    Reply reply =
+        Reply.of(
+            body -> {
+              Pulse pulse = Pulse.parseFrom(body);
+              boolean linked = peers.link(member, Peers.Lane.ENTRIES).connection() != null;
+              obstacle.complete(
+                  !pulse.getLearned() ? pulse.getTrouble() : linked ? "" : "not connected");
+            },
+            obstacle::complete);
+    peers.link(member, Peers.Lane.CONTROL).call(Kind.KIND_PULSE, ByteString.EMPTY, 1_000, reply);
+    return obstacle.thenCompose(reason -> {
+      if (reason.isEmpty()) {
+        return CompletableFuture.completedFuture(null);
+      }
+      if (tries == 1) {
+        throw new IllegalStateException(
+            "cannot add %s: %s. Start it first, as a joining node".formatted(member, reason));
+      }
+      return CompletableFuture.runAsync(
+              () -> {}, CompletableFuture.delayedExecutor(READY_PAUSE_MILLIS, MILLISECONDS))
+          .thenCompose(later -> whenReady(member, tries - 1));
+    });
+  }
+
+  private Set<Member> leaderMembers() {
+    if (!engine.isLeading()) {
+      throw new IllegalStateException("only the leader can change the members");
+    }
+    return engine.membership().current();
+  }
+
+  /** Off the caller's thread, since the library takes its lock. */
+  private static CompletableFuture<Void> checked(Supplier<CompletableFuture<Void>> change) {
+    return CompletableFuture.supplyAsync(change).thenCompose(started -> started);
+  }
+
+  private static void require(boolean condition, String otherwise) {
+    if (!condition) {
+      throw new IllegalArgumentException(otherwise);
+    }
+  }
+}

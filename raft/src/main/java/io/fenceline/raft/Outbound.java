@@ -1,0 +1,133 @@
+package io.fenceline.raft;
+
+import com.alipay.sofa.jraft.error.RemotingException;
+import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowResponse;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Parser;
+import io.fenceline.raft.Peers.Lane;
+import io.fenceline.raft.pb.Kind;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Carries the Raft library's calls to other nodes, as far as the start gate allows. */
+final class Outbound {
+  private final Peers peers;
+  private final Gate gate;
+  private final Canvass canvass;
+  private final SnapshotSender snapshots;
+  private final Supplier<Membership> membership;
+
+  Outbound(
+      Member self,
+      Peers peers,
+      Gate gate,
+      SnapshotSender snapshots,
+      Supplier<Membership> membership) {
+    this.peers = peers;
+    this.gate = gate;
+    this.canvass = new Canvass(self);
+    this.snapshots = snapshots;
+    this.membership = membership;
+  }
+
+  /** The library marks a probe, which must keep its place among the entries, with empty data. */
+  static boolean isHeartbeat(AppendEntriesRequest request) {
+    return !request.hasData() && request.getEntriesCount() == 0;
+  }
+
+  boolean isConnected(Member member) {
+    return peers.isConnected(member);
+  }
+
+  void call(Member to, Object request, InvokeCallback callback, long timeoutMillis) {
+    Link control = peers.link(to, Lane.CONTROL);
+    Done done = new Done(callback, callback.executor());
+    switch (request) {
+      case AppendEntriesRequest append -> {
+        // Entries are on the path of every commit, so their answers stay on the network thread,
+        // which serves no other follower.
+        boolean heartbeat = isHeartbeat(append);
+        Reply reply =
+            (heartbeat ? done : new Done(callback, Runnable::run))
+                .with(AppendEntriesResponse.parser());
+        (heartbeat ? control : peers.link(to, Lane.ENTRIES))
+            .call(Kind.KIND_APPEND, append.toByteString(), timeoutMillis, reply);
+      }
+      case RequestVoteRequest vote -> requestVote(to, vote, timeoutMillis, done);
+      case TimeoutNowRequest handOver ->
+          control.call(
+              Kind.KIND_TIMEOUT_NOW,
+              handOver.toByteString(),
+              timeoutMillis,
+              done.with(TimeoutNowResponse.parser()));
+      case InstallSnapshotRequest install ->
+          control.call(
+              Kind.KIND_INSTALL_SNAPSHOT,
+              install.toByteString(),
+              timeoutMillis,
+              snapshots.offer(install, done.with(InstallSnapshotResponse.parser())));
+      case GetFileRequest file ->
+          peers
+              .link(to, Lane.FILES)
+              .call(
+                  Kind.KIND_GET_FILE,
+                  file.toByteString(),
+                  timeoutMillis,
+                  done.with(GetFileResponse.parser()));
+      default -> done.fail("nodes do not send " + request.getClass().getSimpleName());
+    }
+  }
+
+  private void requestVote(Member to, RequestVoteRequest request, long timeoutMillis, Done done) {
+    Caller voter = peers.link(to, Lane.CONTROL).connection();
+    if (voter == null || !gate.admits(request)) {
+      done.fail("no connection, or the start gate is shut");
+      return;
+    }
+    Reply.Answered answered =
+        body -> {
+          RequestVoteResponse vote = RequestVoteResponse.parseFrom(body);
+          if (request.getPreVote() || !vote.getGranted()) {
+            done.complete(vote, null);
+            return;
+          }
+          // An answer on the same connection comes from the same run of the voter.
+          Reply counted = Reply.of(pulse -> done.complete(vote, null), done::fail);
+          Runnable confirm =
+              () -> voter.call(Kind.KIND_PULSE, ByteString.EMPTY, timeoutMillis, counted);
+          canvass.granted(request.getTerm(), to, membership.get(), confirm).forEach(Runnable::run);
+        };
+    voter.call(
+        Kind.KIND_VOTE, request.toByteString(), timeoutMillis, Reply.of(answered, done::fail));
+  }
+
+  private record Done(InvokeCallback callback, Executor executor) {
+    Reply with(Parser<?> parser) {
+      return Reply.of(body -> complete(parser.parseFrom(body), null), this::fail);
+    }
+
+    void fail(String reason) {
+      complete(null, new RemotingException(reason));
+    }
+
+    void complete(@Nullable Object answer, @Nullable Throwable failure) {
+      try {
+        executor.execute(() -> callback.complete(answer, failure));
+      } catch (RejectedExecutionException e) {
+        // The library has shut down, and no longer waits for the answer.
+      }
+    }
+  }
+}

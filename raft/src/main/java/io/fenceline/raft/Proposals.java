@@ -1,0 +1,82 @@
+package io.fenceline.raft;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Node;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.entity.Task;
+import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Hands entries to the Raft library, and sees that each proposal comes back exactly once. */
+final class Proposals {
+  /** Proposals beyond this much that is not yet applied are abandoned. */
+  static final long MAX_OPEN_BYTES = 128L << 20;
+
+  /** Roughly what an entry costs in memory besides its bytes. */
+  private static final int ENTRY_OVERHEAD_BYTES = 256;
+
+  private final Node node;
+  private final Replica replica;
+  private final AtomicLong openBytes = new AtomicLong();
+
+  Proposals(Node node, Replica replica) {
+    this.node = node;
+    this.replica = replica;
+  }
+
+  void propose(long term, byte[] entry, Object proposal) {
+    if (entry.length > RaftLog.MAX_BYTES) {
+      throw new IllegalArgumentException(
+          "an entry of %d bytes is over the limit of %d"
+              .formatted(entry.length, RaftLog.MAX_BYTES));
+    }
+    Open open = new Open(proposal, entry.length + ENTRY_OVERHEAD_BYTES);
+    // The library would read a term of -1 as "any".
+    if (openBytes.addAndGet(open.bytes) > MAX_OPEN_BYTES || term <= 0) {
+      open.abandon();
+      return;
+    }
+    try {
+      node.apply(new Task(ByteBuffer.wrap(entry), open, term));
+    } catch (IllegalStateException shuttingDown) {
+      open.abandon();
+    }
+  }
+
+  /** A proposal on its way. The library runs it only if it will not come back with its entry. */
+  final class Open implements Closure {
+    private final Object proposal;
+    private final int bytes;
+    private final AtomicBoolean ended = new AtomicBoolean();
+
+    private Open(Object proposal, int bytes) {
+      this.proposal = proposal;
+      this.bytes = bytes;
+    }
+
+    Object committed() {
+      end();
+      return proposal;
+    }
+
+    @Override
+    public void run(Status failure) {
+      abandon();
+    }
+
+    private void abandon() {
+      if (end()) {
+        replica.abandoned(proposal);
+      }
+    }
+
+    private boolean end() {
+      boolean first = !ended.getAndSet(true);
+      if (first) {
+        openBytes.addAndGet(-bytes);
+      }
+      return first;
+    }
+  }
+}

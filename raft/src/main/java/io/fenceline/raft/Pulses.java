@@ -1,0 +1,169 @@
+package io.fenceline.raft;
+
+import com.google.protobuf.ByteString;
+import io.fenceline.base.Clock;
+import io.fenceline.protocol.pb.Moment;
+import io.fenceline.raft.ClusterTime.Anchor;
+import io.fenceline.raft.ClusterTime.Reading;
+import io.fenceline.raft.pb.Kind;
+import io.fenceline.raft.pb.Pulse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Asks the other members for their clocks and their health, and keeps the latest answers. */
+final class Pulses {
+  /**
+   * One member is asked this often, in turn. A reading grows less certain by a fifth of its age, so
+   * this sets the width of {@link #now}.
+   */
+  static final int PERIOD_MILLIS = 5;
+
+  private static final int TIMEOUT_MILLIS = 1_000;
+  private static final long REACHABLE_NANOS = 1_000_000_000;
+
+  private record Heard(Pulse pulse, Reading reading, RateWatch rate) {}
+
+  private final Self self;
+  private final Clock clock;
+  private final Anchor anchor;
+  private final Engine engine;
+  private final Peers peers;
+  private final Gate gate;
+  private final DiskWatch disk;
+  private final Map<Member, Heard> heard = new ConcurrentHashMap<>();
+  private final Set<Member> asking = ConcurrentHashMap.newKeySet();
+  private volatile RateWatch.Verdict ownRate = RateWatch.Verdict.POSSIBLE;
+  private int turn;
+
+  Pulses(Self self, Clock clock, Engine engine, Peers peers, Gate gate, DiskWatch disk) {
+    this.self = self;
+    this.clock = clock;
+    this.anchor = anchor(clock);
+    this.engine = engine;
+    this.peers = peers;
+    this.gate = gate;
+    this.disk = disk;
+  }
+
+  /** The two clocks cannot be read at once, so take the try that was least interrupted. */
+  private static Anchor anchor(Clock clock) {
+    long leastNanos = Long.MAX_VALUE;
+    long offsetMicros = 0;
+    for (int i = 0; i < 100; i++) {
+      long beforeNanos = clock.bootNanos();
+      long wallMicros = clock.wallMicros();
+      long tookNanos = clock.bootNanos() - beforeNanos;
+      if (tookNanos < leastNanos) {
+        leastNanos = tookNanos;
+        offsetMicros = wallMicros - Math.floorDiv(beforeNanos + tookNanos / 2, 1_000);
+      }
+    }
+    return new Anchor(offsetMicros);
+  }
+
+  /** One thread calls this every period. */
+  void askNext() {
+    Membership membership = engine.recentMembership();
+    Set<Member> members = membership.all();
+    heard.keySet().retainAll(members);
+    List<Member> others =
+        members.stream()
+            .filter(member -> !member.equals(self.member()) && peers.isConnected(member))
+            .toList();
+    if (!others.isEmpty()) {
+      turn = (turn + 1) % others.size();
+      ask(others.get(turn));
+    }
+    ownRate =
+        RateWatch.judge(
+            heard.values().stream().filter(this::isRecent).map(h -> h.rate().verdict()).toList(),
+            members.size());
+  }
+
+  private void ask(Member member) {
+    if (!asking.add(member)) {
+      return;
+    }
+    long askedNanos = clock.bootNanos();
+    Reply reply =
+        Reply.of(
+            body -> {
+              answered(member, askedNanos, clock.bootNanos(), Pulse.parseFrom(body));
+              asking.remove(member);
+            },
+            reason -> asking.remove(member));
+    peers
+        .link(member, Peers.Lane.CONTROL)
+        .call(Kind.KIND_PULSE, ByteString.EMPTY, TIMEOUT_MILLIS, reply);
+  }
+
+  private void answered(Member member, long askedNanos, long answeredNanos, Pulse pulse) {
+    Interval said = new Interval(pulse.getEarliestMicros(), pulse.getLatestMicros());
+    var sample =
+        new RateWatch.Sample(
+            pulse.getIncarnation(), askedNanos, answeredNanos, pulse.getBootNanos());
+    Heard before = heard.get(member);
+    RateWatch rate = before == null ? RateWatch.from(sample) : before.rate().with(sample);
+    heard.put(member, new Heard(pulse, new Reading(askedNanos, answeredNanos, said), rate));
+  }
+
+  Pulse own() {
+    long bootNanos = clock.bootNanos();
+    Interval time = anchor.read(bootNanos, clock.wallMicros());
+    return Pulse.newBuilder()
+        .setIncarnation(self.incarnation())
+        .setBootNanos(bootNanos)
+        .setEarliestMicros(time.earliestMicros())
+        .setLatestMicros(time.latestMicros())
+        .setLearned(gate.isLearned())
+        .setTrouble(Objects.requireNonNullElse(ownTrouble(), ""))
+        .build();
+  }
+
+  Moment now() {
+    List<Reading> readings = new ArrayList<>();
+    heard.values().forEach(answer -> readings.add(answer.reading()));
+    long nowNanos = clock.bootNanos();
+    Interval own = anchor.read(nowNanos, clock.wallMicros());
+    Interval time =
+        ClusterTime.now(nowNanos, own, readings, engine.recentMembership().current().size());
+    return Moment.newBuilder()
+        .setEarliestMicros(time.earliestMicros())
+        .setLatestMicros(time.latestMicros())
+        .build();
+  }
+
+  /** Why this node should not lead, if there is a reason. */
+  @Nullable String ownTrouble() {
+    if (!gate.isOpen()) {
+      return gate.trouble();
+    }
+    return switch (ownRate) {
+      case FAST -> "its clock runs too fast against the majority's";
+      case SLOW -> "its clock runs too slowly against the majority's";
+      case POSSIBLE -> disk.isStalled() ? "its disk has stalled" : null;
+    };
+  }
+
+  ReplicatedLog.NodeView view(Member member) {
+    if (member.equals(self.member())) {
+      return new ReplicatedLog.NodeView(member.name(), member.address(), true, ownTrouble());
+    }
+    Heard answer = heard.get(member);
+    if (answer == null || !isRecent(answer)) {
+      return new ReplicatedLog.NodeView(member.name(), member.address(), false, null);
+    }
+    String trouble = answer.pulse().getTrouble();
+    return new ReplicatedLog.NodeView(
+        member.name(), member.address(), true, trouble.isEmpty() ? null : trouble);
+  }
+
+  private boolean isRecent(Heard answer) {
+    return clock.bootNanos() - answer.reading().answeredNanos() < REACHABLE_NANOS;
+  }
+}

@@ -1,0 +1,231 @@
+package io.fenceline.raft;
+
+import static java.util.Comparator.comparing;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.ByteString;
+import io.fenceline.protocol.pb.Moment;
+import io.fenceline.raft.pb.Kind;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The replicated log, on SOFAJRaft. This class only puts the parts together; docs/log-nodes.md says
+ * how they behave.
+ */
+public final class RaftLog implements ReplicatedLog {
+  /** The largest entry, and the largest message between replicas. */
+  public static final int MAX_BYTES = 8 << 20;
+
+  private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
+  private static final int MAX_WORKERS = 128;
+  private static final int WATCH_MILLIS = 25;
+  private static final int UPKEEP_MILLIS = 1_000;
+
+  static {
+    // Protobuf warns that the library's generated parsers can be made to work hard on unknown
+    // fields. Only authenticated log nodes reach them.
+    System.setProperty("com.google.protobuf.use_unsafe_pre22_gencode", "true");
+  }
+
+  private final RaftOptions options;
+  private final Self self;
+  private final Halt halt;
+  private final Deque<AutoCloseable> parts;
+  private final Gate gate = new Gate();
+  private final Peers peers;
+  private final Engine engine;
+  private final Pulses pulses;
+  private final ReplicaDriver driver;
+  private final Proposals proposals;
+  private final Compactor compactor;
+  private final Succession succession;
+  private final MemberChanges changes;
+  private final AtomicBoolean closing = new AtomicBoolean();
+
+  /**
+   * Checks the node's data, loads its latest snapshot into the replica, and starts. The start gate
+   * opens later. The replica may be called before this returns.
+   *
+   * @throws IOException if the directory or the address cannot be used, with the cause
+   */
+  public static RaftLog start(RaftOptions options, Replica replica) throws IOException {
+    Halt halt = new Halt();
+    Deque<AutoCloseable> parts = new ConcurrentLinkedDeque<>();
+    try {
+      return new RaftLog(options, replica, halt, parts);
+    } catch (IOException | RuntimeException e) {
+      Throwable cause = halt.cause();
+      stop(halt, parts);
+      if (cause != null) {
+        throw new IOException("cannot start " + options.name() + ": " + cause.getMessage(), cause);
+      }
+      throw e;
+    }
+  }
+
+  private RaftLog(RaftOptions options, Replica replica, Halt halt, Deque<AutoCloseable> parts)
+      throws IOException {
+    this.options = options;
+    this.self = Self.of(options);
+    this.halt = halt;
+    this.parts = parts;
+    DiskWatch disk = new DiskWatch(options.beforeSync(), halt::fail);
+    DataDirectory directory = new DataDirectory(options.directory());
+    parts.push(directory);
+    Storage storage = Storage.open(directory, disk, self);
+    parts.push(storage.log());
+    peers = new Peers(options);
+    parts.push(peers);
+
+    engine = new Engine(self, storage);
+    SnapshotSender sender = new SnapshotSender(directory.snapshots(), halt::fail);
+    CommitNotices commits = new CommitNotices(self.member(), engine, peers);
+    Gatekeeper gatekeeper = new Gatekeeper(self, gate, engine, peers, directory);
+    pulses = new Pulses(self, options.clock(), engine, peers, gate, disk);
+    driver = new ReplicaDriver(self.member(), replica, storage.snapshots(), commits, halt);
+    proposals = new Proposals(engine.node(), replica);
+    compactor = new Compactor(options, engine, driver, sender);
+    succession = new Succession(self.member(), engine, gate, pulses);
+    changes = new MemberChanges(engine, peers, pulses);
+    parts.push(compactor::stop);
+    parts.push(() -> engine.stop().get(10, SECONDS));
+    Outbound outbound = new Outbound(self.member(), peers, gate, sender, engine::membership);
+    engine.start(driver, outbound, directory.snapshots());
+
+    ThreadPoolExecutor workers = workers();
+    parts.push(workers::shutdown);
+    Inbound inbound =
+        new Inbound(engine.node(), gate, gatekeeper, pulses, commits, sender, replica, workers);
+    parts.push(new PeerServer(options, self.member(), inbound));
+    halt.onFailure(this::failed);
+    startJobs(gatekeeper, storage.log());
+  }
+
+  private static ThreadPoolExecutor workers() {
+    var threads = new DefaultThreadFactory("raft-worker", true);
+    return new ThreadPoolExecutor(1, MAX_WORKERS, 60, SECONDS, new SynchronousQueue<>(), threads);
+  }
+
+  private void startJobs(Gatekeeper gatekeeper, LogStore store) {
+    halt.spawn("raft-gate", gatekeeper::openGate);
+    halt.repeat("raft-pulse", Pulses.PERIOD_MILLIS, pulses::askNext);
+    halt.repeat("raft-compactor", WATCH_MILLIS, compactor::poll);
+    halt.repeat(
+        "raft-watch",
+        WATCH_MILLIS,
+        () -> {
+          engine.membership();
+          succession.leaveIfUnfit();
+        });
+    halt.repeat(
+        "raft-upkeep",
+        UPKEEP_MILLIS,
+        () -> {
+          peers.dropIdle();
+          store.compact();
+        });
+  }
+
+  @Override
+  public void propose(long term, byte[] entry, Object proposal) {
+    proposals.propose(term, entry, proposal);
+  }
+
+  @Override
+  public void send(String node, byte[] message) {
+    if (message.length > MAX_BYTES) {
+      throw new IllegalArgumentException(
+          "a message of %d bytes is over the limit of %d".formatted(message.length, MAX_BYTES));
+    }
+    Member leader = driver.leader();
+    Optional<Member> to =
+        leader != null && leader.name().equals(node)
+            ? Optional.of(leader)
+            : engine.recentMembership().all().stream().filter(m -> m.name().equals(node)).findAny();
+    ByteString body = ByteString.copyFrom(message);
+    to.ifPresent(member -> peers.link(member, Peers.Lane.MESSAGES).tell(Kind.KIND_MESSAGE, body));
+  }
+
+  @Override
+  public Optional<String> leader() {
+    boolean serving = gate.isOpen() && halt.cause() == null;
+    return Optional.ofNullable(serving ? driver.leader() : null).map(Member::name);
+  }
+
+  @Override
+  public long term() {
+    return engine.term();
+  }
+
+  @Override
+  public Moment now() {
+    return pulses.now();
+  }
+
+  @Override
+  public List<NodeView> nodes() {
+    return engine.recentMembership().all().stream()
+        .sorted(comparing(Member::name))
+        .map(pulses::view)
+        .toList();
+  }
+
+  @Override
+  public CompletableFuture<Void> compact() {
+    return compactor.request();
+  }
+
+  @Override
+  public CompletableFuture<Void> addNode(String node, String address) {
+    return changes.add(node, address);
+  }
+
+  @Override
+  public CompletableFuture<Void> removeNode(String node) {
+    return changes.remove(node);
+  }
+
+  @Override
+  public void close() {
+    try {
+      if (!closing.getAndSet(true)) {
+        succession.leaveForGood();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    stop(halt, parts);
+  }
+
+  private void failed(Throwable cause) {
+    LOG.error("{}: stopping: {}", self.name(), cause.getMessage(), cause);
+    closing.set(true);
+    stop(halt, parts);
+    options.onFatal().accept(cause);
+  }
+
+  /** Closes the parts, last first. A second caller waits for the first. */
+  private static void stop(Halt halt, Deque<AutoCloseable> parts) {
+    synchronized (parts) {
+      halt.interruptJobs();
+      for (AutoCloseable part = parts.poll(); part != null; part = parts.poll()) {
+        try {
+          part.close();
+        } catch (Exception e) {
+          LOG.warn("a part of the log did not close", e);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package io.fenceline.raft;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Iterator;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.core.StateMachineAdapter;
+import com.alipay.sofa.jraft.entity.LeaderChangeContext;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.error.RaftException;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Drives the {@link Replica} from the library's state machine thread. Any failure is fatal. */
+final class ReplicaDriver extends StateMachineAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaDriver.class);
+
+  /** A replay may cover the whole log, which must not all be in memory at once. */
+  private static final int MAX_BATCH_BYTES = 4 << 20;
+
+  private static final int MAX_BATCH_ENTRIES = 4_096;
+
+  private interface Step {
+    void run() throws Exception;
+  }
+
+  private final Member self;
+  private final Replica replica;
+  private final SnapshotFiles snapshots;
+  private final CommitNotices commits;
+  private final Halt halt;
+  private final AtomicLong unsavedBytes = new AtomicLong();
+  private volatile @Nullable Member leader;
+
+  ReplicaDriver(
+      Member self, Replica replica, SnapshotFiles snapshots, CommitNotices commits, Halt halt) {
+    this.self = self;
+    this.replica = replica;
+    this.snapshots = snapshots;
+    this.commits = commits;
+    this.halt = halt;
+  }
+
+  @Nullable Member leader() {
+    return leader;
+  }
+
+  /** How much has been applied since the latest snapshot began. */
+  long unsavedBytes() {
+    return unsavedBytes.get();
+  }
+
+  @Override
+  public void onApply(Iterator entries) {
+    while (entries.hasNext()) {
+      if (!attempt(() -> applyBatch(entries))) {
+        throw new IllegalStateException("the node has stopped");
+      }
+    }
+  }
+
+  private void applyBatch(Iterator entries) {
+    List<Replica.Entry> batch = new ArrayList<>();
+    long bytes = 0;
+    long term = 0;
+    while (entries.hasNext() && bytes < MAX_BATCH_BYTES && batch.size() < MAX_BATCH_ENTRIES) {
+      ByteBuffer data = entries.getData().slice();
+      Object proposal = entries.done() instanceof Proposals.Open open ? open.committed() : null;
+      batch.add(new Replica.Entry(entries.getIndex(), data, proposal));
+      bytes += data.remaining();
+      term = entries.getTerm();
+      entries.next();
+    }
+    if (self.equals(leader)) {
+      commits.announce(term, batch.getLast().index());
+    }
+    unsavedBytes.addAndGet(bytes + batch.size());
+    replica.apply(batch);
+  }
+
+  @Override
+  public void onSnapshotSave(SnapshotWriter writer, Closure done) {
+    unsavedBytes.set(0);
+    Step begin =
+        () -> {
+          Path state = Files.createDirectories(SnapshotFiles.state(Path.of(writer.getPath())));
+          CompletableFuture<Void> saving = replica.save(state);
+          halt.spawn("raft-snapshot", () -> done.run(outcome(() -> finish(saving, writer))));
+        };
+    Status begun = outcome(begin);
+    if (!begun.isOk()) {
+      done.run(begun);
+    }
+  }
+
+  private void finish(CompletableFuture<Void> saving, SnapshotWriter writer) throws Exception {
+    saving.get();
+    snapshots.finish(writer);
+  }
+
+  @Override
+  public boolean onSnapshotLoad(SnapshotReader reader) {
+    Path snapshot = Path.of(reader.getPath());
+    LOG.info("{}: loading {}", self.name(), snapshot);
+    unsavedBytes.set(0);
+    return attempt(() -> {
+      snapshots.verify(snapshot);
+      replica.load(SnapshotFiles.state(snapshot));
+    });
+  }
+
+  @Override
+  public void onLeaderStart(long term) {
+    LOG.info("{}: leading in term {}", self.name(), term);
+    leader = self;
+    attempt(() -> replica.leading(term));
+  }
+
+  @Override
+  public void onLeaderStop(Status reason) {
+    if (self.equals(leader)) {
+      LOG.info("{}: no longer leading: {}", self.name(), reason.getErrorMsg());
+      leader = null;
+      attempt(replica::following);
+    }
+  }
+
+  @Override
+  public void onStartFollowing(LeaderChangeContext change) {
+    Member next = Member.of(change.getLeaderId());
+    LOG.info("{}: following {} in term {}", self.name(), next.name(), change.getTerm());
+    leader = next;
+  }
+
+  @Override
+  public void onStopFollowing(LeaderChangeContext change) {
+    leader = null;
+  }
+
+  @Override
+  public void onConfigurationCommitted(Configuration members) {
+    LOG.info("{}: the members are {}", self.name(), members);
+  }
+
+  @Override
+  public void onError(RaftException error) {
+    halt.fail(new IllegalStateException(error.getStatus().getErrorMsg(), error));
+  }
+
+  private Status outcome(Step step) {
+    return attempt(step) ? Status.OK() : new Status(RaftError.ESHUTDOWN, "the node has stopped");
+  }
+
+  /** After one failure the replica's state is unknown, so it is never called again. */
+  private boolean attempt(Step step) {
+    if (halt.cause() != null) {
+      return false;
+    }
+    try {
+      step.run();
+      return true;
+    } catch (Exception | Error e) {
+      halt.fail(e);
+      return false;
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package io.fenceline.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
+import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * The term and the vote, as one line of text and a checksum; the library's own file has none. The
+ * library calls the setters under its lock.
+ */
+final class VoteStore implements RaftMetaStorage {
+  private final Path file;
+  private final DiskWatch disk;
+  private volatile long term;
+  private PeerId votedFor = PeerId.emptyPeer();
+
+  VoteStore(Path file, DiskWatch disk) throws IOException {
+    this.file = file;
+    this.disk = disk;
+    if (Files.exists(file)) {
+      String line = new String(Durable.unseal(Files.readAllBytes(file), file), UTF_8);
+      int space = line.indexOf(' ');
+      if (space < 0) {
+        throw new DamageException(file + " holds no term and vote");
+      }
+      term = Long.parseLong(line.substring(0, space));
+      votedFor = PeerId.parsePeer(line.substring(space + 1).strip());
+    }
+  }
+
+  @Override
+  public boolean setTermAndVotedFor(long newTerm, PeerId candidate) {
+    term = newTerm;
+    votedFor = candidate;
+    byte[] line = (newTerm + " " + candidate + "\n").getBytes(UTF_8);
+    return disk.sync(() -> Durable.replace(file, Durable.seal(line)));
+  }
+
+  @Override
+  public boolean setTerm(long newTerm) {
+    return setTermAndVotedFor(newTerm, votedFor);
+  }
+
+  @Override
+  public boolean setVotedFor(PeerId candidate) {
+    return setTermAndVotedFor(term, candidate);
+  }
+
+  @Override
+  public long getTerm() {
+    return term;
+  }
+
+  @Override
+  public PeerId getVotedFor() {
+    return votedFor;
+  }
+
+  @Override
+  public boolean init(RaftMetaStorageOptions options) {
+    return true;
+  }
+
+  @Override
+  public void shutdown() {
+    // Every change is already on the disk.
+  }
+}

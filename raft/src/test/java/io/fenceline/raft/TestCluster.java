@@ -1,0 +1,278 @@
+package io.fenceline.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.protocol.Authority;
+import io.fenceline.protocol.Credential;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.apache.commons.io.FileUtils;
+import org.awaitility.Awaitility;
+import org.awaitility.core.ConditionFactory;
+
+/** Real nodes in this process, with real disks and TLS, and a {@link Wire} between each pair. */
+final class TestCluster implements AutoCloseable {
+  /** Below the ports that the kernel gives to outgoing connections. */
+  private static final AtomicInteger NEXT_PORT =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(10_000, 30_000));
+
+  final Authority authority = Authority.create();
+  final List<Node> nodes = new CopyOnWriteArrayList<>();
+  final Set<String> withdrawn = ConcurrentHashMap.newKeySet();
+  private final Path root;
+  private final int founders;
+  private final Map<List<Node>, Wire> wires = new ConcurrentHashMap<>();
+  private final AtomicInteger written = new AtomicInteger();
+  boolean wired = true;
+
+  /** Makes the nodes without starting them. The spares may join later. */
+  TestCluster(Path root, int founders, int spares) {
+    this.root = root;
+    this.founders = founders;
+    for (int i = 1; i <= founders + spares; i++) {
+      nodes.add(new Node("n" + i, i > founders));
+    }
+  }
+
+  static ConditionFactory await() {
+    return Awaitility.await()
+        .atMost(Duration.ofSeconds(30))
+        .pollDelay(Duration.ZERO)
+        .pollInterval(Duration.ofMillis(5));
+  }
+
+  static int freePort() {
+    while (true) {
+      int port = NEXT_PORT.incrementAndGet();
+      try (ServerSocket unused = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+        return port;
+      } catch (IOException e) {
+        // Taken; try the next.
+      }
+    }
+  }
+
+  TestCluster start() throws IOException {
+    for (Node node : nodes.subList(0, founders)) {
+      node.start();
+    }
+    awaitOpen();
+    return this;
+  }
+
+  List<Node> running() {
+    return nodes.stream().filter(node -> node.log != null).toList();
+  }
+
+  void awaitOpen() {
+    await().until(() -> running().stream().allMatch(node -> node.log.leader().isPresent()));
+  }
+
+  Node leader() {
+    return leaderAmong(nodes);
+  }
+
+  Node leaderAmong(Collection<Node> candidates) {
+    return await()
+        .until(
+            () -> candidates.stream().filter(Node::leads).findAny().orElse(null), Objects::nonNull);
+  }
+
+  List<Node> others(Node... except) {
+    return running().stream().filter(node -> !List.of(except).contains(node)).toList();
+  }
+
+  /** Commits new entries, and returns their texts. */
+  List<String> commit(int count) {
+    return commitAmong(nodes, count);
+  }
+
+  /** An entry whose leader is deposed is not counted, as a client would not count it. */
+  List<String> commitAmong(Collection<Node> candidates, int count) {
+    List<String> texts = new ArrayList<>();
+    await()
+        .until(() -> {
+          Node leader = leaderAmong(candidates);
+          Map<String, CompletableFuture<Void>> open = new LinkedHashMap<>();
+          for (int i = texts.size(); i < count; i++) {
+            String text = "entry-" + written.incrementAndGet();
+            open.put(text, leader.propose(text.getBytes(UTF_8)));
+          }
+          for (var entry : open.entrySet()) {
+            if (entry.getValue().handle((ok, failure) -> failure == null).get(20, SECONDS)) {
+              texts.add(entry.getKey());
+            }
+          }
+          return texts.size() == count;
+        });
+    return texts;
+  }
+
+  /** Waits until the nodes have applied the same entries, with the accepted ones among them. */
+  void assertAgree(Collection<Node> among, List<String> accepted) {
+    await()
+        .untilAsserted(() -> {
+          List<String> first = among.iterator().next().replica.texts();
+          assertThat(among).allMatch(node -> node.replica.texts().equals(first));
+          assertThat(first.stream().filter(Set.copyOf(accepted)::contains)).isEqualTo(accepted);
+        });
+  }
+
+  void cut(Node one, Node other) {
+    wire(one, other).cut = true;
+    wire(other, one).cut = true;
+  }
+
+  void isolate(Node node) {
+    nodes.stream().filter(other -> other != node).forEach(other -> cut(node, other));
+  }
+
+  void heal() {
+    wires.values().forEach(wire -> wire.cut = false);
+  }
+
+  private Wire wire(Node from, Node to) {
+    return wires.computeIfAbsent(
+        List.of(from, to),
+        pair -> {
+          try {
+            return new Wire(to.port);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+  }
+
+  @Override
+  public void close() throws IOException {
+    running().stream().sorted(Comparator.comparing(Node::leads)).forEach(Node::stop);
+    for (Wire wire : wires.values()) {
+      wire.close();
+    }
+  }
+
+  final class Node {
+    final String name;
+    final int port = freePort();
+    final Credential credential;
+    final Path directory;
+    final boolean joining;
+    UnaryOperator<RaftOptions.Builder> settings = UnaryOperator.identity();
+    Supplier<ListReplica> replicas = ListReplica::new;
+    volatile Runnable beforeSync = () -> {};
+    volatile RaftLog log;
+    volatile ListReplica replica;
+    volatile CompletableFuture<Throwable> fatal;
+
+    private Node(String name, boolean joining) {
+      this.name = name;
+      this.joining = joining;
+      credential = authority.issueNode(name, List.of());
+      directory = root.resolve(name);
+    }
+
+    String address() {
+      return "127.0.0.1:" + port;
+    }
+
+    RaftOptions options() {
+      Map<String, String> members = new HashMap<>(Map.of(name, address()));
+      nodes.subList(0, founders).forEach(node -> members.put(node.name, node.address()));
+      Map<String, String> routes = new HashMap<>();
+      nodes.stream()
+          .filter(node -> wired && node != this)
+          .forEach(node -> routes.put(node.address(), wire(this, node).address()));
+      fatal = new CompletableFuture<>();
+      return settings
+          .apply(
+              RaftOptions.builder(directory, members, credential)
+                  .routes(routes)
+                  .joining(joining)
+                  .withdrawn(withdrawn::contains)
+                  .beforeSync(() -> beforeSync.run())
+                  .onFatal(fatal::complete))
+          .build();
+    }
+
+    void start() throws IOException {
+      replica = replicas.get();
+      log = RaftLog.start(options(), replica);
+    }
+
+    void stop() {
+      RaftLog stopping = log;
+      log = null;
+      stopping.close();
+    }
+
+    boolean leads() {
+      return log != null && replica.leadingTerm > 0;
+    }
+
+    CompletableFuture<Void> propose(byte[] entry) {
+      CompletableFuture<Void> done = new CompletableFuture<>();
+      long term = replica.leadingTerm;
+      RaftLog running = log;
+      if (running == null) {
+        return CompletableFuture.failedFuture(new IOException("stopped"));
+      }
+      running.propose(term, entry, done);
+      return done;
+    }
+
+    /** What this node says about a member. */
+    ReplicatedLog.NodeView viewOf(Node member) {
+      return log.nodes().stream().filter(v -> v.name().equals(member.name)).findAny().orElseThrow();
+    }
+
+    String trouble() {
+      return String.valueOf(viewOf(this).trouble());
+    }
+
+    /** Restarts the node, and returns a copy of its disk from in between. */
+    Path copyDisk() throws IOException {
+      stop();
+      Path copy = root.resolve(name + "-copy-" + written.incrementAndGet());
+      FileUtils.copyDirectory(directory.toFile(), copy.toFile());
+      start();
+      awaitOpen();
+      return copy;
+    }
+
+    void wipeDisk() throws IOException {
+      FileUtils.deleteDirectory(directory.toFile());
+    }
+
+    void replaceDisk(Path copy) throws IOException {
+      wipeDisk();
+      FileUtils.copyDirectory(copy.toFile(), directory.toFile());
+    }
+
+    @Override
+    public String toString() {
+      return name;
+    }
+  }
+}

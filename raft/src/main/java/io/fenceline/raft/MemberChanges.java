@@ -94,7 +94,7 @@ record MemberChanges(Engine engine, Peers peers, Pulses pulses) {
 
   /** Off the caller's thread, since the library takes its lock. */
   private static CompletableFuture<Void> checked(Supplier<CompletableFuture<Void>> change) {
-    return CompletableFuture.supplyAsync(change).thenCompose(started -> started);
+    return CompletableFuture.completedFuture(change).thenComposeAsync(Supplier::get);
   }
 
   private static void require(boolean condition, String otherwise) {

@@ -1,0 +1,219 @@
+package io.fenceline.log;
+
+import com.google.common.base.Splitter;
+import com.google.common.io.Closer;
+import io.fenceline.history.History;
+import io.fenceline.log.core.Core;
+import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.Call;
+import io.fenceline.protocol.pb.ClusterStatus;
+import io.fenceline.protocol.pb.NodeStatus;
+import io.fenceline.protocol.pb.Progress;
+import io.fenceline.protocol.pb.Rejection;
+import io.fenceline.protocol.pb.Reply;
+import io.fenceline.protocol.pb.Request;
+import io.fenceline.raft.RaftLog;
+import io.fenceline.raft.RaftOptions;
+import io.fenceline.raft.ReplicatedLog;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+
+/** A running log node: the replicated log, the ledger and history that it builds, and agents. */
+public final class LogNode implements Service, AutoCloseable {
+  /** A setting whose key is this and a credential's or token's id withdraws it. */
+  public static final String WITHDRAWN = "withdrawn/";
+
+  /** The setting that lists the archive's directories, with commas between them. */
+  public static final String ARCHIVE = "archive";
+
+  private static final long CHORES_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final String name;
+  private final MeterRegistry meters;
+  private final WorkingState state;
+  private final CoreHost host;
+  private final ReplicatedLog log;
+  private final AgentServer agents;
+  private final Closer parts;
+  private final Gauges gauges = new Gauges();
+  private final AtomicBoolean stopped = new AtomicBoolean();
+  private long lastChoresNanos = System.nanoTime();
+
+  /** Starts a node. It answers once its start gate has opened and it knows a leader. */
+  public static LogNode start(LogOptions options) throws IOException {
+    Closer parts = Closer.create();
+    try {
+      return new LogNode(options, parts);
+    } catch (IOException | RuntimeException e) {
+      parts.close();
+      throw e;
+    }
+  }
+
+  @SuppressWarnings("this-escape") // No step runs, and nothing is connected, until the end.
+  private LogNode(LogOptions options, Closer parts) throws IOException {
+    this.parts = parts;
+    Consumer<Throwable> onFatal =
+        cause -> {
+          if (!stopped.getAndSet(true)) {
+            options.onFatal().accept(cause);
+          }
+        };
+    RaftOptions raft = options.raft().withdrawn(this::withdrawn).onFatal(onFatal).build();
+    name = raft.name();
+    meters = options.meters();
+    state = new WorkingState(options.directory(), name, onFatal);
+    parts.register(state::close);
+    host = new CoreHost(state, this::chores, onFatal);
+    parts.register(host::close);
+    log = RaftLog.start(raft, host);
+    parts.register(log::close);
+    agents = new AgentServer(options.agentAddress(), raft.credential(), this::withdrawn, host);
+    parts.register(agents::close);
+    gauges.register(meters);
+    Gauge.builder("fenceline.agent.connections", agents::connections).register(meters);
+    host.start(
+        new Core.Setting(
+            name, log, raft.clock(), new SecureRandom(), options.terms(), meters, host.thread()));
+  }
+
+  public History history() {
+    return state.history();
+  }
+
+  public MeterRegistry meters() {
+    return meters;
+  }
+
+  @Override
+  public CompletableFuture<Answer> submit(Request request) {
+    try {
+      Limits.check(request);
+    } catch (IllegalArgumentException e) {
+      Rejection.Builder invalid = Rejection.newBuilder().setKind(Rejection.Kind.KIND_INVALID);
+      return CompletableFuture.completedFuture(
+          Answer.newBuilder().setRejection(invalid.setReason(e.getMessage())).build());
+    }
+    Request.Builder stamped = request.toBuilder();
+    if (request.hasRevoke()) {
+      stamped.getRevokeBuilder().setRequested(log.now());
+    }
+    return call(Call.newBuilder().setRequest(stamped))
+        .thenApply(reply ->
+            reply.hasRejection()
+                ? Answer.newBuilder().setRejection(reply.getRejection()).build()
+                : reply.getAnswer());
+  }
+
+  @Override
+  public CompletableFuture<ClusterStatus> status() {
+    return call(Call.newBuilder().setStatus(true))
+        .thenCompose(reply ->
+            reply.hasStatus()
+                ? CompletableFuture.completedFuture(reply.getStatus())
+                : host.ask(Core::ownStatus));
+  }
+
+  @Override
+  public CompletableFuture<Progress> progress(long position) {
+    return call(Call.newBuilder().setProgress(position))
+        .thenApply(reply -> succeeded(reply).getProgress());
+  }
+
+  @Override
+  public Map<String, String> settings() {
+    return state.ledger().settings();
+  }
+
+  @Override
+  public boolean inTouch() {
+    return !stopped.get() && log.leader().isPresent();
+  }
+
+  @Override
+  public boolean leads() {
+    return log.leader().filter(name::equals).isPresent();
+  }
+
+  @Override
+  public CompletableFuture<Void> compact() {
+    return log.compact();
+  }
+
+  @Override
+  public CompletableFuture<Void> addNode(String node, String address) {
+    NodeStatus.Builder added = NodeStatus.newBuilder().setName(node).setAddress(address);
+    return call(Call.newBuilder().setAddNode(added)).thenAccept(LogNode::succeeded);
+  }
+
+  @Override
+  public CompletableFuture<Void> removeNode(String node) {
+    return call(Call.newBuilder().setRemoveNode(node)).thenAccept(LogNode::succeeded);
+  }
+
+  @Override
+  public void close() {
+    stopped.set(true);
+    try {
+      parts.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private CompletableFuture<Reply> call(Call.Builder builder) {
+    Call call = builder.build();
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    if (!host.offer(core -> core.call(call, reply::complete))) {
+      Rejection.Builder rejection =
+          stopped.get()
+              ? Rejection.newBuilder()
+                  .setKind(Rejection.Kind.KIND_UNAVAILABLE)
+                  .setReason("this node has stopped")
+              : Rejection.newBuilder()
+                  .setKind(Rejection.Kind.KIND_OVERLOADED)
+                  .setReason("too many requests are waiting");
+      reply.complete(Reply.newBuilder().setRejection(rejection).build());
+    }
+    return reply;
+  }
+
+  private static Reply succeeded(Reply reply) {
+    if (reply.hasRejection()) {
+      throw new IllegalStateException(reply.getRejection().getReason());
+    }
+    return reply;
+  }
+
+  private boolean withdrawn(String credential) {
+    return settings().containsKey(WITHDRAWN + credential);
+  }
+
+  /** Runs on the core's thread. */
+  private void chores(Core core) {
+    if (System.nanoTime() - lastChoresNanos < CHORES_NANOS) {
+      return;
+    }
+    lastChoresNanos = System.nanoTime();
+    gauges.update(core.ownStatus(), core.oldestOpenNanos());
+    agents.dropWithdrawn();
+    List<Path> archives =
+        Splitter.on(',')
+            .omitEmptyStrings()
+            .trimResults()
+            .splitToStream(settings().getOrDefault(ARCHIVE, ""))
+            .map(Path::of)
+            .toList();
+    history().archiveTo(archives);
+  }
+}

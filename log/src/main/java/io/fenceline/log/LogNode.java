@@ -12,6 +12,7 @@ import io.fenceline.protocol.pb.Progress;
 import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Reply;
 import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.SyncRequest;
 import io.fenceline.raft.RaftLog;
 import io.fenceline.raft.RaftOptions;
 import io.fenceline.raft.ReplicatedLog;
@@ -148,6 +149,14 @@ public final class LogNode implements Service, AutoCloseable {
   @Override
   public CompletableFuture<Void> compact() {
     return log.compact();
+  }
+
+  @Override
+  public CompletableFuture<Path> backUp() {
+    Request sync = Request.newBuilder().setSync(SyncRequest.getDefaultInstance()).build();
+    return call(Call.newBuilder().setRequest(sync))
+        .thenCompose(reply -> history().held(succeeded(reply).getAnswer().getEvent()))
+        .thenComposeAsync(_ -> state.backUp(), host.thread());
   }
 
   @Override

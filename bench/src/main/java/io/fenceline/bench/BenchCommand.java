@@ -14,6 +14,8 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       EtcdReceipts.class,
       EtcdPeak.class,
+      FleetHostsCommand.class,
+      FleetRevokerCommand.class,
       EtcdMemberCommand.class,
       EtcdWatchersCommand.class,
       EtcdRevokerCommand.class,

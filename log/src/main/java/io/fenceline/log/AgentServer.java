@@ -1,5 +1,7 @@
 package io.fenceline.log;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fenceline.log.core.Link;
 import io.fenceline.protocol.Addresses;
 import io.fenceline.protocol.Credential;
@@ -9,6 +11,9 @@ import io.fenceline.protocol.Tls;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.Refusal;
 import io.fenceline.protocol.pb.ToAgent;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -18,6 +23,9 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -50,11 +58,22 @@ final class AgentServer implements AutoCloseable {
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
   private final Predicate<String> withdrawn;
   private final Listener listener;
+  private final Map<FromAgent.KindCase, Counter> messages = new EnumMap<>(FromAgent.KindCase.class);
 
-  AgentServer(String address, Credential credential, Predicate<String> withdrawn, Listener listener)
+  AgentServer(
+      String address,
+      Credential credential,
+      Predicate<String> withdrawn,
+      Listener listener,
+      MeterRegistry meters)
       throws IOException {
     this.withdrawn = withdrawn;
     this.listener = listener;
+    Gauge.builder("fenceline.agent.connections", connections::size).register(meters);
+    for (FromAgent.KindCase kind : FromAgent.KindCase.values()) {
+      String name = kind.name().toLowerCase(Locale.ROOT);
+      messages.put(kind, meters.counter("fenceline.agent.messages", "kind", name));
+    }
     ChannelFuture bound =
         Framing.server(threads)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
@@ -74,10 +93,6 @@ final class AgentServer implements AutoCloseable {
           "cannot listen for agents on " + address + ": " + bound.cause().getMessage(),
           bound.cause());
     }
-  }
-
-  int connections() {
-    return connections.size();
   }
 
   /** Ends the links of credentials that have been withdrawn since they connected. */
@@ -121,6 +136,7 @@ final class AgentServer implements AutoCloseable {
       if (from == null || refuseIfWithdrawn()) {
         return;
       }
+      requireNonNull(messages.get(message.getKindCase())).increment();
       if (waiting.incrementAndGet() == MAX_WAITING) {
         throttle(context);
       }

@@ -79,10 +79,12 @@ public final class LogNode implements Service, AutoCloseable {
     parts.register(host::close);
     log = RaftLog.start(raft, host);
     parts.register(log::close);
-    agents = new AgentServer(options.agentAddress(), raft.credential(), this::withdrawn, host);
+    agents =
+        new AgentServer(options.agentAddress(), raft.credential(), this::withdrawn, host, meters);
     parts.register(agents::close);
     gauges.register(meters);
-    Gauge.builder("fenceline.agent.connections", agents::connections).register(meters);
+    Gauge.builder("fenceline.archive.troubles", () -> history().archiveTrouble().size())
+        .register(meters);
     host.start(
         new Core.Setting(
             name, log, raft.clock(), new SecureRandom(), options.terms(), meters, host.thread()));

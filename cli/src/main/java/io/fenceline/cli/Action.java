@@ -1,0 +1,36 @@
+package io.fenceline.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fenceline.client.Wire;
+import java.util.concurrent.Callable;
+import java.util.function.Supplier;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** A command. Its result goes to standard output, and anything else to standard error. */
+abstract class Action implements Callable<Integer> {
+  @SuppressWarnings("NullAway.Init")
+  @Spec
+  CommandSpec spec;
+
+  @Option(names = "--json", order = 99, description = "Print the result as JSON, on one line.")
+  boolean json;
+
+  abstract Exit run() throws Exception;
+
+  @Override
+  public final Integer call() throws Exception {
+    return run().status;
+  }
+
+  final void print(Object result, Supplier<String> asText) {
+    String text = json ? new String(Wire.encode(result), UTF_8) : asText.get().stripTrailing();
+    spec.commandLine().getOut().println(text);
+  }
+
+  final void note(Object text) {
+    spec.commandLine().getErr().println(text);
+  }
+}

@@ -1,0 +1,76 @@
+package io.fenceline.cli;
+
+import io.fenceline.api.ClusterFiles;
+import io.fenceline.cli.local.AgentConfig;
+import io.fenceline.protocol.Credential;
+import java.io.IOException;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "credential",
+    description = "Issues, shows and withdraws the credentials of hosts.",
+    subcommands = {
+      CredentialCommands.Issue.class,
+      CredentialCommands.Show.class,
+      WithdrawCommand.class
+    })
+final class CredentialCommands {
+  private record Described(String id, String name, String directory) {
+    Described(Credential credential, Path directory) {
+      this(credential.id(), credential.name(), directory.toString());
+    }
+  }
+
+  private CredentialCommands() {}
+
+  @Command(name = "issue", description = "Makes a new host's credential and agent.json.")
+  static final class Issue extends Action {
+    @Parameters(paramLabel = "HOST", description = "The host's name, as receipts will show it.")
+    String host = "";
+
+    @Option(
+        names = "--shared",
+        paramLabel = "DIR",
+        description = "Where, on a tmpfs, its guards find the agent. Default: ${DEFAULT-VALUE}.")
+    Path shared = Path.of(AgentConfig.USUAL_DIRECTORY);
+
+    @Mixin final DirectoryOption directory = new DirectoryOption();
+
+    @Override
+    Exit run() throws IOException {
+      ClusterFiles files = directory.open();
+      AgentConfig config = AgentConfig.of(files, host, shared);
+      Described issued = new Described(files.issueHost(host), files.hostDirectory(host));
+      config.write(AgentConfig.fileOf(files, host));
+      print(
+          issued,
+          () ->
+              """
+              Issued credential %s to %s.
+              Copy %s to the host, and there: fenceline agent --config %s/agent.json
+              """
+                  .formatted(issued.id(), host, issued.directory(), host));
+      return Exit.DONE;
+    }
+  }
+
+  @Command(name = "show", description = "Prints the id of a host's credential.")
+  static final class Show extends Action {
+    @Parameters(paramLabel = "HOST", description = "The host's name.")
+    String host = "";
+
+    @Mixin final DirectoryOption directory = new DirectoryOption();
+
+    @Override
+    Exit run() throws IOException {
+      Path home = directory.open().hostDirectory(host);
+      Described described = new Described(Credential.load(home), home);
+      print(described, described::id);
+      return Exit.DONE;
+    }
+  }
+}

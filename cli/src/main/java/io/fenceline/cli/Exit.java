@@ -1,0 +1,20 @@
+package io.fenceline.cli;
+
+/** How a command ended. */
+enum Exit {
+  DONE(0),
+  /** The request was refused, or what was checked is not in order. */
+  REFUSED(1),
+  /** The command line or a file is wrong. */
+  BAD_INPUT(2),
+  /** The cluster gave no answer in time, so the request may or may not take effect. */
+  NO_ANSWER(3),
+  /** It was done, but some targets were unknown or in another epoch. */
+  LOOK_AGAIN(4);
+
+  final int status;
+
+  Exit(int status) {
+    this.status = status;
+  }
+}

@@ -1,0 +1,95 @@
+package io.fenceline.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.PrintWriter;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
+
+/** The {@code fenceline} command. */
+@Command(
+    name = "fenceline",
+    description = "Makes withdrawn access stop everywhere by a deadline, and proves it.",
+    mixinStandardHelpOptions = true,
+    versionProvider = Main.Version.class,
+    sortOptions = false,
+    sortSynopsis = false,
+    usageHelpWidth = 100,
+    scope = ScopeType.INHERIT,
+    subcommands = {
+      DemoCommand.class,
+      UpCommand.class,
+      DownCommand.class,
+      StatusCommand.class,
+      GrantCommand.class,
+      RevokeCommand.class,
+      ReceiptCommands.class,
+      VerifyCommand.class,
+      CheckpointCommand.class,
+      InitCommand.class,
+      LogCommand.class,
+      AgentCommand.class,
+      CredentialCommands.class,
+      TokenCommands.class,
+      KeyCommands.class,
+      NodeCommands.class,
+      HelpCommand.class
+    })
+public final class Main {
+  private static final String FOOTER =
+      """
+        drill       Runs a workload with faults on real processes, and judges it.
+        bench       Runs the same jobs on Fenceline, etcd and Valkey.
+
+      New here? Run 'fenceline demo'.
+      Exit status: 0 done; 1 refused, or failed a check; 2 bad input; 3 no answer, so the outcome is
+      unknown; 4 done, but some targets were unknown or in another epoch.""";
+
+  private Main() {}
+
+  public static void main(String[] args) {
+    if (args.length == 0 || !(args[0].equals("log") || args[0].equals("agent"))) {
+      // Short commands say what they have to say themselves, and start sooner without a logger.
+      System.setProperty("slf4j.provider", "org.slf4j.helpers.NOP_FallbackServiceProvider");
+      System.setProperty("slf4j.internal.verbosity", "ERROR");
+    }
+    PrintWriter out = new PrintWriter(System.out, true, UTF_8);
+    System.exit(run(out, new PrintWriter(System.err, true, UTF_8), args));
+  }
+
+  static int run(PrintWriter out, PrintWriter err, String... args) {
+    CommandLine command = new CommandLine(new Main());
+    command.getCommandSpec().usageMessage().footer(FOOTER.lines().toArray(String[]::new));
+    return command
+        .setOut(out)
+        .setErr(err)
+        // An identifier may start with @.
+        .setExpandAtFiles(false)
+        .registerConverter(Instant.class, Main::instant)
+        .setParameterExceptionHandler(Failures::ofUsage)
+        .setExecutionExceptionHandler(Failures::ofCommand)
+        .execute(args);
+  }
+
+  private static Instant instant(String text) {
+    try {
+      return OffsetDateTime.parse(text).toInstant();
+    } catch (DateTimeParseException _) {
+      throw new TypeConversionException(
+          "'" + text + "' is not a time with a zone, such as 2027-01-31T09:00:00Z");
+    }
+  }
+
+  static final class Version implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"fenceline " + Main.class.getPackage().getImplementationVersion()};
+    }
+  }
+}

@@ -1,0 +1,163 @@
+package io.fenceline.cli;
+
+import static io.fenceline.client.FencelineClient.await;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Search;
+import io.fenceline.receipt.Receipt;
+import io.fenceline.receipt.ReceiptHtml;
+import io.fenceline.receipt.ReceiptText;
+import io.fenceline.receipt.Target;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "receipt",
+    description = "Shows, awaits, finds and exports receipts.",
+    subcommands = {
+      ReceiptCommands.Show.class,
+      ReceiptCommands.Wait.class,
+      ReceiptCommands.Find.class,
+      ReceiptCommands.Export.class
+    })
+final class ReceiptCommands {
+  private ReceiptCommands() {}
+
+  private abstract static class OfOne extends ClientAction {
+    @Parameters(paramLabel = "ID", description = "The receipt's id.")
+    long id;
+
+    abstract void run(FencelineClient client) throws IOException;
+
+    @Override
+    final Exit run() throws IOException {
+      try (FencelineClient client = connect()) {
+        run(client);
+        return Exit.DONE;
+      }
+    }
+
+    final void show(Receipt receipt) {
+      print(receipt, () -> ReceiptText.render(receipt));
+    }
+  }
+
+  @Command(name = "show", description = "Shows a receipt as it stands, complete or not.")
+  static final class Show extends OfOne {
+    @Option(names = "--full", description = "List every component, and not only the exceptions.")
+    boolean full;
+
+    @Override
+    void run(FencelineClient client) {
+      show(await(full ? client.fullReceipt(id) : client.receipt(id)));
+    }
+  }
+
+  @Command(name = "wait", description = "Waits until a receipt is complete, and shows it.")
+  static final class Wait extends OfOne {
+    @Override
+    void run(FencelineClient client) {
+      show(await(client.completeReceipt(id)));
+    }
+  }
+
+  @Command(
+      name = "export",
+      description = "Waits until a receipt is complete, and saves it for 'fenceline verify'.")
+  static final class Export extends OfOne {
+    @Option(names = "--html", description = "Save a printable page instead.")
+    boolean html;
+
+    @Option(
+        names = "--out",
+        paramLabel = "FILE",
+        description = "A new file. Default: receipt-ID.json, or receipt-ID.html.")
+    @Nullable Path out;
+
+    @Override
+    void run(FencelineClient client) throws IOException {
+      await(client.completeReceipt(id));
+      Path file = out == null ? Path.of("receipt-" + id + (html ? ".html" : ".json")) : out;
+      if (html) {
+        Files.writeString(file, ReceiptHtml.render(await(client.fullReceipt(id))), CREATE_NEW);
+      } else {
+        Files.write(file, await(client.receiptFile(id)), CREATE_NEW);
+      }
+      print(Map.of("file", file.toString()), () -> "Saved " + file);
+    }
+  }
+
+  @Command(name = "search", description = "Lists receipts by patient, app, grant and time.")
+  static final class Find extends ClientAction {
+    private static final int PAGE = 1_000;
+
+    @Mixin final TargetOptions target = new TargetOptions();
+
+    @Option(names = "--from", paramLabel = "TIME", order = 10, description = "Accepted since.")
+    @Nullable Instant from;
+
+    @Option(names = "--until", paramLabel = "TIME", order = 11, description = "Accepted before.")
+    @Nullable Instant until;
+
+    @Option(names = "--after", paramLabel = "ID", order = 12, description = "Only later ids.")
+    long after;
+
+    @Option(
+        names = "--limit",
+        paramLabel = "N",
+        order = 13,
+        description = "At most this many. Default: ${DEFAULT-VALUE}.")
+    int limit = 100;
+
+    @Override
+    Exit run() throws IOException {
+      Search search = new Search(target.target(), from, until, after, limit);
+      List<Receipt> found = new ArrayList<>();
+      Long next = after;
+      try (FencelineClient client = connect()) {
+        do {
+          int wanted = Math.min(PAGE, limit - found.size());
+          Search.Page page = await(client.search(search.withAfter(next).withLimit(wanted)));
+          found.addAll(page.receipts());
+          next = page.next();
+        } while (next != null && found.size() < limit);
+      }
+      print(new Search.Page(found, next), () -> found.isEmpty() ? "None found." : table(found));
+      if (next != null && !json) {
+        note("There may be more: continue with --after " + next);
+      }
+      return Exit.DONE;
+    }
+
+    private static String table(List<Receipt> receipts) {
+      Table table = new Table("ID", "ACCEPTED", "PATIENT", "APP", "SCOPE", "BY", "STATE");
+      for (Receipt receipt : receipts) {
+        Target target = receipt.target();
+        table.add(
+            receipt.id(),
+            receipt.accepted().latest(),
+            orAll(target.patient()),
+            orAll(target.app()),
+            orAll(target.scope()),
+            receipt.requester(),
+            receipt.isComplete() ? "complete" : "pending");
+      }
+      return table.toString();
+    }
+
+    private static String orAll(String part) {
+      return part.isEmpty() ? "(all)" : part;
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package io.fenceline.cli;
+
+import io.fenceline.cli.bulk.BulkFile;
+import io.fenceline.cli.bulk.BulkRevoke;
+import io.fenceline.cli.bulk.Progress;
+import io.fenceline.cli.bulk.RowRules;
+import io.fenceline.cli.bulk.Tally;
+import io.fenceline.client.Accepted;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Revocation;
+import io.fenceline.receipt.Receipt;
+import io.fenceline.receipt.ReceiptText;
+import io.fenceline.receipt.Target;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "revoke",
+    description = {
+      "Revokes access, waits until every component is accounted for, and prints the receipt.",
+      "--patient alone revokes all of a patient's grants, and --app alone all grants to an app."
+    })
+final class RevokeCommand extends TargetAction {
+  @Option(
+      names = "--key",
+      paramLabel = "TEXT",
+      order = 10,
+      description = "An idempotency key: the same key gives the first receipt again.")
+  @Nullable String key;
+
+  @Option(names = "--no-wait", order = 11, description = "Return once the revoke is accepted.")
+  boolean noWait;
+
+  @Option(
+      names = "--whole",
+      order = 24,
+      description = "Let a row with only a patient or only an app revoke all of its grants.")
+  boolean whole;
+
+  @Option(
+      names = "--again",
+      order = 25,
+      description = "Revoke every row anew, even those that an earlier run has revoked.")
+  boolean again;
+
+  @Option(
+      names = "--progress",
+      paramLabel = "FILE",
+      order = 26,
+      description = "Where a run notes what it has done. Default: the file's name plus .progress.")
+  @Nullable Path progressFile;
+
+  @Override
+  Exit runOne() throws IOException {
+    Target target = targetOptions.target();
+    try (FencelineClient client = connect()) {
+      Revocation<Receipt> revocation =
+          key == null ? client.revoke(target) : client.revoke(target, key);
+      Accepted accepted = FencelineClient.await(revocation.accepted());
+      if (key != null && accepted.repeated()) {
+        note("This key had been used, so nothing more was revoked. Here is the first receipt.");
+      }
+      Receipt receipt =
+          noWait ? FencelineClient.await(client.receipt(accepted.first())) : revocation.await();
+      print(receipt, () -> ReceiptText.render(receipt));
+      if (!receipt.known()) {
+        note("This matches nothing that was ever granted: check the spelling.");
+      }
+      return receipt.known() ? Exit.DONE : Exit.LOOK_AGAIN;
+    }
+  }
+
+  @Override
+  Exit runFile(Path path) throws IOException {
+    BulkFile rows = check(path, whole ? RowRules.WHOLE_REVOKES : RowRules.REVOKES);
+    Path notes = progressFile == null ? Path.of(path + ".progress") : progressFile;
+    try (FencelineClient client = connect();
+        Tally tally = tally(path, rows)) {
+      BulkRevoke revokes = new BulkRevoke(client, rows, tally);
+      if (file.dryRun) {
+        return finish(revokes.rehearse());
+      }
+      try (Progress progress = Progress.open(notes, rows, revokes.clusterName(), again)) {
+        return finish(revokes.send(progress));
+      }
+    }
+  }
+}

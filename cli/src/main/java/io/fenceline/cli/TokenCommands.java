@@ -1,0 +1,80 @@
+package io.fenceline.cli;
+
+import io.fenceline.api.ClusterFiles;
+import io.fenceline.api.Role;
+import io.fenceline.api.Token;
+import io.fenceline.client.ConfigFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "token",
+    description = "Issues and withdraws the tokens of API callers.",
+    subcommands = {TokenCommands.Issue.class, WithdrawCommand.class})
+final class TokenCommands {
+  private TokenCommands() {}
+
+  @Command(name = "issue", description = "Makes a token. Keep its id, in case it must go.")
+  static final class Issue extends Action {
+    @Parameters(paramLabel = "NAME", description = "Who holds it, as receipts will show.")
+    String name = "";
+
+    @Option(
+        names = "--role",
+        required = true,
+        split = ",",
+        paramLabel = "ROLE",
+        description = "What it allows: grant, revoke, audit, admin or monitor.")
+    List<String> roles = List.of();
+
+    @Option(
+        names = "--out",
+        paramLabel = "DIR",
+        description = "Do not print it, but make a new directory that works as a client's --dir.")
+    @Nullable Path out;
+
+    @Mixin final DirectoryOption directory = new DirectoryOption();
+
+    @Override
+    Exit run() throws IOException {
+      ClusterFiles files = directory.open();
+      Token token =
+          files.issueToken(name, roles.stream().map(Role::parse).collect(Collectors.toSet()));
+      if (out == null) {
+        note("Issued " + token);
+        print(Map.of("id", token.id(), "token", token.text()), token::text);
+      } else {
+        Path profile = writeProfile(files, token, out);
+        print(
+            Map.of("id", token.id(), "profile", profile.toString()),
+            () -> "Issued " + token + ", with the profile " + profile);
+      }
+      return Exit.DONE;
+    }
+
+    private static Path writeProfile(ClusterFiles cluster, Token token, Path out)
+        throws IOException {
+      Files.createDirectory(
+          out, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+      ClusterFiles copy = new ClusterFiles(out);
+      Files.copy(cluster.publicKeyFile(), copy.publicKeyFile());
+      Map<String, Object> values = new LinkedHashMap<>();
+      values.put("nodes", cluster.profile().nodes());
+      values.put("authority", Files.copy(cluster.authorityFile(), copy.authorityFile()));
+      values.put("token_file", Files.writeString(out.resolve("token"), token.text() + "\n"));
+      ConfigFile.write(copy.profileFile(), values);
+      return copy.profileFile();
+    }
+  }
+}

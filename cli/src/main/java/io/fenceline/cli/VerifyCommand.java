@@ -1,0 +1,66 @@
+package io.fenceline.cli;
+
+import io.fenceline.receipt.Printable;
+import io.fenceline.receipt.Receipt;
+import io.fenceline.receipt.ReceiptJson;
+import io.fenceline.receipt.ReceiptText;
+import io.fenceline.receipt.VerificationException;
+import io.fenceline.receipt.Verifier;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "verify",
+    description = {
+      "Checks exported receipts offline, with the cluster's public key alone.",
+      "Exits with 1, and says why, if anything in one has been changed, dropped or added."
+    })
+final class VerifyCommand extends Action {
+  private record Verdict(
+      String file, boolean verified, @Nullable String reason, @Nullable Receipt receipt) {}
+
+  @Parameters(paramLabel = "FILE", arity = "1..*", description = "From 'fenceline receipt export'.")
+  List<Path> files = List.of();
+
+  @Mixin final KeyOption key = new KeyOption();
+  @Mixin final DirectoryOption directory = new DirectoryOption();
+
+  @Override
+  Exit run() throws IOException {
+    Verifier verifier = key.verifier(directory);
+    Exit exit = Exit.DONE;
+    for (Path file : files) {
+      Verdict verdict = judge(verifier, file);
+      print(verdict, () -> describe(verdict));
+      exit = verdict.verified() ? exit : Exit.REFUSED;
+    }
+    return exit;
+  }
+
+  private static Verdict judge(Verifier verifier, Path file) throws IOException {
+    try (InputStream bytes = Files.newInputStream(file)) {
+      Receipt receipt = verifier.verify(bytes.readNBytes(ReceiptJson.MAX_BYTES + 1));
+      return new Verdict(file.toString(), true, null, receipt.with(null, null));
+    } catch (VerificationException e) {
+      return new Verdict(file.toString(), false, e.getMessage(), null);
+    }
+  }
+
+  private String describe(Verdict verdict) {
+    Receipt receipt = verdict.receipt();
+    if (receipt == null) {
+      return Printable.of("NOT VERIFIED " + verdict.file() + ": " + verdict.reason());
+    }
+    String line =
+        "VERIFIED %s: receipt %d, with the outcome of each of its %,d components, is signed by the cluster."
+            .formatted(Printable.of(verdict.file()), receipt.id(), receipt.counts().total());
+    return files.size() == 1 ? ReceiptText.render(receipt) + "\n" + line : line;
+  }
+}

@@ -1,0 +1,185 @@
+package io.fenceline.cli.bulk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import io.fenceline.receipt.Target;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * A CSV or JSON Lines file of grants that has been read through and found good. It is read again to
+ * be sent, so that its size costs no memory and a bad last row stops the first from being sent.
+ */
+public final class BulkFile {
+  /** Batches are numbered in progress files and idempotency keys, so this is part of format 1. */
+  static final int BATCH_ROWS = 5_000;
+
+  interface Batches {
+    void take(int index, List<Row> rows) throws IOException;
+  }
+
+  private record Source(Path path, Charset encoding, RowRules rules) {}
+
+  private final Source source;
+  private final List<String> batchDigests = new ArrayList<>();
+  private long rows;
+
+  private BulkFile(Source source) {
+    this.source = source;
+  }
+
+  /**
+   * Checks every row, and tells {@code findings} of each line that is bad or is not a row.
+   *
+   * @throws IllegalArgumentException if any is bad, or there are none
+   */
+  public static BulkFile check(
+      Path path, Charset encoding, RowRules rules, Consumer<Finding> findings) throws IOException {
+    if (Files.exists(path) && !Files.isRegularFile(path)) {
+      throw new IllegalArgumentException(path + " must be a plain file, as it is read twice");
+    }
+    BulkFile file = new BulkFile(new Source(path, encoding, rules));
+    long bad =
+        file.read(
+            findings,
+            (_, batch) -> {
+              file.batchDigests.add(digest(batch));
+              file.rows += batch.size();
+            });
+    if (bad > 0) {
+      throw new IllegalArgumentException(
+          "%s has %,d bad row%s, so nothing was sent".formatted(path, bad, bad == 1 ? "" : "s"));
+    }
+    if (file.rows == 0) {
+      throw new IllegalArgumentException(path + " has no rows");
+    }
+    return file;
+  }
+
+  public long rows() {
+    return rows;
+  }
+
+  /** Depends on the rows and their order alone, so saving the file another way keeps it. */
+  String digest() {
+    return Hashing.sha256().hashString(String.join("", batchDigests), UTF_8).toString();
+  }
+
+  /** Hands over the same rows that were checked, or fails. */
+  void forEachBatch(Batches batches) throws IOException {
+    long[] seen = {0};
+    read(
+        _ -> {},
+        (index, batch) -> {
+          requireUnchanged(
+              index < batchDigests.size() && batchDigests.get(index).equals(digest(batch)));
+          seen[0] += batch.size();
+          batches.take(index, batch);
+        });
+    requireUnchanged(seen[0] == rows);
+  }
+
+  private void requireUnchanged(boolean unchanged) throws IOException {
+    if (!unchanged) {
+      throw new IOException(source.path() + " changed while it was being sent");
+    }
+  }
+
+  private static String digest(List<Row> batch) {
+    Hasher hasher = Hashing.sha256().newHasher();
+    for (Row row : batch) {
+      Target target = row.target();
+      String text = String.join("\n", target.patient(), target.app(), target.scope(), "");
+      hasher.putString(text, UTF_8).putInt(row.epoch());
+    }
+    return hasher.hash().toString();
+  }
+
+  /** Returns how many rows are bad. */
+  private long read(Consumer<Finding> findings, Batches batches) throws IOException {
+    Batcher batcher = new Batcher(source.rules(), findings, batches);
+    try (BufferedReader text = Files.newBufferedReader(source.path(), source.encoding())) {
+      if (isJsonLines(text)) {
+        JsonRecords.read(text, batcher);
+      } else {
+        CsvRecords.read(text, batcher);
+      }
+    } catch (CharacterCodingException e) {
+      throw new IllegalArgumentException(
+          ("%s is not %s text. Save it as \"CSV UTF-8\", or name its encoding, as in"
+                  + " --encoding windows-1252 or --encoding UTF-16")
+              .formatted(source.path(), source.encoding()),
+          e);
+    }
+    batcher.flush();
+    return batcher.bad;
+  }
+
+  /** Looks at the first character that counts, and leaves the text just past any byte order mark. */
+  private static boolean isJsonLines(BufferedReader text) throws IOException {
+    text.mark(1);
+    if (text.read() != '\ufeff') {
+      text.reset();
+    }
+    char[] start = new char[256];
+    text.mark(start.length);
+    int length = Math.max(0, text.read(start));
+    text.reset();
+    return new String(start, 0, length).stripLeading().startsWith("{");
+  }
+
+  private static final class Batcher implements Records {
+    private final RowRules rules;
+    private final Consumer<Finding> findings;
+    private final Batches batches;
+    private List<Row> batch = new ArrayList<>();
+    private int index;
+    private long bad;
+
+    Batcher(RowRules rules, Consumer<Finding> findings, Batches batches) {
+      this.rules = rules;
+      this.findings = findings;
+      this.batches = batches;
+    }
+
+    @Override
+    public void found(long line, Map<Column, String> cells) throws IOException {
+      try {
+        batch.add(rules.read(line, cells));
+      } catch (IllegalArgumentException e) {
+        bad(line, String.valueOf(e.getMessage()));
+      }
+      if (batch.size() == BATCH_ROWS) {
+        flush();
+      }
+    }
+
+    @Override
+    public void bad(long line, String why) {
+      bad++;
+      findings.accept(new Finding(line, why));
+    }
+
+    @Override
+    public void passedOver(long line, String why) {
+      findings.accept(new Finding(line, why));
+    }
+
+    void flush() throws IOException {
+      if (!batch.isEmpty()) {
+        batches.take(index++, batch);
+        batch = new ArrayList<>();
+      }
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package io.fenceline.cli.bulk;
+
+import java.util.Locale;
+import java.util.Optional;
+
+/** The columns that mean something. A file may have others, such as notes. */
+enum Column {
+  PATIENT,
+  APP,
+  SCOPE,
+  EPOCH;
+
+  /** Takes a heading as people write it: "Patient ID", "app_id" and "Application" all count. */
+  static Optional<Column> named(String heading) {
+    return switch (heading.toLowerCase(Locale.ROOT).replaceAll("[^\\p{L}\\p{N}]", "")) {
+      case "patient", "patientid" -> Optional.of(PATIENT);
+      case "app", "appid", "application", "applicationid" -> Optional.of(APP);
+      case "scope" -> Optional.of(SCOPE);
+      case "epoch" -> Optional.of(EPOCH);
+      default -> Optional.empty();
+    };
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,64 @@
+package io.fenceline.cli.bulk;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The one summary of a bulk run. */
+public record Outcome(
+    boolean dryRun, long rows, Map<Fate, Long> results, @Nullable Receipts receipts) {
+  /** The receipts with ids from {@code first} to {@code last}. */
+  public record Ids(long first, long last) {
+    @Override
+    public String toString() {
+      return first == last ? "" + first : first + " to " + last;
+    }
+  }
+
+  /**
+   * What a run's receipts, all complete, come to.
+   *
+   * @param fromEarlierRun rows that had been accepted before, and were not revoked again
+   */
+  public record Receipts(
+      List<Ids> ids, long fromEarlierRun, String lastStale, int mostComponents, int mostFenced) {
+    private static final int RANGES_SHOWN = 5;
+
+    String describe() {
+      String ranges =
+          ids.stream().limit(RANGES_SHOWN).map(Ids::toString).collect(Collectors.joining(", "));
+      String text =
+          """
+          Every receipt is complete: %s%s.
+          Stale work could not have run after %s.
+          Each accounts for up to %,d components, of which at most %,d had to be fenced.
+          """
+              .formatted(
+                  ranges,
+                  ids.size() > RANGES_SHOWN ? " and more (see --report)" : "",
+                  lastStale,
+                  mostComponents,
+                  mostFenced);
+      return fromEarlierRun == 0
+          ? text
+          : text
+              + """
+              %,d rows had been accepted before, and were NOT revoked again. If any may have been \
+              granted anew since, run it with --again.
+              """
+                  .formatted(fromEarlierRun);
+    }
+  }
+
+  public boolean needsAttention() {
+    return results.keySet().stream().anyMatch(Fate::needsAttention);
+  }
+
+  public String describe() {
+    StringBuilder text = new StringBuilder(dryRun ? "Dry run: nothing was changed.\n" : "");
+    text.append("%,12d rows\n".formatted(rows));
+    results.forEach((fate, count) -> text.append("%,12d %s\n".formatted(count, fate.words)));
+    return receipts == null ? text.toString() : text + receipts.describe();
+  }
+}

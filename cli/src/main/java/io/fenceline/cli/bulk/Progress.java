@@ -1,0 +1,139 @@
+package io.fenceline.cli.bulk;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Which batches of a file have been accepted, and as which receipts. It names no patient.
+ *
+ * <p>Two things keep a batch from acting twice. Its idempotency key comes from the file's rows, so
+ * the log knows it even if this file is lost or a crash came before its line. And this file still
+ * knows it once the log has forgotten the key.
+ */
+public final class Progress implements AutoCloseable {
+  private static final String MAGIC = "fenceline-progress ";
+  private static final Pattern HEADER =
+      Pattern.compile(MAGIC + "1 cluster=(\\S+) rows=(\\S+) run=(\\S+)");
+  private static final Pattern BATCH = Pattern.compile("batch=(\\d{1,9}) first=(\\d{1,18})");
+  private static final int MAX_BYTES = 64 << 20;
+
+  private final Path path;
+  private final FileChannel channel;
+  private final String rows;
+  private final Map<Integer, Long> firstReceipts = new HashMap<>();
+  private String run = "first";
+
+  private Progress(Path path, FileChannel channel, String rows) {
+    this.path = path;
+    this.channel = channel;
+    this.rows = rows;
+  }
+
+  /**
+   * Resumes the run that the file records, or begins one.
+   *
+   * @param again begin a new run, whose keys the log has not seen
+   */
+  public static Progress open(Path path, BulkFile file, String cluster, boolean again)
+      throws IOException {
+    FileChannel channel;
+    try {
+      channel = FileChannel.open(path, CREATE, READ, WRITE);
+    } catch (IOException e) {
+      throw new IOException("cannot write " + path + "; name another place with --progress", e);
+    }
+    try {
+      if (channel.tryLock() == null) {
+        throw new IllegalStateException("another run of this file is under way: it holds " + path);
+      }
+      Progress progress = new Progress(path, channel, file.digest());
+      progress.load(cluster, again);
+      return progress;
+    } catch (IOException | RuntimeException e) {
+      channel.close();
+      throw e;
+    }
+  }
+
+  private void load(String cluster, boolean again) throws IOException {
+    String text = new String(Channels.newInputStream(channel).readNBytes(MAX_BYTES), ISO_8859_1);
+    if (!text.isEmpty() && !text.startsWith(MAGIC)) {
+      throw new IllegalArgumentException(path + " is not a progress file; see --progress");
+    }
+    // A last line without its end was cut short by a crash.
+    String whole = again ? "" : text.substring(0, text.lastIndexOf('\n') + 1);
+    if (whole.isEmpty()) {
+      run = again ? UUID.randomUUID().toString() : run;
+      channel.truncate(0);
+      append(MAGIC + "1 cluster=" + cluster + " rows=" + rows + " run=" + run);
+    } else {
+      resume(Splitter.on('\n').omitEmptyStrings().splitToList(whole), cluster);
+      channel.truncate(whole.length());
+    }
+  }
+
+  private void resume(List<String> lines, String cluster) {
+    Matcher header = HEADER.matcher(lines.getFirst());
+    if (!header.matches()) {
+      throw new IllegalArgumentException(path + " is not a progress file of format version 1");
+    }
+    if (!header.group(1).equals(cluster) || !header.group(2).equals(rows)) {
+      throw new IllegalArgumentException(
+          ("%s records a run %s, so nothing was sent. Add --again to revoke every row now,"
+                  + " or put the new rows in a file of their own")
+              .formatted(
+                  path, header.group(1).equals(cluster) ? "of other rows" : "on another cluster"));
+    }
+    run = header.group(3);
+    for (String line : lines.subList(1, lines.size())) {
+      Matcher batch = BATCH.matcher(line);
+      if (!batch.matches()) {
+        throw new IllegalArgumentException(path + " is damaged; --again starts afresh");
+      }
+      firstReceipts.put(Integer.valueOf(batch.group(1)), Long.valueOf(batch.group(2)));
+    }
+  }
+
+  String idempotencyKey(int batch) {
+    return "file-" + rows + "-" + run + "-" + batch;
+  }
+
+  OptionalLong firstReceipt(int batch) {
+    Long first = firstReceipts.get(batch);
+    return first == null ? OptionalLong.empty() : OptionalLong.of(first);
+  }
+
+  void accepted(int batch, long firstReceipt) throws IOException {
+    append("batch=" + batch + " first=" + firstReceipt);
+    firstReceipts.put(batch, firstReceipt);
+  }
+
+  private void append(String line) throws IOException {
+    ByteBuffer bytes = ISO_8859_1.encode(line + "\n");
+    while (bytes.hasRemaining()) {
+      channel.write(bytes);
+    }
+    channel.force(false);
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+}

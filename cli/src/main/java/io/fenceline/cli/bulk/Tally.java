@@ -1,0 +1,80 @@
+package io.fenceline.cli.bulk;
+
+import io.fenceline.receipt.Target;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVPrinter;
+import org.jspecify.annotations.Nullable;
+
+/** Accounts for every row: counts it, reports it, and keeps a person informed meanwhile. */
+public final class Tally implements AutoCloseable {
+  private static final long PROGRESS_EVERY_NANOS = 1_000_000_000;
+  private static final int ROWS_NAMED = 50;
+
+  private final long total;
+  private final Consumer<Object> notes;
+  private final @Nullable CSVPrinter report;
+  private final Map<Fate, Long> counts = new EnumMap<>(Fate.class);
+  private long done;
+  private long named;
+  private long lastProgressNanos = System.nanoTime();
+
+  public Tally(long total, @Nullable Path reportFile, Consumer<Object> notes) throws IOException {
+    this.total = total;
+    this.notes = notes;
+    CSVFormat format =
+        CSVFormat.RFC4180
+            .builder()
+            .setHeader("line", "patient", "app", "scope", "result", "detail")
+            .get();
+    report = reportFile == null ? null : format.print(Files.newBufferedWriter(reportFile));
+  }
+
+  boolean reportsEachRow() {
+    return report != null;
+  }
+
+  /**
+   * Accounts for a row.
+   *
+   * @param detail a receipt's id, a ticket, the current epoch, or empty
+   */
+  void add(Row row, Fate fate, Object detail) throws IOException {
+    counts.merge(fate, 1L, Long::sum);
+    if (report != null) {
+      Target target = row.target();
+      report.printRecord(row.line(), target.patient(), target.app(), target.scope(), fate, detail);
+    }
+    if (fate.needsAttention() && ++named <= ROWS_NAMED) {
+      notes.accept(new Finding(row.line(), fate.explain(detail)));
+    } else if (fate.needsAttention() && named == ROWS_NAMED + 1) {
+      notes.accept("There are more such rows; --report FILE lists every one.");
+    }
+    if (++done % BulkFile.BATCH_ROWS == 0) {
+      showProgress(System.nanoTime());
+    }
+  }
+
+  private void showProgress(long nowNanos) {
+    if (nowNanos - lastProgressNanos >= PROGRESS_EVERY_NANOS) {
+      lastProgressNanos = nowNanos;
+      notes.accept("%,d of %,d rows (%d%%)".formatted(done, total, 100 * done / total));
+    }
+  }
+
+  Outcome outcome(boolean dryRun, Outcome.@Nullable Receipts receipts) {
+    return new Outcome(dryRun, done, counts, receipts);
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (report != null) {
+      report.close();
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package io.fenceline.cli.demo;
+
+import static io.fenceline.client.FencelineClient.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Grant;
+import io.fenceline.client.Targets;
+import io.fenceline.guard.Refused;
+import io.fenceline.receipt.Receipt;
+import io.fenceline.receipt.ReceiptText;
+import io.fenceline.receipt.Target;
+import io.fenceline.receipt.VerificationException;
+import io.fenceline.receipt.Verifier;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The demo's story. What it tells is what happened, and anything unexpected ends it. */
+public final class Demo {
+  /** The two receipts, in full. Both have been verified. */
+  public record Result(Receipt pausedWorker, Receipt cutOffHost) {}
+
+  private static final String REVOKED = WorkerMain.refusal(Refused.Reason.REVOKED);
+  private static final String LEASE_EXPIRED = WorkerMain.refusal(Refused.Reason.LEASE_EXPIRED);
+
+  private final Fleet fleet;
+  private final FencelineClient client;
+  private final Consumer<String> narrator;
+
+  private Demo(Fleet fleet, FencelineClient client, Consumer<String> narrator) {
+    this.fleet = fleet;
+    this.client = client;
+    this.narrator = narrator;
+  }
+
+  public static Result run(Consumer<String> narrator)
+      throws IOException, InterruptedException, VerificationException {
+    narrator.accept("Starting 3 log nodes, and 2 hosts with an agent and 3 workers each.");
+    try (Fleet fleet = new Fleet()) {
+      fleet.start();
+      try (FencelineClient client = FencelineClient.open(fleet.files().profile())) {
+        return new Demo(fleet, client, narrator).tell();
+      }
+    }
+  }
+
+  private Result tell() throws IOException, InterruptedException, VerificationException {
+    heading("1. Three patients let an app read their records");
+    String ada = grant("ada");
+    String ben = grant("ben");
+    String cho = grant("cho");
+    say("Each job carries its grant's ticket, which a worker's guard checks as the job acts.");
+    runJobs("ada", ada, fleet.workers(), WorkerMain.RAN);
+    runJobs("ben", ben, fleet.workers(), WorkerMain.RAN);
+    Result result = new Result(revokeWithPausedWorker(ada), revokeWithHostCutOff(ben, cho));
+    audit(result);
+    return result;
+  }
+
+  private Receipt revokeWithPausedWorker(String ticket) throws IOException, InterruptedException {
+    Worker paused = fleet.workersOn(Fleet.NEAR_HOST).getLast();
+    heading("2. Ada revokes while " + paused.name() + " is frozen, with a job of hers waiting");
+    // Its answer also shows that its last effect is over.
+    paused.awaitLease();
+    paused.signal("STOP");
+    paused.send(ticket);
+    Receipt receipt = revoke("ada");
+    say("The receipt did not wait for the frozen worker: the table that it must read before it");
+    say("acts already holds the revoke. Now it wakes up, and takes the job.");
+    paused.signal("CONT");
+    expect("ada", List.of(paused), REVOKED);
+    return receipt;
+  }
+
+  private Receipt revokeWithHostCutOff(String revoked, String valid) throws IOException {
+    List<Worker> cutOff = fleet.workersOn(Fleet.FAR_HOST);
+    heading("3. Ben revokes while " + Fleet.FAR_HOST + " is cut off, and cannot hear of it");
+    fleet.cable().setPulled(true);
+    Receipt receipt = revoke("ben");
+    say("That took a lease's length. A host that cannot renew its lease stops by itself.");
+    runJobs("ben", revoked, fleet.workersOn(Fleet.NEAR_HOST), REVOKED);
+    runJobs("ben", revoked, cutOff, LEASE_EXPIRED);
+    say("The network returns. The host learns of the revoke before it gets a new lease.");
+    fleet.cable().setPulled(false);
+    for (Worker worker : cutOff) {
+      worker.awaitLease();
+    }
+    runJobs("ben", revoked, cutOff, REVOKED);
+    runJobs("cho", valid, fleet.workers(), WorkerMain.RAN);
+    return receipt;
+  }
+
+  private void audit(Result result) throws IOException, VerificationException {
+    heading("4. An auditor checks the receipts offline, with the cluster's public key alone");
+    Verifier verifier = Verifier.parse(Files.readString(fleet.files().publicKeyFile()));
+    String file = "";
+    for (Receipt receipt : List.of(result.pausedWorker(), result.cutOffHost())) {
+      file = new String(await(client.receiptFile(receipt.id())), UTF_8);
+      verifier.verify(file.getBytes(UTF_8));
+      say("Receipt " + receipt.id() + ": VERIFIED");
+    }
+    try {
+      verifier.verify(file.replace("\"ben\"", "\"cho\"").getBytes(UTF_8));
+    } catch (VerificationException e) {
+      say("A copy with another patient's name in it: NOT VERIFIED, " + e.getMessage() + "\n");
+      return;
+    }
+    throw new IllegalStateException("a changed receipt passed as good");
+  }
+
+  private String grant(String patient) {
+    return await(client.grant(new Grant(target(patient), 0)));
+  }
+
+  private Receipt revoke(String patient) {
+    long id = client.revoke(target(patient)).await().id();
+    Receipt receipt = await(client.fullReceipt(id));
+    narrator.accept("\n" + ReceiptText.render(receipt).indent(4).replaceAll("(?m) +$", ""));
+    return receipt;
+  }
+
+  private static Target target(String patient) {
+    return Targets.grant(patient, "sleep-tracker", "lab-results");
+  }
+
+  private void runJobs(String patient, String ticket, List<Worker> workers, String expected)
+      throws IOException {
+    for (Worker worker : workers) {
+      worker.send(ticket);
+    }
+    expect(patient, workers, expected);
+  }
+
+  private void expect(String patient, List<Worker> workers, String expected) throws IOException {
+    Map<String, List<String>> byAnswer = new LinkedHashMap<>();
+    for (Worker worker : workers) {
+      byAnswer.computeIfAbsent(worker.answer(), _ -> new ArrayList<>()).add(worker.name());
+    }
+    byAnswer.forEach(
+        (answer, names) -> {
+          String where =
+              names.size() == fleet.workers().size() ? "every worker" : String.join(", ", names);
+          say("  %s's job on %s -> %s".formatted(patient, where, answer));
+        });
+    if (!List.copyOf(byAnswer.keySet()).equals(List.of(expected))) {
+      throw new IllegalStateException("every answer should have been '" + expected + "'");
+    }
+  }
+
+  private void heading(String text) {
+    narrator.accept("\n" + text + "\n" + "-".repeat(text.length()));
+  }
+
+  private void say(String text) {
+    narrator.accept(text);
+  }
+}

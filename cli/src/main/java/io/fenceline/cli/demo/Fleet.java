@@ -1,0 +1,84 @@
+package io.fenceline.cli.demo;
+
+import io.fenceline.api.ClusterFiles;
+import io.fenceline.cli.local.AgentConfig;
+import io.fenceline.cli.local.LocalCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The demo's processes: three log nodes, and two hosts with an agent and three workers each. */
+final class Fleet implements AutoCloseable {
+  static final String NEAR_HOST = "host-a";
+  static final String FAR_HOST = "host-b";
+
+  private final LocalCluster cluster;
+  private final Cable cable = new Cable();
+  private final List<Worker> workers = new ArrayList<>();
+  private boolean closed;
+
+  Fleet() throws IOException {
+    cluster = LocalCluster.create(Files.createTempDirectory("fenceline-demo-"), 3, 0);
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+  }
+
+  /** An interrupt's clean-up waits for this to end, so that no process starts after it. */
+  synchronized void start() throws IOException, InterruptedException {
+    cluster.addHost(NEAR_HOST);
+    AgentConfig far = cluster.addHost(FAR_HOST);
+    List<String> routes = new ArrayList<>();
+    for (String log : far.logs()) {
+      routes.add(cable.routeTo(log));
+    }
+    far.withLogs(routes).write(AgentConfig.fileOf(cluster.files(), FAR_HOST));
+    cluster.start();
+    startWorkers(NEAR_HOST, 1);
+    startWorkers(FAR_HOST, 2);
+    for (Worker worker : workers) {
+      worker.awaitLease();
+    }
+  }
+
+  private void startWorkers(String host, int number) throws IOException {
+    for (String kind : List.of("importer", "cache", "exporter")) {
+      workers.add(Worker.start(kind, host, number, cluster.sharedDirectory(host)));
+    }
+  }
+
+  ClusterFiles files() {
+    return cluster.files();
+  }
+
+  List<Worker> workers() {
+    return workers;
+  }
+
+  List<Worker> workersOn(String host) {
+    return workers.stream().filter(worker -> worker.host().equals(host)).toList();
+  }
+
+  /** The far host's link to the log nodes. */
+  Cable cable() {
+    return cable;
+  }
+
+  @Override
+  public synchronized void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    workers.forEach(worker -> worker.process().destroyForcibly().onExit().join());
+    try {
+      cable.close();
+      cluster.stop();
+      cluster.delete();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package io.fenceline.cli.local;
+
+import io.fenceline.agent.AgentOptions;
+import io.fenceline.agent.Pace;
+import io.fenceline.api.ClusterFiles;
+import io.fenceline.api.ServerConfig;
+import io.fenceline.client.ConfigFile;
+import io.fenceline.protocol.Addresses;
+import io.fenceline.protocol.Credential;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One agent's configuration file.
+ *
+ * @param directory shared with the host's guards
+ * @param logs the agent-link addresses of the log's nodes
+ * @param credential the directory with the host's credential
+ */
+public record AgentConfig(Path directory, List<String> logs, Path credential, Pace pace) {
+  public static final String USUAL_DIRECTORY = "/run/fenceline";
+
+  private static final List<String> KEYS =
+      List.of("directory", "logs", "credential", "round_spacing_millis", "grace_millis");
+
+  public AgentConfig {
+    logs = List.copyOf(logs);
+    logs.forEach(Addresses::parse);
+  }
+
+  /** Where a host's file is kept, beside its credential. */
+  public static Path fileOf(ClusterFiles files, String host) {
+    return files.hostDirectory(host).resolve("agent.json");
+  }
+
+  /** For a host that dials every log node that the cluster's directory knows. */
+  public static AgentConfig of(ClusterFiles files, String host, Path directory) throws IOException {
+    List<String> logs = files.configs().stream().map(ServerConfig::agentListen).toList();
+    return new AgentConfig(directory, logs, files.hostDirectory(host), Pace.DEFAULT);
+  }
+
+  public static AgentConfig read(Path file) throws IOException {
+    return ConfigFile.read(
+        file,
+        KEYS,
+        keys ->
+            new AgentConfig(
+                keys.has("directory") ? keys.path("directory") : Path.of(USUAL_DIRECTORY),
+                keys.texts("logs"),
+                keys.path("credential"),
+                new Pace(
+                    millis(keys, "round_spacing_millis", Pace.DEFAULT.roundSpacing()),
+                    millis(keys, "grace_millis", Pace.DEFAULT.grace()))));
+  }
+
+  private static Duration millis(ConfigFile keys, String key, Duration otherwise) {
+    return keys.has(key) ? Duration.ofMillis(keys.number(key)) : otherwise;
+  }
+
+  public AgentConfig withLogs(List<String> logs) {
+    return new AgentConfig(directory, logs, credential, pace);
+  }
+
+  /** Leaves the usual pace out, so that the file follows a later release's. */
+  public void write(Path file) throws IOException {
+    Map<String, Object> values = new LinkedHashMap<>();
+    values.put("directory", directory);
+    values.put("logs", logs);
+    values.put("credential", credential);
+    if (!pace.equals(Pace.DEFAULT)) {
+      values.put("round_spacing_millis", pace.roundSpacing().toMillis());
+      values.put("grace_millis", pace.grace().toMillis());
+    }
+    ConfigFile.write(file, values);
+  }
+
+  public AgentOptions options() throws IOException {
+    return AgentOptions.of(
+            directory, logs.stream().map(Addresses::parse).toList(), Credential.load(credential))
+        .withPace(pace);
+  }
+}

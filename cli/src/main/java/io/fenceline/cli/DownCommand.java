@@ -11,7 +11,9 @@ import picocli.CommandLine.Option;
 final class DownCommand extends Action {
   private record Stopped(List<String> stopped, boolean deleted) {}
 
-  @Option(names = "--delete", description = "Also delete its directory, with all keys and receipts.")
+  @Option(
+      names = "--delete",
+      description = "Also delete its directory, with all keys and receipts.")
   boolean delete;
 
   @Mixin final DirectoryOption directory = new DirectoryOption();

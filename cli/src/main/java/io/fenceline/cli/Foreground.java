@@ -7,7 +7,9 @@ import org.slf4j.LoggerFactory;
 final class Foreground {
   private Foreground() {}
 
-  /** On SIGTERM, SIGINT or exit, stops the service in order and then writes out queued log lines. */
+  /**
+   * On SIGTERM, SIGINT or exit, stops the service in order and then writes out queued log lines.
+   */
   static void stopAtExit(Runnable stop) {
     Runtime.getRuntime()
         .addShutdownHook(

@@ -125,7 +125,9 @@ public final class BulkFile {
     return batcher.bad;
   }
 
-  /** Looks at the first character that counts, and leaves the text just past any byte order mark. */
+  /**
+   * Looks at the first character that counts, and leaves the text just past any byte order mark.
+   */
   private static boolean isJsonLines(BufferedReader text) throws IOException {
     text.mark(1);
     if (text.read() != '\ufeff') {

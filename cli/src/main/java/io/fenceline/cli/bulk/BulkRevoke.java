@@ -51,7 +51,8 @@ public final class BulkRevoke {
     Pipeline.run(file, WINDOW, (batch, rows) -> start(batch, rows, progress), this::count);
     return tally.outcome(
         false,
-        new Outcome.Receipts(ids, fromEarlierRun, lastStale.toString(), mostComponents, mostFenced));
+        new Outcome.Receipts(
+            ids, fromEarlierRun, lastStale.toString(), mostComponents, mostFenced));
   }
 
   private CompletableFuture<Summary> start(int batch, List<Row> rows, Progress progress)

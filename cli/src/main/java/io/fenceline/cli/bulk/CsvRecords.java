@@ -86,7 +86,8 @@ final class CsvRecords {
     if (allBlank(values)) {
       return;
     }
-    if (values.size() > header.width() && !allBlank(values.subList(header.width(), values.size()))) {
+    if (values.size() > header.width()
+        && !allBlank(values.subList(header.width(), values.size()))) {
       records.bad(
           line,
           "it has %d cells and the header has %d; quote any value that holds the delimiter"
@@ -94,7 +95,9 @@ final class CsvRecords {
       return;
     }
     Map<Column, String> cells = new EnumMap<>(Column.class);
-    header.places().forEach((column, i) -> cells.put(column, i < values.size() ? values.get(i) : ""));
+    header
+        .places()
+        .forEach((column, i) -> cells.put(column, i < values.size() ? values.get(i) : ""));
     if (cells.size() > 1 && cells.entrySet().stream().allMatch(CsvRecords::isOwnHeading)) {
       records.passedOver(line, "repeats the header");
     } else {

@@ -31,14 +31,13 @@ final class Pipeline {
   static <T> void run(BulkFile file, int window, Start<T> start, Finish<T> finish)
       throws IOException {
     Queue<UnderWay<T>> underWay = new ArrayDeque<>();
-    file.forEachBatch(
-        (batch, rows) -> {
-          underWay.add(new UnderWay<>(rows, start.start(batch, rows)));
-          while (!underWay.isEmpty()
-              && (underWay.size() >= window || underWay.element().result().isDone())) {
-            underWay.remove().finish(finish);
-          }
-        });
+    file.forEachBatch((batch, rows) -> {
+      underWay.add(new UnderWay<>(rows, start.start(batch, rows)));
+      while (!underWay.isEmpty()
+          && (underWay.size() >= window || underWay.element().result().isDone())) {
+        underWay.remove().finish(finish);
+      }
+    });
     while (!underWay.isEmpty()) {
       underWay.remove().finish(finish);
     }

@@ -141,12 +141,11 @@ public final class Demo {
     for (Worker worker : workers) {
       byAnswer.computeIfAbsent(worker.answer(), _ -> new ArrayList<>()).add(worker.name());
     }
-    byAnswer.forEach(
-        (answer, names) -> {
-          String where =
-              names.size() == fleet.workers().size() ? "every worker" : String.join(", ", names);
-          say("  %s's job on %s -> %s".formatted(patient, where, answer));
-        });
+    byAnswer.forEach((answer, names) -> {
+      String where =
+          names.size() == fleet.workers().size() ? "every worker" : String.join(", ", names);
+      say("  %s's job on %s -> %s".formatted(patient, where, answer));
+    });
     if (!List.copyOf(byAnswer.keySet()).equals(List.of(expected))) {
       throw new IllegalStateException("every answer should have been '" + expected + "'");
     }

@@ -38,7 +38,8 @@ public final class LocalCluster {
    */
   public static LocalCluster create(Path directory, int nodes, int firstPort) throws IOException {
     if (Files.exists(directory) && !list(directory).isEmpty()) {
-      throw new IOException(directory + " is not empty, and holds no cluster; choose another --dir");
+      throw new IOException(
+          directory + " is not empty, and holds no cluster; choose another --dir");
     }
     ClusterFiles.create(directory, Ports.onLoopback(nodes, firstPort), LeaseTerms.DEFAULT);
     Files.createDirectory(sharedLinks(directory));

@@ -36,7 +36,9 @@ public final class Ports {
         .toList();
   }
 
-  /** Stays below the kernel's range for outgoing connections, which could take a port at any time. */
+  /**
+   * Stays below the kernel's range for outgoing connections, which could take a port at any time.
+   */
   private static int anyFree(int nodes) {
     return ThreadLocalRandom.current()
         .ints(100, 10_000, 32_000)

@@ -101,7 +101,7 @@ final class Dispatcher {
             .map(Endpoint::method)
             .collect(joining(", "));
     if (allowed.isEmpty()) {
-      throw NOT_FOUND.because("no such path; /openapi.json lists those of API version 1");
+      throw NOT_FOUND.because("no such path; /openapi.yaml lists those of API version 1");
     }
     request.response().putHeader("allow", allowed);
     throw METHOD_NOT_ALLOWED.because("this path takes " + allowed);

@@ -1,14 +1,12 @@
 package io.fenceline.api;
 
 import io.fenceline.client.Readiness;
-import io.fenceline.client.Status;
 import io.fenceline.log.Service;
 import io.vertx.core.Future;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 
 /** Status, health and metrics. They answer on a node that is cut off, too. */
 record MonitorEndpoints(String node, Service service, ApiMeters meters, Executor workers) {
@@ -30,15 +28,11 @@ record MonitorEndpoints(String node, Service service, ApiMeters meters, Executor
   }
 
   private Future<Reply> status(Call call) {
-    return fromStatus(call, Reply::json);
+    return call.await(
+        service.status().thenApplyAsync(status -> Reply.json(Statuses.of(node, status)), workers));
   }
 
   private Future<Reply> metrics(Call call) {
-    return fromStatus(call, status -> Reply.of(PROMETHEUS_TEXT, meters.scrape(status)));
-  }
-
-  private Future<Reply> fromStatus(Call call, Function<Status, Reply> reply) {
-    return call.await(
-        service.status().thenApplyAsync(status -> reply.apply(Statuses.of(node, status)), workers));
+    return call.offload(workers, () -> Reply.of(PROMETHEUS_TEXT, meters.scrape()));
   }
 }

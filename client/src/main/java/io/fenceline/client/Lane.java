@@ -117,7 +117,7 @@ final class Lane {
   /** Fails every open call, now and later. */
   void close() {
     closed = true;
-    for (Open entry : open) {
+    for (Open entry : List.copyOf(open)) {
       open.remove(entry);
       entry.call.fail(UNAVAILABLE.because("the client was closed before an answer came"));
     }
@@ -271,7 +271,7 @@ final class Lane {
       fail(entry, refusal);
       return;
     }
-    long restMillis = 1 + hintMillis + ThreadLocalRandom.current().nextInt(1 + hintMillis);
+    long restMillis = 1L + hintMillis + ThreadLocalRandom.current().nextInt(1 + hintMillis);
     loop.owner().setTimer(restMillis, _ -> dispatch(entry));
   }
 

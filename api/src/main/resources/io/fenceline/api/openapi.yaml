@@ -1,0 +1,714 @@
+openapi: 3.1.0
+info:
+  title: Fenceline
+  version: "1"
+  license: { name: Apache-2.0, identifier: Apache-2.0 }
+  description: |
+    Grants access, revokes it, and proves which components stopped. Any log node serves all of it.
+
+    Unknown fields and parameters are refused. Every reply has the header `Fenceline-Leads`, which is
+    `true` from the leader; a client that stays with the leader saves a hop. Each operation's
+    `security` lists the roles, of which a token needs one.
+servers:
+  - url: https://localhost:7403
+paths:
+  /v1/revokes:
+    post:
+      operationId: revoke
+      summary: Revoke a grant, a patient or an app
+      description: |
+        With `Accept: application/jsonl` the reply is streamed: an `Accepted` line as soon as the
+        revoke is durable, and the `Receipt` once it is complete or the wait is over. If the second
+        line is missing, ask for the receipt by its id.
+      security: [token: [revoke]]
+      parameters:
+        - $ref: "#/components/parameters/wait"
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        required: true
+        content:
+          application/json: { schema: { $ref: "#/components/schemas/Target" } }
+      responses:
+        "200":
+          description: Accepted and complete, or accepted and streamed.
+          headers:
+            Idempotent-Replayed: { $ref: "#/components/headers/replayed" }
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/Receipt" } }
+            application/jsonl:
+              schema:
+                description: Each line.
+                oneOf:
+                  - $ref: "#/components/schemas/Accepted"
+                  - $ref: "#/components/schemas/Receipt"
+        "202":
+          description: Accepted, so its deadline holds. The receipt is still pending.
+          headers:
+            Idempotent-Replayed: { $ref: "#/components/headers/replayed" }
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/Receipt" } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/revokes/batch:
+    post:
+      operationId: revokeBatch
+      summary: Revoke many targets, all or none
+      description: Target i gets the receipt `first + i`. It streams as a single revoke does.
+      security: [token: [revoke]]
+      parameters:
+        - $ref: "#/components/parameters/wait"
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [targets]
+              properties:
+                targets:
+                  { type: array, minItems: 1, maxItems: 10000, items: { $ref: "#/components/schemas/Target" } }
+      responses:
+        "200":
+          description: Accepted and all complete, or accepted and streamed.
+          headers:
+            Idempotent-Replayed: { $ref: "#/components/headers/replayed" }
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/Completion" } }
+            application/jsonl:
+              schema:
+                description: Each line.
+                oneOf:
+                  - $ref: "#/components/schemas/Accepted"
+                  - $ref: "#/components/schemas/Completion"
+        "202":
+          description: Accepted, and not all complete yet.
+          headers:
+            Idempotent-Replayed: { $ref: "#/components/headers/replayed" }
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/Completion" } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/grants:
+    post:
+      operationId: grant
+      summary: Grant, or grant again after a revoke
+      description: If the grant is in another epoch, the 409 problem has the current `epoch`.
+      security: [token: [grant]]
+      requestBody:
+        required: true
+        content:
+          application/json: { schema: { $ref: "#/components/schemas/GrantRequest" } }
+      responses:
+        "200":
+          description: Granted. Repeating the request gives the same ticket.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/GrantState" } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/grants/batch:
+    post:
+      operationId: grantBatch
+      summary: Grant many
+      security: [token: [grant]]
+      parameters:
+        - name: tickets
+          in: query
+          description: A bulk load is quicker without them.
+          schema: { type: boolean, default: true }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [grants]
+              properties:
+                grants:
+                  { type: array, minItems: 1, maxItems: 10000, items: { $ref: "#/components/schemas/GrantRequest" } }
+      responses:
+        "200":
+          description: Every item that is not among the conflicts was granted.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/Granted" } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/lookups:
+    post:
+      operationId: lookUp
+      summary: A grant's epoch and ticket
+      security: [token: [grant]]
+      requestBody:
+        required: true
+        content:
+          application/json: { schema: { $ref: "#/components/schemas/Grant" } }
+      responses:
+        "200":
+          description: Its state. A grant never seen has no ticket.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/GrantState" } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/lookups/batch:
+    post:
+      operationId: lookUpBatch
+      summary: Many grants' epochs and tickets
+      security: [token: [grant]]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [grants]
+              properties:
+                grants:
+                  { type: array, minItems: 1, maxItems: 10000, items: { $ref: "#/components/schemas/Grant" } }
+      responses:
+        "200":
+          description: One state for each item, in order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [grants]
+                properties:
+                  grants: { type: array, items: { $ref: "#/components/schemas/GrantState" } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/receipts/{id}:
+    get:
+      operationId: receipt
+      summary: A receipt
+      description: The role `revoke` reads only receipts whose requester is the token's name.
+      security: [token: [audit], token: [revoke]]
+      parameters:
+        - { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/Id" } }
+        - $ref: "#/components/parameters/wait"
+        - name: format
+          in: query
+          description: "`full` lists every component, and has the proof once the receipt is complete."
+          schema: { type: string, enum: [compact, full, text, html], default: compact }
+      responses:
+        "200":
+          description: The receipt, pending or complete.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/Receipt" } }
+            text/plain: { schema: { type: string } }
+            text/html: { schema: { type: string } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/completion:
+    get:
+      operationId: completion
+      summary: Whether a range of receipts is complete
+      security: [token: [audit], token: [revoke]]
+      parameters:
+        - $ref: "#/components/parameters/first"
+        - $ref: "#/components/parameters/last"
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200":
+          description: The answer, as soon as it is yes or the wait is over.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/Completion" } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/summary:
+    get:
+      operationId: summary
+      summary: What up to 10,000 receipts come to
+      description: The role `revoke` sums up only receipts whose requester is the token's name.
+      security: [token: [audit], token: [revoke]]
+      parameters:
+        - $ref: "#/components/parameters/first"
+        - $ref: "#/components/parameters/last"
+      responses:
+        "200":
+          description: The summary.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/Summary" } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/searches:
+    post:
+      operationId: search
+      summary: Find receipts
+      description: |
+        A search that names a patient and an app also finds the revokes of that whole patient and of
+        that whole app. A page may be short, or empty, and not be the last.
+      security: [token: [audit]]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                patient: { $ref: "#/components/schemas/Text" }
+                app: { $ref: "#/components/schemas/Text" }
+                scope: { $ref: "#/components/schemas/Text" }
+                from: { type: string, format: date-time, description: The earliest acceptance to match. }
+                until: { type: string, format: date-time, description: The first acceptance not to match. }
+                after: { type: integer, minimum: 0, description: The last page's `next`. }
+                limit: { type: integer, minimum: 1, maximum: 1000, default: 100 }
+      responses:
+        "200":
+          description: Compact receipts in order of id.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [receipts]
+                properties:
+                  receipts: { type: array, items: { $ref: "#/components/schemas/Receipt" } }
+                  next: { type: integer, description: Absent on the last page. }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/registry:
+    get:
+      operationId: registry
+      summary: The components of a registry version
+      security: [token: [audit], token: [monitor]]
+      parameters:
+        - { name: version, in: query, description: The default is the latest., schema: { type: integer, minimum: 0 } }
+      responses:
+        "200":
+          description: The components, in order of number.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version, components]
+                properties:
+                  version: { type: integer }
+                  components: { type: array, items: { $ref: "#/components/schemas/Member" } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/checkpoint:
+    get:
+      operationId: checkpoint
+      summary: A signed checkpoint of the history
+      security: [token: [audit]]
+      responses:
+        "200":
+          description: Two C2SP signed notes.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [checkpoint, endorsement]
+                properties:
+                  checkpoint: { type: string }
+                  endorsement: { type: string, description: The cluster key's word for the key that signed. }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/consistency:
+    get:
+      operationId: consistency
+      summary: Proof that one checkpoint's history extends another's
+      security: [token: [audit]]
+      parameters:
+        - { name: from, in: query, required: true, description: The older size., schema: { type: integer, minimum: 0 } }
+        - { name: to, in: query, required: true, description: The newer size., schema: { type: integer, minimum: 0 } }
+      responses:
+        "200":
+          description: An RFC 9162 consistency proof.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [from, to, path]
+                properties:
+                  from: { type: integer }
+                  to: { type: integer }
+                  path: { type: array, items: { type: string } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/public-key:
+    get:
+      operationId: publicKey
+      summary: The key that verifies this cluster's receipts
+      security: []
+      responses:
+        "200":
+          description: The public key file.
+          content:
+            text/plain: { schema: { type: string } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/status:
+    get:
+      operationId: status
+      summary: The nodes, the hosts and their leases
+      security: [token: [grant], token: [revoke], token: [audit], token: [admin], token: [monitor]]
+      responses:
+        "200":
+          description: The leader's view, or this node's own if `leader` is absent.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/Status" } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/withdrawals:
+    get:
+      operationId: withdrawals
+      summary: The ids of withdrawn tokens and credentials
+      security: [token: [admin]]
+      responses:
+        "200":
+          description: The ids, sorted.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [withdrawn]
+                properties:
+                  withdrawn: { type: array, items: { type: string } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/withdrawals/{id}:
+    put:
+      operationId: withdraw
+      summary: Withdraw a token or a credential for good
+      security: [token: [admin]]
+      parameters:
+        - { name: id, in: path, required: true, schema: { type: string, pattern: "^([0-9a-f]{16}|[0-9a-f]{24})$" } }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/nodes/{name}:
+    put:
+      operationId: addNode
+      summary: Add a running log node that was started to join
+      security: [token: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/name"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [address]
+              properties:
+                address: { type: string, description: "Its peer address, as host:port." }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Problem" }
+    delete:
+      operationId: removeNode
+      summary: Remove a log node
+      security: [token: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/name"
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/compactions:
+    post:
+      operationId: compact
+      summary: Have this node take a snapshot and drop the log entries that it covers
+      security: [token: [admin]]
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Problem" }
+  /healthz:
+    get:
+      operationId: health
+      summary: Liveness
+      security: []
+      responses:
+        "200": { $ref: "#/components/responses/Readiness" }
+        default: { $ref: "#/components/responses/Problem" }
+  /readyz:
+    get:
+      operationId: readiness
+      summary: Readiness, which is 503 while the node cannot confirm
+      security: []
+      responses:
+        "200": { $ref: "#/components/responses/Readiness" }
+        "503": { $ref: "#/components/responses/Readiness" }
+        default: { $ref: "#/components/responses/Problem" }
+  /metrics:
+    get:
+      operationId: metrics
+      summary: This node's metrics
+      security: [token: [monitor]]
+      responses:
+        "200":
+          description: Prometheus text.
+          content:
+            text/plain: { schema: { type: string } }
+        default: { $ref: "#/components/responses/Problem" }
+components:
+  securitySchemes:
+    token: { type: http, scheme: bearer }
+  headers:
+    replayed:
+      description: The idempotency key had been seen, so nothing more was revoked.
+      schema: { type: boolean }
+  parameters:
+    wait:
+      name: wait
+      in: query
+      description: How long to wait for completion, such as `500ms` or `5s`; at most `30s`.
+      schema: { type: string, pattern: "^[0-9]{1,6}(ms|s)$", default: 0s }
+    key:
+      name: Idempotency-Key
+      in: header
+      description: The same requester's same key gives the first answer again, and revokes nothing.
+      schema: { type: string, pattern: "^[!-~]{1,128}$" }
+    first: { name: first, in: query, required: true, schema: { $ref: "#/components/schemas/Id" } }
+    last: { name: last, in: query, required: true, schema: { $ref: "#/components/schemas/Id" } }
+    name: { name: name, in: path, required: true, schema: { type: string } }
+  responses:
+    Problem:
+      description: An RFC 9457 error.
+      headers:
+        Retry-After:
+          description: "`retry_after_millis`, rounded up to seconds."
+          schema: { type: integer }
+      content:
+        application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } }
+    Done:
+      description: It is done.
+      content:
+        application/json:
+          schema: { type: object, required: [done], properties: { done: { type: string } } }
+    Readiness:
+      description: The node's word on itself.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [node, state, leads]
+            properties:
+              node: { type: string }
+              state: { type: string, enum: [healthy, cannot-confirm] }
+              leads: { type: boolean }
+  schemas:
+    Id: { type: integer, format: int64, minimum: 1 }
+    Text:
+      description: 1 to 128 bytes of UTF-8, with no control character and no white space at either end.
+      type: string
+      minLength: 1
+      maxLength: 128
+    Grant:
+      type: object
+      additionalProperties: false
+      required: [patient, app, scope]
+      properties:
+        patient: { $ref: "#/components/schemas/Text" }
+        app: { $ref: "#/components/schemas/Text" }
+        scope: { $ref: "#/components/schemas/Text" }
+    Target:
+      oneOf:
+        - $ref: "#/components/schemas/Grant"
+        - title: Every grant of a patient
+          type: object
+          additionalProperties: false
+          required: [patient]
+          properties: { patient: { $ref: "#/components/schemas/Text" } }
+        - title: Every grant to an app
+          type: object
+          additionalProperties: false
+          required: [app]
+          properties: { app: { $ref: "#/components/schemas/Text" } }
+    GrantRequest:
+      type: object
+      additionalProperties: false
+      required: [patient, app, scope]
+      properties:
+        patient: { $ref: "#/components/schemas/Text" }
+        app: { $ref: "#/components/schemas/Text" }
+        scope: { $ref: "#/components/schemas/Text" }
+        epoch:
+          { type: integer, minimum: 0, default: 0, description: The epoch that the grant is expected to be in. }
+    GrantState:
+      type: object
+      required: [epoch]
+      properties:
+        epoch: { type: integer, description: How many revokes have covered it. }
+        ticket: { type: string, description: Absent unless it is granted in this epoch. }
+    Granted:
+      type: object
+      required: [granted, conflicts, tickets]
+      properties:
+        granted: { type: integer }
+        conflicts:
+          description: The items that named another epoch than the current one, counted from 0.
+          type: array
+          items:
+            type: object
+            required: [index, epoch]
+            properties: { index: { type: integer }, epoch: { type: integer } }
+        tickets:
+          description: One for each item, and null for a conflict. Empty with `tickets=false`.
+          type: array
+          items: { type: [string, "null"] }
+    Accepted:
+      type: object
+      required: [first, last, repeated]
+      properties:
+        first: { $ref: "#/components/schemas/Id" }
+        last: { $ref: "#/components/schemas/Id" }
+        repeated: { type: boolean }
+    Completion:
+      type: object
+      required: [first, last, complete]
+      properties:
+        first: { $ref: "#/components/schemas/Id" }
+        last: { $ref: "#/components/schemas/Id" }
+        complete: { type: boolean }
+    Summary:
+      type: object
+      required: [first, last, pending, unknown, last_stale, most_components, most_fenced]
+      properties:
+        first: { $ref: "#/components/schemas/Id" }
+        last: { $ref: "#/components/schemas/Id" }
+        pending: { type: integer }
+        unknown:
+          description: The receipts whose target had never been granted.
+          type: array
+          items: { $ref: "#/components/schemas/Id" }
+        last_stale: { type: string, format: date-time }
+        most_components: { type: integer }
+        most_fenced: { type: integer }
+    Moment:
+      description: True time lay between these two.
+      type: object
+      required: [earliest, latest]
+      properties:
+        earliest: { type: string, format: date-time }
+        latest: { type: string, format: date-time }
+    Cause: { type: string, enum: [barred, exited, released, lease_expired] }
+    Member:
+      type: object
+      required: [number, name, kind, owner, host, table, enforcement]
+      properties:
+        number: { type: integer }
+        name: { type: string }
+        kind: { type: string }
+        owner: { type: string }
+        host: { type: string }
+        table: { type: integer }
+        enforcement: { type: string }
+    Component:
+      type: object
+      required: [number, name, kind, owner, host, table, enforcement, outcome]
+      properties:
+        number: { type: integer }
+        name: { type: string }
+        kind: { type: string }
+        owner: { type: string }
+        host: { type: string }
+        table: { type: integer }
+        enforcement: { type: string }
+        outcome: { type: string, enum: [acknowledged, fenced, pending] }
+        cause: { $ref: "#/components/schemas/Cause" }
+    Receipt:
+      type: object
+      required:
+        [format, cluster, id, state, target, epoch, known, requester, requested, accepted, bound_millis,
+         last_stale, registry_version, counts, fenced, expired_hosts]
+      properties:
+        format: { type: integer, const: 1 }
+        cluster: { type: string }
+        id: { $ref: "#/components/schemas/Id" }
+        state: { type: string, enum: [pending, complete] }
+        target: { $ref: "#/components/schemas/Target" }
+        epoch: { type: integer }
+        known: { type: boolean, description: False if nothing that the target covers had ever been granted. }
+        requester: { type: string }
+        requested: { $ref: "#/components/schemas/Moment" }
+        accepted: { $ref: "#/components/schemas/Moment" }
+        bound_millis: { type: integer }
+        last_stale: { type: string, format: date-time, description: The latest moment stale work could have run. }
+        completed: { $ref: "#/components/schemas/Moment" }
+        registry_version: { type: integer }
+        counts:
+          type: object
+          required: [total, acknowledged, fenced, pending]
+          properties:
+            total: { type: integer }
+            acknowledged: { type: integer }
+            fenced: { type: integer }
+            pending: { type: integer }
+        fenced:
+          description: The components fenced one by one, up to 256.
+          type: array
+          items: { $ref: "#/components/schemas/Component" }
+        expired_hosts:
+          description: The hosts fenced as a whole, up to 256.
+          type: array
+          items:
+            type: object
+            required: [host, table, components]
+            properties: { host: { type: string }, table: { type: integer }, components: { type: integer } }
+        components: { type: array, items: { $ref: "#/components/schemas/Component" } }
+        proof: { type: object, description: What `fenceline verify` checks. }
+    Status:
+      type: object
+      required:
+        [cluster, node, term, lease_millis, bound_millis, position, open_receipts, grants, registry_version,
+         nodes, hosts]
+      properties:
+        cluster: { type: string }
+        node: { type: string, description: The node that answered. }
+        leader: { type: string }
+        term: { type: integer }
+        lease_millis: { type: integer }
+        bound_millis: { type: integer }
+        position: { type: integer, description: The latest receipt's id. }
+        open_receipts: { type: integer }
+        grants: { type: integer }
+        registry_version: { type: integer }
+        nodes:
+          type: array
+          items:
+            type: object
+            required: [name, address, reachable]
+            properties:
+              name: { type: string }
+              address: { type: string }
+              reachable: { type: boolean }
+              trouble: { type: string }
+        hosts: { type: array, items: { $ref: "#/components/schemas/Host" } }
+    Host:
+      type: object
+      required: [host, table, components, millis_since_renewal, lease_expired, reported_through, laggards]
+      properties:
+        host: { type: string }
+        table: { type: integer }
+        components: { type: integer }
+        millis_since_renewal: { type: integer }
+        lease_expired: { type: boolean }
+        reported_through: { type: integer }
+        trouble: { type: string }
+        laggards:
+          type: array
+          items:
+            type: object
+            required: [component, acknowledged_through, held]
+            properties:
+              component: { type: integer }
+              acknowledged_through: { type: integer }
+              cause: { $ref: "#/components/schemas/Cause" }
+              held:
+                description: The receipts that it holds open with an effect.
+                type: array
+                items: { $ref: "#/components/schemas/Id" }
+    Problem:
+      type: object
+      required: [type, title, status, detail]
+      properties:
+        type:
+          type: string
+          enum:
+            - urn:fenceline:problem:invalid
+            - urn:fenceline:problem:unauthenticated
+            - urn:fenceline:problem:forbidden
+            - urn:fenceline:problem:not-found
+            - urn:fenceline:problem:method-not-allowed
+            - urn:fenceline:problem:too-slow
+            - urn:fenceline:problem:epoch-mismatch
+            - urn:fenceline:problem:not-done
+            - urn:fenceline:problem:too-large
+            - urn:fenceline:problem:key-reused
+            - urn:fenceline:problem:overloaded
+            - urn:fenceline:problem:internal
+            - urn:fenceline:problem:unavailable
+        title: { type: string }
+        status: { type: integer }
+        detail: { type: string }
+        retry_after_millis: { type: integer, description: Present if the same request may succeed later. }
+        epoch: { type: integer, description: "For an epoch mismatch, the current epoch." }

@@ -5,14 +5,13 @@ import static io.fenceline.client.Problem.Kind.UNAUTHENTICATED;
 import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
 import static java.util.stream.Collectors.joining;
 
+import io.fenceline.log.LogNode;
 import io.fenceline.log.Service;
 import java.util.Collections;
 import org.jspecify.annotations.Nullable;
 
 /** Decides who may use an endpoint. */
 record Access(Tokens tokens, Service service) {
-  /** The replicated setting {@code withdrawn/ID} marks a withdrawn token or credential. */
-  static final String WITHDRAWN = "withdrawn/";
 
   static final int UNAVAILABLE_RETRY_MILLIS = 20;
   private static final String BEARER = "Bearer ";
@@ -27,7 +26,7 @@ record Access(Tokens tokens, Service service) {
       throw UNAUTHENTICATED.because("send a token in the header 'Authorization: Bearer TOKEN'");
     }
     Token token = tokens.check(authorization.substring(BEARER.length()));
-    if (service.settings().containsKey(WITHDRAWN + token.id())) {
+    if (service.settings().containsKey(LogNode.WITHDRAWN + token.id())) {
       throw UNAUTHENTICATED.because("the " + token + " has been withdrawn");
     }
     if (Collections.disjoint(token.roles(), endpoint.roles())) {

@@ -3,7 +3,10 @@ package io.fenceline.api;
 import static io.fenceline.client.Problem.Kind.INVALID;
 import static io.fenceline.client.Problem.Kind.NOT_DONE;
 
+import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
+import io.fenceline.client.Archive;
+import io.fenceline.log.LogNode;
 import io.fenceline.protocol.Addresses;
 import io.fenceline.protocol.Identity;
 import io.fenceline.protocol.pb.Request;
@@ -16,8 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Withdrawals, membership and compaction. Each is logged with who asked for it. */
-record AdminEndpoints(Submitter log) {
+/** Withdrawals, membership, the archive and compaction. Each is logged with who asked for it. */
+record AdminEndpoints(Submitter log, Receipts receipts) {
   private static final Logger LOG = LoggerFactory.getLogger(AdminEndpoints.class);
 
   List<Endpoint> all() {
@@ -27,6 +30,8 @@ record AdminEndpoints(Submitter log) {
         Endpoint.of("GET /v1/withdrawals", roles, Traffic.ADMIN, this::withdrawals),
         Endpoint.of("PUT /v1/nodes/{name}", roles, Traffic.ADMIN, this::addNode),
         Endpoint.of("DELETE /v1/nodes/{name}", roles, Traffic.ADMIN, this::removeNode),
+        Endpoint.of("PUT /v1/archive", roles, Traffic.ADMIN, this::setArchive),
+        Endpoint.of("GET /v1/archive", roles, Traffic.ADMIN, this::archive),
         Endpoint.of("POST /v1/compactions", roles, Traffic.ADMIN, this::compact));
   }
 
@@ -36,21 +41,42 @@ record AdminEndpoints(Submitter log) {
     if (!id.matches("[0-9a-f]{16}|[0-9a-f]{24}")) {
       throw INVALID.because("a token's id is 16 lower-case hex digits, and a credential's is 24");
     }
-    SettingRequest.Builder setting =
-        SettingRequest.newBuilder().setKey(Access.WITHDRAWN + id).setValue(call.token().name());
-    return log.submit(call, Request.newBuilder().setSetting(setting))
-        .map(_ -> done(call, "withdrew " + id));
+    return set(call, LogNode.WITHDRAWN + id, call.token().name(), "withdrew " + id);
+  }
+
+  private Future<Reply> setArchive(Call call) {
+    return call.body()
+        .map(body -> RequestReader.texts(body, "directories"))
+        .compose(directories -> {
+          if (!directories.stream().allMatch(path -> path.matches("/[^,\\p{Cntrl}]*"))) {
+            throw INVALID.because("each directory must be an absolute path with no comma");
+          }
+          String value = String.join(",", directories);
+          return set(call, LogNode.ARCHIVE, value, "set the archive to " + directories);
+        });
+  }
+
+  private Future<Reply> archive(Call call) {
+    return receipts
+        .upToDate(call)
+        .map(_ -> log.service().settings().getOrDefault(LogNode.ARCHIVE, ""))
+        .map(Splitter.on(',').omitEmptyStrings()::splitToList)
+        .map(paths -> Reply.json(new Archive(paths, receipts.history().archiveTrouble())));
+  }
+
+  private Future<Reply> set(Call call, String key, String value, String what) {
+    SettingRequest.Builder setting = SettingRequest.newBuilder().setKey(key).setValue(value);
+    return log.submit(call, Request.newBuilder().setSetting(setting)).map(_ -> done(call, what));
   }
 
   private Future<Reply> withdrawals(Call call) {
-    return log.submit(call, Submitter.sync())
-        .map(_ -> Reply.json(Map.of("withdrawn", withdrawnIds())));
+    return receipts.upToDate(call).map(_ -> Reply.json(Map.of("withdrawn", withdrawnIds())));
   }
 
   private List<String> withdrawnIds() {
     return log.service().settings().keySet().stream()
-        .filter(key -> key.startsWith(Access.WITHDRAWN))
-        .map(key -> key.substring(Access.WITHDRAWN.length()))
+        .filter(key -> key.startsWith(LogNode.WITHDRAWN))
+        .map(key -> key.substring(LogNode.WITHDRAWN.length()))
         .sorted()
         .toList();
   }

@@ -12,6 +12,7 @@ import com.google.common.base.Throwables;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.Problem;
 import io.fenceline.client.Wire;
+import io.fenceline.history.HistoryException;
 import io.netty.handler.codec.TooLongFrameException;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
@@ -120,7 +121,15 @@ final class Dispatcher {
         failure instanceof CompletionException && failure.getCause() != null
             ? failure.getCause()
             : failure;
-    Problem problem = (cause instanceof FencelineException e ? e : bug(label, cause)).problem();
+    Problem problem =
+        switch (cause) {
+          case FencelineException refusal -> refusal.problem();
+          case HistoryException damage ->
+              INTERNAL
+                  .because("this node cannot read its history: " + damage.getMessage())
+                  .problem();
+          default -> bug(label, cause).problem();
+        };
     HttpServerResponse response = request.response();
     if (!response.headWritten() && problem.retryAfterMillis() != null) {
       response.putHeader("retry-after", "" + Math.ceilDiv(problem.retryAfterMillis(), 1_000));

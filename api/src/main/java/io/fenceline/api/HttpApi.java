@@ -49,7 +49,7 @@ final class HttpApi implements AutoCloseable {
       History history,
       PrometheusMeterRegistry registry) {
     Admission admission = new Admission();
-    ApiMeters meters = new ApiMeters(registry, service, admission);
+    ApiMeters meters = new ApiMeters(registry, service, history, admission);
     Submitter log = new Submitter(service);
     Receipts receipts = new Receipts(log, history, pool("receipts", 2));
     Executor queries = pool("queries", 2);
@@ -60,7 +60,7 @@ final class HttpApi implements AutoCloseable {
                 new GrantEndpoints(log, pool("grant-batches", Math.clamp(CORES / 2, 1, 4))).all(),
                 new ReceiptEndpoints(receipts, keys.signer(), queries).all(),
                 new AuditEndpoints(receipts, keys, queries).all(),
-                new AdminEndpoints(log).all(),
+                new AdminEndpoints(log, receipts).all(),
                 StaticFiles.all())
             .flatMap(List::stream)
             .toList();

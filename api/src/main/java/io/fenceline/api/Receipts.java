@@ -6,6 +6,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fenceline.history.History;
 import io.fenceline.protocol.pb.Progress;
+import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.SyncRequest;
 import io.fenceline.receipt.Receipt;
 import io.vertx.core.Future;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +19,8 @@ record Receipts(Submitter log, History history, Executor workers) {
 
   /** Completes once the history holds all that was committed before now. */
   Future<Void> upToDate(Call call) {
-    return log.submit(call, Submitter.sync()).compose(answer -> held(call, answer.getEvent()));
+    Request.Builder sync = Request.newBuilder().setSync(SyncRequest.getDefaultInstance());
+    return log.submit(call, sync).compose(answer -> held(call, answer.getEvent()));
   }
 
   Future<Void> held(Call call, long event) {
@@ -40,8 +43,7 @@ record Receipts(Submitter log, History history, Executor workers) {
   /** Waits for {@code completion}, and tells whether it came in time. */
   static Future<Boolean> within(Call call, int waitMillis, CompletableFuture<Void> completion) {
     if (completion.isDone() || waitMillis == 0) {
-      return Future.succeededFuture(
-          completion.state() == java.util.concurrent.Future.State.SUCCESS);
+      return Future.succeededFuture(completion.isDone() && !completion.isCompletedExceptionally());
     }
     return call.await(completion).timeout(waitMillis, MILLISECONDS).map(true).otherwise(false);
   }

@@ -62,7 +62,16 @@ final class RequestReader {
 
   /** Reads a body that is an object with one list of items. */
   static List<GrantItem> batch(byte[] body, String list, Shape shape) {
-    return whole(body, reader -> reader.items(list, shape));
+    List<GrantItem> items = whole(body, reader -> reader.list(list, _ -> reader.item(shape)));
+    if (items.isEmpty()) {
+      throw INVALID.because("'" + list + "' is empty");
+    }
+    return items;
+  }
+
+  /** Reads a body that is an object with one list of texts, which may be empty. */
+  static List<String> texts(byte[] body, String list) {
+    return whole(body, reader -> reader.list(list, _ -> reader.currentText(list)));
   }
 
   /** Reads a flat object of texts and whole numbers, all optional, as texts. */
@@ -96,33 +105,31 @@ final class RequestReader {
     }
   }
 
-  private List<GrantItem> items(String name, Shape shape) throws IOException {
+  private <T> List<T> list(String name, Reading<T> element) throws IOException {
     String first = parser.nextFieldName();
     if (!name.equals(first)) {
       throw first == null ? invalid("'" + name + "' is missing") : unknown(first, List.of(name));
     }
     expect(parser.nextToken(), START_ARRAY, "'" + name + "' must be a list");
-    List<GrantItem> items = new ArrayList<>();
+    List<T> items = new ArrayList<>();
     list = name;
-    for (JsonToken token; (token = parser.nextToken()) != END_ARRAY; index++) {
+    for (; parser.nextToken() != END_ARRAY; index++) {
       if (index == Wire.MAX_BATCH) {
         throw TOO_LARGE.because("a batch holds at most " + Wire.MAX_BATCH + " items");
       }
-      expect(token, START_OBJECT, "an item must be an object");
-      items.add(item(shape));
+      items.add(element.read(this));
     }
     list = "";
     String second = parser.nextFieldName();
     if (second != null) {
       throw name.equals(second) ? twice(name) : unknown(second, List.of(name));
     }
-    if (items.isEmpty()) {
-      throw invalid("'" + name + "' is empty");
-    }
+
     return items;
   }
 
   private GrantItem item(Shape shape) throws IOException {
+    expect(parser.currentToken(), START_OBJECT, "an item must be an object");
     List<String> names = shape == Shape.GRANT_WITH_EPOCH ? GRANT_FIELDS : TARGET_FIELDS;
     Target.Builder target = Target.newBuilder();
     int epoch = 0;

@@ -1,32 +1,94 @@
 package io.fenceline.api;
 
 import io.fenceline.base.Clock;
+import io.fenceline.log.LogNode;
+import io.fenceline.log.LogOptions;
 import io.fenceline.log.Service;
+import io.fenceline.raft.RaftOptions;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 
-/** A running log node with its API. Signatures only; the log node follows. */
+/** A running log node with its API. */
 public final class Server implements AutoCloseable {
-  private Server() {}
+  private final LogNode node;
+  private final HttpApi api;
+  private final CompletableFuture<Void> stopped;
+  private final AtomicBoolean closed = new AtomicBoolean();
 
+  private Server(LogNode node, HttpApi api, CompletableFuture<Void> stopped) {
+    this.node = node;
+    this.api = api;
+    this.stopped = stopped;
+  }
+
+  /** Returns once it listens. It is ready when it has caught up with a majority. */
   public static Server start(ServerConfig config) throws IOException {
     return start(config, Clock.system(), () -> {});
   }
 
+  /**
+   * Starts a node whose clock or disk misbehaves, for tests.
+   *
+   * @param beforeSync runs before each sync of the log
+   */
   public static Server start(ServerConfig config, Clock clock, Runnable beforeSync)
       throws IOException {
-    throw new UnsupportedOperationException();
+    NodeKeys keys = NodeKeys.read(config.keys());
+    if (!keys.credential().name().equals(config.name())) {
+      throw new IOException(
+          "%s holds the keys of %s, not of %s"
+              .formatted(config.keys(), keys.credential().name(), config.name()));
+    }
+    RaftOptions.Builder raft =
+        RaftOptions.builder(config.data().resolve("raft"), config.members(), keys.credential())
+            .bindAddress(config.peerListen())
+            .routes(config.routes())
+            .joining(config.joining())
+            .clock(clock)
+            .beforeSync(beforeSync);
+    PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    CompletableFuture<Void> stopped = new CompletableFuture<>();
+    LogNode node =
+        LogNode.start(
+            new LogOptions(
+                config.data().resolve("state"),
+                raft,
+                config.agentListen(),
+                config.lease(),
+                meters,
+                stopped::completeExceptionally));
+    try {
+      return new Server(node, HttpApi.start(config, keys, node, node.history(), meters), stopped);
+    } catch (IOException | RuntimeException e) {
+      node.close();
+      throw e;
+    }
   }
 
   public Service service() {
-    throw new UnsupportedOperationException();
+    return node;
   }
 
-  /** Completes when the server has been closed, and fails if the node stops by itself. */
+  /**
+   * Completes when the server has been closed, and fails if the node stops by itself. Its owner
+   * should then close it, from a thread of its own.
+   */
   public CompletableFuture<Void> stopped() {
-    throw new UnsupportedOperationException();
+    return stopped.copy();
   }
 
+  /** Stops the API first, so that clients turn to other nodes at once. */
   @Override
-  public void close() {}
+  public void close() {
+    if (!closed.getAndSet(true)) {
+      try (node) {
+        api.close();
+      } finally {
+        stopped.complete(null);
+      }
+    }
+  }
 }

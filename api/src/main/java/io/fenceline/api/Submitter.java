@@ -10,7 +10,6 @@ import io.fenceline.log.Service;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Request;
-import io.fenceline.protocol.pb.SyncRequest;
 import io.vertx.core.Future;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -20,11 +19,6 @@ import java.util.function.Supplier;
 record Submitter(Service service) {
   private static final int OVERLOADED_RETRY_MILLIS = 50;
 
-  /** Changes nothing. Its answer tells how much history there was when it was asked. */
-  static Request.Builder sync() {
-    return Request.newBuilder().setSync(SyncRequest.getDefaultInstance());
-  }
-
   Future<Answer> submit(Call call, Request.Builder request) {
     return checked(call.await(service.submit(request.build())));
   }
@@ -33,8 +27,8 @@ record Submitter(Service service) {
   Future<Answer> submit(Call call, Executor workers, Supplier<Request.Builder> request) {
     return checked(
         call.await(
-            CompletableFuture.supplyAsync(() -> service.submit(request.get().build()), workers)
-                .thenCompose(answer -> answer)));
+            CompletableFuture.completedFuture(request)
+                .thenComposeAsync(made -> service.submit(made.get().build()), workers)));
   }
 
   private static Future<Answer> checked(Future<Answer> answered) {

@@ -393,6 +393,43 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Done" }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/archive:
+    put:
+      operationId: setArchive
+      summary: Set the directories that old history moves to
+      security: [token: [admin]]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [directories]
+              properties:
+                directories:
+                  description: Absolute paths, the same on every node. With none, nodes keep all history.
+                  type: array
+                  items: { type: string, pattern: "^/[^,]*$" }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Problem" }
+    get:
+      operationId: archive
+      summary: The archive's directories, and this node's trouble with them
+      security: [token: [admin]]
+      responses:
+        "200":
+          description: The archive.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [directories, trouble]
+                properties:
+                  directories: { type: array, items: { type: string } }
+                  trouble: { type: array, items: { type: string } }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/compactions:
     post:
       operationId: compact

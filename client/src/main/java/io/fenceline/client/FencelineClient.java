@@ -212,6 +212,16 @@ public final class FencelineClient implements AutoCloseable {
     return act(Exchange.of(HttpMethod.DELETE, "/v1/nodes/" + segment(name)), Route.HEALTHY);
   }
 
+  /** Sets the directories, the same on every node, that old history moves to. */
+  public CompletableFuture<Void> setArchive(List<String> directories) {
+    byte[] body = Wire.encode(Map.of("directories", directories));
+    return act(Exchange.put("/v1/archive", body), Route.HEALTHY);
+  }
+
+  public CompletableFuture<Archive> archive() {
+    return quick(query(Exchange.get("/v1/archive"), Archive.class));
+  }
+
   /** Has the node with this name or API address take a snapshot and drop what that covers. */
   public CompletableFuture<Void> compact(String node) {
     return act(Exchange.of(HttpMethod.POST, "/v1/compactions"), new Route.Only(node));

@@ -1,5 +1,6 @@
 package io.fenceline.api;
 
+import com.google.common.base.Utf8;
 import static com.fasterxml.jackson.core.JsonToken.END_ARRAY;
 import static com.fasterxml.jackson.core.JsonToken.START_ARRAY;
 import static com.fasterxml.jackson.core.JsonToken.START_OBJECT;
@@ -48,7 +49,7 @@ final class RequestReader {
   }
 
   private final JsonParser parser;
-  private String list = "";
+  private boolean inList;
   private int index;
 
   private RequestReader(JsonParser parser) {
@@ -85,6 +86,10 @@ final class RequestReader {
   }
 
   private static <T> T whole(byte[] body, Reading<T> reading) {
+    // Jackson would read overlong forms, and so see other text than every other reader does.
+    if (!Utf8.isWellFormed(body)) {
+      throw INVALID.because("the body is not valid UTF-8");
+    }
     try (JsonParser parser = JSON.createParser(body)) {
       RequestReader reader = new RequestReader(parser);
       try {
@@ -96,12 +101,12 @@ final class RequestReader {
         return value;
       } catch (IOException _) {
         throw reader.invalid(
-            "the body is not valid UTF-8 JSON at line %d, column %d"
+            "the body is not valid JSON at line %d, column %d"
                 .formatted(
                     parser.currentLocation().getLineNr(), parser.currentLocation().getColumnNr()));
       }
     } catch (IOException _) {
-      throw INVALID.because("the body is not valid UTF-8 JSON");
+      throw INVALID.because("the body is not valid JSON");
     }
   }
 
@@ -112,14 +117,14 @@ final class RequestReader {
     }
     expect(parser.nextToken(), START_ARRAY, "'" + name + "' must be a list");
     List<T> items = new ArrayList<>();
-    list = name;
+    inList = true;
     for (; parser.nextToken() != END_ARRAY; index++) {
       if (index == Wire.MAX_BATCH) {
         throw TOO_LARGE.because("a batch holds at most " + Wire.MAX_BATCH + " items");
       }
       items.add(element.read(this));
     }
-    list = "";
+    inList = false;
     String second = parser.nextFieldName();
     if (second != null) {
       throw name.equals(second) ? twice(name) : unknown(second, List.of(name));
@@ -236,6 +241,6 @@ final class RequestReader {
   }
 
   private FencelineException invalid(String why) {
-    return INVALID.because(list.isEmpty() ? why : list + "[" + index + "]: " + why);
+    return INVALID.because(!inList ? why : "item " + (index + 1) + ": " + why);
   }
 }

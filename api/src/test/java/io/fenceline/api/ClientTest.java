@@ -1,0 +1,156 @@
+package io.fenceline.api;
+
+import static io.fenceline.client.FencelineClient.await;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.api.HeldService.Held;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Profile;
+import io.fenceline.client.Revocation;
+import io.fenceline.client.Targets;
+import io.fenceline.protocol.Credential;
+import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.Rejection;
+import io.fenceline.receipt.Receipt;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The client's choices, against nodes whose every answer the test controls. */
+@Timeout(60)
+class ClientTest {
+  private Cluster cluster;
+  private HeldNode first;
+  private HeldNode second;
+  private Profile profile;
+
+  @BeforeEach
+  void start(@TempDir Path directory) throws IOException {
+    cluster = new Cluster(directory, 3);
+    first = cluster.closing(HeldNode.start(cluster.files.config("n1")));
+    second = cluster.closing(HeldNode.start(cluster.files.config("n2")));
+    first.service().leads = true;
+    second.service().inTouch = false;
+    profile = cluster.files.profile();
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void aRevokeFollowsTheLeadWithItsKeyWhileTheOldLeaderStillClaimsIt() throws Exception {
+    Revocation<Receipt> revocation = cluster.client(profile).revoke(Targets.patient("p"));
+    Held original = first.service().held.take();
+
+    second.service().leads = true;
+    second.service().inTouch = true;
+    Held moved = second.service().held.take();
+    moved.answer().complete(accepted(1));
+    second.applyRevokes(1);
+    second.applySeal(1);
+
+    assertThat(moved.request()).isEqualTo(original.request());
+    assertThat(moved.request().getRevoke().getIdempotencyKey()).isEqualTo(revocation.idempotencyKey());
+    assertThat(revocation.await().id()).isOne();
+  }
+
+  @Test
+  void onceAcceptedOnlyTheWaitMoves() throws Exception {
+    second.applyRevokes(1);
+    second.applySeal(1);
+    Revocation<Receipt> revocation = cluster.client(profile).revoke(Targets.patient("p"));
+    first.service().held.take().answer().complete(accepted(1));
+    await(revocation.accepted());
+
+    first.service().inTouch = false;
+    second.service().inTouch = true;
+
+    assertThat(revocation.await().isComplete()).isTrue();
+    assertThat(second.service().held).isEmpty();
+  }
+
+  @Test
+  void aSlowAnswerIsNotAskedForTwiceAndARetryHintIsHonoured() throws Exception {
+    Revocation<Receipt> revocation = cluster.client(profile).revoke(Targets.patient("p"));
+    Held slow = first.service().held.take();
+    assertThat(first.service().held.poll(700, MILLISECONDS)).isNull();
+
+    long refusedNanos = System.nanoTime();
+    Rejection.Builder overloaded = Rejection.newBuilder().setKind(Rejection.Kind.KIND_OVERLOADED);
+    slow.answer().complete(Answer.newBuilder().setRejection(overloaded).build());
+    first.service().held.take().answer().complete(accepted(1));
+
+    assertThat(Duration.ofNanos(System.nanoTime() - refusedNanos)).isGreaterThan(Duration.ofMillis(50));
+    assertThat(await(revocation.accepted()).first()).isOne();
+  }
+
+  @Test
+  void tenThousandWaitsAreOpenAtOnce() throws Exception {
+    int count = 10_000;
+    FencelineClient client = cluster.client(profile);
+    List<Revocation<Receipt>> revocations = new ArrayList<>();
+    for (int id = 1; id <= count; id++) {
+      revocations.add(client.revoke(Targets.patient("p")));
+    }
+    for (int id = 1; id <= count; id++) {
+      first.service().held.take().answer().complete(accepted(id));
+    }
+    revocations.forEach(revocation -> await(revocation.accepted()));
+    assertThat(revocations).noneMatch(revocation -> revocation.complete().isDone());
+
+    first.applyRevokes(count);
+    first.applySeal(count);
+
+    assertThat(revocations.stream().map(revocation -> revocation.await().id()).distinct()).hasSize(count);
+  }
+
+  @Test
+  void givingUpSaysWhatEachNodeDidAndHowToResume() throws Exception {
+    FencelineClient client = cluster.client(profile.withPatience(Duration.ofSeconds(3)));
+
+    assertThatThrownBy(client.revoke(Targets.patient("p"), "my-key")::await)
+        .hasMessageContainingAll("healthy", "cannot-confirm", "refused", "may or may not", "my-key");
+  }
+
+  @Test
+  void closingFailsOpenAndLaterCalls() throws Exception {
+    FencelineClient client = FencelineClient.open(profile);
+    Revocation<Receipt> open = client.revoke(Targets.patient("p"));
+
+    client.close();
+
+    assertThatThrownBy(open::await).hasMessageContaining("closed");
+    assertThatThrownBy(() -> await(client.status())).hasMessageContaining("closed");
+  }
+
+  @Test
+  void aHostsCredentialCannotPoseAsALogNode() throws Exception {
+    ServerConfig third = cluster.files.config("n3");
+    cluster.files.issueHost("h1");
+    for (String file : List.of(Credential.KEY_FILE, Credential.CERTIFICATE_FILE)) {
+      Files.copy(cluster.files.hostDirectory("h1").resolve(file), third.keys().resolve(file), REPLACE_EXISTING);
+    }
+    HeldNode impostor = cluster.closing(HeldNode.start(third));
+    Profile misled = profile.withNodes(List.of(third.apiListen())).withPatience(Duration.ofSeconds(3));
+
+    assertThatThrownBy(cluster.client(misled).revoke(Targets.patient("p"))::await).hasMessageContaining("SSL");
+    assertThat(impostor.service().held).isEmpty();
+  }
+
+  private static Answer accepted(long id) {
+    return Answer.newBuilder().setFirstPosition(id).setEvent(2).build();
+  }
+}

@@ -1,0 +1,131 @@
+package io.fenceline.api;
+
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.io.Closer;
+import io.fenceline.agent.Agent;
+import io.fenceline.agent.AgentOptions;
+import io.fenceline.base.LeaseTerms;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Profile;
+import io.fenceline.guard.Enforcement;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.GuardOptions;
+import io.fenceline.protocol.Addresses;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+
+/** Real log nodes, agents and guards on loopback, in this JVM. */
+final class Cluster implements AutoCloseable {
+  static final Duration START = Duration.ofSeconds(60);
+
+  /** Below the ephemeral range, so that no outgoing connection takes a port before its node does. */
+  private static final AtomicInteger PORT =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(10_000, 30_000));
+
+  final ClusterFiles files;
+  final Map<String, Server> servers = new LinkedHashMap<>();
+  private final Closer parts = Closer.create();
+
+  /** Makes the files, and starts nothing. */
+  Cluster(Path directory, int nodes) throws IOException {
+    List<ClusterFiles.Node> founders =
+        IntStream.rangeClosed(1, nodes).mapToObj(i -> node("n" + i)).toList();
+    files = ClusterFiles.create(directory, founders, LeaseTerms.DEFAULT);
+  }
+
+  static Cluster start(Path directory, int nodes) throws IOException {
+    Cluster cluster = new Cluster(directory, nodes);
+    for (ServerConfig config : cluster.files.configs()) {
+      cluster.start(config);
+    }
+    await()
+        .atMost(START)
+        .until(() -> cluster.servers.values().stream().allMatch(s -> s.service().inTouch()));
+    return cluster;
+  }
+
+  static ClusterFiles.Node node(String name) {
+    return new ClusterFiles.Node(name, freeAddress(), freeAddress(), freeAddress());
+  }
+
+  static String freeAddress() {
+    while (true) {
+      try (var free = new ServerSocket(PORT.incrementAndGet(), 1, InetAddress.getLoopbackAddress())) {
+        return "127.0.0.1:" + free.getLocalPort();
+      } catch (IOException _) {
+        // Taken; try the next.
+      }
+    }
+  }
+
+  Server start(ServerConfig config) throws IOException {
+    Server server = Server.start(config);
+    servers.put(config.name(), closing(server));
+    return server;
+  }
+
+  String follower() {
+    return servers.keySet().stream().filter(n -> !servers.get(n).service().leads()).findFirst().orElseThrow();
+  }
+
+  Profile profile(String name, Role... roles) throws IOException {
+    return files.profile().withToken(files.issueToken(name, Set.of(roles)).text());
+  }
+
+  FencelineClient client(Profile profile) throws IOException {
+    return closing(FencelineClient.open(profile));
+  }
+
+  Agent startAgent(String host) throws IOException {
+    var logs = files.configs().stream().map(node -> Addresses.resolve(node.agentListen())).toList();
+    return closing(Agent.start(AgentOptions.of(table(host), logs, files.issueHost(host))));
+  }
+
+  /** Opens guards that arm no kill timer, since they share the test's process. */
+  List<Guard> openGuards(String host, String kind, String owner, List<String> names) throws Exception {
+    List<Guard> guards = new ArrayList<>();
+    for (String name : names) {
+      GuardOptions options = GuardOptions.of(table(host), name, kind, owner);
+      guards.add(closing(Guard.open(options.withEnforcement(Enforcement.RECEIVER))));
+    }
+    for (Guard guard : guards) {
+      if (!guard.awaitLease(START)) {
+        throw new IllegalStateException("a guard on " + host + " got no lease");
+      }
+    }
+    return guards;
+  }
+
+  <T extends AutoCloseable> T closing(T part) {
+    parts.register(
+        () -> {
+          try {
+            part.close();
+          } catch (Exception e) {
+            throw new IOException(e);
+          }
+        });
+    return part;
+  }
+
+  @Override
+  public void close() throws IOException {
+    parts.close();
+  }
+
+  private Path table(String host) {
+    return files.directory().resolve("run").resolve(host);
+  }
+}

@@ -1,0 +1,51 @@
+package io.fenceline.api;
+
+import com.google.protobuf.ByteString;
+import io.fenceline.history.History;
+import io.fenceline.protocol.pb.Event;
+import io.fenceline.protocol.pb.Founded;
+import io.fenceline.protocol.pb.Revoked;
+import io.fenceline.protocol.pb.RevokedItem;
+import io.fenceline.protocol.pb.Seal;
+import io.fenceline.protocol.pb.Sealed;
+import io.fenceline.protocol.pb.Target;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+
+/** The real API and history over a {@link HeldService}, so that a test decides what comes when. */
+record HeldNode(HeldService service, History history, HttpApi api) implements AutoCloseable {
+  /** The history starts with event 1. */
+  static HeldNode start(ServerConfig config) throws IOException {
+    HeldService service = new HeldService();
+    History history = History.open(config.data(), config.name(), Throwable::printStackTrace);
+    Founded.Builder founded =
+        Founded.newBuilder().setCluster(1).setLeaseMillis(3_500).setSecret(ByteString.copyFrom(new byte[32]));
+    history.append(List.of(Event.newBuilder().setNumber(1).setFounded(founded).build()));
+    var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    HttpApi api = HttpApi.start(config, NodeKeys.read(config.keys()), service, history, meters);
+    return new HeldNode(service, history, api);
+  }
+
+  /** Event 2: the revokes from 1 to {@code count}. */
+  void applyRevokes(int count) {
+    RevokedItem item = RevokedItem.newBuilder().setTarget(Target.newBuilder().setPatient("p")).setEpoch(1).build();
+    Revoked.Builder revoked =
+        Revoked.newBuilder().setFirst(1).setRequester("admin").addAllItems(Collections.nCopies(count, item));
+    history.append(List.of(Event.newBuilder().setNumber(2).setRevoked(revoked).build()));
+  }
+
+  /** Event 3: their seal. */
+  void applySeal(int count) {
+    Sealed.Builder sealed = Sealed.newBuilder().addSeals(Seal.newBuilder().setFirst(1).setLast(count));
+    history.append(List.of(Event.newBuilder().setNumber(3).setSealed(sealed).build()));
+  }
+
+  @Override
+  public void close() {
+    api.close();
+    history.close();
+  }
+}

@@ -1,0 +1,71 @@
+package io.fenceline.api;
+
+import io.fenceline.log.Service;
+import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.ClusterStatus;
+import io.fenceline.protocol.pb.Progress;
+import io.fenceline.protocol.pb.Request;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+
+/** A log that answers nothing until the test does. */
+final class HeldService implements Service {
+  record Held(Request request, CompletableFuture<Answer> answer) {}
+
+  final BlockingQueue<Held> held = new LinkedBlockingQueue<>();
+  volatile boolean inTouch = true;
+  volatile boolean leads;
+
+  @Override
+  public CompletableFuture<Answer> submit(Request request) {
+    Held call = new Held(request, new CompletableFuture<>());
+    held.add(call);
+    return call.answer();
+  }
+
+  @Override
+  public CompletableFuture<ClusterStatus> status() {
+    return CompletableFuture.completedFuture(ClusterStatus.getDefaultInstance());
+  }
+
+  @Override
+  public CompletableFuture<Progress> progress(long position) {
+    return noLeader();
+  }
+
+  @Override
+  public Map<String, String> settings() {
+    return Map.of();
+  }
+
+  @Override
+  public boolean inTouch() {
+    return inTouch;
+  }
+
+  @Override
+  public boolean leads() {
+    return leads;
+  }
+
+  @Override
+  public CompletableFuture<Void> compact() {
+    return noLeader();
+  }
+
+  @Override
+  public CompletableFuture<Void> addNode(String node, String address) {
+    return noLeader();
+  }
+
+  @Override
+  public CompletableFuture<Void> removeNode(String node) {
+    return noLeader();
+  }
+
+  private static <T> CompletableFuture<T> noLeader() {
+    return CompletableFuture.failedFuture(new IllegalStateException("no leader"));
+  }
+}

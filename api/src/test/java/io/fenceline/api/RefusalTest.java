@@ -1,0 +1,246 @@
+package io.fenceline.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.encoder.JsonEncoder;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Problem;
+import io.fenceline.client.Targets;
+import io.fenceline.protocol.pb.Answer;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.http.HttpClient;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.LoggerFactory;
+
+/** What a node turns away, and what it does while it lags or is overloaded. */
+@Timeout(60)
+class RefusalTest {
+  private static final String GRANT = "{'patient':'p','app':'a','scope':'s'}";
+
+  private Cluster cluster;
+  private HeldNode node;
+  private Http http;
+
+  @BeforeEach
+  void start(@TempDir Path directory) throws Exception {
+    cluster = new Cluster(directory, 1);
+    node = cluster.closing(HeldNode.start(cluster.files.config("n1")));
+    http = Http.to(cluster.files, "n1", HttpClient.Version.HTTP_2);
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void theDocumentListsExactlyTheEndpointsWithTheirRolesAndParameters() {
+    List<Endpoint> served =
+        node.api().endpoints().stream()
+            .filter(each -> StaticFiles.all().stream().noneMatch(file -> file.path().equals(each.path())))
+            .toList();
+
+    assertThat(served)
+        .map(each -> List.of(each.label(), each.roles(), Set.copyOf(each.parameters())))
+        .containsExactlyInAnyOrderElementsOf(
+            Contract.operations().stream()
+                .map(each -> List.of(each.label(), rolesOf(each), parametersOf(each)))
+                .toList());
+    assertThat(Contract.DOCUMENT.at("/components/schemas/Problem/properties/type/enum"))
+        .map(type -> type.asText())
+        .isEqualTo(Arrays.stream(Problem.Kind.values()).map(Problem.Kind::type).toList());
+  }
+
+  @Test
+  void everyGuardedOperationRefusesNoTokenAndAllOtherRoles() throws Exception {
+    for (Contract.Operation operation : Contract.operations()) {
+      Set<Role> others = EnumSet.allOf(Role.class);
+      others.removeAll(rolesOf(operation));
+      String uri = operation.path().replaceAll("\\{\\w+}", "1");
+      if (!rolesOf(operation).isEmpty()) {
+        assertThat(http.as("").send(operation.method(), uri, "").status()).as(uri).isEqualTo(401);
+      }
+      if (!rolesOf(operation).isEmpty() && !others.isEmpty()) {
+        Http wrong = http.as(cluster.files.issueToken("wrong", others).text());
+        assertThat(wrong.send(operation.method(), uri, "").status()).as(uri).isEqualTo(403);
+      }
+    }
+    assertThat(node.service().held).isEmpty();
+  }
+
+  @Test
+  void aBadRequestIsToldTheCauseAndNeverReachesTheLog() {
+    assertThat(http.post("/v1/revokes", "{'patient':'p','ap':'a'}").detail()).contains("unknown field 'ap'");
+    assertThat(http.post("/v1/revokes?wiat=1s", GRANT).detail()).contains("unknown parameter 'wiat'");
+    assertThat(http.post("/v1/revokes?wait=1h", GRANT).detail()).contains("'wait' must be like");
+    assertThat(http.post("/v1/revokes", GRANT, "idempotency-key", "a b").detail()).contains("1 to 128");
+    assertThat(http.post("/v1/searches", "{'from':'today'}").detail()).contains("RFC 3339");
+    assertThat(http.post("/v1/searches", "{'scope':'s'}").detail()).contains("needs a patient");
+    assertThat(http.get("/v1/receipts/0").detail()).contains("whole number from 1");
+    assertThat(http.send("PUT", "/v1/withdrawals/abc", "").detail()).contains("hex digits");
+    assertThat(http.send("PUT", "/v1/nodes/n9", "{'address':'x'}").detail()).contains("host:port");
+    assertThat(http.send("PUT", "/v1/archive", "{'directories':['a']}").detail()).contains("absolute");
+    assertThat(http.get("/v1/revokes").header("allow")).isEqualTo("POST");
+    assertThat(http.get("/v2/status").status()).isEqualTo(404);
+    assertThat(http.post("/v1/revokes", " ".repeat(9_000) + GRANT).status()).isEqualTo(413);
+    assertThat(node.service().held).isEmpty();
+  }
+
+  @Test
+  void malformedOversizedAndSlowRequestsAreCutOff() throws Exception {
+    String head = "POST /v1/revokes HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer " + http.token() + "\r\n";
+    try (Socket garbage = sent("no request at all\r\n\r\n");
+        Socket badQuery = sent("GET /readyz?%zz HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n");
+        Socket longHeader = sent(head + "X: " + "x".repeat(20_000) + "\r\n\r\n");
+        Socket declared = sent(head + "Content-Length: 99999999999\r\n\r\n");
+        Socket chunked = sent(head + "Transfer-Encoding: chunked\r\n\r\n2328\r\n" + "x".repeat(9_000) + "\r\n");
+        Socket slowBody = sent(head + "Content-Length: 20\r\n\r\n{");
+        Socket slowHead = sent(head)) {
+      assertThat(http.get("/readyz").status()).isEqualTo(200);
+      assertThat(untilClosed(garbage)).contains(" 400 ", "not valid HTTP");
+      assertThat(untilClosed(badQuery)).contains(" 400 ", "percent-encoded");
+      assertThat(untilClosed(longHeader)).contains(" 413 ", "too long");
+      assertThat(untilClosed(declared)).contains(" 413 ");
+      assertThat(untilClosed(chunked)).contains(" 413 ");
+      assertThat(untilClosed(slowBody)).contains(" 408 ");
+      assertThat(untilClosed(slowHead)).doesNotContain(" 200 ");
+    }
+    assertThat(http.get("/metrics").raw().body()).contains("fenceline_api_open_requests{kind=\"revoke\"} 0.0");
+  }
+
+  @Test
+  void queuingRevokesShutOutGrantsAndQueriesButNotRevokesOrStatus() throws Exception {
+    FencelineClient client = cluster.client(cluster.files.profile());
+    queueRevokes(client, 600);
+
+    for (Http.Response refused : List.of(http.post("/v1/grants", GRANT), http.post("/v1/searches", "{}"))) {
+      assertThat(refused.status()).isEqualTo(429);
+      assertThat(refused.header("retry-after")).isEqualTo("1");
+    }
+    assertThat(http.get("/v1/status").status()).isEqualTo(200);
+
+    queueRevokes(client, Traffic.REVOKE.maxOpen);
+    assertThat(http.post("/v1/revokes", GRANT).json().get("retry_after_millis").asInt()).isPositive();
+  }
+
+  @Test
+  void aLaggingNodeCatchesUpBeforeItAnswers() throws Exception {
+    List<CompletableFuture<Http.Response>> replies =
+        List.of(
+            http.sendAsync("GET", "/v1/receipts/1", ""),
+            http.sendAsync("POST", "/v1/searches", "{}"),
+            http.sendAsync("GET", "/v1/receipts/2", ""));
+    for (int i = 0; i < replies.size(); i++) {
+      answerSyncWithEvent(3);
+    }
+    assertThat(http.get("/readyz").status()).isEqualTo(200);
+    assertThat(replies).noneMatch(CompletableFuture::isDone);
+
+    node.applyRevokes(1);
+    node.applySeal(1);
+
+    assertThat(replies.get(0).join().json().get("state").asText()).isEqualTo("complete");
+    assertThat(replies.get(1).join().json().get("receipts")).hasSize(1);
+    assertThat(replies.get(2).join().status()).isEqualTo(404);
+  }
+
+  @Test
+  void aNodeThatCannotCatchUpSaysSoAndNotThatThereIsNoReceipt() throws Exception {
+    CompletableFuture<Http.Response> reply = http.sendAsync("GET", "/v1/receipts/1", "");
+    answerSyncWithEvent(3);
+
+    assertThat(reply.join().status()).isEqualTo(503);
+  }
+
+  @Test
+  void aNodeThatIsCutOffIsAliveButNotReadyAndShowsNoReceipt() {
+    node.applyRevokes(1);
+    node.applySeal(1);
+    node.service().inTouch = false;
+
+    assertThat(http.get("/healthz").status()).isEqualTo(200);
+    assertThat(http.get("/readyz").status()).isEqualTo(503);
+    assertThat(http.get("/readyz").json().get("state").asText()).isEqualTo("cannot-confirm");
+    assertThat(http.get("/v1/receipts/1").status()).isEqualTo(503);
+    assertThat(http.get("/v1/status").json().has("leader")).isFalse();
+    assertThat(http.get("/metrics").raw().body()).contains("fenceline_node_in_touch 0.0");
+  }
+
+  @Test
+  void anUnexpectedFailureIsLoggedWithoutItsMessage() throws Exception {
+    Logger logger = (Logger) LoggerFactory.getLogger(Dispatcher.class);
+    ListAppender<ILoggingEvent> logged = new ListAppender<>();
+    logged.start();
+    logger.addAppender(logged);
+    logger.setAdditive(false);
+    try {
+      CompletableFuture<Http.Response> reply = http.sendAsync("POST", "/v1/revokes", "{'patient':'secret'}");
+      node.service().held.take().answer().completeExceptionally(new IllegalStateException("secret"));
+
+      assertThat(reply.join().status()).isEqualTo(500);
+      assertThat(reply.join().raw().body()).doesNotContain("secret");
+      JsonEncoder json = new JsonEncoder();
+      assertThat(new String(json.encode(logged.list.getFirst()), UTF_8))
+          .contains("POST /v1/revokes", "IllegalStateException")
+          .doesNotContain("secret");
+    } finally {
+      logger.detachAppender(logged);
+      logger.setAdditive(true);
+    }
+  }
+
+  private void queueRevokes(FencelineClient client, int total) {
+    for (int i = node.service().held.size(); i < total; i++) {
+      client.revoke(Targets.patient("p"));
+    }
+    await().until(() -> node.service().held.size() == total);
+  }
+
+  private void answerSyncWithEvent(long event) throws InterruptedException {
+    HeldService.Held sync = node.service().held.take();
+    assertThat(sync.request().hasSync()).isTrue();
+    sync.answer().complete(Answer.newBuilder().setEvent(event).build());
+  }
+
+  private Socket sent(String bytes) throws IOException {
+    Socket socket = http.socket();
+    socket.getOutputStream().write(bytes.getBytes(UTF_8));
+    return socket;
+  }
+
+  private static String untilClosed(Socket socket) throws IOException {
+    return new String(socket.getInputStream().readAllBytes(), UTF_8);
+  }
+
+  private static Set<Role> rolesOf(Contract.Operation operation) {
+    return operation.spec().get("security").valueStream().map(one -> Role.parse(one.at("/token/0").asText())).collect(toSet());
+  }
+
+  private static Set<String> parametersOf(Contract.Operation operation) {
+    return operation
+        .spec()
+        .path("parameters")
+        .valueStream()
+        .map(Contract::resolve)
+        .filter(parameter -> parameter.get("in").asText().equals("query"))
+        .map(parameter -> parameter.get("name").asText())
+        .collect(toSet());
+  }
+}

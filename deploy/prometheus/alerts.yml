@@ -1,0 +1,62 @@
+# Alert rules for one cluster, whose log nodes are scraped as the job "fenceline".
+# docs/monitoring.md says what to do about each.
+groups:
+  - name: fenceline
+    rules:
+      - alert: FencelineReceiptOverdue
+        expr: (fenceline_receipts_oldest_open_seconds > 5) and on (instance) (fenceline_node_leads == 1)
+        labels: { severity: page }
+        annotations:
+          summary: A receipt has been open for over 5 s.
+      - alert: FencelineNoLeader
+        expr: max(fenceline_node_leads) == 0 or absent(fenceline_node_leads)
+        for: 10s
+        labels: { severity: page }
+        annotations:
+          summary: No log node leads, so the fleet's leases are running out.
+      - alert: FencelineKillAtDeadline
+        expr: sum(increase(fenceline_deadline_kills_total[10m])) > 0
+        labels: { severity: page }
+        annotations:
+          summary: A component was killed because an effect was still open at its deadline.
+      - alert: FencelineLeasesNearExpiry
+        expr: (max_over_time(fenceline_hosts_near_expiry[1m]) > 0) and on (instance) (fenceline_node_leads == 1)
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} hosts have gone more than half a lease without renewing."
+      - alert: FencelineHostFenced
+        expr: (fenceline_hosts_expired > 0) and on (instance) (fenceline_node_leads == 1)
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} hosts have no lease, and their components refuse all work."
+      - alert: FencelineHostClockOrTable
+        expr: (fenceline_hosts_in_trouble > 0) and on (instance) (fenceline_node_leads == 1)
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} agents report trouble, such as a drifting clock. The status names it."
+      - alert: FencelineNodeClockOrDisk
+        expr: max(fenceline_nodes_in_trouble) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: A log node has trouble, such as a drifting clock. The status names it.
+      - alert: FencelineNodeCannotConfirm
+        expr: fenceline_node_in_touch == 0 or up{job="fenceline"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is down, or out of touch with the majority."
+      - alert: FencelineRevokesRefused
+        expr: sum(rate(fenceline_api_requests_total{endpoint=~"POST /v1/revokes.*", status=~"429|5.."}[1m])) > 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: Revokes are being turned away.
+      - alert: FencelineArchiveTrouble
+        expr: fenceline_archive_troubles > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot write or read its archive."

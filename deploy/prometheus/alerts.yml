@@ -15,7 +15,7 @@ groups:
         annotations:
           summary: No log node leads, so the fleet's leases are running out.
       - alert: FencelineKillAtDeadline
-        expr: sum(increase(fenceline_deadline_kills_total[10m])) > 0
+        expr: max(delta(fenceline_hosts_deadline_kills[10m])) > 0
         labels: { severity: page }
         annotations:
           summary: A component was killed because an effect was still open at its deadline.

@@ -19,7 +19,10 @@ import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Withdrawals, membership, the archive and compaction. Each is logged with who asked for it. */
+/**
+ * Withdrawals, membership, the archive, backups and compaction. Each is logged with who asked for
+ * it.
+ */
 record AdminEndpoints(Submitter log, Receipts receipts) {
   private static final Logger LOG = LoggerFactory.getLogger(AdminEndpoints.class);
 
@@ -32,6 +35,7 @@ record AdminEndpoints(Submitter log, Receipts receipts) {
         Endpoint.of("DELETE /v1/nodes/{name}", roles, Traffic.ADMIN, this::removeNode),
         Endpoint.of("PUT /v1/archive", roles, Traffic.ADMIN, this::setArchive),
         Endpoint.of("GET /v1/archive", roles, Traffic.ADMIN, this::archive),
+        Endpoint.of("POST /v1/backups", roles, Traffic.ADMIN, this::backUp),
         Endpoint.of("POST /v1/compactions", roles, Traffic.ADMIN, this::compact));
   }
 
@@ -98,17 +102,30 @@ record AdminEndpoints(Submitter log, Receipts receipts) {
     return perform(call, log.service().compact(), "compacted");
   }
 
+  private Future<Reply> backUp(Call call) {
+    return attempt(call, log.service().backUp())
+        .onSuccess(directory -> note(call, "backed up to " + directory))
+        .map(directory -> Reply.json(Map.of("directory", directory.toString())));
+  }
+
   private static Future<Reply> perform(Call call, CompletableFuture<Void> work, String what) {
+    return attempt(call, work).map(_ -> done(call, what));
+  }
+
+  private static <T> Future<T> attempt(Call call, CompletableFuture<T> work) {
     return call.await(work)
-        .map(_ -> done(call, what))
         .recover(cause ->
             Future.failedFuture(
                 NOT_DONE.because(String.valueOf(Throwables.getRootCause(cause).getMessage()))));
   }
 
   private static Reply done(Call call, String what) {
-    LOG.atInfo().addKeyValue("by", call.token()).addKeyValue("done", what).log("Administration");
+    note(call, what);
     return Reply.json(Map.of("done", what));
+  }
+
+  private static void note(Call call, String what) {
+    LOG.atInfo().addKeyValue("by", call.token()).addKeyValue("done", what).log("Administration");
   }
 
   private static String nodeName(Call call) {

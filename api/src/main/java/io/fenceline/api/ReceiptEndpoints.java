@@ -6,7 +6,9 @@ import io.fenceline.client.Completion;
 import io.fenceline.client.Summary;
 import io.fenceline.client.Wire;
 import io.fenceline.receipt.Receipt;
+import io.fenceline.receipt.ReceiptHtml;
 import io.fenceline.receipt.ReceiptJson;
+import io.fenceline.receipt.ReceiptText;
 import io.fenceline.receipt.Signer;
 import io.vertx.core.Future;
 import java.time.Instant;
@@ -64,6 +66,8 @@ record ReceiptEndpoints(Receipts receipts, Signer signer, Executor workers) {
             ? receipts.history().full(receipt.id(), signer).orElseThrow()
             : receipt;
     return switch (format) {
+      case "text" -> Reply.of(Reply.TEXT, ReceiptText.render(full));
+      case "html" -> Reply.of(Reply.HTML, ReceiptHtml.render(full));
       default -> Reply.json(200, ReceiptJson.write(full));
     };
   }

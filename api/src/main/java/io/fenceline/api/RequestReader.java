@@ -1,6 +1,5 @@
 package io.fenceline.api;
 
-import com.google.common.base.Utf8;
 import static com.fasterxml.jackson.core.JsonToken.END_ARRAY;
 import static com.fasterxml.jackson.core.JsonToken.START_ARRAY;
 import static com.fasterxml.jackson.core.JsonToken.START_OBJECT;
@@ -12,6 +11,7 @@ import static io.fenceline.client.Problem.Kind.TOO_LARGE;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.google.common.base.Utf8;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.Wire;
 import io.fenceline.protocol.pb.GrantItem;

@@ -430,6 +430,18 @@ paths:
                   directories: { type: array, items: { type: string } }
                   trouble: { type: array, items: { type: string } }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/backups:
+    post:
+      operationId: backUp
+      summary: Have this node write a backup to its own disk
+      security: [token: [admin]]
+      responses:
+        "200":
+          description: Where the backup is, on the node.
+          content:
+            application/json:
+              schema: { type: object, required: [directory], properties: { directory: { type: string } } }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/compactions:
     post:
       operationId: compact

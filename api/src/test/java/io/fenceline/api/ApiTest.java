@@ -78,26 +78,29 @@ class ApiTest {
     Receipt verified = verifier.verify(await(portal.receiptFile(receipt.id())));
     assertThat(verified.with(null, null)).isEqualTo(receipt);
     assertThat(verified.requester()).isEqualTo("portal");
-    assertThat(verified.components()).extracting(Component::name).containsExactlyInAnyOrder("busy", "idle");
+    assertThat(verified.components())
+        .extracting(Component::name)
+        .containsExactlyInAnyOrder("busy", "idle");
   }
 
   @Test
   void acceptanceComesWhileAnOpenEffectKeepsTheReceiptPending() throws Exception {
     Ticket ticket = Ticket.parse(await(client.grant(Grant.of("bob", "app", "labs"))));
     Revocation<Receipt> revocation;
-    try (Permit _ = guard.begin(ticket, EffectOptions.RECEIVER)) {
+    try (Permit _ = guard.begin(ticket, EffectOptions.receiverEnforced(Duration.ofSeconds(2)))) {
       revocation = client.revoke(Targets.patient("bob"));
       long id = await(revocation.accepted()).first();
       Awaitility.await()
           .pollInterval(Duration.ofMillis(10))
-          .untilAsserted(
-              () ->
-                  assertThat(await(client.fullReceipt(id)).components())
-                      .filteredOn(component -> component.outcome() == Outcome.PENDING)
-                      .extracting(Component::name)
-                      .containsExactly("busy"));
-      assertThat(http.get("/v1/receipts/" + id + "?wait=20ms").json().at("/counts/pending").asInt()).isOne();
-      assertThat(http.get("/v1/status").json().at("/hosts/0/laggards").toString()).contains("[" + id + "]");
+          .untilAsserted(() ->
+              assertThat(await(client.fullReceipt(id)).components())
+                  .filteredOn(component -> component.outcome() == Outcome.PENDING)
+                  .extracting(Component::name)
+                  .containsExactly("busy"));
+      assertThat(http.get("/v1/receipts/" + id + "?wait=20ms").json().at("/counts/pending").asInt())
+          .isOne();
+      assertThat(http.get("/v1/status").json().at("/hosts/0/laggards").toString())
+          .contains("[" + id + "]");
       assertThat(revocation.complete()).isNotDone();
     }
     assertThat(revocation.await().counts().pending()).isZero();
@@ -110,18 +113,21 @@ class ApiTest {
     client.revoke(target).await();
 
     assertThatThrownBy(() -> await(client.grant(new Grant(target, 0))))
-        .isInstanceOfSatisfying(FencelineException.class, e -> assertThat(e.problem().epoch()).isOne());
+        .isInstanceOfSatisfying(
+            FencelineException.class, e -> assertThat(e.problem().epoch()).isOne());
     assertThat(await(client.lookUp(target))).isEqualTo(new GrantState(1, null));
     String second = await(client.grant(new Grant(target, 1)));
     assertThat(second).isNotEqualTo(first);
-    assertThat(await(client.lookUpBatch(List.of(target)))).containsExactly(new GrantState(1, second));
+    assertThat(await(client.lookUpBatch(List.of(target))))
+        .containsExactly(new GrantState(1, second));
   }
 
   @Test
   void anIdempotencyKeyActsOnceOnWhicheverNode() {
     Receipt receipt = client.revoke(Targets.patient("dan"), "key-1").await();
 
-    Http.Response again = http.post("/v1/revokes?wait=5s", "{'patient':'dan'}", "idempotency-key", "key-1");
+    Http.Response again =
+        http.post("/v1/revokes?wait=5s", "{'patient':'dan'}", "idempotency-key", "key-1");
     Http.Response other = http.post("/v1/revokes", "{'patient':'eve'}", "idempotency-key", "key-1");
 
     assertThat(again.json().get("id").asLong()).isEqualTo(receipt.id());
@@ -132,7 +138,8 @@ class ApiTest {
 
   @Test
   void batchesReportConflictsAndUnknownTargetsAndPageThrough() {
-    List<Grant> grants = IntStream.range(0, 250).mapToObj(i -> Grant.of("p" + i, "bulk", "s")).toList();
+    List<Grant> grants =
+        IntStream.range(0, 250).mapToObj(i -> Grant.of("p" + i, "bulk", "s")).toList();
     assertThat(await(client.grantBatch(grants, false)).granted()).isEqualTo(250);
     List<Target> targets = new ArrayList<>(grants.stream().skip(1).map(Grant::target).toList());
     targets.add(Targets.grant("stranger", "bulk", "s"));
@@ -164,7 +171,8 @@ class ApiTest {
     long to = verifier.verify(newer).size();
 
     assertThat(to).isGreaterThan(from);
-    Verifier.parse(await(client.publicKey())).verifyConsistency(older, newer, await(client.consistency(from, to)));
+    Verifier.parse(await(client.publicKey()))
+        .verifyConsistency(older, newer, await(client.consistency(from, to)));
     assertThat(http.get("/v1/consistency?from=1&to=999999").status()).isEqualTo(400);
   }
 
@@ -187,13 +195,16 @@ class ApiTest {
     await(client.withdraw(lost.id()));
 
     assertThat(http.get("/v1/withdrawals").json().toString()).contains(lost.id());
-    assertThat(http.as(lost.text()).post("/v1/revokes", "{'app':'a'}").detail()).contains("withdrawn");
-    assertThat(http.as(kept.text()).post("/v1/revokes?wait=5s", "{'app':'a'}").status()).isEqualTo(200);
+    assertThat(http.as(lost.text()).post("/v1/revokes", "{'app':'a'}").detail())
+        .contains("withdrawn");
+    assertThat(http.as(kept.text()).post("/v1/revokes?wait=5s", "{'app':'a'}").status())
+        .isEqualTo(200);
   }
 
   @Test
   void aBadItemIsNamedAndTheRestOfItsBatchIsNotRevoked() {
-    Http.Response refused = http.post("/v1/revokes/batch", "{'targets':[{'patient':'fay'},{'patient':'gil '}]}");
+    Http.Response refused =
+        http.post("/v1/revokes/batch", "{'targets':[{'patient':'fay'},{'patient':'gil '}]}");
 
     assertThat(refused.status()).isEqualTo(400);
     assertThat(refused.detail()).contains("item 2", "white space").doesNotContain("gil");
@@ -225,29 +236,43 @@ class ApiTest {
     fresh.post("/v1/lookups/batch", "{'grants':[" + grant + "]}");
     fresh.post("/v1/revokes", grant);
     fresh.post("/v1/revokes/batch", "{'targets':[" + grant + "]}");
-    String lines = fresh.post("/v1/revokes?wait=5s", grant, "accept", "application/jsonl").raw().body();
+    String lines =
+        fresh.post("/v1/revokes?wait=5s", grant, "accept", "application/jsonl").raw().body();
     assertThat(lines.lines()).hasSize(2).last().asString().contains("\"complete\"");
-    fresh.post("/v1/revokes/batch?wait=5s", "{'targets':[{'app':'doc'}]}", "accept", "application/jsonl");
-    JsonNode found = fresh.post("/v1/searches", "{'app':'doc','from':'2020-01-01T00:00:00Z','limit':1}").json();
+    fresh.post(
+        "/v1/revokes/batch?wait=5s", "{'targets':[{'app':'doc'}]}", "accept", "application/jsonl");
+    JsonNode found =
+        fresh.post("/v1/searches", "{'app':'doc','from':'2020-01-01T00:00:00Z','limit':1}").json();
     String receipt = "/v1/receipts/" + found.at("/receipts/0/id");
-    assertThat(verifier.verify(fresh.get(receipt + "?format=full").raw().body().getBytes(UTF_8)).known()).isTrue();
+    assertThat(
+            verifier
+                .verify(fresh.get(receipt + "?format=full").raw().body().getBytes(UTF_8))
+                .known())
+        .isTrue();
     assertThat(fresh.get(receipt + "?format=text").raw().body()).contains("hal");
     assertThat(fresh.get(receipt + "?format=html").header("content-security-policy")).isNotEmpty();
     fresh.send("PUT", "/v1/withdrawals/0123456789abcdef", "");
     fresh.send("PUT", "/v1/archive", "{'directories':[]}");
     fresh.post("/v1/compactions", "");
+    assertThat(Path.of(fresh.post("/v1/backups", "").json().get("directory").asText()))
+        .isNotEmptyDirectory();
     "/v1/completion?first=1&last=1 /v1/summary?first=1&last=1 /v1/registry /v1/checkpoint /v1/consistency?from=1&to=1 /v1/public-key /v1/status /v1/withdrawals /v1/archive /healthz /readyz /metrics"
         .replace(' ', '\n')
         .lines()
         .forEach(fresh::get);
     ServerConfig joiner = cluster.files.issueJoiningNode(Cluster.node("n4"));
     try (Server _ = Server.start(joiner)) {
-      assertThat(fresh.send("PUT", "/v1/nodes/n4", "{'address':'" + joiner.peerListen() + "'}").detail()).isEmpty();
+      assertThat(
+              fresh
+                  .send("PUT", "/v1/nodes/n4", "{'address':'" + joiner.peerListen() + "'}")
+                  .detail())
+          .isEmpty();
       assertThat(await(client.status()).nodes()).hasSize(4);
       assertThat(fresh.send("DELETE", "/v1/nodes/n4", "").detail()).isEmpty();
     }
 
     assertThat(fresh.contract().succeeded)
-        .containsExactlyInAnyOrderElementsOf(Contract.operations().stream().map(Contract.Operation::label).toList());
+        .containsExactlyInAnyOrderElementsOf(
+            Contract.operations().stream().map(Contract.Operation::label).toList());
   }
 }

@@ -63,7 +63,8 @@ class ClientTest {
     second.applySeal(1);
 
     assertThat(moved.request()).isEqualTo(original.request());
-    assertThat(moved.request().getRevoke().getIdempotencyKey()).isEqualTo(revocation.idempotencyKey());
+    assertThat(moved.request().getRevoke().getIdempotencyKey())
+        .isEqualTo(revocation.idempotencyKey());
     assertThat(revocation.await().id()).isOne();
   }
 
@@ -93,7 +94,8 @@ class ClientTest {
     slow.answer().complete(Answer.newBuilder().setRejection(overloaded).build());
     first.service().held.take().answer().complete(accepted(1));
 
-    assertThat(Duration.ofNanos(System.nanoTime() - refusedNanos)).isGreaterThan(Duration.ofMillis(50));
+    assertThat(Duration.ofNanos(System.nanoTime() - refusedNanos))
+        .isGreaterThan(Duration.ofMillis(50));
     assertThat(await(revocation.accepted()).first()).isOne();
   }
 
@@ -114,7 +116,8 @@ class ClientTest {
     first.applyRevokes(count);
     first.applySeal(count);
 
-    assertThat(revocations.stream().map(revocation -> revocation.await().id()).distinct()).hasSize(count);
+    assertThat(revocations.stream().map(revocation -> revocation.await().id()).distinct())
+        .hasSize(count);
   }
 
   @Test
@@ -122,7 +125,8 @@ class ClientTest {
     FencelineClient client = cluster.client(profile.withPatience(Duration.ofSeconds(3)));
 
     assertThatThrownBy(client.revoke(Targets.patient("p"), "my-key")::await)
-        .hasMessageContainingAll("healthy", "cannot-confirm", "refused", "may or may not", "my-key");
+        .hasMessageContainingAll(
+            "healthy", "cannot-confirm", "refused", "may or may not", "my-key");
   }
 
   @Test
@@ -141,12 +145,17 @@ class ClientTest {
     ServerConfig third = cluster.files.config("n3");
     cluster.files.issueHost("h1");
     for (String file : List.of(Credential.KEY_FILE, Credential.CERTIFICATE_FILE)) {
-      Files.copy(cluster.files.hostDirectory("h1").resolve(file), third.keys().resolve(file), REPLACE_EXISTING);
+      Files.copy(
+          cluster.files.hostDirectory("h1").resolve(file),
+          third.keys().resolve(file),
+          REPLACE_EXISTING);
     }
     HeldNode impostor = cluster.closing(HeldNode.start(third));
-    Profile misled = profile.withNodes(List.of(third.apiListen())).withPatience(Duration.ofSeconds(3));
+    Profile misled =
+        profile.withNodes(List.of(third.apiListen())).withPatience(Duration.ofSeconds(3));
 
-    assertThatThrownBy(cluster.client(misled).revoke(Targets.patient("p"))::await).hasMessageContaining("SSL");
+    assertThatThrownBy(cluster.client(misled).revoke(Targets.patient("p"))::await)
+        .hasMessageContaining("SSL");
     assertThat(impostor.service().held).isEmpty();
   }
 

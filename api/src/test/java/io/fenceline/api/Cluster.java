@@ -30,7 +30,9 @@ import java.util.stream.IntStream;
 final class Cluster implements AutoCloseable {
   static final Duration START = Duration.ofSeconds(60);
 
-  /** Below the ephemeral range, so that no outgoing connection takes a port before its node does. */
+  /**
+   * Below the ephemeral range, so that no outgoing connection takes a port before its node does.
+   */
   private static final AtomicInteger PORT =
       new AtomicInteger(ThreadLocalRandom.current().nextInt(10_000, 30_000));
 
@@ -62,7 +64,8 @@ final class Cluster implements AutoCloseable {
 
   static String freeAddress() {
     while (true) {
-      try (var free = new ServerSocket(PORT.incrementAndGet(), 1, InetAddress.getLoopbackAddress())) {
+      try (var free =
+          new ServerSocket(PORT.incrementAndGet(), 1, InetAddress.getLoopbackAddress())) {
         return "127.0.0.1:" + free.getLocalPort();
       } catch (IOException _) {
         // Taken; try the next.
@@ -77,7 +80,10 @@ final class Cluster implements AutoCloseable {
   }
 
   String follower() {
-    return servers.keySet().stream().filter(n -> !servers.get(n).service().leads()).findFirst().orElseThrow();
+    return servers.keySet().stream()
+        .filter(n -> !servers.get(n).service().leads())
+        .findFirst()
+        .orElseThrow();
   }
 
   Profile profile(String name, Role... roles) throws IOException {
@@ -94,7 +100,8 @@ final class Cluster implements AutoCloseable {
   }
 
   /** Opens guards that arm no kill timer, since they share the test's process. */
-  List<Guard> openGuards(String host, String kind, String owner, List<String> names) throws Exception {
+  List<Guard> openGuards(String host, String kind, String owner, List<String> names)
+      throws Exception {
     List<Guard> guards = new ArrayList<>();
     for (String name : names) {
       GuardOptions options = GuardOptions.of(table(host), name, kind, owner);
@@ -109,14 +116,13 @@ final class Cluster implements AutoCloseable {
   }
 
   <T extends AutoCloseable> T closing(T part) {
-    parts.register(
-        () -> {
-          try {
-            part.close();
-          } catch (Exception e) {
-            throw new IOException(e);
-          }
-        });
+    parts.register(() -> {
+      try {
+        part.close();
+      } catch (Exception e) {
+        throw new IOException(e);
+      }
+    });
     return part;
   }
 

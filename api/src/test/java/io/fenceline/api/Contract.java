@@ -36,10 +36,9 @@ final class Contract {
     List<Operation> all = new ArrayList<>();
     DOCUMENT
         .get("paths")
-        .forEachEntry(
-            (path, methods) ->
-                methods.forEachEntry(
-                    (method, spec) -> all.add(new Operation(method.toUpperCase(java.util.Locale.ROOT), path, spec))));
+        .forEachEntry((path, methods) ->
+            methods.forEachEntry((method, spec) ->
+                all.add(new Operation(method.toUpperCase(java.util.Locale.ROOT), path, spec))));
     return all;
   }
 
@@ -57,7 +56,8 @@ final class Contract {
     }
     JsonNode responses = operation.spec().get("responses");
     JsonNode declared = responses.get("" + response.statusCode());
-    JsonNode content = resolve(declared != null ? declared : responses.get("default")).get("content");
+    JsonNode content =
+        resolve(declared != null ? declared : responses.get("default")).get("content");
     assertThat(content.has(type)).as("%s may answer %s", operation.label(), type).isTrue();
     if (type.contains("json")) {
       response.body().lines().forEach(line -> conforms(content.get(type).get("schema"), line));
@@ -73,7 +73,8 @@ final class Contract {
   private static Operation operationOf(HttpResponse<String> response) {
     return operations().stream()
         .filter(each -> each.method().equals(response.request().method()))
-        .filter(each -> response.uri().getRawPath().matches(each.path().replaceAll("\\{\\w+}", "[^/]+")))
+        .filter(each ->
+            response.uri().getRawPath().matches(each.path().replaceAll("\\{\\w+}", "[^/]+")))
         .findAny()
         .orElse(null);
   }
@@ -87,7 +88,8 @@ final class Contract {
   /** Closes every object, so that a field that is served but not documented fails a test. */
   private static JsonNode read() {
     try {
-      JsonNode document = new YAMLMapper().readTree(StaticFiles.class.getResource("openapi.yaml").openStream());
+      JsonNode document =
+          new YAMLMapper().readTree(StaticFiles.class.getResource("openapi.yaml").openStream());
       close(document);
       return document;
     } catch (IOException e) {

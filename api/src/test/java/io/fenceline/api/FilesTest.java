@@ -54,8 +54,9 @@ class FilesTest {
     try (Stream<Path> all = Files.walk(files.directory())) {
       assertThat(all.filter(file -> file.toString().matches(".*(key\\.pem|\\.key|\\.token)")))
           .hasSize(11)
-          .allSatisfy(
-              file -> assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file))).isEqualTo("rw-------"));
+          .allSatisfy(file ->
+              assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                  .isEqualTo("rw-------"));
     }
     assertThatThrownBy(() -> ClusterFiles.create(files.directory(), NODES, LeaseTerms.DEFAULT))
         .hasMessageContaining("holds a cluster already");
@@ -72,7 +73,8 @@ class FilesTest {
     files.rotateSigners();
 
     NodeKeys after = NodeKeys.read(files.config("n1").keys());
-    assertThat(after.signer().publicKey().toString()).isNotEqualTo(before.signer().publicKey().toString());
+    assertThat(after.signer().publicKey().toString())
+        .isNotEqualTo(before.signer().publicKey().toString());
     assertThat(after.publicKey()).isEqualTo(before.publicKey());
   }
 
@@ -83,14 +85,18 @@ class FilesTest {
     ClusterFiles other = ClusterFiles.create(directory.resolve("other"), NODES, LeaseTerms.DEFAULT);
 
     assertThat(tokens.check(token.text())).isEqualTo(token);
-    assertThatThrownBy(() -> tokens.check(other.profile().token())).hasMessageContaining("another cluster");
-    assertThatThrownBy(() -> tokens.check("flt2" + token.text().substring(4))).hasMessageContaining("version 1");
-    assertThatThrownBy(() -> files.issueToken("a~admin", Set.of(Role.GRANT))).hasMessageContaining("name");
+    assertThatThrownBy(() -> tokens.check(other.profile().token()))
+        .hasMessageContaining("another cluster");
+    assertThatThrownBy(() -> tokens.check("flt2" + token.text().substring(4)))
+        .hasMessageContaining("version 1");
+    assertThatThrownBy(() -> files.issueToken("a~admin", Set.of(Role.GRANT)))
+        .hasMessageContaining("name");
     for (int i = 0; i < token.text().length(); i++) {
       StringBuilder changed = new StringBuilder(token.text());
       changed.setCharAt(i, (char) (changed.charAt(i) ^ 1));
       String cut = token.text().substring(0, i);
-      assertThatThrownBy(() -> tokens.check(changed.toString())).isInstanceOf(FencelineException.class);
+      assertThatThrownBy(() -> tokens.check(changed.toString()))
+          .isInstanceOf(FencelineException.class);
       assertThatThrownBy(() -> tokens.check(cut)).isInstanceOf(FencelineException.class);
     }
   }
@@ -117,6 +123,7 @@ class FilesTest {
     Path file = files.configFile("n1");
     Files.writeString(file, Files.readString(file).replace(good, bad));
 
-    assertThatThrownBy(() -> ServerConfig.read(file)).hasMessageContainingAll(file.toString(), cause);
+    assertThatThrownBy(() -> ServerConfig.read(file))
+        .hasMessageContainingAll(file.toString(), cause);
   }
 }

@@ -22,7 +22,10 @@ record HeldNode(HeldService service, History history, HttpApi api) implements Au
     HeldService service = new HeldService();
     History history = History.open(config.data(), config.name(), Throwable::printStackTrace);
     Founded.Builder founded =
-        Founded.newBuilder().setCluster(1).setLeaseMillis(3_500).setSecret(ByteString.copyFrom(new byte[32]));
+        Founded.newBuilder()
+            .setCluster(1)
+            .setLeaseMillis(3_500)
+            .setSecret(ByteString.copyFrom(new byte[32]));
     history.append(List.of(Event.newBuilder().setNumber(1).setFounded(founded).build()));
     var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     HttpApi api = HttpApi.start(config, NodeKeys.read(config.keys()), service, history, meters);
@@ -31,15 +34,20 @@ record HeldNode(HeldService service, History history, HttpApi api) implements Au
 
   /** Event 2: the revokes from 1 to {@code count}. */
   void applyRevokes(int count) {
-    RevokedItem item = RevokedItem.newBuilder().setTarget(Target.newBuilder().setPatient("p")).setEpoch(1).build();
+    RevokedItem item =
+        RevokedItem.newBuilder().setTarget(Target.newBuilder().setPatient("p")).setEpoch(1).build();
     Revoked.Builder revoked =
-        Revoked.newBuilder().setFirst(1).setRequester("admin").addAllItems(Collections.nCopies(count, item));
+        Revoked.newBuilder()
+            .setFirst(1)
+            .setRequester("admin")
+            .addAllItems(Collections.nCopies(count, item));
     history.append(List.of(Event.newBuilder().setNumber(2).setRevoked(revoked).build()));
   }
 
   /** Event 3: their seal. */
   void applySeal(int count) {
-    Sealed.Builder sealed = Sealed.newBuilder().addSeals(Seal.newBuilder().setFirst(1).setLast(count));
+    Sealed.Builder sealed =
+        Sealed.newBuilder().addSeals(Seal.newBuilder().setFirst(1).setLast(count));
     history.append(List.of(Event.newBuilder().setNumber(3).setSealed(sealed).build()));
   }
 

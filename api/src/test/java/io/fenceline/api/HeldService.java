@@ -5,6 +5,7 @@ import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.ClusterStatus;
 import io.fenceline.protocol.pb.Progress;
 import io.fenceline.protocol.pb.Request;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -62,6 +63,11 @@ final class HeldService implements Service {
 
   @Override
   public CompletableFuture<Void> removeNode(String node) {
+    return noLeader();
+  }
+
+  @Override
+  public CompletableFuture<Path> backUp() {
     return noLeader();
   }
 

@@ -3,7 +3,6 @@ package io.fenceline.api;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.fenceline.client.Address;
-import io.fenceline.protocol.Authority;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -49,14 +48,16 @@ record Http(HttpClient client, String address, String token, Contract contract) 
     KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
     trusted.load(null);
     try (InputStream in = Files.newInputStream(files.authorityFile())) {
-      trusted.setCertificateEntry("a", CertificateFactory.getInstance("X.509").generateCertificate(in));
+      trusted.setCertificateEntry(
+          "a", CertificateFactory.getInstance("X.509").generateCertificate(in));
     }
     TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
     trust.init(trusted);
     SSLContext tls = SSLContext.getInstance("TLS");
     tls.init(null, trust.getTrustManagers(), null);
     HttpClient client = HttpClient.newBuilder().sslContext(tls).version(version).build();
-    return new Http(client, files.config(node).apiListen(), files.profile().token(), new Contract());
+    return new Http(
+        client, files.config(node).apiListen(), files.profile().token(), new Contract());
   }
 
   Http as(String token) {
@@ -78,17 +79,17 @@ record Http(HttpClient client, String address, String token, Contract contract) 
 
   CompletableFuture<Response> sendAsync(String method, String uri, String body, String... headers) {
     String json = body.replace('\'', '"');
-    HttpRequest.Builder request = request(uri).method(method, HttpRequest.BodyPublishers.ofString(json));
+    HttpRequest.Builder request =
+        request(uri).method(method, HttpRequest.BodyPublishers.ofString(json));
     if (headers.length > 0) {
       request.headers(headers);
     }
     return client
         .sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
-        .thenApply(
-            response -> {
-              contract.check(json, response);
-              return new Response(response);
-            });
+        .thenApply(response -> {
+          contract.check(json, response);
+          return new Response(response);
+        });
   }
 
   HttpRequest.Builder request(String uri) {

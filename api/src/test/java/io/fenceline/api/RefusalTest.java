@@ -54,7 +54,8 @@ class RefusalTest {
   void theDocumentListsExactlyTheEndpointsWithTheirRolesAndParameters() {
     List<Endpoint> served =
         node.api().endpoints().stream()
-            .filter(each -> StaticFiles.all().stream().noneMatch(file -> file.path().equals(each.path())))
+            .filter(each ->
+                StaticFiles.all().stream().noneMatch(file -> file.path().equals(each.path())))
             .toList();
 
     assertThat(served)
@@ -87,16 +88,20 @@ class RefusalTest {
 
   @Test
   void aBadRequestIsToldTheCauseAndNeverReachesTheLog() {
-    assertThat(http.post("/v1/revokes", "{'patient':'p','ap':'a'}").detail()).contains("unknown field 'ap'");
-    assertThat(http.post("/v1/revokes?wiat=1s", GRANT).detail()).contains("unknown parameter 'wiat'");
+    assertThat(http.post("/v1/revokes", "{'patient':'p','ap':'a'}").detail())
+        .contains("unknown field 'ap'");
+    assertThat(http.post("/v1/revokes?wiat=1s", GRANT).detail())
+        .contains("unknown parameter 'wiat'");
     assertThat(http.post("/v1/revokes?wait=1h", GRANT).detail()).contains("'wait' must be like");
-    assertThat(http.post("/v1/revokes", GRANT, "idempotency-key", "a b").detail()).contains("1 to 128");
+    assertThat(http.post("/v1/revokes", GRANT, "idempotency-key", "a b").detail())
+        .contains("1 to 128");
     assertThat(http.post("/v1/searches", "{'from':'today'}").detail()).contains("RFC 3339");
     assertThat(http.post("/v1/searches", "{'scope':'s'}").detail()).contains("needs a patient");
     assertThat(http.get("/v1/receipts/0").detail()).contains("whole number from 1");
     assertThat(http.send("PUT", "/v1/withdrawals/abc", "").detail()).contains("hex digits");
     assertThat(http.send("PUT", "/v1/nodes/n9", "{'address':'x'}").detail()).contains("host:port");
-    assertThat(http.send("PUT", "/v1/archive", "{'directories':['a']}").detail()).contains("absolute");
+    assertThat(http.send("PUT", "/v1/archive", "{'directories':['a']}").detail())
+        .contains("absolute");
     assertThat(http.get("/v1/revokes").header("allow")).isEqualTo("POST");
     assertThat(http.get("/v2/status").status()).isEqualTo(404);
     assertThat(http.post("/v1/revokes", " ".repeat(9_000) + GRANT).status()).isEqualTo(413);
@@ -105,12 +110,14 @@ class RefusalTest {
 
   @Test
   void malformedOversizedAndSlowRequestsAreCutOff() throws Exception {
-    String head = "POST /v1/revokes HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer " + http.token() + "\r\n";
+    String head =
+        "POST /v1/revokes HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer " + http.token() + "\r\n";
     try (Socket garbage = sent("no request at all\r\n\r\n");
         Socket badQuery = sent("GET /readyz?%zz HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n");
         Socket longHeader = sent(head + "X: " + "x".repeat(20_000) + "\r\n\r\n");
         Socket declared = sent(head + "Content-Length: 99999999999\r\n\r\n");
-        Socket chunked = sent(head + "Transfer-Encoding: chunked\r\n\r\n2328\r\n" + "x".repeat(9_000) + "\r\n");
+        Socket chunked =
+            sent(head + "Transfer-Encoding: chunked\r\n\r\n2328\r\n" + "x".repeat(9_000) + "\r\n");
         Socket slowBody = sent(head + "Content-Length: 20\r\n\r\n{");
         Socket slowHead = sent(head)) {
       assertThat(http.get("/readyz").status()).isEqualTo(200);
@@ -122,7 +129,8 @@ class RefusalTest {
       assertThat(untilClosed(slowBody)).contains(" 408 ");
       assertThat(untilClosed(slowHead)).doesNotContain(" 200 ");
     }
-    assertThat(http.get("/metrics").raw().body()).contains("fenceline_api_open_requests{kind=\"revoke\"} 0.0");
+    assertThat(http.get("/metrics").raw().body())
+        .contains("fenceline_api_open_requests{kind=\"revoke\"} 0.0");
   }
 
   @Test
@@ -130,14 +138,16 @@ class RefusalTest {
     FencelineClient client = cluster.client(cluster.files.profile());
     queueRevokes(client, 600);
 
-    for (Http.Response refused : List.of(http.post("/v1/grants", GRANT), http.post("/v1/searches", "{}"))) {
+    for (Http.Response refused :
+        List.of(http.post("/v1/grants", GRANT), http.post("/v1/searches", "{}"))) {
       assertThat(refused.status()).isEqualTo(429);
       assertThat(refused.header("retry-after")).isEqualTo("1");
     }
     assertThat(http.get("/v1/status").status()).isEqualTo(200);
 
     queueRevokes(client, Traffic.REVOKE.maxOpen);
-    assertThat(http.post("/v1/revokes", GRANT).json().get("retry_after_millis").asInt()).isPositive();
+    assertThat(http.post("/v1/revokes", GRANT).json().get("retry_after_millis").asInt())
+        .isPositive();
   }
 
   @Test
@@ -191,8 +201,13 @@ class RefusalTest {
     logger.addAppender(logged);
     logger.setAdditive(false);
     try {
-      CompletableFuture<Http.Response> reply = http.sendAsync("POST", "/v1/revokes", "{'patient':'secret'}");
-      node.service().held.take().answer().completeExceptionally(new IllegalStateException("secret"));
+      CompletableFuture<Http.Response> reply =
+          http.sendAsync("POST", "/v1/revokes", "{'patient':'secret'}");
+      node.service()
+          .held
+          .take()
+          .answer()
+          .completeExceptionally(new IllegalStateException("secret"));
 
       assertThat(reply.join().status()).isEqualTo(500);
       assertThat(reply.join().raw().body()).doesNotContain("secret");
@@ -230,7 +245,12 @@ class RefusalTest {
   }
 
   private static Set<Role> rolesOf(Contract.Operation operation) {
-    return operation.spec().get("security").valueStream().map(one -> Role.parse(one.at("/token/0").asText())).collect(toSet());
+    return operation
+        .spec()
+        .get("security")
+        .valueStream()
+        .map(one -> Role.parse(one.at("/token/0").asText()))
+        .collect(toSet());
   }
 
   private static Set<String> parametersOf(Contract.Operation operation) {

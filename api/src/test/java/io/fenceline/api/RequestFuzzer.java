@@ -50,7 +50,8 @@ public final class RequestFuzzer {
     return taken
         + attempt(() -> AuditEndpoints.query(RequestReader.fields(input, names)))
         + attempt(() -> RequestReader.texts(input, "targets"))
-        + attempt(() -> assertThat(new Fields(Map.of("wait", text), "").waitMillis()).isBetween(0, 30_000));
+        + attempt(() ->
+            assertThat(new Fields(Map.of("wait", text), "").waitMillis()).isBetween(0, 30_000));
   }
 
   private static int attempt(Attempt attempt) throws IOException {
@@ -80,7 +81,8 @@ public final class RequestFuzzer {
     ObjectNode read = TREES.createObjectNode().put("epoch", item.getEpoch());
     item.getTarget()
         .getAllFields()
-        .forEach((field, text) -> read.put(field.getName(), new String(((String) text).getBytes(UTF_8), UTF_8)));
+        .forEach((field, text) ->
+            read.put(field.getName(), new String(((String) text).getBytes(UTF_8), UTF_8)));
     ((ObjectNode) tree).putIfAbsent("epoch", read.numberNode(0));
     assertThat((Object) read).isEqualTo(tree);
   }

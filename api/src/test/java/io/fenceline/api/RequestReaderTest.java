@@ -3,7 +3,6 @@ package io.fenceline.api;
 import static io.fenceline.api.RequestReader.Shape.GRANT_WITH_EPOCH;
 import static io.fenceline.api.RequestReader.Shape.TARGET;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,8 +26,28 @@ class RequestReaderTest {
 
   private static final List<String> PIECES =
       List.of(
-          "'", "{", "}", "[", "]", ",", ":", "null", "-", "9999999999", "1e9", "\\", "\\ud800", "\0",
-          "\300\257", "\340\201\201", "\355\240\200", "\360\237\230\200", "\357\273\277", "\377", "'app':'x',", "''");
+          "'",
+          "{",
+          "}",
+          "[",
+          "]",
+          ",",
+          ":",
+          "null",
+          "-",
+          "9999999999",
+          "1e9",
+          "\\",
+          "\\ud800",
+          "\0",
+          "\300\257",
+          "\340\201\201",
+          "\355\240\200",
+          "\360\237\230\200",
+          "\357\273\277",
+          "\377",
+          "'app':'x',",
+          "''");
 
   @ParameterizedTest
   @CsvSource(
@@ -64,9 +83,12 @@ class RequestReaderTest {
     String full = "{'grants':[" + String.join(",", Collections.nCopies(10_000, good));
 
     assertThat(RequestReader.batch(bytes(full + "]}"), "grants", GRANT_WITH_EPOCH)).hasSize(10_000);
-    assertThatThrownBy(() -> RequestReader.batch(bytes(full + "," + good + "]}"), "grants", GRANT_WITH_EPOCH))
+    assertThatThrownBy(
+            () -> RequestReader.batch(bytes(full + "," + good + "]}"), "grants", GRANT_WITH_EPOCH))
         .hasMessageContaining("at most 10000");
-    assertThatThrownBy(() -> RequestReader.batch(bytes("{'grants':[" + good + ",{'epoch':-1}]}"), "grants", GRANT_WITH_EPOCH))
+    assertThatThrownBy(() ->
+            RequestReader.batch(
+                bytes("{'grants':[" + good + ",{'epoch':-1}]}"), "grants", GRANT_WITH_EPOCH))
         .hasMessageStartingWith("item 2: 'epoch' must be");
   }
 
@@ -78,12 +100,17 @@ class RequestReaderTest {
       StringBuilder body = new StringBuilder(SEEDS.get(random.nextInt(SEEDS.size())));
       for (int edits = 1 + random.nextInt(2); edits > 0; edits--) {
         int at = random.nextInt(body.length());
-        String piece = random.nextBoolean() ? PIECES.get(random.nextInt(PIECES.size())) : "" + (char) random.nextInt(256);
+        String piece =
+            random.nextBoolean()
+                ? PIECES.get(random.nextInt(PIECES.size()))
+                : "" + (char) random.nextInt(256);
         body.replace(at, at + random.nextInt(3), piece);
       }
       taken += RequestFuzzer.countReadings(bytes(body.toString()));
     }
-    assertThat(taken).as("enough mutants get past the syntax to test their meaning").isGreaterThan(400);
+    assertThat(taken)
+        .as("enough mutants get past the syntax to test their meaning")
+        .isGreaterThan(400);
   }
 
   private static byte[] bytes(String body) {

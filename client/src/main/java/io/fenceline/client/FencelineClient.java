@@ -227,6 +227,16 @@ public final class FencelineClient implements AutoCloseable {
     return act(Exchange.of(HttpMethod.POST, "/v1/compactions"), new Route.Only(node));
   }
 
+  /**
+   * Has the node with this name or API address write a backup, and yields its directory on that
+   * node. A large one needs more than the default patience.
+   */
+  public CompletableFuture<String> backUp(String node) {
+    record Backup(String directory) {}
+    Query<Backup> query = query(Exchange.of(HttpMethod.POST, "/v1/backups"), Backup.class);
+    return send(transport.quick, query, new Route.Only(node)).thenApply(Backup::directory);
+  }
+
   /** Fails the calls that are still open. */
   @Override
   public void close() {

@@ -12,6 +12,10 @@ import picocli.CommandLine.ScopeType;
     showDefaultValues = true,
     scope = ScopeType.INHERIT,
     subcommands = {
+      FencelinePeak.class,
+      FencelineApp.class,
+      FencelineChecks.class,
+      FencelineGuardsCommand.class,
       EtcdReceipts.class,
       EtcdPeak.class,
       FleetHostsCommand.class,

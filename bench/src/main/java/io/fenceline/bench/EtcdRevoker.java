@@ -121,7 +121,10 @@ final class EtcdRevoker implements AutoCloseable {
             .put("fenced_watchers", book.fencedWatchers())
             .put("failed_calls", failures.get());
     Report.putLatency(report, "accept_ms", book.acceptNanos(), MILLISECONDS);
-    Report.putLatency(report, "complete_ms", book.completeNanos(), MILLISECONDS);
+    // A revoke that never completed is infinitely slow, so there is no figure to give.
+    if (book.completeNanos().getTotalCount() == measured) {
+      Report.putLatency(report, "complete_ms", book.completeNanos(), MILLISECONDS);
+    }
     return report;
   }
 

@@ -78,7 +78,7 @@ final class ValkeyLookups implements Callable<Integer> {
       ObjectNode report = Report.of("valkey").put("grants", grants).put("io_threads", ioThreads);
       Report.putLatency(report, "check_us", single.callNanos(), MICROSECONDS);
       report.put("jobs", jobs).put("batch", batch).put("callers", callers);
-      System.out.println(report.put("screen_s", Report.rounded(queue.elapsedNanos() / 1e9)));
+      System.out.println(report.put("screen_ms", Report.rounded(queue.elapsedNanos() / 1e6)));
       return 0;
     } finally {
       connections.forEach(Jedis::close);

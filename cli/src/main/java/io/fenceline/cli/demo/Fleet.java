@@ -17,7 +17,6 @@ final class Fleet implements AutoCloseable {
   private final LocalCluster cluster;
   private final Cable cable = new Cable();
   private final List<Worker> workers = new ArrayList<>();
-  private boolean closed;
 
   Fleet() throws IOException {
     cluster = LocalCluster.create(Files.createTempDirectory("fenceline-demo-"), 3, 0);
@@ -66,19 +65,12 @@ final class Fleet implements AutoCloseable {
 
   @Override
   public synchronized void close() {
-    if (closed) {
-      return;
-    }
-    closed = true;
     workers.forEach(worker -> worker.process().destroyForcibly().onExit().join());
+    cluster.discard();
     try {
       cable.close();
-      cluster.stop();
-      cluster.delete();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
     }
   }
 }

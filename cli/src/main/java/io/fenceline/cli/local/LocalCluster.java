@@ -8,6 +8,7 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.Status;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -172,6 +173,20 @@ public final class LocalCluster {
       }
     }
     MoreFiles.deleteRecursively(files.directory());
+  }
+
+  /** Stops and deletes a scratch cluster. It may be called twice, as from a shutdown hook too. */
+  public synchronized void discard() {
+    try {
+      if (Files.exists(files.directory())) {
+        stop();
+        delete();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private List<Daemon> nodes() throws IOException {

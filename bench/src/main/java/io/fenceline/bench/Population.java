@@ -1,0 +1,67 @@
+package io.fenceline.bench;
+
+import static io.fenceline.client.FencelineClient.await;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Grant;
+import io.fenceline.client.Targets;
+import io.fenceline.client.Wire;
+import io.fenceline.receipt.Target;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.LongStream;
+
+/** Numbered grants, three to a patient, with names that no other run on the cluster has used. */
+record Population(String prefix, int size, int apps) {
+  /** A prime above any size, so that multiplying by it shuffles the numbers without repeats. */
+  private static final long SHUFFLE = 2_654_435_761L;
+
+  static Population of(int size, int apps) {
+    return new Population(UUID.randomUUID().toString().substring(0, 6), size, apps);
+  }
+
+  String app(long number) {
+    return prefix + "-app-" + number % apps;
+  }
+
+  Target grant(long number) {
+    return Targets.grant(prefix + "-" + number / 3, app(number), "scope-" + number % 3);
+  }
+
+  /** A run of the grants in a fixed order that has nothing to do with the order of loading. */
+  List<Target> shuffled(long first, long count) {
+    return LongStream.range(first, Math.min(first + count, size))
+        .mapToObj(i -> grant(i * SHUFFLE % size))
+        .toList();
+  }
+
+  /** Grants them all, and returns how many it granted a second. */
+  long load(FencelineClient client) throws InterruptedException, ExecutionException {
+    ClosedLoop.Call call =
+        (_, batch) -> {
+          List<Grant> grants =
+              LongStream.range(batch * Wire.MAX_BATCH, Math.min((batch + 1) * Wire.MAX_BATCH, size))
+                  .mapToObj(number -> new Grant(grant(number), 0))
+                  .toList();
+          if (await(client.grantBatch(grants, false)).granted() != grants.size()) {
+            throw new IllegalStateException("some grants were not granted");
+          }
+        };
+    ClosedLoop.Result result = ClosedLoop.forCalls(Math.ceilDiv(size, Wire.MAX_BATCH), 4, call);
+    return Report.perSecond(size, result.elapsedNanos());
+  }
+
+  /** The tickets of the first {@code count} grants in the shuffled order. */
+  List<Ticket> tickets(FencelineClient client, int count) {
+    List<Ticket> tickets = new ArrayList<>();
+    for (int first = 0; first < Math.min(count, size); first += Wire.MAX_BATCH) {
+      await(client.lookUpBatch(shuffled(first, Math.min(Wire.MAX_BATCH, count - first))))
+          .forEach(state -> tickets.add(Ticket.parse(Objects.requireNonNull(state.ticket()))));
+    }
+    return tickets;
+  }
+}

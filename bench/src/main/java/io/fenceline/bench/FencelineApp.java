@@ -56,6 +56,8 @@ final class FencelineApp implements Callable<Integer> {
   private static ClosedLoop.Result revokeOthers(Testbed bed, Population others, int seconds)
       throws Exception {
     return ClosedLoop.forSeconds(
-        seconds, OTHER_CALLERS, (_, n) -> bed.client.revoke(others.grant(n % OTHER_GRANTS)).await());
+        seconds,
+        OTHER_CALLERS,
+        (_, n) -> bed.client.revoke(others.grant(n % OTHER_GRANTS)).await());
   }
 }

@@ -50,7 +50,8 @@ final class FencelinePeak implements Callable<Integer> {
       long warmup = calls / 5;
       ClosedLoop.forCalls(warmup, callers, (_, n) -> revoke(bed, population, n));
       ClosedLoop.Result result =
-          ClosedLoop.forCalls(calls - warmup, callers, (_, n) -> revoke(bed, population, warmup + n));
+          ClosedLoop.forCalls(
+              calls - warmup, callers, (_, n) -> revoke(bed, population, warmup + n));
       report.put("revokes_per_s", result.perSecond(batch));
       report.put("seconds", Report.rounded(result.elapsedNanos() / 1e9));
       Report.putLatency(report, "complete_ms", result.callNanos(), MILLISECONDS);
@@ -73,12 +74,15 @@ final class FencelinePeak implements Callable<Integer> {
     int mostFenced = 0;
     for (Map.Entry<Long, Accepted> answer : answers.entrySet()) {
       Accepted accepted = answer.getValue();
-      Summary summary = FencelineClient.await(bed.client.summary(accepted.first(), accepted.last()));
+      Summary summary =
+          FencelineClient.await(bed.client.summary(accepted.first(), accepted.last()));
       int item = ThreadLocalRandom.current().nextInt(batch);
       Receipt receipt = bed.verified(accepted.first() + item);
       if (summary.pending() > 0
           || !summary.unknown().isEmpty()
-          || !receipt.target().equals(population.shuffled(answer.getKey() * batch + item, 1).getFirst())) {
+          || !receipt
+              .target()
+              .equals(population.shuffled(answer.getKey() * batch + item, 1).getFirst())) {
         throw new IllegalStateException("the receipts of a call are wrong: " + summary);
       }
       complete += accepted.last() - accepted.first() + 1;

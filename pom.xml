@@ -38,7 +38,7 @@
     <!-- SOFAJRaft's generated code needs the 3.x runtime. -->
     <protobuf.version>3.25.9</protobuf.version>
     <vertx.version>5.2.3</vertx.version>
-    <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/generated-(test-)?sources/.* -XepOpt:NullAway:AnnotatedPackages=io.fenceline -XepOpt:NullAway:UnannotatedSubPackages=io.fenceline.protocol.pb</errorprone>
+    <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/generated-(test-)?sources/.* -XepOpt:NullAway:AnnotatedPackages=io.fenceline -XepOpt:NullAway:UnannotatedSubPackages=io.fenceline.protocol.pb,io.fenceline.drill.pb</errorprone>
   </properties>
   <dependencyManagement>
     <dependencies>

@@ -1,0 +1,104 @@
+package io.fenceline.drill;
+
+import static java.util.stream.Collectors.joining;
+
+import io.fenceline.base.LeaseTerms;
+import io.fenceline.client.Address;
+import io.fenceline.drill.driver.Driver;
+import io.fenceline.drill.part.Disk;
+import io.fenceline.drill.part.Jvm;
+import io.fenceline.drill.part.Secrets;
+import io.fenceline.drill.part.Site;
+import io.fenceline.drill.workload.Workload;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/** Runs a drill here: this process is the driver, and starts each of the other parts. */
+record OneMachine(Path file, Path out, LeaseTerms lease, TuningOptions tuning) {
+  private static final List<String> PART_JVM = List.of("-XX:+UseZGC", "-Xmx1g");
+  private static final int PORTS_PER_PART = Site.Port.values().length;
+  private static final int EXIT_SECONDS = 10;
+
+  void run() throws IOException, InterruptedException {
+    Workload workload = Workload.read(file);
+    DrillCommand.requireNoHistory(out);
+    Path data = Files.createTempDirectory(Files.createDirectories(out), "data-");
+    List<Address> addresses = freeAddresses(workload.logNodes() + 1);
+    List<Process> parts = new ArrayList<>();
+    try {
+      Site site =
+          new Site(
+              workload,
+              DrillCommand.sha256(file),
+              addresses.subList(1, addresses.size()),
+              addresses.getFirst(),
+              "",
+              Secrets.create(data.resolve("secrets"), workload, lease),
+              tuning.of(workload),
+              data,
+              out,
+              true);
+      try (Driver driver = new Driver(site)) {
+        for (int node = 0; node < workload.logNodes(); node++) {
+          parts.add(start(site, driver, "log", node));
+        }
+        for (int host = 0; host < workload.fleet().hosts(); host++) {
+          parts.add(start(site, driver, "host", host));
+        }
+        driver.run();
+      }
+    } finally {
+      parts.forEach(Process::destroy);
+      for (Process part : parts) {
+        if (!part.waitFor(EXIT_SECONDS, TimeUnit.SECONDS)) {
+          part.destroyForcibly().waitFor();
+        }
+      }
+      Disk.delete(data);
+    }
+  }
+
+  /** Loopback addresses with free ports behind each, below those that the kernel hands out. */
+  static List<Address> freeAddresses(int count) {
+    int ports = count * PORTS_PER_PART;
+    int first =
+        ThreadLocalRandom.current()
+            .ints(100, 10_000, 32_000)
+            .filter(port -> IntStream.range(port, port + ports).allMatch(OneMachine::isFree))
+            .findFirst()
+            .orElseThrow(() -> new IllegalStateException("found no free loopback ports"));
+    return IntStream.range(0, count)
+        .mapToObj(i -> new Address("127.0.0.1", first + i * PORTS_PER_PART))
+        .toList();
+  }
+
+  private Process start(Site site, Driver driver, String role, int index) throws IOException {
+    Path output = out.resolve("logs").resolve("part-" + role + "-" + index + ".log");
+    List<Object> arguments = new ArrayList<>(List.of("part", file, "--beside-driver"));
+    arguments.addAll(List.of("--role", role, "--index", index, "--driver", site.driver()));
+    arguments.add("--logs=" + site.logs().stream().map(Address::toString).collect(joining(",")));
+    arguments.addAll(List.of("--secrets", site.secrets().files().directory()));
+    arguments.addAll(List.of("--data", site.data(), "--out", out));
+    arguments.addAll(tuning.asArguments());
+    Process part =
+        Jvm.of(PART_JVM, DrillCommand.class, output).command(arguments.toArray()).start();
+    var unused = part.onExit().thenRun(() -> driver.fail("a part has ended early; see " + output));
+    return part;
+  }
+
+  private static boolean isFree(int port) {
+    try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return socket.isBound();
+    } catch (IOException taken) {
+      return false;
+    }
+  }
+}

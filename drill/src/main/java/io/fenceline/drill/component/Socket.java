@@ -1,0 +1,43 @@
+package io.fenceline.drill.component;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.UnixDomainSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Path;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/** A component's connection to its queue and its sink. It needs no thread of its own. */
+final class Socket {
+  private final SocketChannel channel;
+  private final Selector selector = Selector.open();
+  private final ByteBuffer input = ByteBuffer.allocateDirect(16 * Message.BYTES).flip();
+
+  Socket(Path path) throws IOException {
+    channel = SocketChannel.open(UnixDomainSocketAddress.of(path));
+    channel.configureBlocking(false).register(selector, SelectionKey.OP_READ);
+  }
+
+  void send(Message message) throws IOException {
+    ByteBuffer bytes = message.toBytes();
+    while (channel.write(bytes) == 0 || bytes.hasRemaining()) {
+      LockSupport.parkNanos(1_000_000);
+    }
+  }
+
+  /** Returns null if no whole message has come after about that long. */
+  @Nullable Message receive(long timeoutMicros) throws IOException {
+    if (input.remaining() < Message.BYTES
+        && selector.select(key -> {}, Math.max(1, timeoutMicros / 1000)) > 0) {
+      if (channel.read(input.compact()) < 0) {
+        throw new EOFException("the drill has closed this component's connection");
+      }
+      input.flip();
+    }
+    return input.remaining() < Message.BYTES ? null : Message.read(input);
+  }
+}

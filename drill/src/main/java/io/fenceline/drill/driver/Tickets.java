@@ -1,0 +1,89 @@
+package io.fenceline.drill.driver;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.client.Targets;
+import io.fenceline.drill.pb.Job;
+import io.fenceline.drill.workload.Population;
+import io.fenceline.receipt.Target;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * The latest ticket of every grant, in four bytes a loaded grant. The loader's threads fill it;
+ * after that only the stage's thread may call.
+ */
+final class Tickets {
+  private record Issued(Ticket ticket, int epoch) {}
+
+  private final Population population;
+  private final int[] grantNumbers;
+  private final int[] appNumbers;
+  private final Int2ObjectHashMap<Issued> sinceLoad = new Int2ObjectHashMap<>(1 << 17, 0.7f);
+  private long cluster;
+
+  Tickets(Population population, int apps) {
+    this.population = population;
+    this.grantNumbers = new int[population.loaded()];
+    this.appNumbers = new int[apps];
+  }
+
+  /** Of one length, so that names sort as their numbers do. */
+  static String patientName(int patient) {
+    return "p" + (1_000_000_000L + patient);
+  }
+
+  static String appName(int app) {
+    return "app" + app;
+  }
+
+  Population population() {
+    return population;
+  }
+
+  Target targetOf(int grant) {
+    return Targets.grant(
+        patientName(population.patientOf(grant)),
+        appName(population.appOf(grant)),
+        "s" + population.scopeOf(grant));
+  }
+
+  long cluster() {
+    return cluster;
+  }
+
+  void loaded(int grant, Ticket ticket) {
+    if (ticket.stamp() != 0) {
+      throw new IllegalStateException("the log gave a grant that was never revoked " + ticket);
+    }
+    int app = population.appOf(grant);
+    grantNumbers[grant] = ticket.grant();
+    if (appNumbers[app] != ticket.app() || cluster != ticket.cluster()) {
+      appNumbers[app] = ticket.app();
+      cluster = ticket.cluster();
+    }
+  }
+
+  /** Answers may come out of order, and the highest epoch stays. */
+  void granted(int grant, Ticket ticket, int epoch) {
+    if (epoch >= epochOf(grant)) {
+      sinceLoad.put(grant, new Issued(ticket, epoch));
+    }
+  }
+
+  int epochOf(int grant) {
+    return sinceLoad.get(grant) instanceof Issued issued ? issued.epoch() : 0;
+  }
+
+  /** Stamps a job with its grant's latest ticket, which a revoke may have made stale already. */
+  Job.Builder stamp(int grant) {
+    Job.Builder job = Job.newBuilder().setGrant(grant);
+    return sinceLoad.get(grant) instanceof Issued(Ticket ticket, int epoch)
+        ? stamp(job, ticket).setEpoch(epoch)
+        : job.setTicketGrant(grantNumbers[grant]).setTicketApp(appNumbers[population.appOf(grant)]);
+  }
+
+  static Job.Builder stamp(Job.Builder job, Ticket ticket) {
+    return job.setTicketGrant(ticket.grant())
+        .setTicketApp(ticket.app())
+        .setTicketStamp(ticket.stamp());
+  }
+}

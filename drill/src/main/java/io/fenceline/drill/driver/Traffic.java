@@ -1,0 +1,114 @@
+package io.fenceline.drill.driver;
+
+import io.fenceline.checker.IdSet;
+import io.fenceline.checker.Line;
+import io.fenceline.checker.Recorder;
+import io.fenceline.client.Address;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.drill.fault.Place;
+import io.fenceline.drill.part.Routes;
+import io.fenceline.drill.part.Site.Port;
+import io.fenceline.drill.part.Stage;
+import io.fenceline.drill.part.Strikes;
+import io.fenceline.drill.pb.FromDriver;
+import io.fenceline.drill.pb.Notices;
+import io.fenceline.drill.workload.Strike;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The measured run's jobs, grants and revokes, and the faults on the revoking client's links. */
+final class Traffic implements AutoCloseable {
+  /** How long after the last second a revoke may still complete. */
+  static final Duration DRAIN = Duration.ofSeconds(30);
+
+  private static final double TICK_S = 0.01;
+
+  private final Stage stage;
+  private final Parts parts;
+  private final JobQueue queue;
+  private final Routes routes;
+  private final Strikes strikes;
+  private final FencelineClient client;
+  private final Granter granter;
+  private final Revoker revoker;
+  private volatile boolean ended;
+
+  Traffic(Stage stage, Parts parts, Tickets tickets, JobQueue queue) throws IOException {
+    this.stage = stage;
+    this.parts = parts;
+    this.queue = queue;
+    routes = new Routes(stage);
+    strikes = new Strikes(stage, strike -> Routes.touches(strike, Port.API));
+    List<Address> nodes =
+        IntStream.range(0, stage.workload().logNodes())
+            .mapToObj(node -> routes.to(node, Port.API, Place.CLIENT))
+            .toList();
+    Duration patience = DRAIN.plusSeconds((long) stage.workload().durationS() + 1);
+    client = stage.site().secrets().client(nodes, patience);
+    granter = new Granter(stage, client, tickets, queue);
+    revoker = new Revoker(stage, client, tickets, new Picker(queue), granter);
+  }
+
+  void warmUp(double seconds) {
+    new WarmUp(stage, client, queue).run(seconds);
+  }
+
+  /** On the stage's thread, once it knows second 0. */
+  void begin() {
+    strikes.schedule(this::strike);
+    stage.at(-0.1, this::tick);
+    stage.gauge(() -> stage.run(this::recordDepth));
+  }
+
+  /** Whether the last second is over, and every revoke has been answered or given up. */
+  boolean isSettled() {
+    return ended && revoker.open() == 0;
+  }
+
+  Revoker revoker() {
+    return revoker;
+  }
+
+  /** Gives up the revokes that are still open. */
+  void giveUp() {
+    revoker.close();
+    client.close();
+  }
+
+  @Override
+  public void close() {
+    giveUp();
+    strikes.close();
+    routes.close();
+  }
+
+  private void tick() {
+    double nowS = Math.min(stage.nowS(), stage.workload().durationS());
+    revoker.prepareDue(nowS);
+    if (nowS >= 0 && !ended) {
+      granter.makeDue(nowS);
+      queue.fill(nowS);
+      queue.lend();
+    }
+    Notices notices = revoker.takeNotices();
+    if (notices.getSerializedSize() > 0) {
+      parts.tellHosts(FromDriver.newBuilder().setNotices(notices).build());
+    }
+    ended = nowS >= stage.workload().durationS();
+    stage.after(TICK_S, this::tick);
+  }
+
+  private void recordDepth() {
+    stage
+        .recorder()
+        .buffer(new Line.Gauge(Recorder.now(), Line.Metric.QUEUE_DEPTH, "queue", queue.depth()));
+  }
+
+  private void strike(Strike strike, List<Integer> victims) {
+    long beganAt = Recorder.now();
+    Runnable lift = routes.network().impose(strike, victims);
+    strikes.applied(strike, beganAt, Strikes.describe(victims), IdSet.EMPTY, lift);
+  }
+}

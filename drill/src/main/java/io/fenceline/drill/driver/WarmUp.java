@@ -1,0 +1,54 @@
+package io.fenceline.drill.driver;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Grant;
+import io.fenceline.client.Targets;
+import io.fenceline.drill.part.Stage;
+import io.fenceline.receipt.Target;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Gets every part's code compiled before second 0, as it would be in a service that has been up for
+ * a minute. It uses grants of its own, and leaves no line in the history.
+ */
+record WarmUp(Stage stage, FencelineClient client, JobQueue queue) {
+  private static final int REVOKES_PER_S = 2_000;
+  private static final int REVOKES_PER_GRANT = 2;
+  private static final int REVOKES_PER_LOAN = 20;
+  private static final int MAX_OPEN = 200;
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A failure goes to the stage.
+  void run(double seconds) {
+    Ticket ticket = Ticket.parse(FencelineClient.await(client.grant(new Grant(target(-1), 0))));
+    Semaphore room = new Semaphore(MAX_OPEN);
+    long startNanos = System.nanoTime();
+    for (int n = 0; System.nanoTime() - startNanos < seconds * 1e9; n++) {
+      LockSupport.parkNanos(startNanos + n * (1_000_000_000L / REVOKES_PER_S) - System.nanoTime());
+      if (n % REVOKES_PER_LOAN == 0) {
+        stage.run(() -> queue.lendWarmUp(ticket));
+      }
+      room.acquireUninterruptibly();
+      Target target = target(n);
+      CompletableFuture<?> granted =
+          n % REVOKES_PER_GRANT == 0
+              ? client.grant(new Grant(target, 0))
+              : CompletableFuture.completedFuture(null);
+      granted
+          .thenCompose(_ -> client.revoke(target).complete())
+          .whenComplete((_, failure) -> {
+            room.release();
+            if (failure != null) {
+              stage.fail(failure);
+            }
+          });
+    }
+    room.acquireUninterruptibly(MAX_OPEN);
+  }
+
+  private static Target target(int n) {
+    return Targets.grant("warm-up" + n, "warm-up", "warm-up");
+  }
+}

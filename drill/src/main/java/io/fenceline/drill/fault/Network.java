@@ -1,0 +1,76 @@
+package io.fenceline.drill.fault;
+
+import io.fenceline.drill.workload.Fault;
+import io.fenceline.drill.workload.Fault.Direction;
+import io.fenceline.drill.workload.Fault.Target;
+import io.fenceline.drill.workload.Strike;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** The splits and delays in force. One thread changes it, and any may ask. */
+public final class Network {
+  private record Rule(Set<Place> victims, Direction direction, boolean cuts, long delayNanos) {
+    boolean covers(Place from, Place to) {
+      boolean leaves = victims.contains(from);
+      return leaves != victims.contains(to) && direction != (leaves ? Direction.IN : Direction.OUT);
+    }
+  }
+
+  private final List<Rule> rules = new CopyOnWriteArrayList<>();
+  private final long oneWayNanos;
+
+  public Network(double roundTripMillis) {
+    oneWayNanos = (long) (roundTripMillis * 1e6 / 2);
+  }
+
+  /** Puts a split or a delay in force, and returns what lifts it. */
+  public Runnable impose(Strike strike, List<Integer> logNodes) {
+    Fault fault = strike.fault();
+    Rule rule =
+        new Rule(
+            victims(strike, logNodes),
+            fault.direction(),
+            fault.type() != Fault.Type.DELAY,
+            (long) (fault.amount() * 1e6));
+    rules.add(rule);
+    return () -> rules.remove(rule);
+  }
+
+  public boolean isCut(Place from, Place to) {
+    for (Rule rule : rules) {
+      if (rule.cuts() && rule.covers(from, to)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public long delayNanos(Place from, Place to) {
+    long nanos = isMachine(from) && isMachine(to) ? oneWayNanos : 0;
+    for (Rule rule : rules) {
+      nanos += rule.covers(from, to) ? rule.delayNanos() : 0;
+    }
+    return nanos;
+  }
+
+  private static boolean isMachine(Place place) {
+    return place.type() == Place.Type.LOG_NODE || place.type() == Place.Type.AGENT;
+  }
+
+  private static Set<Place> victims(Strike strike, List<Integer> logNodes) {
+    Set<Place> victims = new HashSet<>();
+    logNodes.forEach(node -> victims.add(Place.logNode(node)));
+    strike.hosts().forEach(host -> victims.add(Place.agent(host)));
+    Target target = strike.fault().target();
+    if (target == Target.HOST || target == Target.COMPONENT) {
+      strike.members().forEach(member -> victims.add(Place.member(member)));
+    } else if (target == Target.SINK) {
+      victims.add(Place.SINK);
+    } else if (!strike.logVictims().dependOnLeader() && target.isLog()) {
+      victims.add(Place.CLIENT);
+    }
+    return victims;
+  }
+}

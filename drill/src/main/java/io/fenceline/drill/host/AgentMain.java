@@ -1,0 +1,37 @@
+package io.fenceline.drill.host;
+
+import io.fenceline.agent.Agent;
+import io.fenceline.agent.AgentOptions;
+import io.fenceline.agent.Pace;
+import io.fenceline.client.Address;
+import io.fenceline.drill.fault.Signals;
+import io.fenceline.drill.fault.SkewFile;
+import io.fenceline.drill.part.Site;
+import io.fenceline.protocol.Credential;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * An agent on its host's clock: {@code HOST_DIRECTORY SKEW_FILE CREDENTIAL LOG,LOG,... SPACING
+ * GRACE}.
+ */
+public final class AgentMain {
+  private AgentMain() {}
+
+  public static void main(String[] args) throws IOException, InterruptedException {
+    Signals.dieWithParent();
+    List<InetSocketAddress> logs =
+        Stream.of(args[3].split(",")).map(Address::parse).map(Site::socket).toList();
+    Agent agent =
+        Agent.start(
+            AgentOptions.of(Path.of(args[0]), logs, Credential.load(Path.of(args[2])))
+                .withPace(new Pace(Duration.parse(args[4]), Duration.parse(args[5])))
+                .withClock(SkewFile.clockAt(Path.of(args[1]))));
+    Runtime.getRuntime().addShutdownHook(new Thread(agent::close));
+    Thread.sleep(Long.MAX_VALUE);
+  }
+}

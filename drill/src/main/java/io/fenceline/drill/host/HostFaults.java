@@ -1,0 +1,122 @@
+package io.fenceline.drill.host;
+
+import io.fenceline.checker.IdSet;
+import io.fenceline.checker.Line.Ending;
+import io.fenceline.checker.Recorder;
+import io.fenceline.drill.fault.Network;
+import io.fenceline.drill.host.Components.Place;
+import io.fenceline.drill.part.Disk;
+import io.fenceline.drill.part.Stage;
+import io.fenceline.drill.part.Strikes;
+import io.fenceline.drill.part.Supervised;
+import io.fenceline.drill.workload.Fault.Target;
+import io.fenceline.drill.workload.Fault.Type;
+import io.fenceline.drill.workload.Strike;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Applies a host's share of each strike. */
+record HostFaults(
+    Stage stage,
+    int host,
+    Strikes strikes,
+    Network network,
+    Hub hub,
+    Components components,
+    Supervised agent,
+    Disk disk)
+    implements Strikes.Striker {
+
+  @Override
+  public void strike(Strike strike, List<Integer> logNodes) {
+    List<Place> reached = new ArrayList<>(components.among(strike.members()));
+    if (strike.fault().type() == Type.PAUSE_IN_EFFECT) {
+      reached.forEach(place -> freezeInEffect(strike, place));
+      return;
+    }
+    if (strike.hosts().contains(host) || logNodes.size() == stage.workload().logNodes()) {
+      reached.add(components.probe());
+    }
+    long beganAt = Recorder.now();
+    Runnable lift = apply(strike, logNodes, reached);
+    IdSet numbers = IdSet.of(reached.stream().mapToInt(Place::number).filter(n -> n >= 0));
+    String victims = logNodes.isEmpty() ? stage.name() : Strikes.describe(logNodes);
+    strikes.applied(strike, beganAt, victims, numbers, lift);
+  }
+
+  /** Returns what lifts it. */
+  private Runnable apply(Strike strike, List<Integer> logNodes, List<Place> reached) {
+    Target target = strike.fault().target();
+    if (strike.fault().type().hitsNetwork() || target == Target.SINK) {
+      return network.impose(strike, logNodes);
+    }
+    List<Place> hit = target == Target.HOST || target == Target.COMPONENT ? reached : List.of();
+    List<Supervised> processes = new ArrayList<>(hit.stream().map(p -> p.process).toList());
+    if (strike.hosts().contains(host)) {
+      processes.addFirst(agent);
+    }
+    Runnable release = () -> processes.forEach(Supervised::release);
+    return switch (strike.fault().type()) {
+      case KILL, EMPTY_DISK, OLD_DISK -> {
+        processes.forEach(process -> process.kill(Ending.KILLED));
+        if (strike.fault().type() != Type.KILL && processes.contains(agent)) {
+          processes.forEach(Supervised::awaitEnd);
+          disk.spoil(strike);
+        }
+        yield release;
+      }
+      case RESTART, RETIRE -> {
+        processes.forEach(Supervised::stop);
+        yield release;
+      }
+      case JOIN -> {
+        release.run();
+        yield () -> processes.forEach(Supervised::stop);
+      }
+      case PAUSE -> pause(hit, processes.contains(agent));
+      // Clock faults are in the skew file from the start, and nothing on a host syncs a disk.
+      default -> () -> {};
+    };
+  }
+
+  /** A stopped host starts nothing, so what the kernel ends on it stays down until it resumes. */
+  private Runnable pause(List<Place> places, boolean withAgent) {
+    List<Runnable> lifts = new ArrayList<>();
+    if (withAgent) {
+      lifts.add(agent.pause());
+    }
+    for (Place place : places) {
+      lifts.add(freeze(place));
+      if (withAgent) {
+        place.process.hold();
+        lifts.add(place.process::release);
+      }
+    }
+    return () -> lifts.forEach(Runnable::run);
+  }
+
+  private void freezeInEffect(Strike strike, Place place) {
+    hub.freezeNextEffect(
+        place.index,
+        number ->
+            stage.run(() -> {
+              if (place.number() == number) {
+                long beganAt = Recorder.now();
+                Runnable lift = freeze(place);
+                strikes.applied(strike, beganAt, stage.name(), IdSet.of(number), lift);
+              } else {
+                freezeInEffect(strike, place);
+              }
+            }));
+  }
+
+  private Runnable freeze(Place place) {
+    int number = place.number();
+    Runnable resume = place.process.pause();
+    hub.setFrozen(number, true);
+    return () -> {
+      resume.run();
+      hub.setFrozen(number, false);
+    };
+  }
+}

@@ -1,0 +1,140 @@
+package io.fenceline.drill.host;
+
+import static java.util.stream.Collectors.joining;
+
+import io.fenceline.checker.Line.Ending;
+import io.fenceline.drill.fault.Place;
+import io.fenceline.drill.fault.Skew;
+import io.fenceline.drill.fault.SkewFile;
+import io.fenceline.drill.part.CpuGauge;
+import io.fenceline.drill.part.Disk;
+import io.fenceline.drill.part.DriverLink;
+import io.fenceline.drill.part.Jvm;
+import io.fenceline.drill.part.Part;
+import io.fenceline.drill.part.Routes;
+import io.fenceline.drill.part.Site.Port;
+import io.fenceline.drill.part.Stage;
+import io.fenceline.drill.part.Strikes;
+import io.fenceline.drill.part.Supervised;
+import io.fenceline.drill.part.Tuning;
+import io.fenceline.drill.workload.Fault;
+import io.fenceline.drill.workload.Strike;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One host of the fleet: its agent and components, their queue and sinks, and their faults. */
+public final class HostPart implements Part {
+  /** As {@code bin/fenceline agent} runs. */
+  private static final List<String> AGENT_JVM = List.of("-XX:+UseZGC", "-Xmx512m");
+
+  private static final int STARTING_AT_ONCE = 4;
+  private static final double START_POLL_S = 0.02;
+
+  private final Stage stage;
+  private final DriverLink link;
+  private final int host;
+  private final HostFiles files;
+  private final @Nullable SkewFile skews;
+  private final Routes routes;
+  private final Hub hub;
+  private final Components components;
+  private final Supervised agent;
+  private final Strikes strikes;
+  private int started;
+
+  public HostPart(Stage stage, DriverLink link, int host) throws IOException {
+    this.stage = stage;
+    this.link = link;
+    this.host = host;
+    files = HostFiles.create(stage.site().data(), stage.name());
+    routes = new Routes(stage);
+    hub = new Hub(stage, link, routes.network());
+    components = new Components(stage, files, host);
+    strikes = new Strikes(stage, this::concerns);
+    boolean skewed = stage.plan().strikes().stream().anyMatch(this::skewsThisHost);
+    skews = skewed ? SkewFile.open(files.skews()) : null;
+    String logs =
+        IntStream.range(0, stage.workload().logNodes())
+            .mapToObj(node -> routes.to(node, Port.AGENT, Place.agent(host)).toString())
+            .collect(joining(","));
+    Tuning tuning = stage.site().tuning();
+    ProcessBuilder command =
+        Jvm.of(AGENT_JVM, AgentMain.class, stage.output("agent.log"))
+            .with(tuning.agentJvm())
+            .command(
+                files.agent(),
+                files.skews(),
+                stage.site().secrets().hostKeys(host),
+                logs,
+                tuning.pace().roundSpacing(),
+                tuning.pace().grace());
+    agent = new Supervised(stage, "the agent", () -> command, ending -> {});
+  }
+
+  @Override
+  public void setUp() throws IOException {
+    hub.open(files.socket());
+    agent.release();
+    components.archiveClasses();
+    startFounders();
+  }
+
+  @Override
+  public void begin() {
+    Disk disk = new Disk(files.agent(), agent);
+    for (Strike strike : strikes.upcoming()) {
+      if (skews != null && skewsThisHost(strike)) {
+        skews.add(Skew.of(strike.fault(), stage.kernelNanosAt(strike.atS())));
+      } else if (strike.hosts().contains(host)) {
+        disk.prepare(stage, strike);
+      }
+    }
+    strikes.schedule(
+        new HostFaults(stage, host, strikes, routes.network(), hub, components, agent, disk));
+    stage.every(stage.workload().compactEveryS(), hub::compact);
+    stage.gauge(CpuGauge.of(stage, "agent", List.of(agent)));
+    stage.gauge(CpuGauge.of(stage, "components", processes().toList()));
+  }
+
+  @Override
+  public void tearDown() throws IOException {
+    hub.close();
+    List<Supervised> all = Stream.concat(processes(), Stream.of(agent)).toList();
+    all.forEach(process -> process.kill(Ending.STOPPED));
+    all.forEach(Supervised::awaitEnd);
+    strikes.close();
+    routes.close();
+    Disk.delete(files.root());
+  }
+
+  private Stream<Supervised> processes() {
+    return components.all().stream().map(place -> place.process);
+  }
+
+  private boolean concerns(Strike strike) {
+    return strike.hosts().contains(host)
+        || !components.among(strike.members()).isEmpty()
+        || (strike.fault().target() == Fault.Target.SINK && host == 0)
+        || (strike.fault().target().isLog() && Routes.touches(strike, Port.AGENT));
+  }
+
+  private boolean skewsThisHost(Strike strike) {
+    return strike.fault().type().hitsClock() && strike.hosts().contains(host);
+  }
+
+  /** Starts a few at a time, and says that the host is ready once each holds a lease. */
+  private void startFounders() {
+    List<Components.Place> founders = components.founders();
+    while (started < Math.min(founders.size(), hub.hellos() + STARTING_AT_ONCE)) {
+      founders.get(started++).process.release();
+    }
+    if (hub.firstLeases() >= founders.size()) {
+      link.sayReady();
+    } else {
+      stage.after(START_POLL_S, this::startFounders);
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package io.fenceline.drill.host;
+
+import io.fenceline.checker.Line;
+import io.fenceline.drill.component.Message;
+import io.fenceline.drill.component.Message.Type;
+import io.fenceline.drill.workload.Names;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * Has the host's probe process read rows of revoked grants through its guard. No split stops these
+ * reads, just as a host that is cut off can still serve its own cache.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which is seen.
+final class Probe implements Wire.End {
+  private static final int ROWS_PER_TICK = 3;
+
+  private final Hub hub;
+  private final Wire wire;
+  private final Queue<Stores.Row> asked = new ArrayDeque<>();
+
+  Probe(Hub hub, Wire wire) {
+    this.hub = hub;
+    this.wire = wire;
+  }
+
+  void tick() {
+    if (asked.isEmpty()) {
+      for (Stores.Row row : hub.stores().toProbe(ROWS_PER_TICK)) {
+        asked.add(row);
+        wire.write(new Message(Type.ROW, 0, 0, 0, hub.depot().ticketOf(row.job())));
+      }
+      wire.flush();
+    }
+  }
+
+  @Override
+  public void receive(Message message) {
+    if (message.type() == Type.SERVED || message.type() == Type.WITHHELD) {
+      Stores.Row row = asked.remove();
+      int grant = row.job().getGrant();
+      hub.record(
+          new Line.ProbeRead(
+              message.at(),
+              Names.of(row.store()),
+              grant,
+              hub.population().patientOf(grant),
+              hub.population().appOf(grant),
+              message.type() == Type.SERVED ? row.job().getEpoch() : -1));
+    }
+  }
+
+  @Override
+  public void closed() {
+    hub.remove(this);
+  }
+}

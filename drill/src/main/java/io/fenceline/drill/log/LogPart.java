@@ -1,0 +1,172 @@
+package io.fenceline.drill.log;
+
+import io.fenceline.api.ServerConfig;
+import io.fenceline.base.Clock;
+import io.fenceline.checker.IdSet;
+import io.fenceline.checker.Line.Ending;
+import io.fenceline.checker.Recorder;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.drill.fault.Place;
+import io.fenceline.drill.fault.Skew;
+import io.fenceline.drill.fault.SkewFile;
+import io.fenceline.drill.part.CpuGauge;
+import io.fenceline.drill.part.Disk;
+import io.fenceline.drill.part.DriverLink;
+import io.fenceline.drill.part.Jvm;
+import io.fenceline.drill.part.Part;
+import io.fenceline.drill.part.Routes;
+import io.fenceline.drill.part.Site;
+import io.fenceline.drill.part.Site.Port;
+import io.fenceline.drill.part.Stage;
+import io.fenceline.drill.part.Strikes;
+import io.fenceline.drill.part.Supervised;
+import io.fenceline.drill.workload.Fault.Type;
+import io.fenceline.drill.workload.Names;
+import io.fenceline.drill.workload.Strike;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One log node, and its faults. Started again with the same directories, it carries on. */
+public final class LogPart implements Part {
+  /** As {@code bin/fenceline log} runs. */
+  private static final List<String> NODE_JVM = List.of("-XX:+UseZGC");
+
+  private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+  /** A skew starts this long after it is written, so that no reader sees its clock go back. */
+  private static final long SKEW_LEAD_NANOS = 5_000_000;
+
+  private final Stage stage;
+  private final DriverLink link;
+  private final int index;
+  private final Routes routes;
+  private final Strikes strikes;
+  private final @Nullable SkewFile skews;
+  private final Supervised node;
+  private final Disk disk;
+  private final FencelineClient client;
+
+  public LogPart(Stage stage, DriverLink link, int index) throws IOException {
+    this.stage = stage;
+    this.link = link;
+    this.index = index;
+    Site site = stage.site();
+    routes = new Routes(stage);
+    strikes = new Strikes(stage, strike -> strike.fault().target().isLog());
+    Path home = Files.createDirectories(site.data().toAbsolutePath().resolve(stage.name()));
+    Path skewFile = home.resolve("skews");
+    Files.deleteIfExists(skewFile);
+    boolean skewed = stage.workload().has(Type.CLOCK_RATE, Type.CLOCK_STEP, Type.SLOW_DISK);
+    skews = skewed ? SkewFile.open(skewFile) : null;
+    Path configFile = home.resolve("node.json");
+    Files.deleteIfExists(configFile);
+    config(home.resolve("data")).write(configFile);
+    ProcessBuilder command =
+        Jvm.of(NODE_JVM, LogNodeMain.class, stage.output("node.log"))
+            .with(site.tuning().logJvm())
+            .command(configFile, skewFile);
+    node = new Supervised(stage, "the log node", () -> command, ending -> {});
+    disk = new Disk(home.resolve("data"), node);
+    client = site.secrets().client(List.of(site.log(index, Port.API)), PATIENCE);
+  }
+
+  @Override
+  public void setUp() {
+    link.open(message -> {});
+    node.release();
+    link.sayReady();
+  }
+
+  @Override
+  public void begin() {
+    strikes.upcoming().stream()
+        .filter(strike -> strike.logVictims().mayInclude(index))
+        .forEach(strike -> disk.prepare(stage, strike));
+    strikes.schedule(this::strike);
+    stage.every(stage.workload().compactEveryS(), this::compact);
+    stage.gauge(CpuGauge.of(stage, "log", List.of(node)));
+    stage.gauge(new NodeMetrics(stage, client));
+  }
+
+  @Override
+  public void tearDown() {
+    node.kill(Ending.STOPPED);
+    node.awaitEnd();
+    client.close();
+    strikes.close();
+    routes.close();
+  }
+
+  /** A node that is down misses its turn. One that is slow goes on after the client has left. */
+  private void compact() {
+    var unused = client.compact(stage.name());
+  }
+
+  private void strike(Strike strike, List<Integer> victims) {
+    if (victims.contains(index) || strike.fault().type().hitsNetwork()) {
+      long beganAt = Recorder.now();
+      Runnable lift = apply(strike, victims);
+      strikes.applied(strike, beganAt, Strikes.describe(victims), IdSet.EMPTY, lift);
+    }
+  }
+
+  /** Returns what lifts it. */
+  private Runnable apply(Strike strike, List<Integer> victims) {
+    return switch (strike.fault().type()) {
+      case SPLIT, DELAY -> routes.network().impose(strike, victims);
+      case PAUSE -> node.pause();
+      case KILL -> {
+        node.kill(Ending.KILLED);
+        yield node::release;
+      }
+      case RESTART -> {
+        node.stop();
+        yield node::release;
+      }
+      case EMPTY_DISK, OLD_DISK -> {
+        node.kill(Ending.KILLED);
+        disk.spoil(strike);
+        yield node::release;
+      }
+      case CLOCK_RATE, CLOCK_STEP, SLOW_DISK -> {
+        long fromNanos = Clock.system().bootNanos() + SKEW_LEAD_NANOS;
+        Objects.requireNonNull(skews).add(Skew.of(strike.fault(), fromNanos));
+        yield () -> {};
+      }
+      case PAUSE_IN_EFFECT, JOIN, RETIRE ->
+          throw new IllegalStateException(strike + " cannot hit a log node");
+    };
+  }
+
+  private ServerConfig config(Path data) throws IOException {
+    Site site = stage.site();
+    Map<String, String> members = new HashMap<>();
+    Map<String, String> detours = new HashMap<>();
+    for (int other = 0; other < site.logs().size(); other++) {
+      String peer = site.log(other, Port.PEER).toString();
+      members.put(Names.logNode(other), peer);
+      if (other != index) {
+        detours.put(peer, routes.to(other, Port.PEER, Place.logNode(index)).toString());
+      }
+    }
+    ServerConfig issued = site.secrets().files().config(stage.name());
+    return new ServerConfig(
+        stage.name(),
+        data,
+        issued.keys().toAbsolutePath(),
+        site.listening(site.log(index, Port.PEER)).toString(),
+        site.listening(site.log(index, Port.AGENT)).toString(),
+        site.listening(site.log(index, Port.API)).toString(),
+        members,
+        detours,
+        false,
+        issued.lease());
+  }
+}

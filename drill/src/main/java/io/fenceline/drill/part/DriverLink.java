@@ -1,0 +1,209 @@
+package io.fenceline.drill.part;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.ByteString;
+import io.fenceline.checker.Line;
+import io.fenceline.checker.Recorder;
+import io.fenceline.drill.pb.FilePiece;
+import io.fenceline.drill.pb.FromDriver;
+import io.fenceline.drill.pb.Hello;
+import io.fenceline.drill.pb.Pong;
+import io.fenceline.drill.pb.ToDriver;
+import io.fenceline.protocol.Framing;
+import io.fenceline.protocol.Tls;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A part's connection to the driver. It dials until it gets through, and measures the clocks. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which is seen.
+public final class DriverLink {
+  public static final int VERSION = 1;
+  public static final int MAX_MESSAGE_BYTES = 16 << 20;
+
+  private static final int PING_MILLIS = 200;
+  private static final int PINGS_PER_RECORD = 10;
+  private static final int PIECE_BYTES = 1 << 20;
+
+  private final Stage stage;
+  private final EventLoop loop;
+  private final Bootstrap bootstrap;
+  private final CompletableFuture<Long> start = new CompletableFuture<>();
+  private final CompletableFuture<Void> over = new CompletableFuture<>();
+  private final CompletableFuture<Void> closed = new CompletableFuture<>();
+  private Consumer<FromDriver> traffic = message -> {};
+  private volatile @Nullable Channel channel;
+  private boolean ready;
+  private long announcedMicros;
+  private int pongs;
+  private @Nullable Offset best;
+  private long offsetMicros;
+
+  DriverLink(Stage stage, EventLoop loop) throws IOException {
+    this.stage = stage;
+    this.loop = loop;
+    this.bootstrap =
+        Framing.client(loop)
+            .handler(
+                Framing.pipeline(
+                    Tls.client(stage.site().secrets().partCredential()),
+                    FromDriver.getDefaultInstance(),
+                    MAX_MESSAGE_BYTES,
+                    Handler::new));
+  }
+
+  /** The thread that delivers traffic. */
+  public EventLoop loop() {
+    return loop;
+  }
+
+  /** Starts dialling. Jobs and notices go to {@code traffic}. */
+  public void open(Consumer<FromDriver> traffic) {
+    this.traffic = traffic;
+    loop.execute(this::dial);
+    loop.scheduleWithFixedDelay(this::ping, PING_MILLIS, PING_MILLIS, MILLISECONDS);
+  }
+
+  /** Drops the message if there is no connection; the driver then takes its jobs back. */
+  public void send(ToDriver.Builder message) {
+    if (channel instanceof Channel open) {
+      open.writeAndFlush(message.build());
+    }
+  }
+
+  public void sayReady() {
+    loop.execute(() -> {
+      ready = true;
+      send(ToDriver.newBuilder().setReady(true));
+    });
+  }
+
+  /** Second 0, on this machine's clock. */
+  CompletableFuture<Long> start() {
+    return start;
+  }
+
+  CompletableFuture<Void> over() {
+    return over;
+  }
+
+  CompletableFuture<Void> closed() {
+    return closed;
+  }
+
+  /** Sends all of this part's output, and returns false if the connection broke. */
+  boolean deliver() throws IOException {
+    Path directory = stage.site().out();
+    List<Path> files = List.of();
+    if (!stage.site().besideDriver()) {
+      try (Stream<Path> all = Files.walk(directory)) {
+        files = all.filter(Files::isRegularFile).toList();
+      }
+    }
+    if (!(channel instanceof Channel open)) {
+      return false;
+    }
+    for (Path file : files) {
+      FilePiece.Builder piece =
+          FilePiece.newBuilder().setPath(directory.relativize(file).toString());
+      try (InputStream in = Files.newInputStream(file)) {
+        for (byte[] bytes; (bytes = in.readNBytes(PIECE_BYTES)).length > 0; ) {
+          piece.setBytes(ByteString.copyFrom(bytes));
+          write(open, ToDriver.newBuilder().setFilePiece(piece));
+          piece.setOffset(piece.getOffset() + bytes.length);
+        }
+      }
+    }
+    return write(open, ToDriver.newBuilder().setDelivered(true));
+  }
+
+  private static boolean write(Channel open, ToDriver.Builder message) {
+    return open.writeAndFlush(message.build()).awaitUninterruptibly().isSuccess();
+  }
+
+  private void dial() {
+    bootstrap
+        .connect(Site.socket(stage.site().driver()))
+        .channel()
+        .closeFuture()
+        .addListener(lost -> {
+          channel = null;
+          if (!loop.isShuttingDown()) {
+            loop.schedule(this::dial, PING_MILLIS, MILLISECONDS);
+          }
+        });
+  }
+
+  private void ping() {
+    send(ToDriver.newBuilder().setPing(Recorder.now()));
+  }
+
+  /** Records the best of each few measurements, which is the one that waited least. */
+  private void measure(Pong pong) {
+    Offset sample = Offset.of(pong.getPing(), pong.getDriverMicros(), Recorder.now());
+    Offset chosen = best == null || sample.errorMicros() < best.errorMicros() ? sample : best;
+    best = chosen;
+    if (++pongs % PINGS_PER_RECORD == 1 && !stage.site().besideDriver() && !over.isDone()) {
+      offsetMicros = chosen.offsetMicros();
+      best = null;
+      stage
+          .recorder()
+          .write(
+              new Line.ClockOffset(
+                  chosen.atMicros(), stage.machine(), offsetMicros, chosen.errorMicros()));
+    }
+    if (announcedMicros != 0) {
+      start.complete(announcedMicros - offsetMicros);
+    }
+  }
+
+  private final class Handler extends SimpleChannelInboundHandler<FromDriver> {
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      channel = context.channel();
+      send(
+          ToDriver.newBuilder()
+              .setHello(
+                  Hello.newBuilder()
+                      .setVersion(VERSION)
+                      .setPart(stage.name())
+                      .setWorkloadSha256(stage.site().workloadSha256())));
+      if (ready) {
+        sayReady();
+      }
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FromDriver message) {
+      switch (message.getKindCase()) {
+        case PONG -> measure(message.getPong());
+        case START_MICROS -> announcedMicros = message.getStartMicros();
+        case OVER -> over.complete(null);
+        case CLOSED -> {
+          over.complete(null);
+          closed.complete(null);
+        }
+        case REFUSAL -> stage.fail(new IllegalStateException(message.getRefusal()));
+        default -> traffic.accept(message);
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      stage.say("lost the driver: " + cause);
+      context.close();
+    }
+  }
+}

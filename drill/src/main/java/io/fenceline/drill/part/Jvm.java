@@ -1,0 +1,61 @@
+package io.fenceline.drill.part;
+
+import static java.util.stream.Collectors.joining;
+
+import io.fenceline.drill.fault.Signals;
+import java.io.File;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * How to start one kind of Java process.
+ *
+ * @param output the file that takes all that it prints
+ */
+public record Jvm(List<String> options, String classPath, Class<?> main, Path output) {
+  /** Sends the libraries' warnings and the product's own messages to standard error. */
+  public static final Map.Entry<String, String> LOGGING =
+      Map.entry("logback.configurationFile", "drill-logback.xml");
+
+  /** With all of this process's libraries. */
+  public static Jvm of(List<String> options, Class<?> main, Path output) {
+    return new Jvm(options, System.getProperty("java.class.path"), main, output);
+  }
+
+  /** Only the jars that hold these classes. */
+  public static String classPathOf(Class<?>... classes) {
+    return Stream.of(classes)
+        .map(type -> type.getProtectionDomain().getCodeSource().getLocation().toString())
+        .map(location -> Path.of(URI.create(location)).toString())
+        .collect(joining(File.pathSeparator));
+  }
+
+  public Jvm with(List<String> more) {
+    return new Jvm(
+        Stream.concat(options.stream(), more.stream()).toList(), classPath, main, output);
+  }
+
+  /** The process dies with the thread that starts it. */
+  public ProcessBuilder command(Object... arguments) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add("--enable-native-access=ALL-UNNAMED");
+    command.add("--sun-misc-unsafe-memory-access=allow");
+    command.add("-XX:-UsePerfData");
+    command.add("-XX:+ExitOnOutOfMemoryError");
+    command.add("-D" + Signals.PARENT_PROPERTY + "=" + ProcessHandle.current().pid());
+    command.add("-D" + LOGGING.getKey() + "=" + LOGGING.getValue());
+    command.addAll(options);
+    command.addAll(List.of("-cp", classPath, main.getName()));
+    Stream.of(arguments).map(Object::toString).forEach(command::add);
+    return new ProcessBuilder(command)
+        .redirectInput(new File("/dev/null"))
+        .redirectErrorStream(true)
+        .redirectOutput(Redirect.appendTo(output.toFile()));
+  }
+}

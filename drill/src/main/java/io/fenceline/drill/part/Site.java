@@ -1,0 +1,70 @@
+package io.fenceline.drill.part;
+
+import io.fenceline.client.Address;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.drill.workload.Workload;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Where one part of a drill runs, and where the others are.
+ *
+ * @param logs each log node's first port
+ * @param listen the address to listen on; empty for the one that the others dial
+ * @param data takes the product's data
+ * @param out takes this part's records
+ * @param besideDriver it shares the driver's clock and output directory
+ */
+public record Site(
+    Workload workload,
+    String workloadSha256,
+    List<Address> logs,
+    Address driver,
+    String listen,
+    Secrets secrets,
+    Tuning tuning,
+    Path data,
+    Path out,
+    boolean besideDriver) {
+  /** The driver's name, and its machine's. */
+  public static final String DRIVER = "driver";
+
+  /** A log node's ports, which follow one another. */
+  public enum Port {
+    PEER,
+    AGENT,
+    API
+  }
+
+  public Site {
+    if (logs.size() != workload.logNodes()) {
+      throw new IllegalArgumentException(
+          "the workload has %d log nodes, and --logs names %d"
+              .formatted(workload.logNodes(), logs.size()));
+    }
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  public Address log(int node, Port port) {
+    return new Address(logs.get(node).host(), logs.get(node).port() + port.ordinal());
+  }
+
+  /** A client of all log nodes, which no proxy stands in the way of. */
+  public FencelineClient directClient(Duration patience) throws IOException {
+    return secrets.client(
+        IntStream.range(0, logs.size()).mapToObj(node -> log(node, Port.API)).toList(), patience);
+  }
+
+  /** Where to listen, for others to reach this part at that address. */
+  public Address listening(Address dialled) {
+    return listen.isEmpty() ? dialled : new Address(listen, dialled.port());
+  }
+
+  public static InetSocketAddress socket(Address address) {
+    return new InetSocketAddress(address.host(), address.port());
+  }
+}

@@ -1,0 +1,84 @@
+package io.fenceline.drill.workload;
+
+/**
+ * One entry of a workload's {@code faults}.
+ *
+ * @param forS infinite if it is never lifted
+ * @param share 0 if {@code count} applies
+ * @param everyS infinite if it happens once
+ * @param name empty if it has none; so is {@code sameAs}
+ * @param amount the kind's extra number: {@code ms}, {@code by_s}, {@code rate} or {@code age_s}
+ */
+public record Fault(
+    double atS,
+    Type type,
+    Target target,
+    double forS,
+    int count,
+    double share,
+    double everyS,
+    double untilS,
+    String name,
+    String sameAs,
+    Direction direction,
+    double amount) {
+
+  /** What happens. The file calls this the kind. */
+  public enum Type {
+    KILL,
+    RESTART,
+    PAUSE,
+    PAUSE_IN_EFFECT,
+    SPLIT,
+    DELAY,
+    CLOCK_STEP,
+    CLOCK_RATE,
+    SLOW_DISK,
+    EMPTY_DISK,
+    OLD_DISK,
+    JOIN,
+    RETIRE;
+
+    public boolean hitsNetwork() {
+      return this == SPLIT || this == DELAY;
+    }
+
+    public boolean hitsClock() {
+      return this == CLOCK_STEP || this == CLOCK_RATE;
+    }
+
+    public boolean endsProcess() {
+      return switch (this) {
+        case KILL, RESTART, EMPTY_DISK, OLD_DISK, RETIRE -> true;
+        default -> false;
+      };
+    }
+  }
+
+  /** Whom it happens to. */
+  public enum Target {
+    LEADER,
+    FOLLOWER,
+    LOG,
+    HOST,
+    HOST_SERVICE,
+    COMPONENT,
+    SINK;
+
+    public boolean isLog() {
+      return this == LEADER || this == FOLLOWER || this == LOG;
+    }
+  }
+
+  /** Which of the victims' traffic a split loses. */
+  public enum Direction {
+    BOTH,
+    IN,
+    OUT
+  }
+
+  /** How many victims it takes from so many candidates. A share takes at least one. */
+  int victimsOf(int candidates) {
+    return share > 0 ? (int) Math.max(1, Math.round(share * candidates)) : count;
+  }
+}

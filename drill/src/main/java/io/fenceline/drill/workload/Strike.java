@@ -1,0 +1,50 @@
+package io.fenceline.drill.workload;
+
+import java.util.List;
+
+/**
+ * One occurrence of a fault, with its victims as far as the seed decides them.
+ *
+ * @param hosts the victims, for the targets {@code host} and {@code host_service}
+ * @param members the members that it reaches, themselves or through their host, sink or log
+ * @param logVictims how log nodes are chosen once the leader is known
+ */
+public record Strike(
+    int number,
+    double atS,
+    Fault fault,
+    List<Integer> hosts,
+    List<Integer> members,
+    LogVictims logVictims) {
+
+  /**
+   * Log nodes to hit.
+   *
+   * @param atS who leads at this moment decides, which for {@code same_as} is an earlier one
+   * @param order every node, in the order in which followers are taken
+   */
+  public record LogVictims(double atS, Fault.Target target, int count, List<Integer> order) {
+    static final LogVictims NONE = new LogVictims(0, Fault.Target.LOG, 0, List.of());
+
+    public boolean dependOnLeader() {
+      return target != Fault.Target.LOG;
+    }
+
+    public List<Integer> under(int leader) {
+      return switch (target) {
+        case LEADER -> List.of(leader);
+        case FOLLOWER -> order.stream().filter(node -> node != leader).limit(count).toList();
+        default -> order;
+      };
+    }
+
+    /** Whether some leader would make this node a victim. */
+    public boolean mayInclude(int node) {
+      return order.stream().anyMatch(leader -> under(leader).contains(node));
+    }
+  }
+
+  public double endS() {
+    return atS + fault.forS();
+  }
+}

@@ -1,0 +1,175 @@
+package io.fenceline.drill.workload;
+
+import static java.lang.Double.POSITIVE_INFINITY;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.fenceline.drill.workload.Fault.Direction;
+import io.fenceline.drill.workload.Fault.Target;
+import io.fenceline.drill.workload.Fault.Type;
+import io.fenceline.drill.workload.Workload.Kind;
+import io.fenceline.drill.workload.Workload.Pick;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/** Turns a workload file into a {@link Workload}, or says what is wrong with it. */
+final class WorkloadReader {
+  private static final double DAY_S = 86_400;
+  private static final double SHORTEST_S = 0.001;
+  private static final int MAX_RATE_PER_S = 1_000_000;
+  private static final int MAX_GRANTS = 1_000_000_000;
+  private static final int MAX_PROCESSES = 100_000;
+  private static final int MAX_ZIPF = 10;
+
+  private WorkloadReader() {}
+
+  static Workload read(Path file) throws IOException {
+    JsonMapper json =
+        JsonMapper.builder()
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .build();
+    try {
+      Workload workload =
+          Fields.read(json.readTree(Files.readAllBytes(file)), "", WorkloadReader::workload);
+      checkVictims(workload);
+      return workload;
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException(file + " is not JSON: " + e.getOriginalMessage(), e);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static void checkVictims(Workload workload) {
+    var unused = new Plan(workload);
+    Population population = new Population(workload);
+    for (Workload.BulkRevoke bulk : workload.bulkRevokes()) {
+      if (population.sizeOf(bulk.appRank() - 1) == 0) {
+        throw new IllegalArgumentException("app_rank " + bulk.appRank() + " has no grants");
+      }
+    }
+  }
+
+  private static Workload workload(Fields fields) {
+    fields.text("about", "");
+    double durationS = fields.number("duration_s", SHORTEST_S, DAY_S);
+    double lastS = fields.has("duration_s") ? durationS : DAY_S;
+    int logNodes = fields.count("log_nodes", 3, 5);
+    fields.require(logNodes != 4, "log_nodes", "must be 3 or 5");
+    Workload.Grants grants = fields.object("grants", WorkloadReader::grants);
+    return new Workload(
+        fields.text("name", "unnamed"),
+        fields.anyLong("seed"),
+        durationS,
+        logNodes,
+        fields.object("network", network -> network.number("round_trip_ms", 0, 60_000, 0)),
+        fields.object("fleet", WorkloadReader::fleet),
+        grants,
+        fields.object("jobs", WorkloadReader::jobs),
+        fields.number("compact_every_s", SHORTEST_S, DAY_S, POSITIVE_INFINITY),
+        fields.list("revokes", phase -> phase(phase, lastS)),
+        fields.list(
+            "bulk_revokes",
+            bulk ->
+                new Workload.BulkRevoke(
+                    bulk.number("at_s", 0, lastS), bulk.count("app_rank", 1, grants.apps()))),
+        fields.list("faults", fault -> fault(fault, lastS)));
+  }
+
+  private static Workload.Fleet fleet(Fields fields) {
+    Map<Kind, Integer> components = new EnumMap<>(Kind.class);
+    for (Kind kind : Kind.values()) {
+      components.put(kind, fields.count(Names.of(kind), 0, MAX_PROCESSES, 0));
+    }
+    return new Workload.Fleet(
+        fields.count("hosts", 1, MAX_PROCESSES), components, fields.number("idle_share", 0, 1, 0));
+  }
+
+  private static Workload.Grants grants(Fields fields) {
+    return new Workload.Grants(
+        fields.count("count", 1, MAX_GRANTS),
+        fields.count("patients", 1, MAX_GRANTS),
+        fields.count("apps", 1, 1_000_000),
+        fields.number("app_zipf", 0, MAX_ZIPF, 0),
+        fields.number("new_per_s", 0, MAX_RATE_PER_S, 0));
+  }
+
+  private static Workload.Jobs jobs(Fields fields) {
+    double[] effectMillis =
+        fields.object(
+            "effect_ms",
+            effect -> {
+              double p50 = effect.number("p50", 0, 600_000);
+              return new double[] {p50, effect.number("p99", p50, 600_000)};
+            });
+    return new Workload.Jobs(
+        fields.count("backlog", 0, 100_000_000, 0),
+        fields.number("per_s", 0, MAX_RATE_PER_S, 0),
+        fields.number("grant_zipf", 0, MAX_ZIPF, 0),
+        effectMillis[0],
+        effectMillis[1],
+        fields.number("delayed_share", 0, 1, 0),
+        fields.number("delay_s", 0, DAY_S, 0));
+  }
+
+  private static Workload.Phase phase(Fields fields, double lastS) {
+    double fromS = fields.number("from_s", 0, lastS);
+    return new Workload.Phase(
+        fromS,
+        fields.number("to_s", fromS, lastS),
+        fields.number("per_s", 0, MAX_RATE_PER_S),
+        fields.choice("pick", List.of(Pick.values())),
+        fields.number("regrant_share", 0, 1, 0),
+        fields.number("regrant_after_s", 0, DAY_S, 0),
+        fields.number("burst_every_s", SHORTEST_S, DAY_S, 0));
+  }
+
+  private static Fault fault(Fields fields, double lastS) {
+    double atS = fields.number("at_s", 0, lastS);
+    Type type = fields.choice("kind", List.of(Type.values()));
+    boolean counted = fields.has("count");
+    fields.require(!counted || !fields.has("share"), "share", "cannot be given beside count");
+    fields.require(!fields.has("until_s") || fields.has("every_s"), "until_s", "needs every_s");
+    return new Fault(
+        atS,
+        type,
+        fields.choice("target", targets(type)),
+        fields.number("for_s", 0, DAY_S, type == Type.RESTART ? 0 : POSITIVE_INFINITY),
+        fields.count("count", 1, MAX_PROCESSES, 1),
+        fields.number("share", 0.000_001, 1, 0),
+        fields.number("every_s", SHORTEST_S, DAY_S, POSITIVE_INFINITY),
+        Math.min(lastS, fields.number("until_s", atS, DAY_S, lastS)),
+        fields.text("name", ""),
+        fields.text("same_as", ""),
+        type == Type.SPLIT && fields.has("one_way")
+            ? fields.choice("one_way", List.of(Direction.IN, Direction.OUT))
+            : Direction.BOTH,
+        amount(fields, type));
+  }
+
+  static List<Target> targets(Type type) {
+    return switch (type) {
+      case JOIN, RETIRE -> List.of(Target.COMPONENT);
+      case PAUSE_IN_EFFECT -> List.of(Target.COMPONENT, Target.HOST);
+      case PAUSE, SPLIT -> List.of(Target.values());
+      default -> List.of(Target.values()).stream().filter(t -> t != Target.SINK).toList();
+    };
+  }
+
+  private static double amount(Fields fields, Type type) {
+    return switch (type) {
+      case DELAY, SLOW_DISK -> fields.number("ms", 0, DAY_S * 1000);
+      case CLOCK_STEP -> fields.number("by_s", -1e9, 1e9);
+      case CLOCK_RATE -> fields.number("rate", 0.01, 100);
+      case OLD_DISK -> fields.number("age_s", 0, DAY_S);
+      default -> 0;
+    };
+  }
+}

@@ -98,10 +98,13 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
   @Override
   public void send(int node, FromAgent message) {
     Link link = links[node];
-    Channel channel = link == null ? null : link.channel;
-    // Every message is repeated until it is answered, so one may be dropped when the link is full.
-    if (channel != null && channel.bytesBeforeWritable() < MAX_UNSENT_BYTES) {
-      var _ = channel.writeAndFlush(message);
+    if (link == null || link.channel == null || !link.greeted) {
+      return;
+    }
+    if (link.channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
+      link.fail("it takes no more messages");
+    } else {
+      var _ = link.channel.writeAndFlush(message);
     }
   }
 
@@ -117,6 +120,7 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
   private final class Link extends SimpleChannelInboundHandler<ToAgent> {
     private final int node;
     private @Nullable Channel channel;
+    private boolean greeted;
     private boolean ended;
     private boolean anyReceived;
 
@@ -126,6 +130,7 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
+      greeted = true;
       var _ = context.writeAndFlush(listener.hello());
     }
 

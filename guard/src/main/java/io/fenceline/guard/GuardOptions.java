@@ -1,8 +1,7 @@
 package io.fenceline.guard;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.fenceline.base.Clock;
+import io.fenceline.base.Texts;
 import java.nio.file.Path;
 import java.time.Duration;
 
@@ -24,15 +23,12 @@ public record GuardOptions(
     Enforcement enforcement,
     Duration abortLead,
     Clock clock) {
-  /** The most UTF-8 bytes in a name, kind or owner. */
-  public static final int MAX_TEXT_BYTES = 128;
-
   public static final Duration DEFAULT_ABORT_LEAD = Duration.ofMillis(600);
 
   public GuardOptions {
-    checkText("name", name);
-    checkText("kind", kind);
-    checkText("owner", owner);
+    Texts.check("the component's name", name);
+    Texts.check("the component's kind", kind);
+    Texts.check("the component's owner", owner);
     if (!abortLead.isPositive() || abortLead.toMillis() > 2_500) {
       throw new IllegalArgumentException(
           "an abort lead of " + abortLead.toMillis() + " ms is outside 1 to 2500 ms");
@@ -55,13 +51,5 @@ public record GuardOptions(
 
   public GuardOptions withClock(Clock value) {
     return new GuardOptions(directory, name, kind, owner, enforcement, abortLead, value);
-  }
-
-  private static void checkText(String field, String text) {
-    int bytes = text.getBytes(UTF_8).length;
-    if (bytes == 0 || bytes > MAX_TEXT_BYTES) {
-      throw new IllegalArgumentException(
-          "a component's %s must be 1 to %d bytes, not %d".formatted(field, MAX_TEXT_BYTES, bytes));
-    }
   }
 }

@@ -1,5 +1,6 @@
 package io.fenceline.guard.host;
 
+import io.fenceline.base.Texts;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
@@ -22,9 +23,14 @@ public final class AgentSlot {
     this.id = id;
     byte[] raw = SlotLayout.rawTexts(memory);
     texts = IntStream.range(0, 4).mapToObj(i -> SlotLayout.text(raw, i)).toList();
-    if (Words.get(memory, SlotLayout.BINDING) != SlotLayout.binding(id, generation, inode, raw)
-        || texts.contains("")) {
+    if (Words.get(memory, SlotLayout.BINDING) != SlotLayout.binding(id, generation, inode, raw)) {
       throw new DamagedFileException("the slot is damaged, a copy, or for another generation");
+    }
+    try {
+      texts.forEach(text -> Texts.check("a text in the slot", text));
+    } catch (IllegalArgumentException e) {
+      // The log would refuse the whole host for it.
+      throw new DamagedFileException(String.valueOf(e.getMessage()));
     }
   }
 

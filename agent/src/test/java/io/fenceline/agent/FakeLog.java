@@ -1,0 +1,227 @@
+package io.fenceline.agent;
+
+import io.fenceline.base.Clock;
+import io.fenceline.base.Ticket;
+import io.fenceline.protocol.pb.Amend;
+import io.fenceline.protocol.pb.Cause;
+import io.fenceline.protocol.pb.Departure;
+import io.fenceline.protocol.pb.Enrolment;
+import io.fenceline.protocol.pb.Feed;
+import io.fenceline.protocol.pb.FromAgent;
+import io.fenceline.protocol.pb.Hello;
+import io.fenceline.protocol.pb.Laggard;
+import io.fenceline.protocol.pb.Lease;
+import io.fenceline.protocol.pb.Member;
+import io.fenceline.protocol.pb.NodeState;
+import io.fenceline.protocol.pb.Report;
+import io.fenceline.protocol.pb.Roster;
+import io.fenceline.protocol.pb.ToAgent;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The log's side of the link for one host, without Raft. It knows only the latest generation. */
+public final class FakeLog {
+  public static final long CLUSTER = 0x5eed;
+  public static final int APPS = 4;
+
+  /** How a revoke stands for one component. */
+  public enum Outcome {
+    PENDING,
+    ACKNOWLEDGED,
+    BARRED,
+    EXITED,
+    RELEASED,
+    LEASE_EXPIRED
+  }
+
+  private final Clock clock;
+  private final int leaseMillis;
+  private final List<Feed> feeds = new ArrayList<>();
+  private final Map<Integer, Integer> cells = new HashMap<>();
+  private final Map<Integer, Member> members = new HashMap<>();
+  private final Map<Integer, String> names = new HashMap<>();
+  private final Map<Integer, Departure> departures = new HashMap<>();
+
+  private int grants;
+  private long position;
+  private long generation;
+  private int incarnation;
+  private long rosterVersion;
+  private Report report = Report.getDefaultInstance();
+  private String trouble = "";
+  private Consumer<ToAgent> subscriber = _ -> {};
+  private Consumer<Report> onReport = _ -> {};
+  private boolean leasing = true;
+
+  public FakeLog(Clock clock, int leaseMillis, int grants) {
+    this.clock = clock;
+    this.leaseMillis = leaseMillis;
+    this.grants = grants;
+  }
+
+  public synchronized NodeState.Builder state() {
+    return NodeState.newBuilder()
+        .setNode("n1")
+        .setCluster(CLUSTER)
+        .setLeaseMillis(leaseMillis)
+        .setPosition(position)
+        .setInTouch(true);
+  }
+
+  public synchronized void receive(Hello from, FromAgent message, Consumer<ToAgent> link) {
+    switch (message.getKindCase()) {
+      case SUBSCRIBE -> {
+        subscriber = link;
+        sendRoster(from);
+        long after = message.getSubscribe().getPosition();
+        feeds.stream().filter(feed -> feed.getThrough() > after).forEach(this::send);
+        send(feed(position).build());
+      }
+      case JOIN -> join(from);
+      case AMEND -> amend(from, message.getAmend());
+      case RENEW -> renew(message.getRenew().getRequest(), message.getRenew().getTrouble());
+      case REPORT -> {
+        report = message.getReport();
+        onReport.accept(report);
+      }
+      default -> {}
+    }
+  }
+
+  private void join(Hello from) {
+    if (from.getGeneration() != generation) {
+      members.clear();
+    }
+    generation = from.getGeneration();
+    incarnation = from.getIncarnation();
+    rosterVersion++;
+    sendRoster(from);
+  }
+
+  private void amend(Hello from, Amend amend) {
+    if (amend.getRosterVersion() == rosterVersion) {
+      for (Departure departure : amend.getDepartList()) {
+        members.remove(departure.getComponent());
+        departures.put(departure.getComponent(), departure);
+      }
+      for (Enrolment enrolment : amend.getEnrolList()) {
+        int component = names.size() + 1;
+        names.put(component, enrolment.getInfo().getName());
+        Member.Builder member =
+            Member.newBuilder().setComponent(component).setSlot(enrolment.getSlot());
+        members.put(component, member.setJoinedAt(position).build());
+      }
+      rosterVersion++;
+    }
+    sendRoster(from);
+  }
+
+  private void renew(long request, String reportedTrouble) {
+    trouble = reportedTrouble;
+    Lease.Builder lease = Lease.newBuilder().setIncarnation(incarnation).setRequest(request);
+    lease.setPosition(position).setRosterVersion(rosterVersion).setClockNanos(clock.bootNanos());
+    if (leasing) {
+      subscriber.accept(ToAgent.newBuilder().setLease(lease).build());
+    }
+  }
+
+  private void sendRoster(Hello to) {
+    Roster.Builder roster = Roster.newBuilder().setVersion(rosterVersion);
+    if (to.getGeneration() == generation) {
+      roster.setIncarnation(incarnation).addAllMembers(members.values());
+    }
+    subscriber.accept(ToAgent.newBuilder().setRoster(roster).build());
+  }
+
+  /** One revoke for each cell, in one feed. Returns the last one's position. */
+  public synchronized long revoke(int... revoked) {
+    long after = position;
+    position += revoked.length;
+    Feed.Builder feed = feed(after);
+    for (int i = 0; i < revoked.length; i++) {
+      feed.addOffsets(i + 1)
+          .addCells(revoked[i])
+          .addEpochs(cells.merge(revoked[i], 1, Integer::sum));
+    }
+    feeds.add(feed.build());
+    send(feeds.getLast());
+    return position;
+  }
+
+  public synchronized void addGrants(int count) {
+    grants += count;
+    send(feed(position).build());
+  }
+
+  private Feed.Builder feed(long after) {
+    Feed.Builder feed = Feed.newBuilder().setAfter(after).setThrough(position).setDigest(position);
+    return feed.setGrantCount(grants).setAppCount(APPS);
+  }
+
+  private void send(Feed feed) {
+    subscriber.accept(ToAgent.newBuilder().setFeed(feed).build());
+  }
+
+  /** The grant's current ticket. Its app is its number modulo {@link #APPS}. */
+  public synchronized Ticket ticket(int grant) {
+    int app = grant % APPS;
+    return new Ticket(
+        CLUSTER, grant, app, cells.getOrDefault(grant, 0) + cells.getOrDefault(-1 - app, 0));
+  }
+
+  /** By the rules of link.proto, from the agent's word alone. */
+  public synchronized Outcome outcome(int component, long revoke) {
+    Departure departure = departures.get(component);
+    if (departure != null) {
+      return outcome(revoke, departure.getAcknowledgedThrough(), departure.getCause());
+    }
+    for (Laggard laggard : report.getLaggardsList()) {
+      if (laggard.getComponent() == component && revoke <= report.getThrough()) {
+        return laggard.getHeldList().contains(revoke)
+            ? Outcome.PENDING
+            : outcome(revoke, laggard.getAcknowledgedThrough(), laggard.getCause());
+      }
+    }
+    return revoke <= report.getThrough() ? Outcome.ACKNOWLEDGED : Outcome.PENDING;
+  }
+
+  private static Outcome outcome(long revoke, long acknowledged, Cause cause) {
+    if (revoke <= acknowledged) {
+      return Outcome.ACKNOWLEDGED;
+    }
+    return cause == Cause.CAUSE_UNSPECIFIED
+        ? Outcome.PENDING
+        : Outcome.valueOf(cause.name().substring("CAUSE_".length()));
+  }
+
+  /** The components in the roster, oldest first. */
+  public synchronized List<Integer> components() {
+    return members.keySet().stream().sorted().toList();
+  }
+
+  public synchronized int component(String name) {
+    return components().stream()
+        .filter(number -> names.get(number).equals(name))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  public synchronized Report report() {
+    return report;
+  }
+
+  public synchronized String trouble() {
+    return trouble;
+  }
+
+  public synchronized void setLeasing(boolean value) {
+    leasing = value;
+  }
+
+  public synchronized void onReport(Consumer<Report> listener) {
+    onReport = listener;
+  }
+}

@@ -1,0 +1,193 @@
+package io.fenceline.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.agent.FakeLog.Outcome;
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.EffectOptions;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.GuardOptions;
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.Refused;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+
+/** An agent and its guards on real shared memory. */
+class HostIT extends OnLiveHost {
+  @Test
+  void revokeRefusesTheOldTicketAndIsAcknowledged() throws Exception {
+    Guard guard = host.guard("g");
+    Ticket old = log.ticket(5);
+    List<String> effects = new ArrayList<>();
+    guard.run(old, _ -> effects.add("before"));
+
+    long revoke = log.revoke(5);
+    assertThat(guard.awaitPositionAfter(0, LiveHost.PATIENCE)).isEqualTo(revoke);
+    awaitOutcome(log.component("g"), revoke, Outcome.ACKNOWLEDGED);
+    assertThatThrownBy(() -> guard.run(old, _ -> effects.add("stale")))
+        .hasMessageStartingWith("revoked");
+    guard.read(() -> "row", _ -> List.of(log.ticket(5)), effects::add);
+    assertThat(effects).containsExactly("before", "row");
+    assertThat(guard.findRevoked(List.of(log.ticket(4), old, log.ticket(5))).stream())
+        .containsExactly(1);
+  }
+
+  @Test
+  void revokeInterruptsManyVirtualThreadsAndLeavesNoInterruptBehind() throws Exception {
+    Guard guard = host.guard("g");
+    int count = 2_000;
+    CountDownLatch open = new CountDownLatch(count);
+    List<Future<String>> ends = new ArrayList<>();
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int i = 0; i < count; i++) {
+        Ticket ticket = log.ticket(i * FakeLog.APPS);
+        ends.add(threads.submit(() -> sleepUnder(guard, ticket, open)));
+      }
+      open.await();
+      awaitOutcome(log.component("g"), log.revoke(-1), Outcome.ACKNOWLEDGED);
+    }
+    assertThat(ends).extracting(Future::get).containsOnly("REVOKED false");
+  }
+
+  private static String sleepUnder(Guard guard, Ticket ticket, CountDownLatch open)
+      throws InterruptedException {
+    try {
+      guard.run(
+          ticket,
+          _ -> {
+            open.countDown();
+            Thread.sleep(LiveHost.PATIENCE);
+          });
+      return "not aborted";
+    } catch (Refused refused) {
+      return refused.reason() + " " + Thread.interrupted();
+    }
+  }
+
+  @Test
+  void ticketNewerThanTheTableWaitsForItToGrow() throws Exception {
+    Guard guard = host.guard("g");
+    Ticket fresh = log.ticket(GRANTS + 999_999);
+    assertThatThrownBy(() -> guard.run(fresh, _ -> {}))
+        .hasMessageContaining("lease expired: the ticket is newer");
+    var granted = CompletableFuture.runAsync(() -> log.addGrants(1_000_000));
+    assertThat(
+            guard.<String, RuntimeException>call(List.of(fresh), EffectOptions.DEFAULT, _ -> "ran"))
+        .isEqualTo("ran");
+    granted.join();
+  }
+
+  @Test
+  void restartedAgentAdoptsItsGuardsAndTheirOpenEffects() throws Exception {
+    Guard guard = host.guard("g");
+    int component = log.component("g");
+    long generation = host.agent().status().generation();
+    long held;
+    try (Permit _ = guard.begin(log.ticket(1), EffectOptions.DEFAULT.withAbort(() -> {}))) {
+      host.agent().close();
+      held = log.revoke(1);
+      guard.run(log.ticket(2), _ -> {});
+      host.startAgent();
+      awaitOutcome(component, log.revoke(3), Outcome.ACKNOWLEDGED);
+      assertThat(log.outcome(component, held)).isEqualTo(Outcome.PENDING);
+    }
+    awaitOutcome(component, held, Outcome.ACKNOWLEDGED);
+    assertThat(host.agent().status().generation()).isEqualTo(generation);
+    assertThat(host.agent().status().incarnation()).isEqualTo(2);
+  }
+
+  @Test
+  void secondAgentInTheDirectoryIsRefused() throws Exception {
+    Guard guard = host.guard("g");
+    assertThatThrownBy(() -> Agent.start(host.options()))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("another agent");
+    Files.delete(host.directory.resolve("agent.lock"));
+    assertThatThrownBy(() -> Agent.start(host.options())).hasMessageContaining("another agent");
+    guard.run(log.ticket(1), _ -> {});
+  }
+
+  @Test
+  void twoProcessesWithOneNameAreTwoComponents() throws Exception {
+    Worker first = host.worker("twin").leased();
+    host.worker("twin").leased();
+    List<Integer> components = log.components();
+    first.signal("STOP");
+    long revoke = log.revoke(1);
+    awaitOutcome(components.get(1), revoke, Outcome.ACKNOWLEDGED);
+    awaitOutcome(components.get(0), revoke, Outcome.BARRED);
+  }
+
+  @Test
+  void guardMayOpenBeforeItsAgentAndIsReleasedOnClose() throws Exception {
+    Path later = scratch.resolve("later");
+    Guard guard = Guard.open(GuardOptions.of(later, "g", "test", "tests"));
+    assertThatThrownBy(() -> guard.run(log.ticket(1), _ -> {}))
+        .hasMessageContaining("no agent has set up");
+    try (LiveHost other = new LiveHost(later, GRANTS, Pace.DEFAULT)) {
+      assertThat(guard.awaitLease(LiveHost.PATIENCE)).isTrue();
+      int component = other.log.component("g");
+      guard.close();
+      await().until(() -> other.log.components().isEmpty());
+      assertThat(other.log.outcome(component, other.log.revoke(1))).isEqualTo(Outcome.RELEASED);
+      await().untilAsserted(() -> assertThat(later.resolve("slots")).isEmptyDirectory());
+    }
+  }
+
+  @Test
+  void onlyTheAgentMayWriteTheTableAndOnlyItsOwnerAndTheAgentASlot() throws Exception {
+    host.guard("g");
+    assertThat(mode(host.directory)).isEqualTo("700");
+    assertThat(mode(host.directory.resolve("table"))).isEqualTo("644");
+    assertThat(mode(host.directory.resolve("slots"))).isEqualTo("3733");
+    try (var slots = Files.list(host.directory.resolve("slots"))) {
+      assertThat(mode(slots.findFirst().orElseThrow())).isEqualTo("660");
+    }
+  }
+
+  private static String mode(Path path) throws IOException {
+    return Integer.toOctalString((int) Files.getAttribute(path, "unix:mode") & 07777);
+  }
+
+  @Test
+  void noEffectIsOpenAfterItsRevokeWasReportedAcrossProcesses() throws Exception {
+    Path file = scratch.resolve("stress");
+    MemorySegment shared = WorkerMain.map(file);
+    // Almost no grace, so that busy workers are often barred and not only acknowledged.
+    try (LiveHost fast =
+        new LiveHost(scratch.resolve("fast"), 1, new Pace(Duration.ZERO, Duration.ofMillis(1)))) {
+      List<Worker> workers = List.of(fast.worker("a"), fast.worker("b"), fast.worker("c"));
+      for (Worker worker : workers) {
+        worker.leased().tell("stress " + file);
+      }
+      for (int i = 0; i < 2_000; i++) {
+        long ran = (long) WorkerMain.LONG.getVolatile(shared, WorkerMain.RAN);
+        while ((long) WorkerMain.LONG.getVolatile(shared, WorkerMain.RAN) < ran + 10) {
+          LockSupport.parkNanos(1_000);
+        }
+        long revoke = fast.log.revoke(0);
+        while (fast.log.components().stream()
+            .anyMatch(each -> fast.log.outcome(each, revoke) == Outcome.PENDING)) {
+          LockSupport.parkNanos(1_000);
+        }
+        WorkerMain.LONG.setVolatile(shared, WorkerMain.STOPPED, revoke);
+        WorkerMain.LONG.setVolatile(shared, WorkerMain.STAMP, revoke);
+      }
+      WorkerMain.LONG.setVolatile(shared, WorkerMain.STAMP, -1L);
+      assertThat(workers).extracting(Worker::reply).containsOnly("ok");
+    }
+    assertThat((long) WorkerMain.LONG.getVolatile(shared, WorkerMain.LATE)).isZero();
+  }
+}

@@ -1,0 +1,67 @@
+package io.fenceline.agent;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Drives a {@link WorkerMain} process, one line each way. */
+public final class Worker implements AutoCloseable {
+  public final Process process;
+
+  private final PrintStream commands;
+  private final BufferedReader replies;
+
+  Worker(Path directory, String name, List<String> prefix) throws IOException {
+    List<String> command = new ArrayList<>(prefix);
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(
+        List.of("-Xmx32m", "-XX:+UseSerialGC", "-XX:-UsePerfData", "-XX:TieredStopAtLevel=1"));
+    command.addAll(
+        List.of(
+            "--enable-native-access=ALL-UNNAMED", "-cp", System.getProperty("java.class.path")));
+    command.addAll(List.of(WorkerMain.class.getName(), directory.toString(), name));
+    process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    commands = new PrintStream(process.getOutputStream(), true, UTF_8);
+    replies = process.inputReader(UTF_8);
+  }
+
+  public void tell(String command) {
+    commands.println(command);
+  }
+
+  /** Null once the process has ended. */
+  public String reply() throws IOException {
+    return replies.readLine();
+  }
+
+  public String ask(String command) throws IOException {
+    tell(command);
+    return reply();
+  }
+
+  public Worker leased() throws IOException {
+    String reply = ask("lease");
+    if (!"true".equals(reply)) {
+      throw new AssertionError("no lease: " + reply);
+    }
+    return this;
+  }
+
+  public void signal(String name) throws IOException, InterruptedException {
+    if (new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid()).start().waitFor()
+        != 0) {
+      throw new AssertionError("cannot send " + name);
+    }
+  }
+
+  @Override
+  public void close() {
+    commands.close();
+    process.destroyForcibly().onExit().join();
+  }
+}

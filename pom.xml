@@ -25,6 +25,7 @@
     <module>api</module>
     <module>checker</module>
     <module>drill</module>
+    <module>testkit</module>
     <module>cli</module>
     <module>dist</module>
     <module>bench</module>
@@ -39,6 +40,9 @@
     <protobuf.version>3.25.9</protobuf.version>
     <vertx.version>5.2.3</vertx.version>
     <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/generated-(test-)?sources/.* -XepOpt:NullAway:AnnotatedPackages=io.fenceline -XepOpt:NullAway:UnannotatedSubPackages=io.fenceline.protocol.pb,io.fenceline.drill.pb</errorprone>
+    <kafka.version>4.4.0</kafka.version>
+    <postgresql.version>42.7.15</postgresql.version>
+    <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/generated-(test-)?sources/.* -XepOpt:NullAway:AnnotatedPackages=io.fenceline -XepOpt:NullAway:UnannotatedSubPackages=io.fenceline.protocol.pb</errorprone>
   </properties>
   <dependencyManagement>
     <dependencies>

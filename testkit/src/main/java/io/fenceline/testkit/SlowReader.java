@@ -1,0 +1,56 @@
+package io.fenceline.testkit;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.SocketException;
+
+/** An HTTP client that asks for an export and then leaves it in the sockets' buffers. */
+public final class SlowReader implements AutoCloseable {
+  private final Socket socket;
+
+  /** Sends the request, and returns once the response has stopped arriving for lack of room. */
+  public SlowReader(int port, String path) throws IOException, InterruptedException {
+    socket = new Socket(InetAddress.getLoopbackAddress(), port);
+    socket.setSoTimeout(30_000);
+    socket
+        .getOutputStream()
+        .write(("GET " + path + " HTTP/1.1\r\nHost: localhost\r\n\r\n").getBytes(US_ASCII));
+    socket.getInputStream().read();
+    int before;
+    do {
+      before = held();
+      Thread.sleep(500);
+    } while (held() == 0 || held() != before);
+  }
+
+  /** The bytes that have reached this reader's kernel and are unread. */
+  public int held() throws IOException {
+    return socket.getInputStream().available();
+  }
+
+  /**
+   * Reads all that it can still get, and returns how much that was.
+   *
+   * @throws IOException unless the connection ends with a reset
+   */
+  public long readUntilReset() throws IOException {
+    byte[] buffer = new byte[65_536];
+    long total = 0;
+    try {
+      for (int length = 0; length >= 0; length = socket.getInputStream().read(buffer)) {
+        total += length;
+      }
+    } catch (SocketException reset) {
+      return total;
+    }
+    throw new IOException("the connection ended in good order after " + total + " more bytes");
+  }
+
+  @Override
+  public void close() throws IOException {
+    socket.close();
+  }
+}

@@ -1,0 +1,105 @@
+package io.fenceline.testkit;
+
+import io.fenceline.api.ClusterFiles;
+import io.fenceline.api.Server;
+import io.fenceline.api.ServerConfig;
+import io.fenceline.base.LeaseTerms;
+import io.fenceline.base.Ticket;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Grant;
+import io.fenceline.client.Targets;
+import io.fenceline.receipt.Receipt;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Real log nodes and agents in this JVM, with TLS, disks and the default lease. */
+public final class TestCluster implements AutoCloseable {
+  /** The app of every grant made by {@link #grant}. */
+  public static final String APP = "app";
+
+  private final Path directory;
+  private final ClusterFiles files;
+  private final FencelineClient client;
+  private final List<Integer> agentPorts = new ArrayList<>();
+  private final List<Server> servers = new ArrayList<>();
+  private final List<TestHost> hosts = new ArrayList<>();
+
+  /** Founds a cluster of nodes named n1, n2 and so on. */
+  public TestCluster(Path directory, int nodes) throws IOException {
+    this.directory = directory;
+    List<ClusterFiles.Node> founders = new ArrayList<>();
+    for (int i = 1; i <= nodes; i++) {
+      agentPorts.add(Ports.free());
+      String agent = "127.0.0.1:" + agentPorts.getLast();
+      founders.add(
+          new ClusterFiles.Node(
+              "n" + i, "127.0.0.1:" + Ports.free(), agent, "127.0.0.1:" + Ports.free()));
+    }
+    files = ClusterFiles.create(directory.resolve("cluster"), founders, LeaseTerms.DEFAULT);
+    client = FencelineClient.open(files.profile());
+    startServers();
+  }
+
+  /** Starts a new host's agent, and waits until it holds a lease. */
+  public TestHost addHost(String name) throws IOException, InterruptedException {
+    TestHost host = new TestHost(directory.resolve(name), files.issueHost(name), agentPorts);
+    hosts.add(host);
+    return host;
+  }
+
+  public List<ServerConfig> nodes() throws IOException {
+    return files.configs();
+  }
+
+  /** A client with every role. */
+  public FencelineClient client() {
+    return client;
+  }
+
+  /** Grants in the current epoch, whichever that is. */
+  public Ticket grant(String patient, String scope) {
+    var target = Targets.grant(patient, APP, scope);
+    int epoch = FencelineClient.await(client.lookUp(target)).epoch();
+    return Ticket.parse(FencelineClient.await(client.grant(new Grant(target, epoch))));
+  }
+
+  /** Revokes a grant, and returns its complete receipt with every component listed. */
+  public Receipt revoke(String patient, String scope) {
+    Receipt receipt = client.revoke(Targets.grant(patient, APP, scope)).await();
+    return FencelineClient.await(client.fullReceipt(receipt.id()));
+  }
+
+  /** Stops everything and starts it again. The hosts lose their tables, as in a reboot. */
+  public void restart() throws IOException, InterruptedException {
+    for (TestHost host : hosts) {
+      host.powerOff();
+    }
+    stopServers();
+    startServers();
+    for (TestHost host : hosts) {
+      host.boot();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (TestHost host : hosts) {
+      host.close();
+    }
+    client.close();
+    stopServers();
+  }
+
+  private void startServers() throws IOException {
+    for (ServerConfig config : nodes()) {
+      servers.add(Server.start(config));
+    }
+  }
+
+  private void stopServers() {
+    servers.forEach(Server::close);
+    servers.clear();
+  }
+}

@@ -1,0 +1,86 @@
+package io.fenceline.testkit;
+
+import io.fenceline.agent.Agent;
+import io.fenceline.agent.AgentOptions;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.GuardOptions;
+import io.fenceline.protocol.Credential;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A host's agent, which reaches the log through wires that can be cut. */
+public final class TestHost {
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+  private final List<Wire> wires = new ArrayList<>();
+  private final List<Guard> guards = new ArrayList<>();
+  private final AgentOptions options;
+  private Agent agent;
+
+  TestHost(Path directory, Credential credential, List<Integer> logPorts)
+      throws IOException, InterruptedException {
+    List<InetSocketAddress> logs = new ArrayList<>();
+    for (int port : logPorts) {
+      wires.add(new Wire(port));
+      logs.add(new InetSocketAddress(InetAddress.getLoopbackAddress(), wires.getLast().port()));
+    }
+    options = AgentOptions.of(directory, logs, credential);
+    agent = start(options);
+  }
+
+  /** The host directory, for guards in other processes. */
+  public Path directory() {
+    return options.directory();
+  }
+
+  /** Opens a guard in this JVM and waits for its lease. It is closed with the cluster. */
+  public Guard guard(String name) throws IOException, InterruptedException {
+    Guard guard = Guard.open(GuardOptions.of(directory(), name, "test", "tests"));
+    guards.add(guard);
+    if (!guard.awaitLease(PATIENCE)) {
+      throw new IOException(name + " got no lease");
+    }
+    return guard;
+  }
+
+  /** Holds all traffic between this host and the log. */
+  public void cutOff() {
+    wires.forEach(Wire::hold);
+  }
+
+  public void heal() {
+    wires.forEach(Wire::heal);
+  }
+
+  void boot() throws IOException, InterruptedException {
+    agent = start(options);
+  }
+
+  void powerOff() throws IOException {
+    guards.forEach(Guard::close);
+    guards.clear();
+    agent.close();
+    Directories.delete(directory());
+  }
+
+  void close() throws IOException {
+    powerOff();
+    for (Wire wire : wires) {
+      wire.close();
+    }
+  }
+
+  private static Agent start(AgentOptions options) throws IOException, InterruptedException {
+    Agent agent = Agent.start(options);
+    if (!agent.awaitServing(PATIENCE)) {
+      agent.close();
+      throw new IOException("the agent got no lease: " + agent.status());
+    }
+    return agent;
+  }
+}

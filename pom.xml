@@ -26,6 +26,8 @@
     <module>checker</module>
     <module>drill</module>
     <module>testkit</module>
+    <module>integrations/data</module>
+    <module>integrations/cache</module>
     <module>cli</module>
     <module>dist</module>
     <module>bench</module>

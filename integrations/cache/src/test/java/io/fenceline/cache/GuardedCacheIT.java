@@ -1,0 +1,154 @@
+package io.fenceline.cache;
+
+import static io.fenceline.guard.Refused.Reason.LEASE_EXPIRED;
+import static io.fenceline.guard.Refused.Reason.REVOKED;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.fenceline.base.Ticket;
+import io.fenceline.data.Purger;
+import io.fenceline.data.Ticketed;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.Refused;
+import io.fenceline.testkit.TestCluster;
+import io.fenceline.testkit.TestHost;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class GuardedCacheIT {
+  private static TestCluster cluster;
+  private static Guard guard;
+
+  private final Map<String, Ticketed<String>> source = new HashMap<>();
+  private final List<String> handedOver = new ArrayList<>();
+  private int loads;
+
+  @BeforeAll
+  static void start(@TempDir Path directory) throws Exception {
+    cluster = new TestCluster(directory, 1);
+    guard = cluster.addHost("host").guard("cache");
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    cluster.close();
+  }
+
+  @Test
+  void aHitIsCheckedAndANewGrantDoesNotReviveIt() throws Exception {
+    var cache = cache(guard);
+    source.put("key", Ticketed.of(cluster.grant("hit", "labs"), "old"));
+    cache.read("key", handedOver::add);
+    cache.read("key", handedOver::add);
+    assertThat(loads).isEqualTo(1);
+
+    cluster.revoke("hit", "labs");
+    Ticket again = cluster.grant("hit", "labs");
+    assertThat(refusal(cache)).isEqualTo(REVOKED);
+
+    source.put("key", Ticketed.of(again, "new"));
+    cache.read("key", handedOver::add);
+    assertThat(handedOver).containsExactly("old", "old", "new");
+  }
+
+  @Test
+  void aFillThatRacesARevokeIsNeverHandedOver() {
+    var fetched = Ticketed.of(cluster.grant("race", "labs"), "secret");
+    GuardedCache<String, String> cache =
+        new GuardedCache<>(
+            guard,
+            Caffeine.newBuilder(),
+            key -> {
+              cluster.revoke("race", "labs");
+              return Optional.of(fetched);
+            });
+    assertThat(refusal(cache)).isEqualTo(REVOKED);
+    assertThat(handedOver).isEmpty();
+    assertThat(cache.purge()).as("entries left behind").isZero();
+  }
+
+  @Test
+  void aHitIsRefusedWithoutALeaseAndKeptForLater() throws Exception {
+    TestHost host = cluster.addHost("cut-off");
+    Guard alone = host.guard("cache");
+    var cache = cache(alone);
+    source.put("key", Ticketed.of(cluster.grant("split", "labs"), "value"));
+    cache.read("key", handedOver::add);
+
+    host.cutOff();
+    await().until(() -> !alone.awaitLease(Duration.ZERO));
+    assertThat(refusal(cache)).isEqualTo(LEASE_EXPIRED);
+    host.heal();
+    assertThat(alone.awaitLease(Duration.ofSeconds(20))).isTrue();
+    cache.read("key", handedOver::add);
+    assertThat(handedOver).containsExactly("value", "value");
+    assertThat(loads).isEqualTo(1);
+  }
+
+  @Test
+  void aPurgerMakesUpForDowntimeSurvivesAFailureAndFollowsRevokes() throws Exception {
+    var cache = cache(guard);
+    for (String patient : List.of("before", "after", "kept")) {
+      source.put(patient, Ticketed.of(cluster.grant(patient, "labs"), patient));
+      cache.read(patient, handedOver::add);
+    }
+    cluster.revoke("before", "labs");
+    AtomicLong sweeps = new AtomicLong();
+    AtomicLong purged = new AtomicLong();
+    Purger.Sweep sweep =
+        () -> {
+          if (sweeps.incrementAndGet() == 1) {
+            throw new IOException("the store is down");
+          }
+          purged.addAndGet(cache.purge());
+        };
+    try (var _ = Purger.start(guard, sweep)) {
+      await().until(() -> purged.get() == 1);
+      cluster.revoke("after", "labs");
+      await().until(() -> purged.get() == 2);
+    }
+    cache.read("kept", handedOver::add);
+    assertThat(loads).isEqualTo(3);
+  }
+
+  @Test
+  void aMissingValueAndAFailedLoadAreToldApart() throws Exception {
+    assertThat(cache(guard).read("absent", handedOver::add)).isFalse();
+    GuardedCache<String, String> broken =
+        new GuardedCache<>(
+            guard,
+            Caffeine.newBuilder(),
+            key -> {
+              throw new IOException("down");
+            });
+    assertThatThrownBy(() -> broken.fetch("key")).hasCauseInstanceOf(IOException.class);
+  }
+
+  private Refused.Reason refusal(GuardedCache<String, String> cache) {
+    return assertThrows(Refused.class, () -> cache.read("key", handedOver::add)).reason();
+  }
+
+  private GuardedCache<String, String> cache(Guard owner) {
+    return new GuardedCache<>(
+        owner,
+        Caffeine.newBuilder(),
+        key -> {
+          loads++;
+          return Optional.ofNullable(source.get(key));
+        });
+  }
+}

@@ -1,0 +1,87 @@
+package io.fenceline.data;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.Refused;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/** Acts on a batch of items so that one revoked item does not fail the others. */
+public final class Batches {
+  /** The most items in one attempt, which keeps its permit within the guard's limit. */
+  public static final int MAX_ITEMS = 500;
+
+  private Batches() {}
+
+  /** Acts on all the items under one permit, or throws having acted on none. */
+  @FunctionalInterface
+  public interface Attempt<T, X extends Exception> {
+    void perform(List<Ticketed<T>> items) throws Refused, X;
+  }
+
+  /**
+   * Attempts the items that are not revoked, in order and at most {@link #MAX_ITEMS} at a time. An
+   * attempt that meets a new revoke is repeated without the items that it covers.
+   *
+   * @return the indexes of the items that were left out as revoked
+   * @throws Refused if the lease expired; earlier attempts stand
+   */
+  public static <T, X extends Exception> BitSet skippingRevoked(
+      Guard guard, List<Ticketed<T>> items, Attempt<T, X> attempt) throws Refused, X {
+    BitSet skipped = new BitSet();
+    for (int from = 0; from < items.size(); from += MAX_ITEMS) {
+      int first = from;
+      List<Ticketed<T>> part = items.subList(from, Math.min(items.size(), from + MAX_ITEMS));
+      attemptPart(guard, part, attempt).stream().forEach(index -> skipped.set(first + index));
+    }
+    return skipped;
+  }
+
+  /** The indexes of the items that are known to be revoked. The others are permitted nothing. */
+  public static BitSet findRevoked(Guard guard, List<? extends Ticketed<?>> items) {
+    List<Ticket> tickets = new ArrayList<>(items.size());
+    for (Ticketed<?> item : items) {
+      for (Ticket ticket : item.tickets()) {
+        tickets.add(ticket);
+      }
+    }
+    BitSet revokedTickets = guard.findRevoked(tickets);
+    BitSet revoked = new BitSet();
+    int first = 0;
+    for (int i = 0; first < revokedTickets.length(); i++) {
+      int end = first + items.get(i).tickets().size();
+      revoked.set(i, revokedTickets.nextSetBit(first) < end);
+      first = end;
+    }
+    return revoked;
+  }
+
+  /** The items whose indexes are not in the set. */
+  public static <T> List<T> without(List<T> items, BitSet indexes) {
+    List<T> rest = new ArrayList<>(items.size());
+    for (int i = indexes.nextClearBit(0); i < items.size(); i = indexes.nextClearBit(i + 1)) {
+      rest.add(items.get(i));
+    }
+    return rest;
+  }
+
+  private static <T, X extends Exception> BitSet attemptPart(
+      Guard guard, List<Ticketed<T>> items, Attempt<T, X> attempt) throws Refused, X {
+    BitSet revoked = findRevoked(guard, items);
+    while (revoked.cardinality() < items.size()) {
+      try {
+        attempt.perform(without(items, revoked));
+        break;
+      } catch (Refused refused) {
+        BitSet revokedNow = findRevoked(guard, items);
+        revokedNow.or(revoked);
+        if (refused.reason() != Refused.Reason.REVOKED || revokedNow.equals(revoked)) {
+          throw refused;
+        }
+        revoked = revokedNow;
+      }
+    }
+    return revoked;
+  }
+}

@@ -1,0 +1,95 @@
+package io.fenceline.data;
+
+import io.fenceline.base.LeaseTerms;
+import io.fenceline.guard.Guard;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+
+/**
+ * Follows revokes, and has a store delete its revoked copies. Safety never depends on it.
+ *
+ * <p>It keeps no cursor: a sweep asks the guard about everything that is stored, so the first one
+ * after a start makes up for any downtime.
+ */
+public final class Purger implements AutoCloseable {
+  private static final System.Logger LOG = System.getLogger(Purger.class.getName());
+  private static final Duration LEAST_REST = Duration.ofSeconds(1);
+
+  /** Sweeping takes at most a tenth of the time. */
+  private static final int REST_PER_WORK = 9;
+
+  /** A write that was permitted just before a revoke can land this long after it. */
+  private static final long SETTLE_NANOS = LeaseTerms.DEFAULT.fenceWaitNanos();
+
+  private final Guard guard;
+  private final Sweep sweep;
+  private final Thread thread;
+
+  /** Deletes whatever is known to be revoked, as the table's and the cache's {@code purge} do. */
+  @FunctionalInterface
+  public interface Sweep {
+    void run() throws Exception;
+  }
+
+  private Purger(Guard guard, Sweep sweep) {
+    this.guard = guard;
+    this.sweep = sweep;
+    thread = Thread.ofPlatform().daemon().name("fenceline-purger").unstarted(this::follow);
+  }
+
+  /** Sweeps now and after revokes, on a thread of its own. A sweep that fails is tried again. */
+  public static Purger start(Guard guard, Sweep sweep) {
+    Purger purger = new Purger(guard, sweep);
+    purger.thread.start();
+    return purger;
+  }
+
+  /** Waits for a sweep in progress, and starts no more. */
+  @Override
+  public void close() {
+    thread.interrupt();
+    try {
+      thread.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void follow() {
+    try {
+      while (true) {
+        long position = guard.position();
+        sweepUntilSettled(position);
+        while (guard.awaitPositionAfter(position, Duration.ofMinutes(1)) == position) {
+          LOG.log(Level.TRACE, "no revoke to purge");
+        }
+      }
+    } catch (InterruptedException closed) {
+      LOG.log(Level.DEBUG, "purger closed");
+    }
+  }
+
+  /** Returns after a sweep that began when no write could still land, or when more is revoked. */
+  private void sweepUntilSettled(long position) throws InterruptedException {
+    long seenNanos = System.nanoTime();
+    boolean settled;
+    do {
+      long startNanos = System.nanoTime();
+      settled = trySweep() && startNanos - seenNanos > SETTLE_NANOS;
+      long workNanos = System.nanoTime() - startNanos;
+      Thread.sleep(LEAST_REST.plusNanos(workNanos * REST_PER_WORK));
+    } while (!settled && guard.position() == position);
+  }
+
+  private boolean trySweep() throws InterruptedException {
+    try {
+      sweep.run();
+      return true;
+    } catch (InterruptedException closed) {
+      throw closed;
+    } catch (Exception failure) {
+      LOG.log(Level.WARNING, "a purge failed, and will be tried again", failure);
+      return false;
+    }
+  }
+}

@@ -28,6 +28,7 @@
     <module>testkit</module>
     <module>integrations/data</module>
     <module>integrations/cache</module>
+    <module>integrations/jdbc</module>
     <module>cli</module>
     <module>dist</module>
     <module>bench</module>

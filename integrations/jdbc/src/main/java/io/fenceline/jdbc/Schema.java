@@ -1,0 +1,93 @@
+package io.fenceline.jdbc;
+
+import static java.util.stream.Collectors.joining;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A table that has been checked as fit to guard, and the SQL for it.
+ *
+ * @param table its name, quoted as needed
+ */
+record Schema(String table, List<String> columns, List<String> key) {
+  private static final String DESCRIBE =
+      """
+      SELECT c.oid::regclass::text,
+        ARRAY(SELECT attname::text FROM pg_attribute
+              WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped),
+        ARRAY(SELECT attname::text FROM pg_index JOIN pg_attribute
+                ON attrelid = indrelid AND attnum = ANY (indkey[0:indnkeyatts - 1])
+              WHERE indrelid = c.oid AND indisprimary),
+        EXISTS(SELECT FROM pg_attribute WHERE attrelid = c.oid AND attname = 'tickets'
+                 AND atttypid = 'text[]'::regtype AND attnotnull),
+        has_any_column_privilege('public', c.oid, 'SELECT, INSERT, UPDATE')
+      FROM pg_class c WHERE c.oid = ?::regclass
+      """;
+
+  static Schema check(Connection connection, String name, List<String> columns)
+      throws SQLException {
+    try (PreparedStatement describe = connection.prepareStatement(DESCRIBE)) {
+      describe.setString(1, name);
+      ResultSet found = describe.executeQuery();
+      found.next();
+      List<String> actual = List.of((String[]) found.getArray(2).getArray());
+      List<String> key = List.of((String[]) found.getArray(3).getArray());
+      require(found.getBoolean(4), name, "it needs the column 'tickets text[] NOT NULL'");
+      require(!key.isEmpty(), name, "it needs a primary key");
+      require(!found.getBoolean(5), name, "PUBLIC may use it, and so bypass the guard");
+      require(
+          Set.copyOf(actual).equals(Set.copyOf(columns)),
+          name,
+          "its columns are %s but the record gives %s; a column left out would keep old data under new tickets"
+              .formatted(actual, columns));
+      return new Schema(found.getString(1), columns, key);
+    }
+  }
+
+  /** Replaces every column, so that nothing of an old row survives under the new tickets. */
+  String upsert() {
+    return "INSERT INTO %s (%s) VALUES (%s) ON CONFLICT (%s) DO UPDATE SET %s"
+        .formatted(
+            table,
+            list(columns, "%s"),
+            String.join(", ", Collections.nCopies(columns.size(), "?")),
+            list(key, "%s"),
+            list(columns, "%1$s = excluded.%1$s"));
+  }
+
+  String select(String condition) {
+    return "SELECT %s FROM %s WHERE %s".formatted(list(columns, "%s"), table, condition);
+  }
+
+  String selectTickets() {
+    return "SELECT ctid::text, tickets FROM " + table;
+  }
+
+  /** Looks at the tickets again, as a place may hold a newer row by now. Waits for no writer. */
+  String deleteRevoked() {
+    return """
+    DELETE FROM %1$s WHERE (%2$s) IN (
+      SELECT %2$s FROM %1$s WHERE ctid = ANY (?::tid[]) AND tickets && ? FOR UPDATE SKIP LOCKED)
+    """
+        .formatted(table, list(key, "%s"));
+  }
+
+  private static String list(List<String> names, String pattern) {
+    return names.stream()
+        .map(name -> pattern.formatted('"' + name.replace("\"", "\"\"") + '"'))
+        .collect(joining(", "));
+  }
+
+  private static void require(boolean condition, String table, String otherwise)
+      throws SQLException {
+    if (!condition) {
+      throw new SQLException("cannot guard the table " + table + ": " + otherwise);
+    }
+  }
+}

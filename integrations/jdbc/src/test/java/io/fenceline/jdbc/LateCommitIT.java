@@ -1,0 +1,169 @@
+package io.fenceline.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.data.Ticketed;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.GuardOptions;
+import io.fenceline.testkit.Child;
+import io.fenceline.testkit.Wire;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each test holds a write up somewhere, completes a revoke, and then lets the write go on. */
+class LateCommitIT extends Database {
+  @Test
+  void aWriteThatWaitsForALockLosesOnlyItsRevokedRows() throws Exception {
+    var rows = List.of(row("lock", 1), row("bystander", 2));
+    try (Connection blocker = hold("LOCK TABLE notes")) {
+      Future<BitSet> write = inBackground(() -> notes.putAll(rows));
+      awaitWaiting("relation");
+      cluster.revoke("lock", "labs");
+      blocker.rollback();
+      assertThat(write.get().stream()).containsExactly(0);
+    }
+    assertThat(readable()).containsExactly("bystander");
+    assertThat(stored()).isEqualTo(1);
+  }
+
+  @Test
+  void aDeferredTriggerCannotHoldTheCommitUp() throws Exception {
+    postgres.execute(
+        """
+        CREATE FUNCTION slow() RETURNS trigger LANGUAGE plpgsql AS
+          'BEGIN PERFORM pg_advisory_xact_lock(1); RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER slow AFTER INSERT ON notes INITIALLY DEFERRED
+          FOR EACH ROW EXECUTE FUNCTION slow()
+        """);
+    var rows = List.of(row("trigger", 1));
+    try (Connection blocker = hold("SELECT pg_advisory_xact_lock(1)")) {
+      Future<BitSet> write = inBackground(() -> notes.putAll(rows));
+      awaitWaiting("advisory");
+      cluster.revoke("trigger", "labs");
+      blocker.rollback();
+      assertThat(write.get().stream()).containsExactly(0);
+    }
+    assertThat(stored()).isZero();
+  }
+
+  /** The network delivers the first part of the commit in time, and the rest late. */
+  @ParameterizedTest
+  @ValueSource(strings = {"COMM", "COMMIT"})
+  void aCommitHeldInTheNetworkFails(String lastToArrive) throws Exception {
+    var rows = List.of(row("network", 1));
+    try (Wire wire = new Wire(postgres.port())) {
+      GuardedTable<Note> remote = open(guard, wire.port());
+      wire.holdAfter(lastToArrive);
+      Future<BitSet> write = inBackground(() -> remote.putAll(rows));
+      await().until(wire::isHolding);
+      cluster.revoke("network", "labs");
+      wire.heal();
+      assertThatThrownBy(write::get).hasCauseInstanceOf(SQLException.class);
+    }
+    awaitNoComponentSession();
+    assertThat(stored()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"STOP", "KILL"})
+  void aCommitFromAFrozenOrDeadSenderFails(String signal, @TempDir Path logs) throws Exception {
+    Ticket ticket = cluster.grant("sender", "labs");
+    Path host = testHost.directory();
+    try (Wire wire = new Wire(postgres.port())) {
+      wire.holdAfter("COMM");
+      try (Child writer =
+          Child.java(logs.resolve("log"), Writer.class.getName(), host, wire.port(), ticket)) {
+        writer.await("the commit", wire::isHolding);
+        writer.signal(signal);
+        cluster.revoke("sender", "labs");
+        wire.heal();
+        awaitNoComponentSession();
+        assertThat(stored()).isZero();
+      }
+    }
+  }
+
+  @Test
+  void aSilentStandbyDelaysTheAnswerButNotTheCommit() throws Exception {
+    var rows = List.of(row("standby", 1));
+    try {
+      setStandby("absent");
+      Future<BitSet> write = inBackground(() -> notes.putAll(rows));
+      awaitWaiting("SyncRep");
+      assertThat(stored()).as("committed before the revoke").isEqualTo(1);
+      cluster.revoke("standby", "labs");
+      assertThat(write).as("not reported as durable").isNotDone();
+      setStandby("");
+      assertThat(write.get().isEmpty()).isTrue();
+    } finally {
+      setStandby("");
+    }
+  }
+
+  /** A component that writes one row. */
+  static final class Writer {
+    public static void main(String[] arguments) throws Exception {
+      Guard own = Guard.open(GuardOptions.of(Path.of(arguments[0]), "writer", "test", "tests"));
+      own.awaitLease(Duration.ofMinutes(1));
+      open(own, Integer.parseInt(arguments[1]))
+          .put(Ticketed.of(Ticket.parse(arguments[2]), new Note(1, "late")));
+    }
+  }
+
+  private static Ticketed<Note> row(String patient, int id) {
+    return Ticketed.of(cluster.grant(patient, "labs"), new Note(id, patient));
+  }
+
+  private static Connection hold(String lock) throws SQLException {
+    Connection connection = DriverManager.getConnection(postgres.url());
+    connection.setAutoCommit(false);
+    connection.createStatement().execute(lock);
+    return connection;
+  }
+
+  /** The server takes the setting up in its own time, so this waits until a commit feels it. */
+  private static void setStandby(String name) throws Exception {
+    postgres.execute("ALTER SYSTEM SET synchronous_standby_names = '" + name + "'");
+    postgres.execute("SELECT pg_reload_conf()");
+    String probe = "SELECT pg_logical_emit_message(true, 'probe', '')";
+    String waiting = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+    while (!name.isEmpty() && postgres.number(waiting) == 0) {
+      var _ = inBackground(() -> postgres.number("SELECT count(*) FROM (" + probe + ") AS sent"));
+      Thread.sleep(100);
+    }
+  }
+
+  private static void awaitWaiting(String event) {
+    String waiting = sessions() + " AND wait_event = '" + event + "'";
+    await().until(() -> postgres.number(waiting) == 1);
+  }
+
+  private static void awaitNoComponentSession() {
+    await().until(() -> postgres.number(sessions()) == 0);
+  }
+
+  private static String sessions() {
+    return "SELECT count(*) FROM pg_stat_activity WHERE usename = 'component'";
+  }
+
+  private static <T> Future<T> inBackground(Callable<T> call) {
+    FutureTask<T> task = new FutureTask<>(call);
+    Thread.ofPlatform().daemon().start(task);
+    return task;
+  }
+}

@@ -29,6 +29,7 @@
     <module>integrations/data</module>
     <module>integrations/cache</module>
     <module>integrations/jdbc</module>
+    <module>integrations/kafka</module>
     <module>cli</module>
     <module>dist</module>
     <module>bench</module>

@@ -1,0 +1,234 @@
+package io.fenceline.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.data.Batches;
+import io.fenceline.data.Ticketed;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.Refused;
+import io.fenceline.testkit.TestCluster;
+import io.fenceline.testkit.TestHost;
+import io.fenceline.testkit.TestKafka;
+import io.fenceline.testkit.Wait;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.MemberDescription;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class GuardedQueueIT {
+  private static final Duration TICK = Duration.ofMillis(20);
+
+  private static TestCluster cluster;
+  private static TestKafka kafka;
+  private static Guard guard;
+  private static Admin admin;
+  private static KafkaProducer<String, String> plain;
+  private static GuardedProducer<String, String> producer;
+
+  private final String topic = UUID.randomUUID().toString();
+  private final List<String> events = new ArrayList<>();
+
+  @BeforeAll
+  static void start(@TempDir Path directory) throws Exception {
+    kafka = new TestKafka(directory.resolve("kafka"));
+    cluster = new TestCluster(directory, 1);
+    guard = cluster.addHost("host").guard("queue");
+    Map<String, Object> config = Map.of("bootstrap.servers", kafka.address());
+    admin = Admin.create(config);
+    plain = new KafkaProducer<>(config, new StringSerializer(), new StringSerializer());
+    producer = new GuardedProducer<>(guard, plain);
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    producer.close();
+    admin.close();
+    kafka.close();
+    cluster.close();
+  }
+
+  @BeforeEach
+  void createTopic() throws Exception {
+    admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1))).all().get();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revokedJobsAreDroppedWithTheReasonAndInOrder(boolean batch) throws Exception {
+    Ticket kept = cluster.grant("kept", topic);
+    Ticket dead = cluster.grant("dead", topic);
+    producer.sendAll(List.of(job(kept, "a"), job(dead, "b")));
+    producer.delete(topic, "key").get();
+    producer.send(job(kept, "c")).get();
+    cluster.revoke("dead", topic);
+    assertThat(producer.sendAll(List.of(job(dead, "d"))).stream()).containsExactly(0);
+    assertThatThrownBy(() -> producer.send(job(dead, "e")).get()).hasMessageStartingWith("revoked");
+
+    try (var consumer = consumer(guard)) {
+      pollUntil(consumer, guard, batch, () -> events.size() >= 4);
+    }
+    assertThat(events).containsExactly("a", "1 REVOKED", "deleted key", "c");
+  }
+
+  @Test
+  void aJobThatWasFetchedBeforeTheRevokeIsCheckedAtItsEffect() throws Exception {
+    producer.sendAll(
+        List.of(job(cluster.grant("first", topic), "a"), job(cluster.grant("second", topic), "b")));
+    try (var consumer = consumer(guard)) {
+      while (events.size() < 2) {
+        consumer.poll(
+            TICK,
+            record -> {
+              cluster.revoke("second", topic);
+              events.add(record.value());
+            });
+      }
+    }
+    assertThat(events).containsExactly("a", "1 REVOKED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCutOffPausesTheConsumerWithNoLossAndNoRebalance(boolean batch) throws Exception {
+    TestHost host = cluster.addHost("cut-off-" + batch);
+    Guard alone = host.guard("consumer");
+    Ticket ticket = cluster.grant("split", topic);
+    List<String> values = IntStream.range(0, 2_000).mapToObj(Integer::toString).toList();
+    producer.send(job(ticket, values.getFirst())).get();
+    try (var consumer = consumer(alone)) {
+      pollUntil(consumer, alone, batch, () -> events.size() == 1);
+      List<String> members = members();
+
+      host.cutOff();
+      pollUntil(consumer, alone, batch, () -> !alone.awaitLease(Duration.ZERO));
+      producer.sendAll(values.stream().skip(1).map(value -> job(ticket, value)).toList());
+      pollUntil(consumer, alone, batch, consumer::isPaused);
+      long beyondPollInterval = System.nanoTime() + Duration.ofSeconds(4).toNanos();
+      pollUntil(consumer, alone, batch, () -> System.nanoTime() > beyondPollInterval);
+      assertThat(events).hasSize(1);
+
+      host.heal();
+      pollUntil(consumer, alone, batch, () -> events.size() >= values.size());
+      assertThat(members()).as("the group's members").isEqualTo(members).hasSize(1);
+    }
+    assertThat(events).isEqualTo(values);
+    assertThat(committed()).isEqualTo(values.size());
+  }
+
+  @Test
+  void aFailedJobRunsAgainAndIsNotCommitted() throws Exception {
+    Ticket ticket = cluster.grant("fails", topic);
+    producer.sendAll(List.of(job(ticket, "a"), job(ticket, "b")));
+    Guard.HandOver<ConsumerRecord<String, String>, IOException> failing =
+        record -> {
+          if (record.value().equals("b")) {
+            throw new IOException("disk full");
+          }
+        };
+    try (var consumer = consumer(guard)) {
+      assertThatThrownBy(
+              () -> await().pollInSameThread().until(() -> consumer.poll(TICK, failing) < 0))
+          .hasMessage("disk full");
+    }
+    assertThat(committed()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRecordWithoutTicketsStopsTheConsumerJustBeforeIt(boolean batch) throws Exception {
+    producer.send(job(cluster.grant("good", topic), "a")).get();
+    plain.send(new ProducerRecord<>(topic, "bare")).get();
+    try (var consumer = consumer(guard)) {
+      assertThatThrownBy(() -> pollUntil(consumer, guard, batch, () -> false))
+          .hasMessage("cannot run offset 1 of %s-0: it has no fenceline-tickets header", topic);
+    }
+    assertThat(events).containsExactly("a");
+    assertThat(committed()).isEqualTo(1);
+  }
+
+  @Test
+  void automaticCommitsAreRefused() {
+    var strings = new StringDeserializer();
+    var config = Map.of("enable.auto.commit", "true");
+    assertThatThrownBy(
+            () -> new GuardedConsumer<>(guard, config, strings, strings, List.of(), new Log()))
+        .hasMessageContaining("enable.auto.commit must be off");
+  }
+
+  private final class Log implements Skipped<String, String> {
+    @Override
+    public void revoked(TopicPartition partition, long offset, Refused reason) {
+      events.add(offset + " " + reason.reason());
+    }
+
+    @Override
+    public void deleted(ConsumerRecord<String, String> marker) {
+      events.add("deleted " + marker.key());
+    }
+  }
+
+  private void pollUntil(
+      GuardedConsumer<String, String> consumer, Guard owner, boolean batch, Callable<Boolean> done)
+      throws Exception {
+    Guard.HandOver<ConsumerRecord<String, String>, RuntimeException> note =
+        record -> events.add(record.value());
+    Batches.Attempt<ConsumerRecord<String, String>, RuntimeException> noteAll =
+        jobs -> Ticketed.combine(jobs, all -> all).use(owner, all -> all.forEach(note::accept));
+    Wait.until(
+        "the consumer",
+        Duration.ofSeconds(60),
+        () -> {
+          var _ =
+              batch
+                  ? consumer.pollBatch(TICK, jobs -> Batches.skippingRevoked(owner, jobs, noteAll))
+                  : consumer.poll(TICK, note);
+          return done.call();
+        });
+  }
+
+  private GuardedConsumer<String, String> consumer(Guard owner) {
+    var strings = new StringDeserializer();
+    var config =
+        Map.of(
+            "bootstrap.servers", kafka.address(), "group.id", topic, "max.poll.interval.ms", 3_000);
+    return new GuardedConsumer<>(owner, config, strings, strings, List.of(topic), new Log());
+  }
+
+  private Ticketed<ProducerRecord<String, String>> job(Ticket ticket, String value) {
+    return Ticketed.of(ticket, new ProducerRecord<>(topic, value));
+  }
+
+  private List<String> members() throws Exception {
+    var group = admin.describeConsumerGroups(List.of(topic)).all().get().get(topic);
+    return group.members().stream().map(MemberDescription::consumerId).toList();
+  }
+
+  private long committed() throws Exception {
+    var offsets = admin.listConsumerGroupOffsets(topic).partitionsToOffsetAndMetadata().get();
+    return offsets.get(new TopicPartition(topic, 0)).offset();
+  }
+}

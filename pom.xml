@@ -30,6 +30,7 @@
     <module>integrations/cache</module>
     <module>integrations/jdbc</module>
     <module>integrations/kafka</module>
+    <module>integrations/export</module>
     <module>cli</module>
     <module>dist</module>
     <module>bench</module>

@@ -1,0 +1,126 @@
+package io.fenceline.export;
+
+import io.fenceline.guard.Guard;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An HTTP server for reads and exports. It owns its sockets, because a permit has to stay open
+ * until the kernel's send queue is empty, and a revoke has to discard that queue.
+ */
+public final class ExportServer implements AutoCloseable {
+  private static final int MAX_CONNECTIONS = 1_024;
+  private static final int MAX_REQUEST_BYTES = 1 << 20;
+  private static final int EVENT_LOOPS = 2;
+
+  /** A reader that takes nothing, or asks nothing, for this long is cut off. */
+  private static final int PATIENCE_SECONDS = 60;
+
+  private final EventLoopGroup loops;
+  private final Channel listener;
+
+  /**
+   * Answers a request, on a thread of its own. The response ends when it returns. If it throws
+   * {@code Refused} before the first byte, the reader gets 403 (revoked) or 503 (lease expired).
+   */
+  @FunctionalInterface
+  public interface Handler {
+    void handle(Request request, HttpExport response) throws Exception;
+  }
+
+  private ExportServer(EventLoopGroup loops, Channel listener) {
+    this.loops = loops;
+    this.listener = listener;
+  }
+
+  /** Serves plain HTTP on loopback. Port 0 picks a free one. */
+  public static ExportServer onLoopback(Guard guard, int port, Handler handler) throws IOException {
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+    return start(guard, address, null, handler);
+  }
+
+  /** Serves HTTPS. It ends TLS itself: a proxy in front would hold bytes that nothing guards. */
+  public static ExportServer withTls(
+      Guard guard, InetSocketAddress address, SslContext tls, Handler handler) throws IOException {
+    return start(guard, address, tls, handler);
+  }
+
+  public int port() {
+    return ((InetSocketAddress) listener.localAddress()).getPort();
+  }
+
+  /** Stops listening, and resets the exports in progress. */
+  @Override
+  public void close() {
+    loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private static ExportServer start(
+      Guard guard, InetSocketAddress address, @Nullable SslContext tls, Handler handler)
+      throws IOException {
+    var loops = new MultiThreadIoEventLoopGroup(EVENT_LOOPS, EpollIoHandler.newFactory());
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(loops)
+            .channel(EpollServerSocketChannel.class)
+            .childOption(EpollChannelOption.TCP_USER_TIMEOUT, PATIENCE_SECONDS * 1_000)
+            .childHandler(new Acceptor(guard, tls, handler))
+            .bind(address)
+            .awaitUninterruptibly();
+    var server = new ExportServer(loops, bound.channel());
+    if (!bound.isSuccess()) {
+      server.close();
+      throw new IOException(
+          "cannot listen on " + address + ": " + bound.cause().getMessage(), bound.cause());
+    }
+    return server;
+  }
+
+  private static final class Acceptor extends ChannelInitializer<EpollSocketChannel> {
+    private final Semaphore room = new Semaphore(MAX_CONNECTIONS);
+    private final Guard guard;
+    private final @Nullable SslContext tls;
+    private final Handler handler;
+
+    Acceptor(Guard guard, @Nullable SslContext tls, Handler handler) {
+      this.guard = guard;
+      this.tls = tls;
+      this.handler = handler;
+    }
+
+    @Override
+    protected void initChannel(EpollSocketChannel channel) {
+      if (!room.tryAcquire()) {
+        var _ = channel.close();
+        return;
+      }
+      channel.closeFuture().addListener(_ -> room.release());
+      if (tls != null) {
+        channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+      }
+      channel
+          .pipeline()
+          .addLast(new HttpServerCodec(), new HttpObjectAggregator(MAX_REQUEST_BYTES))
+          .addLast(new IdleStateHandler(0, 0, PATIENCE_SECONDS))
+          .addLast(new Exchanges(guard, new GuardedSocket(guard, channel), handler));
+    }
+  }
+}

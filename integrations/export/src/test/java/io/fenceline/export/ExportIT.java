@@ -1,0 +1,210 @@
+package io.fenceline.export;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.client.Grant;
+import io.fenceline.data.Ticketed;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.GuardOptions;
+import io.fenceline.receipt.Receipt;
+import io.fenceline.testkit.Child;
+import io.fenceline.testkit.Ports;
+import io.fenceline.testkit.SlowReader;
+import io.fenceline.testkit.TestCluster;
+import io.fenceline.testkit.TestHost;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ExportIT {
+  /** More than a reader's kernel holds, and less than ours does: every write returns. */
+  private static final int FITS_IN_OUR_SOCKET = 1 << 20;
+
+  private static TestCluster cluster;
+  private static TestHost host;
+  private static Guard guard;
+  private static ExportServer server;
+
+  @BeforeAll
+  static void start(@TempDir Path directory) throws Exception {
+    cluster = new TestCluster(directory, 1);
+    host = cluster.addHost("host");
+    guard = host.guard("exporter");
+    server = ExportServer.onLoopback(guard, 0, ExportIT::serveZeros);
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    server.close();
+    cluster.close();
+  }
+
+  @Test
+  void aLargeExportArrivesWhole() throws Exception {
+    byte[] data = new byte[20_000_001];
+    new Random(1).nextBytes(data);
+    var source = Ticketed.of(cluster.grant("whole", "labs"), data);
+    ExportServer.Handler handler =
+        (_, response) -> response.transfer(source.map(ByteArrayInputStream::new));
+    try (var own = ExportServer.onLoopback(guard, 0, handler)) {
+      HttpResponse<byte[]> response = get(own.port(), "/");
+      assertThat(response.body()).isEqualTo(data);
+      assertThat(response.headers().allValues("cache-control")).containsExactly("no-store");
+    }
+  }
+
+  @Test
+  void rowsOfManyGrantsGoOutWithoutTheRevokedOne() throws Exception {
+    var grants =
+        IntStream.range(0, 2_000).mapToObj(i -> Grant.of("row" + i, "app", "labs")).toList();
+    var rows =
+        cluster.client().grantBatch(grants, true).get().tickets().stream()
+            .map(ticket -> Ticketed.of(Ticket.parse(ticket), new byte[10]))
+            .toList();
+    cluster.revoke("row777", "labs");
+    try (var own = ExportServer.onLoopback(guard, 0, (_, response) -> response.writeAll(rows))) {
+      assertThat(get(own.port(), "/").body()).hasSize(19_990);
+    }
+  }
+
+  @Test
+  void aRevokeLeavesNothingToDrainOfARunningExport() throws Exception {
+    assertNothingDrains(server.port(), "running", Integer.MAX_VALUE, () -> {});
+  }
+
+  @Test
+  void aRevokeLeavesNothingToDrainAfterTheLastWriteHasReturned() throws Exception {
+    assertNothingDrains(server.port(), "written", FITS_IN_OUR_SOCKET, () -> {});
+  }
+
+  @Test
+  void aFrozenExporterLeavesNothingToDrain(@TempDir Path logs) throws Exception {
+    int port = Ports.free();
+    try (Child child =
+        Child.java(logs.resolve("log"), Exporter.class.getName(), host.directory(), port)) {
+      child.awaitOutput("serving");
+      assertNothingDrains(port, "frozen", Integer.MAX_VALUE, () -> child.signal("STOP"));
+      assertThat(child.process().waitFor()).as("killed by its timer").isEqualTo(128 + 9);
+    }
+  }
+
+  @Test
+  void aCutOffResetsExportsAndRefusesNewOnesWithoutAKill() throws Exception {
+    TestHost other = cluster.addHost("cut-off");
+    Guard alone = other.guard("exporter");
+    try (var own = ExportServer.onLoopback(alone, 0, ExportIT::serveZeros)) {
+      assertNothingDrains(own.port(), "split", Integer.MAX_VALUE, other::cutOff);
+      var refused = get(own.port(), "/" + cluster.grant("valid", "labs") + "/1");
+      assertThat(refused.statusCode()).isEqualTo(503);
+      assertThat(new String(refused.body(), UTF_8)).contains("lease-expired");
+    }
+    other.heal();
+  }
+
+  @Test
+  void aHandlerThatIsStuckElsewhereDoesNotHoldTheReceipt() throws Exception {
+    var data = Ticketed.of(cluster.grant("stuck", "labs"), new byte[100]);
+    var unstuck = new CountDownLatch(1);
+    ExportServer.Handler handler =
+        (_, response) -> {
+          response.write(data);
+          unstuck.await();
+        };
+    try (var own = ExportServer.onLoopback(guard, 0, handler);
+        var reader = new SlowReader(own.port(), "/")) {
+      assertThat(cluster.revoke("stuck", "labs").counts().pending()).isZero();
+      assertThat(reader.readUntilReset()).isPositive();
+      unstuck.countDown();
+    }
+  }
+
+  @Test
+  void aRevokedTicketGetsAProblemAndNoData() throws Exception {
+    Ticket ticket = cluster.grant("early", "labs");
+    cluster.revoke("early", "labs");
+    var response = get(server.port(), "/" + ticket + "/1");
+    assertThat(response.statusCode()).isEqualTo(403);
+    assertThat(new String(response.body(), UTF_8)).contains("revoked");
+  }
+
+  @Test
+  void aFileStopsGrowingAtARevokeAndIsKeptOnlyIfFinished(@TempDir Path directory) throws Exception {
+    var dead = Ticketed.of(cluster.grant("file", "labs"), "dead".getBytes(UTF_8));
+    var kept = Ticketed.of(cluster.grant("file", "drugs"), "kept".getBytes(UTF_8));
+    Path path = directory.resolve("export");
+    try (var export = new FileExport(guard, path)) {
+      export.write(dead);
+      cluster.revoke("file", "labs");
+      assertThatThrownBy(() -> export.write(dead)).hasMessageStartingWith("revoked");
+      assertThat(Files.size(path)).isEqualTo(4);
+    }
+    assertThat(path).doesNotExist();
+
+    try (var export = new FileExport(guard, path)) {
+      assertThat(export.writeAll(List.of(kept, dead, kept)).stream()).containsExactly(1);
+      export.finish();
+    }
+    assertThatThrownBy(() -> new FileExport(guard, path)).isInstanceOf(IOException.class);
+    assertThat(path).hasContent("keptkept");
+  }
+
+  /** A component that serves exports. */
+  static final class Exporter {
+    public static void main(String[] arguments) throws Exception {
+      Guard own = Guard.open(GuardOptions.of(Path.of(arguments[0]), "frozen", "test", "tests"));
+      own.awaitLease(Duration.ofMinutes(1));
+      ExportServer.onLoopback(own, Integer.parseInt(arguments[1]), ExportIT::serveZeros);
+      System.out.println("serving");
+    }
+  }
+
+  private interface Fault {
+    void apply() throws Exception;
+  }
+
+  private static void assertNothingDrains(int port, String patient, int bytes, Fault fault)
+      throws Exception {
+    try (var reader = new SlowReader(port, "/" + cluster.grant(patient, "labs") + "/" + bytes)) {
+      int held = reader.held();
+      fault.apply();
+      Receipt receipt = cluster.revoke(patient, "labs");
+      assertThat(reader.readUntilReset())
+          .as("bytes read after the receipt")
+          .isLessThanOrEqualTo(held);
+      assertThat(receipt.completed().earliest())
+          .isBefore(receipt.accepted().latest().plusSeconds(5));
+    }
+  }
+
+  /** Answers /TICKET/BYTES. */
+  private static void serveZeros(Request request, HttpExport response) throws Exception {
+    String[] parts = request.path().split("/", -1);
+    for (int left = Integer.parseInt(parts[2]); left > 0; left -= 65_536) {
+      response.write(Ticketed.of(Ticket.parse(parts[1]), new byte[Math.min(left, 65_536)]));
+    }
+  }
+
+  private static HttpResponse<byte[]> get(int port, String path) throws Exception {
+    try (var client = HttpClient.newHttpClient()) {
+      var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path)).build();
+      return client.send(request, HttpResponse.BodyHandlers.ofByteArray());
+    }
+  }
+}

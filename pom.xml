@@ -31,6 +31,7 @@
     <module>integrations/jdbc</module>
     <module>integrations/kafka</module>
     <module>integrations/export</module>
+    <module>integrations/sidecar</module>
     <module>cli</module>
     <module>dist</module>
     <module>bench</module>

@@ -1,0 +1,109 @@
+package io.fenceline.sidecar;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.fenceline.base.Ticket;
+import io.fenceline.export.ExportServer;
+import io.fenceline.export.HttpExport;
+import io.fenceline.export.Request;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.Refused;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The guard's calls that mean something across a process boundary. There is no "may I?" call for
+ * direct effects: its answer could be used late by a caller that froze.
+ */
+final class LocalApi implements ExportServer.Handler, AutoCloseable {
+  private static final ObjectMapper JSON =
+      new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+  private static final String PERMITS = "/v1/permits";
+
+  /** A longer limit would seldom fit in what is left of a lease. */
+  private static final int MAX_LIMIT_MILLIS = 2_000;
+
+  private final Guard guard;
+  private final LentPermits permits;
+
+  LocalApi(Guard guard) {
+    this.guard = guard;
+    permits = new LentPermits(guard);
+  }
+
+  @Override
+  public void handle(Request request, HttpExport response)
+      throws Refused, IOException, InterruptedException {
+    try {
+      route(request, response);
+    } catch (JsonProcessingException e) {
+      response.fail(400, "invalid", "the body is not JSON: " + e.getOriginalMessage());
+    } catch (IllegalArgumentException e) {
+      response.fail(400, "invalid", String.valueOf(e.getMessage()));
+    } catch (IllegalStateException e) {
+      response.fail(429, "overloaded", String.valueOf(e.getMessage()));
+    }
+  }
+
+  @Override
+  public void close() {
+    permits.close();
+  }
+
+  private void route(Request request, HttpExport response)
+      throws Refused, IOException, InterruptedException {
+    String call = request.method() + " " + request.path();
+    String giveBack = "DELETE " + PERMITS + "/";
+    if (call.equals("GET /v1/ready")) {
+      if (!guard.awaitLease(Duration.ZERO)) {
+        throw Refused.leaseExpired("no lease");
+      }
+      reply(response, Map.of("position", guard.position()));
+    } else if (call.equals("POST /v1/find-revoked")) {
+      List<Ticket> tickets = tickets(JSON.readTree(request.body()));
+      reply(response, Map.of("revoked", guard.findRevoked(tickets).stream().toArray()));
+    } else if (call.equals("POST " + PERMITS)) {
+      JsonNode body = JSON.readTree(request.body());
+      reply(response.status(201), Map.of("permit", permits.lend(tickets(body), limit(body))));
+    } else if (call.startsWith(giveBack)) {
+      permits.takeBack(call.substring(giveBack.length()));
+      response.status(204);
+    } else {
+      response.fail(404, "not-found", "version 1 of the local API has no " + call);
+    }
+  }
+
+  private static List<Ticket> tickets(JsonNode body) {
+    if (!body.path("tickets").isArray() || body.path("tickets").isEmpty()) {
+      throw new IllegalArgumentException("'tickets' must be an array of at least one ticket");
+    }
+    List<Ticket> tickets = new ArrayList<>();
+    for (JsonNode text : body.path("tickets")) {
+      try {
+        tickets.add(Ticket.parse(text.asText()));
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException("tickets[" + tickets.size() + "]: " + e.getMessage(), e);
+      }
+    }
+    return tickets;
+  }
+
+  private static Duration limit(JsonNode body) {
+    JsonNode millis = body.path("receiver_limit_millis");
+    if (!millis.isInt() || millis.intValue() < 1 || millis.intValue() > MAX_LIMIT_MILLIS) {
+      throw new IllegalArgumentException(
+          "'receiver_limit_millis' must be 1 to %d: the time limit that the receiver is already counting"
+              .formatted(MAX_LIMIT_MILLIS));
+    }
+    return Duration.ofMillis(millis.intValue());
+  }
+
+  private static void reply(HttpExport response, Object body) throws IOException {
+    response.header("content-type", "application/json").sendUnguarded(JSON.writeValueAsBytes(body));
+  }
+}

@@ -1,0 +1,143 @@
+package io.fenceline.sidecar;
+
+import io.fenceline.export.ExportServer;
+import io.fenceline.guard.Enforcement;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.GuardOptions;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** Registers a service that is not on the JVM as a component, and guards it until stopped. */
+@Command(
+    name = "sidecar",
+    mixinStandardHelpOptions = true,
+    sortOptions = false,
+    description = "Guard a service written in any language, with a reverse proxy or a local API.")
+@SuppressWarnings("NullAway.Init") // picocli fills the fields in.
+public final class SidecarCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+
+  @Option(names = "--host-dir", required = true, description = "The agent's host directory.")
+  Path directory;
+
+  @Option(names = "--name", required = true, description = "The component's name in receipts.")
+  String name;
+
+  @Option(names = "--kind", defaultValue = "service", description = "Its kind (default: service).")
+  String kind;
+
+  @Option(names = "--owner", required = true, description = "The team that answers for it.")
+  String owner;
+
+  @ArgGroup(exclusive = false, heading = "Reverse proxy for reads and exports:%n")
+  @Nullable Proxy proxy;
+
+  @Option(
+      names = "--api-port",
+      description = "Also serve the local API on this loopback port, for receiver-enforced writes.")
+  @Nullable Integer apiPort;
+
+  static final class Proxy {
+    @Option(names = "--service-port", required = true, description = "The service's loopback port.")
+    int servicePort;
+
+    @Option(names = "--port", required = true, description = "The port that readers use.")
+    int port;
+
+    @ArgGroup(exclusive = false)
+    @Nullable Tls tls;
+  }
+
+  static final class Tls {
+    @Option(names = "--certificate", required = true, description = "PEM chain, to serve HTTPS.")
+    Path certificate;
+
+    @Option(names = "--key", required = true, description = "Its PEM (PKCS #8) key.")
+    Path key;
+
+    @Option(names = "--bind", description = "The address to serve HTTPS on (default: loopback).")
+    InetAddress address = InetAddress.getLoopbackAddress();
+  }
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new SidecarCommand()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (proxy == null && apiPort == null) {
+      throw new ParameterException(
+          spec.commandLine(), "give --service-port and --port for the proxy, or --api-port");
+    }
+    Enforcement enforcement = proxy == null ? Enforcement.RECEIVER : Enforcement.KERNEL_TIMER;
+    var options = GuardOptions.of(directory, name, kind, owner).withEnforcement(enforcement);
+    var closed = new CountDownLatch(1);
+    try (Guard guard = Guard.open(options);
+        var api = new LocalApi(guard);
+        var relay = proxy == null ? null : new GuardingProxy(proxy.servicePort);
+        var apiServer = apiPort == null ? null : ExportServer.onLoopback(guard, apiPort, api);
+        var proxyServer = proxy == null || relay == null ? null : serve(guard, proxy, relay)) {
+      CountDownLatch stop = stopOnSignal(closed);
+      announce("local API", apiServer);
+      announce("proxy", proxyServer);
+      boolean leased = guard.awaitLease(Duration.ofSeconds(10));
+      say(leased ? name + " holds a lease" : "no lease yet: is an agent using " + directory + "?");
+      stop.await();
+    } finally {
+      closed.countDown();
+    }
+    return 0;
+  }
+
+  private static ExportServer serve(Guard guard, Proxy proxy, GuardingProxy relay)
+      throws IOException {
+    Tls tls = proxy.tls;
+    if (tls == null) {
+      return ExportServer.onLoopback(guard, proxy.port, relay);
+    }
+    var context = SslContextBuilder.forServer(tls.certificate.toFile(), tls.key.toFile()).build();
+    var address = new InetSocketAddress(tls.address, proxy.port);
+    return ExportServer.withTls(guard, address, context, relay);
+  }
+
+  /** The JVM stays up until the guard has left the registry. */
+  private static CountDownLatch stopOnSignal(CountDownLatch closed) {
+    var stop = new CountDownLatch(1);
+    Runnable hook =
+        () -> {
+          stop.countDown();
+          try {
+            closed.await();
+          } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+          }
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(hook));
+    return stop;
+  }
+
+  private void announce(String what, @Nullable ExportServer server) {
+    if (server != null) {
+      say(what + " on port " + server.port());
+    }
+  }
+
+  private void say(String line) {
+    spec.commandLine().getOut().println(line);
+    spec.commandLine().getOut().flush();
+  }
+}

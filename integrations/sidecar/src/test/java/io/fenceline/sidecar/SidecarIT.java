@@ -1,0 +1,181 @@
+package io.fenceline.sidecar;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.fenceline.base.Ticket;
+import io.fenceline.client.Targets;
+import io.fenceline.receipt.Component;
+import io.fenceline.receipt.Receipt;
+import io.fenceline.testkit.Child;
+import io.fenceline.testkit.Ports;
+import io.fenceline.testkit.SlowReader;
+import io.fenceline.testkit.TestCluster;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The Node example behind a sidecar, each in a process of its own. */
+class SidecarIT {
+  private static final HttpClient HTTP = HttpClient.newHttpClient();
+
+  @TempDir static Path directory;
+  private static TestCluster cluster;
+  private static Child service;
+  private static Child sidecar;
+  private static int proxyPort;
+  private static int apiPort;
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = new TestCluster(directory, 1);
+    Path host = cluster.addHost("host").directory();
+    int servicePort = Ports.free();
+    proxyPort = Ports.free();
+    apiPort = Ports.free();
+    String script = System.getProperty("fenceline.home") + "/examples/node/service.mjs";
+    service =
+        Child.start(
+            directory.resolve("node.log"),
+            List.of("node", script, "" + servicePort, "" + directory));
+    sidecar =
+        Child.java(
+            directory.resolve("sidecar.log"),
+            SidecarCommand.class.getName(),
+            "--host-dir=" + host,
+            "--name=node-records",
+            "--owner=tests",
+            "--service-port=" + servicePort,
+            "--port=" + proxyPort,
+            "--api-port=" + apiPort);
+    service.awaitOutput("listening");
+    sidecar.awaitOutput("holds a lease");
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    service.close();
+    sidecar.close();
+    cluster.close();
+  }
+
+  @Test
+  void aNodeServiceAppearsInReceiptsAndStopsServing() throws Exception {
+    store("ann", 5);
+    var before = send(proxyPort, "GET", "/records/ann", "").get();
+    assertThat(before.body()).isEqualTo("xxxxx");
+    assertThat(before.headers().firstValue("fenceline-tickets")).isEmpty();
+
+    Receipt receipt = cluster.revoke("ann", "labs");
+    assertThat(receipt.components()).map(Component::name).containsExactly("node-records");
+    cluster.grant("ann", "labs");
+    assertAnswer(proxyPort, "GET", "/records/ann", "", 403, "revoked");
+  }
+
+  @Test
+  void aFrozenServiceNeitherHoldsTheReceiptNorAnswersLate() throws Exception {
+    store("bob", 5);
+    service.signal("STOP");
+    var late = send(proxyPort, "GET", "/records/bob", "");
+    try {
+      cluster.revoke("bob", "labs");
+      assertThat(late).isNotDone();
+    } finally {
+      service.signal("CONT");
+    }
+    assertThat(late.get().statusCode()).isEqualTo(403);
+  }
+
+  @Test
+  void aRevokeStopsAnExportToASlowReader() throws Exception {
+    store("cy", 30_000_000);
+    try (var reader = new SlowReader(proxyPort, "/records/cy")) {
+      int held = reader.held();
+      cluster.revoke("cy", "labs");
+      assertThat(reader.readUntilReset()).isLessThanOrEqualTo(held);
+    }
+  }
+
+  @Test
+  void theProxyPassesOnlyWhatTheServiceHasLabelled() throws Exception {
+    assertAnswer(proxyPort, "GET", "/health", "", 200, "ok");
+    assertAnswer(proxyPort, "GET", "/records/absent", "", 404, "no fenceline-tickets header");
+    assertAnswer(proxyPort, "PUT", "/records/ann", "x", 405, "cannot guard a write");
+    store("dee", 5);
+    Files.writeString(directory.resolve("dee.ticket"), "nonsense");
+    assertAnswer(proxyPort, "GET", "/records/dee", "", 502, "not a ticket");
+    Files.writeString(directory.resolve("dee.ticket"), new Ticket(1, 0, 0, 0).toString());
+    assertAnswer(proxyPort, "GET", "/records/dee", "", 502, "cluster");
+    Files.writeString(directory.resolve("dee.ticket"), "");
+    assertAnswer(proxyPort, "GET", "/records/dee", "", 502, "no fenceline-tickets header");
+  }
+
+  @Test
+  void aPermitThatIsNeverGivenBackHoldsTheReceiptUntilItsLimit() throws Exception {
+    String request = permitRequest(cluster.grant("eve", "labs"));
+    long askedNanos = System.nanoTime();
+    assertAnswer(apiPort, "POST", "/v1/permits", request, 201, "permit");
+    cluster.revoke("eve", "labs");
+    assertThat(Duration.ofNanos(System.nanoTime() - askedNanos))
+        .isGreaterThan(Duration.ofSeconds(2));
+    assertAnswer(apiPort, "POST", "/v1/permits", request, 403, "revoked");
+    assertAnswer(apiPort, "POST", "/v1/find-revoked", request, 200, "{\"revoked\":[0]}");
+  }
+
+  @Test
+  void aPermitThatIsGivenBackHoldsNothing() throws Exception {
+    String request = permitRequest(cluster.grant("fay", "labs"));
+    long askedNanos = System.nanoTime();
+    String answer = send(apiPort, "POST", "/v1/permits", request).get().body();
+    String permit = new ObjectMapper().readTree(answer).get("permit").asText();
+    assertAnswer(apiPort, "DELETE", "/v1/permits/" + permit, "", 204, "");
+    cluster.client().revoke(Targets.grant("fay", TestCluster.APP, "labs")).await();
+    assertThat(Duration.ofNanos(System.nanoTime() - askedNanos)).isLessThan(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void badCallsAreAnsweredWithTheCause() throws Exception {
+    String noLimit = "{\"tickets\":[\"" + cluster.grant("gus", "labs") + "\"]}";
+    assertAnswer(apiPort, "GET", "/v1/ready", "", 200, "position");
+    assertAnswer(apiPort, "POST", "/v1/permits", noLimit, 400, "receiver_limit_millis");
+    assertAnswer(apiPort, "POST", "/v1/permits", "{\"tickets\":[]}", 400, "at least one");
+    assertAnswer(apiPort, "POST", "/v1/permits", "{\"tickets\":[7]}", 400, "tickets[0]");
+    assertAnswer(apiPort, "POST", "/v1/permits", "{", 400, "not JSON");
+    assertAnswer(apiPort, "POST", "/v2/permits", noLimit, 404, "version 1");
+  }
+
+  private static String permitRequest(Ticket ticket) {
+    return "{\"tickets\":[\"" + ticket + "\"],\"receiver_limit_millis\":2000}";
+  }
+
+  private static void store(String patient, int bytes) throws Exception {
+    Files.writeString(directory.resolve(patient + ".data"), "x".repeat(bytes));
+    Files.writeString(
+        directory.resolve(patient + ".ticket"), cluster.grant(patient, "labs") + "\n");
+  }
+
+  private static void assertAnswer(
+      int port, String method, String path, String body, int status, String text) throws Exception {
+    var response = send(port, method, path, body).get();
+    assertThat(response.body()).contains(text).doesNotContain("xxxxx");
+    assertThat(response.statusCode()).isEqualTo(status);
+  }
+
+  private static CompletableFuture<HttpResponse<String>> send(
+      int port, String method, String path, String body) {
+    var request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
+            .method(method, HttpRequest.BodyPublishers.ofString(body));
+    return HTTP.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
+  }
+}

@@ -32,6 +32,7 @@
     <module>integrations/kafka</module>
     <module>integrations/export</module>
     <module>integrations/sidecar</module>
+    <module>examples/pipeline</module>
     <module>cli</module>
     <module>dist</module>
     <module>bench</module>

@@ -1,0 +1,187 @@
+package io.fenceline.example;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.zaxxer.hikari.HikariDataSource;
+import io.fenceline.cache.GuardedCache;
+import io.fenceline.data.Purger;
+import io.fenceline.data.Ticketed;
+import io.fenceline.export.ExportServer;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.GuardOptions;
+import io.fenceline.jdbc.GuardedTable;
+import io.fenceline.kafka.GuardedConsumer;
+import io.fenceline.kafka.GuardedProducer;
+import io.fenceline.kafka.Skipped;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/**
+ * Four components, each run as a process of its own:
+ *
+ * <pre>
+ * imports -> importer -> observations -> exporter -> GET /PATIENT
+ *               '-> changes -> viewer -> summaries -> cache -> GET /PATIENT
+ * </pre>
+ *
+ * No line here checks a ticket: the data carries them, and each destination checks.
+ */
+public final class Pipeline {
+  record Observation(String id, String patient, String scope, double value) {
+    /** The key is the id, and the value is "patient,scope,number". */
+    static Observation of(ConsumerRecord<String, String> record) {
+      String[] fields = record.value().split(",", -1);
+      return new Observation(record.key(), fields[0], fields[1], Double.parseDouble(fields[2]));
+    }
+
+    byte[] line() {
+      return (scope + "," + id + "," + value + "\n").getBytes(UTF_8);
+    }
+  }
+
+  record Summary(String patient, String scopes, double mean) {
+    static Summary of(List<Observation> all) {
+      return new Summary(
+          all.getFirst().patient(),
+          all.stream().map(Observation::scope).distinct().sorted().collect(joining("+")),
+          all.stream().mapToDouble(Observation::value).average().orElseThrow());
+    }
+
+    byte[] line() {
+      return (scopes + ",mean," + mean + "\n").getBytes(UTF_8);
+    }
+  }
+
+  private final Guard guard;
+  private final String kafka;
+  private final GuardedTable<Observation> observations;
+  private final GuardedTable<Summary> summaries;
+
+  Pipeline(Guard guard, String kafka, String databaseUrl) throws SQLException {
+    this.guard = guard;
+    this.kafka = kafka;
+    HikariDataSource database = new HikariDataSource();
+    database.setJdbcUrl(databaseUrl);
+    database.setMaximumPoolSize(4);
+    observations = new GuardedTable<>(guard, database, "observations", Observation.class);
+    summaries = new GuardedTable<>(guard, database, "summaries", Summary.class);
+  }
+
+  /** Arguments: ROLE NAME HOST_DIRECTORY KAFKA JDBC_URL HTTP_PORT. */
+  public static void main(String[] args) throws Exception {
+    try (Guard guard = Guard.open(GuardOptions.of(Path.of(args[2]), args[1], args[0], "example"))) {
+      guard.awaitLease(Duration.ofSeconds(30));
+      new Pipeline(guard, args[3], args[4]).run(args[0], Integer.parseInt(args[5]));
+    }
+  }
+
+  void run(String role, int port) throws Exception {
+    switch (role) {
+      case "importer" -> importer();
+      case "viewer" -> viewer();
+      case "cache" -> cache(port);
+      case "exporter" -> exporter(port);
+      default -> throw new IllegalArgumentException("no such role: " + role);
+    }
+  }
+
+  private void importer() throws Exception {
+    var text = new StringSerializer();
+    var plain = new KafkaProducer<>(Map.of("bootstrap.servers", kafka), text, text);
+    try (var changes = new GuardedProducer<>(guard, plain);
+        var _ = Purger.start(guard, observations::purge)) {
+      consume(
+          "imports",
+          jobs -> {
+            var rows = Ticketed.mapAll(jobs, Observation::of);
+            BitSet revoked = observations.putAll(rows);
+            changes.sendAll(
+                Ticketed.mapAll(rows, row -> new ProducerRecord<>("changes", row.patient(), "")));
+            return revoked;
+          });
+    }
+  }
+
+  private void viewer() throws Exception {
+    try (var _ = Purger.start(guard, summaries::purge)) {
+      consume(
+          "changes",
+          jobs -> {
+            Object patients =
+                jobs.stream().map(job -> job.uncheckedValue().key()).toArray(String[]::new);
+            var inputs = observations.fetch("patient = ANY (?)", patients);
+            summaries.putAll(Ticketed.combineBy(inputs, Observation::patient, Summary::of));
+            return new BitSet();
+          });
+    }
+  }
+
+  private void cache(int port) throws Exception {
+    var settings =
+        Caffeine.newBuilder().maximumSize(100_000).expireAfterWrite(Duration.ofSeconds(5));
+    GuardedCache<String, Summary> cache =
+        new GuardedCache<>(
+            guard, settings, patient -> summaries.fetch("patient = ?", patient).stream().findAny());
+    serve(
+        port,
+        (request, response) -> {
+          var summary = cache.fetch(request.path().substring(1));
+          if (summary.isPresent()) {
+            response.write(summary.get().map(Summary::line));
+          }
+        });
+  }
+
+  private void exporter(int port) throws Exception {
+    serve(
+        port,
+        (request, response) ->
+            observations.scan(
+                rows -> response.writeAll(Ticketed.mapAll(rows, Observation::line)),
+                "patient = ? ORDER BY id",
+                request.path().substring(1)));
+  }
+
+  private void consume(
+      String topic, GuardedConsumer.BatchHandler<String, String, Exception> handler)
+      throws Exception {
+    var config =
+        Map.of("bootstrap.servers", kafka, "group.id", topic, "session.timeout.ms", 10_000);
+    var text = new StringDeserializer();
+    Skipped<String, String> log =
+        (partition, offset, why) ->
+            System.out.println(partition + "@" + offset + " " + why.getMessage());
+    try (var consumer = new GuardedConsumer<>(guard, config, text, text, List.of(topic), log)) {
+      System.out.println("ready");
+      while (true) {
+        try {
+          consumer.pollBatch(Duration.ofSeconds(1), handler);
+        } catch (SQLException e) {
+          System.out.println("the batch will run again after SQL state " + e.getSQLState());
+          Thread.sleep(100);
+        }
+      }
+    }
+  }
+
+  /** Readers are not authenticated here, so this listens on loopback only. */
+  private void serve(int port, ExportServer.Handler handler)
+      throws IOException, InterruptedException {
+    try (var _ = ExportServer.onLoopback(guard, port, handler)) {
+      System.out.println("ready");
+      Thread.currentThread().join();
+    }
+  }
+}

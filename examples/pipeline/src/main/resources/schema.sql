@@ -1,0 +1,22 @@
+CREATE TABLE observations (
+  id text PRIMARY KEY,
+  patient text NOT NULL,
+  scope text NOT NULL,
+  value double precision NOT NULL,
+  tickets text[] NOT NULL
+);
+CREATE INDEX ON observations (patient);
+
+CREATE TABLE summaries (
+  patient text PRIMARY KEY,
+  scopes text NOT NULL,
+  mean double precision NOT NULL,
+  tickets text[] NOT NULL
+);
+
+-- Only guarded components log in as this role, and no other role is granted anything.
+CREATE ROLE pipeline LOGIN;
+GRANT SELECT, INSERT, UPDATE, DELETE ON observations, summaries TO pipeline;
+
+-- A worker that freezes before its commit gives up its row locks after this long.
+ALTER ROLE pipeline SET idle_in_transaction_session_timeout = '2min';

@@ -1,0 +1,148 @@
+package io.fenceline.example;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.receipt.Receipt;
+import io.fenceline.testkit.TestPostgres;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/**
+ * Judges a storm from what landed: PostgreSQL's own commit times, and the readers' last bytes. It
+ * asks no guard. All times come from one machine's wall clock.
+ */
+final class Evidence {
+  static final String LATE_COMMITS = "VIOLATION commits after the receipt's last stale moment";
+  static final String STALE_READS = "VIOLATION data given to a request made after the receipt";
+  static final String LATE_BYTES = "VIOLATION last bytes after the bound";
+  static final String LOST_JOBS = "VIOLATION valid imports lost";
+  static final List<String> VIOLATIONS = List.of(LATE_COMMITS, STALE_READS, LATE_BYTES, LOST_JOBS);
+
+  /** Keeps the commit time of every row that is replaced or purged. */
+  static final String KEEP_COMMIT_TIMES =
+      """
+      CREATE TABLE former (tickets text[], committed timestamptz);
+      CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS
+        'BEGIN INSERT INTO former VALUES (OLD.tickets, pg_xact_commit_timestamp(OLD.xmin)); RETURN NULL; END';
+      CREATE TRIGGER keep AFTER UPDATE OR DELETE ON observations FOR EACH ROW EXECUTE FUNCTION keep();
+      CREATE TRIGGER keep AFTER UPDATE OR DELETE ON summaries FOR EACH ROW EXECUTE FUNCTION keep()
+      """;
+
+  private static final String EVERY_ROW_VERSION =
+      """
+      SELECT NULL, tickets, committed FROM former
+      UNION ALL SELECT id, tickets, pg_xact_commit_timestamp(xmin) FROM observations
+      UNION ALL SELECT NULL, tickets, pg_xact_commit_timestamp(xmin) FROM summaries
+      """;
+
+  private record Revoke(Instant sent, Instant answered, Receipt receipt) {}
+
+  private record Read(int patient, Instant asked, Instant lastByte, int status, String body) {}
+
+  private final Map<Integer, CompletableFuture<Revoke>> revokes = new ConcurrentHashMap<>();
+  private final Queue<Read> reads = new ConcurrentLinkedQueue<>();
+  private final Map<String, Object> figures = new TreeMap<>();
+
+  void revoked(int grant, CompletableFuture<Receipt> complete) {
+    Instant sent = Instant.now();
+    revokes.put(grant, complete.thenApply(receipt -> new Revoke(sent, Instant.now(), receipt)));
+  }
+
+  void read(int patient, Instant asked, Instant lastByte, int status, String body) {
+    reads.add(new Read(patient, asked, lastByte, status, body));
+  }
+
+  Map<String, Object> judge(TestPostgres postgres, List<Ticket> tickets, int messages)
+      throws SQLException {
+    VIOLATIONS.forEach(name -> figures.put(name, 0L));
+    judgeReceipts();
+    BitSet stored = judgeCommits(postgres, tickets);
+    for (int message = 0; message < messages; message++) {
+      countIf(!stored.get(message) && !revokes.containsKey(message % tickets.size()), LOST_JOBS);
+    }
+    reads.forEach(this::judgeRead);
+    return figures;
+  }
+
+  private void judgeReceipts() {
+    double[] millis =
+        revokes.values().stream()
+            .map(CompletableFuture::join)
+            .mapToDouble(
+                revoke -> Duration.between(revoke.sent(), revoke.answered()).toNanos() / 1e6)
+            .sorted()
+            .toArray();
+    figures.put("complete receipts", (long) millis.length);
+    figures.put("ms to a complete receipt, median", millis[millis.length / 2]);
+    figures.put("ms to a complete receipt, p99", millis[millis.length * 99 / 100]);
+    figures.put("ms to a complete receipt, most", millis[millis.length - 1]);
+  }
+
+  /** Returns the messages whose rows are stored. */
+  private BitSet judgeCommits(TestPostgres postgres, List<Ticket> tickets) throws SQLException {
+    Map<String, Revoke> byTicket = new HashMap<>();
+    revokes.forEach((grant, revoke) -> byTicket.put(tickets.get(grant).toString(), revoke.join()));
+    BitSet stored = new BitSet();
+    try (Connection connection = DriverManager.getConnection(postgres.url());
+        Statement statement = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      statement.setFetchSize(10_000);
+      for (ResultSet row = statement.executeQuery(EVERY_ROW_VERSION); row.next(); ) {
+        if (row.getString(1) != null) {
+          stored.set(Integer.parseInt(row.getString(1)));
+        }
+        countIf(true, "row versions committed");
+        for (String ticket : (String[]) row.getArray(2).getArray()) {
+          judgeCommit(row.getTimestamp(3).toInstant(), byTicket.get(ticket));
+        }
+      }
+    }
+    return stored;
+  }
+
+  private void judgeCommit(Instant committed, Revoke revoke) {
+    if (revoke != null) {
+      boolean late =
+          committed.isAfter(revoke.receipt().lastStale()) || committed.isAfter(revoke.answered());
+      countIf(late, LATE_COMMITS);
+      countIf(
+          !late && committed.isAfter(revoke.sent()), "commits between a request and its receipt");
+    }
+  }
+
+  private void judgeRead(Read read) {
+    countIf(true, "reads with status " + read.status());
+    for (int scope = 0; scope < Storm.SCOPES.size(); scope++) {
+      boolean given = read.status() == 200 && read.body().contains(Storm.SCOPES.get(scope));
+      var pending = revokes.get(2 * read.patient() + scope);
+      if (pending != null) {
+        Receipt receipt = pending.join().receipt();
+        boolean after = read.asked().isAfter(receipt.lastStale());
+        Instant deadline = receipt.accepted().latest().plusMillis(receipt.boundMillis());
+        countIf(after, "reads of a grant after its receipt");
+        countIf(given && !after, "reads that got a grant's data before its receipt");
+        countIf(given && after, STALE_READS);
+        countIf(given && read.lastByte().isAfter(deadline), LATE_BYTES);
+      }
+    }
+  }
+
+  private void countIf(boolean condition, String name) {
+    if (condition) {
+      figures.merge(name, 1L, (before, _) -> (Long) before + 1);
+    }
+  }
+}

@@ -1,0 +1,292 @@
+package io.fenceline.example;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.zaxxer.hikari.HikariDataSource;
+import io.fenceline.base.Ticket;
+import io.fenceline.cache.GuardedCache;
+import io.fenceline.client.Grant;
+import io.fenceline.data.Ticketed;
+import io.fenceline.example.Pipeline.Observation;
+import io.fenceline.export.ExportServer;
+import io.fenceline.export.FileExport;
+import io.fenceline.guard.Guard;
+import io.fenceline.jdbc.GuardedTable;
+import io.fenceline.kafka.GuardedConsumer;
+import io.fenceline.testkit.Directories;
+import io.fenceline.testkit.TestCluster;
+import java.io.OutputStream;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.serialization.StringDeserializer;
+
+/** Times each part on one thread, with and without the guard in turn, and prints the medians. */
+final class Throughput {
+  private static final int ROUNDS = 7;
+  private static final int GRANTS = 100_000;
+  private static final int MESSAGES = 2_000_000;
+  private static final int BATCH = 500;
+  private static final int EXPORT_MEBIBYTES = 2_048;
+  private static final Duration TICK = Duration.ofMillis(100);
+  private static final StringDeserializer TEXT = new StringDeserializer();
+
+  private final Path directory;
+  private final Site site;
+  private final Guard guard;
+  private final List<Ticket> tickets = new ArrayList<>();
+  private final HikariDataSource database = new HikariDataSource();
+
+  /** Keeps the compiler from dropping the work. */
+  private long sink;
+
+  /** Does some work, and returns how many units it was. */
+  private interface Work {
+    long run() throws Exception;
+  }
+
+  private Throughput(Path directory, TestCluster cluster, Site site) throws Exception {
+    this.directory = directory;
+    this.site = site;
+    guard = cluster.addHost("host").guard("throughput");
+    database.setJdbcUrl(site.postgres.url());
+    var grants =
+        IntStream.range(0, GRANTS).mapToObj(i -> Grant.of("p" + i, "app", "labs")).toList();
+    for (int from = 0; from < GRANTS; from += 10_000) {
+      var granted = cluster.client().grantBatch(grants.subList(from, from + 10_000), true).get();
+      granted.tickets().forEach(text -> tickets.add(Ticket.parse(text)));
+    }
+    Collections.shuffle(tickets, new Random(1));
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    Path directory = Files.createTempDirectory("fenceline-throughput");
+    try (var cluster = new TestCluster(directory, 1);
+        var site = new Site(directory, Pipeline.class, 1)) {
+      var parts = new Throughput(directory, cluster, site);
+      parts.queue(100);
+      parts.queue(1_000);
+      parts.exports();
+      parts.store();
+      parts.cache();
+    }
+    Directories.delete(directory);
+    System.exit(0);
+  }
+
+  /** Both sides read the same messages, header included, and do next to nothing with them. */
+  private void queue(int bytes) throws Exception {
+    String topic = "bytes-" + bytes;
+    site.createTopic(topic);
+    String value = "x".repeat(bytes);
+    for (int i = 0; i < MESSAGES; i++) {
+      var _ = site.producer.send(Site.job(topic, tickets.get(i % GRANTS), "" + i, value));
+    }
+    site.producer.flush();
+    Work plain = () -> consumePlain(topic);
+    compare("queue, " + bytes + " B, a permit a batch: jobs", plain, () -> consume(topic, true));
+    compare("queue, " + bytes + " B, a permit a job: jobs", plain, () -> consume(topic, false));
+  }
+
+  private long consumePlain(String topic) {
+    try (var consumer = new KafkaConsumer<>(consumerConfig(), TEXT, TEXT)) {
+      consumer.subscribe(List.of(topic));
+      for (int done = 0; done < MESSAGES; consumer.commitAsync()) {
+        for (var record : consumer.poll(TICK)) {
+          sink += record.value().length();
+          done++;
+        }
+      }
+    }
+    return MESSAGES;
+  }
+
+  private long consume(String topic, boolean batch) throws Exception {
+    GuardedConsumer.BatchHandler<String, String, RuntimeException> together =
+        jobs -> {
+          Ticketed.combine(jobs, all -> all)
+              .use(guard, all -> all.forEach(record -> sink += record.value().length()));
+          return new BitSet();
+        };
+    try (var consumer =
+        new GuardedConsumer<>(
+            guard, consumerConfig(), TEXT, TEXT, List.of(topic), (_, _, _) -> {})) {
+      for (int done = 0; done < MESSAGES; ) {
+        done +=
+            batch
+                ? consumer.pollBatch(TICK, together)
+                : consumer.poll(TICK, record -> sink += record.value().length());
+      }
+    }
+    return MESSAGES;
+  }
+
+  private Map<String, Object> consumerConfig() {
+    return Map.of(
+        "bootstrap.servers",
+        site.kafka.address(),
+        "group.id",
+        UUID.randomUUID().toString(),
+        "auto.offset.reset",
+        "earliest",
+        "enable.auto.commit",
+        false,
+        "fetch.max.wait.ms",
+        10);
+  }
+
+  private void exports() throws Exception {
+    compare("export to a file: MiB", () -> exportFile(new NoGuard()), () -> exportFile(guard));
+    compare("export over HTTP: MiB", () -> exportHttp(new NoGuard()), () -> exportHttp(guard));
+  }
+
+  private long exportFile(Guard owner) throws Exception {
+    var chunk = Ticketed.of(tickets.getFirst(), new byte[1 << 20]);
+    try (var export = new FileExport(owner, directory.resolve("export"))) {
+      for (int i = 0; i < EXPORT_MEBIBYTES; i++) {
+        export.write(chunk);
+      }
+    }
+    return EXPORT_MEBIBYTES;
+  }
+
+  private long exportHttp(Guard owner) throws Exception {
+    var chunk = Ticketed.of(tickets.getFirst(), new byte[1 << 20]);
+    ExportServer.Handler handler =
+        (_, response) -> {
+          for (int i = 0; i < EXPORT_MEBIBYTES; i++) {
+            response.write(chunk);
+          }
+        };
+    try (var server = ExportServer.onLoopback(owner, 0, handler);
+        var body = URI.create("http://127.0.0.1:" + server.port()).toURL().openStream()) {
+      return body.transferTo(OutputStream.nullOutputStream()) >> 20;
+    }
+  }
+
+  /** The plain side has no tickets column. Both commit durably. */
+  private void store() throws Exception {
+    site.postgres.execute(
+        "CREATE TABLE plain (LIKE observations INCLUDING ALL); ALTER TABLE plain DROP tickets");
+    var table = new GuardedTable<>(guard, database, "observations", Observation.class);
+    var rows = IntStream.range(0, GRANTS).mapToObj(this::row).toList();
+    var few = rows.subList(0, 2_000);
+    compare("write, a row a commit: rows", () -> putPlain(few, 1), () -> put(table, few, 1));
+    compare(
+        "write, 500 a commit: rows", () -> putPlain(rows, BATCH), () -> put(table, rows, BATCH));
+    compare("read, a permit a row: rows", this::readPlain, () -> read(table));
+  }
+
+  private Ticketed<Observation> row(int i) {
+    return Ticketed.of(tickets.get(i), new Observation("" + i, "p" + i, "labs", i));
+  }
+
+  private long put(GuardedTable<Observation> table, List<Ticketed<Observation>> rows, int batch)
+      throws Exception {
+    site.postgres.execute("TRUNCATE observations");
+    for (int from = 0; from < rows.size(); from += batch) {
+      table.putAll(rows.subList(from, from + batch));
+    }
+    return rows.size();
+  }
+
+  private long putPlain(List<Ticketed<Observation>> rows, int batch) throws Exception {
+    site.postgres.execute("TRUNCATE plain");
+    String upsert =
+        "INSERT INTO plain VALUES (?, ?, ?, ?) ON CONFLICT (id) DO UPDATE"
+            + " SET patient = excluded.patient, scope = excluded.scope, value = excluded.value";
+    try (var connection = database.getConnection();
+        var statement = connection.prepareStatement(upsert)) {
+      connection.setAutoCommit(false);
+      for (int i = 0; i < rows.size(); i++) {
+        Observation row = rows.get(i).uncheckedValue();
+        statement.setString(1, row.id());
+        statement.setString(2, row.patient());
+        statement.setString(3, row.scope());
+        statement.setDouble(4, row.value());
+        statement.addBatch();
+        if ((i + 1) % batch == 0) {
+          statement.executeBatch();
+          connection.commit();
+        }
+      }
+    }
+    return rows.size();
+  }
+
+  private long read(GuardedTable<Observation> table) throws Exception {
+    table.read(row -> sink += row.id().length(), "true");
+    return GRANTS;
+  }
+
+  private long readPlain() throws Exception {
+    try (var connection = database.getConnection();
+        var statement = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      statement.setFetchSize(1_000);
+      for (var row = statement.executeQuery("SELECT * FROM plain"); row.next(); ) {
+        var read =
+            new Observation(row.getString(1), row.getString(2), row.getString(3), row.getDouble(4));
+        sink += read.id().length();
+      }
+    }
+    return GRANTS;
+  }
+
+  private void cache() throws Exception {
+    Cache<Integer, Integer> plain = Caffeine.newBuilder().maximumSize(GRANTS).build();
+    GuardedCache<Integer, Integer> guarded =
+        new GuardedCache<>(
+            guard,
+            Caffeine.newBuilder().maximumSize(GRANTS),
+            key -> Optional.of(Ticketed.of(tickets.get(key), key)));
+    compare(
+        "cache: hits",
+        () -> {
+          for (int i = 0; i < MESSAGES; i++) {
+            sink += plain.get(i % GRANTS, key -> key);
+          }
+          return MESSAGES;
+        },
+        () -> {
+          for (int i = 0; i < MESSAGES; i++) {
+            guarded.read(i % GRANTS, value -> sink += value);
+          }
+          return MESSAGES;
+        });
+  }
+
+  private static void compare(String name, Work without, Work with) throws Exception {
+    without.run();
+    with.run();
+    double[] plain = new double[ROUNDS];
+    double[] guarded = new double[ROUNDS];
+    for (int round = 0; round < ROUNDS; round++) {
+      plain[round] = rate(without);
+      guarded[round] = rate(with);
+    }
+    System.out.printf("%s a second: without %s, with %s%n", name, spread(plain), spread(guarded));
+  }
+
+  private static double rate(Work work) throws Exception {
+    long startNanos = System.nanoTime();
+    return work.run() * 1e9 / (System.nanoTime() - startNanos);
+  }
+
+  private static String spread(double[] rates) {
+    Arrays.sort(rates);
+    return "%,.0f (%,.0f to %,.0f)".formatted(rates[ROUNDS / 2], rates[0], rates[ROUNDS - 1]);
+  }
+}

@@ -49,7 +49,6 @@
     <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/generated-(test-)?sources/.* -XepOpt:NullAway:AnnotatedPackages=io.fenceline -XepOpt:NullAway:UnannotatedSubPackages=io.fenceline.protocol.pb,io.fenceline.drill.pb</errorprone>
     <kafka.version>4.4.0</kafka.version>
     <postgresql.version>42.7.15</postgresql.version>
-    <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/generated-(test-)?sources/.* -XepOpt:NullAway:AnnotatedPackages=io.fenceline -XepOpt:NullAway:UnannotatedSubPackages=io.fenceline.protocol.pb</errorprone>
   </properties>
   <dependencyManagement>
     <dependencies>

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -32,7 +33,9 @@ record OneMachine(Path file, Path out, LeaseTerms lease, TuningOptions tuning) {
     DrillCommand.requireNoHistory(out);
     Path data = Files.createTempDirectory(Files.createDirectories(out), "data-");
     List<Address> addresses = freeAddresses(workload.logNodes() + 1);
-    List<Process> parts = new ArrayList<>();
+    List<Process> parts = new CopyOnWriteArrayList<>();
+    Thread onInterrupt = new Thread(() -> cleanUp(parts, data));
+    Runtime.getRuntime().addShutdownHook(onInterrupt);
     try {
       Site site =
           new Site(
@@ -56,14 +59,18 @@ record OneMachine(Path file, Path out, LeaseTerms lease, TuningOptions tuning) {
         driver.run();
       }
     } finally {
-      parts.forEach(Process::destroy);
-      for (Process part : parts) {
-        if (!part.waitFor(EXIT_SECONDS, TimeUnit.SECONDS)) {
-          part.destroyForcibly().waitFor();
-        }
-      }
-      Disk.delete(data);
+      Runtime.getRuntime().removeShutdownHook(onInterrupt);
+      cleanUp(parts, data);
     }
+  }
+
+  private static void cleanUp(List<Process> parts, Path data) {
+    parts.forEach(Process::destroy);
+    for (Process part : parts) {
+      part.onExit().completeOnTimeout(part, EXIT_SECONDS, TimeUnit.SECONDS).join();
+      part.destroyForcibly();
+    }
+    Disk.deleteOrSay(data);
   }
 
   /** Loopback addresses with free ports behind each, below those that the kernel hands out. */

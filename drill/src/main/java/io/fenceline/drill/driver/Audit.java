@@ -31,6 +31,7 @@ import java.util.stream.Stream;
  * What the drill asks of the log once the last revoke is over, when that can no longer disturb the
  * figures: every epoch, the names behind short receipts, and a sample of receipts in full.
  */
+@SuppressWarnings("BadInstanceof") // It names a value that may be null.
 record Audit(FencelineClient client, Verifier verifier, Tickets tickets, Recorder recorder) {
   private static final int PLAIN_SAMPLES = 100;
   private static final int FENCED_SAMPLES = 300;

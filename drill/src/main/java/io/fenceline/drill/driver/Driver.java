@@ -103,7 +103,7 @@ public final class Driver implements AutoCloseable {
     double warmUpS = stage.site().tuning().warmUpS();
     await(
         CompletableFuture.runAsync(() -> traffic.warmUp(warmUpS)),
-        CLIENT_PATIENCE.plusSeconds((long) warmUpS),
+        CLIENT_PATIENCE.plusSeconds((long) (WarmUp.MOST_OVERRUN * warmUpS)),
         () -> "the warm-up's revokes are not all complete");
     return status;
   }

@@ -12,6 +12,7 @@ import io.fenceline.drill.workload.Population;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the run's new grants, and grants revoked ones again. The stage's thread owns it. */
+@SuppressWarnings("BadInstanceof") // It names a value that may be null.
 final class Granter {
   private final Stage stage;
   private final FencelineClient client;

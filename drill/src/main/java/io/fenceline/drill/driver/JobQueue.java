@@ -26,7 +26,10 @@ import org.jspecify.annotations.Nullable;
  * The fleet's queues, one for each kind. A job is lent to a host, and forgotten only when that host
  * says that it is done. The stage's thread owns it.
  */
-@SuppressWarnings("EnumOrdinal") // The link numbers kinds in their order.
+@SuppressWarnings({
+  "BadInstanceof", // It names a value that may be null.
+  "EnumOrdinal" // The link numbers kinds in their order.
+})
 final class JobQueue implements Parts.Borrowers {
   private static final int KINDS = Kind.values().length;
   private static final int MAX_FRESH_GRANTS = 10_000;

@@ -34,7 +34,10 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The driver's end of the links to the other parts. */
-@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which is seen.
+@SuppressWarnings({
+  "BadInstanceof", // It names a value that may be null.
+  "FutureReturnValueIgnored" // A failed write closes the channel, which is seen.
+})
 final class Parts implements AutoCloseable {
   /** Hears about the hosts' jobs, on the stage's thread. */
   interface Borrowers {

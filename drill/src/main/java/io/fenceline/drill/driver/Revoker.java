@@ -32,6 +32,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * Sends the revokes, open loop. The stage's thread picks each a little ahead and keeps the books. A
  * thread that does nothing else sends it, and the client's thread only reads the clock.
  */
+@SuppressWarnings("BadInstanceof") // It names a value that may be null.
 final class Revoker implements AutoCloseable {
   private static final double LOOK_AHEAD_S = 0.05;
 

@@ -11,6 +11,7 @@ import org.agrona.collections.Int2ObjectHashMap;
  * The latest ticket of every grant, in four bytes a loaded grant. The loader's threads fill it;
  * after that only the stage's thread may call.
  */
+@SuppressWarnings("BadInstanceof") // It names a value that may be null.
 final class Tickets {
   private record Issued(Ticket ticket, int epoch) {}
 

@@ -18,14 +18,20 @@ record WarmUp(Stage stage, FencelineClient client, JobQueue queue) {
   private static final int REVOKES_PER_S = 2_000;
   private static final int REVOKES_PER_GRANT = 2;
   private static final int REVOKES_PER_LOAN = 20;
-  private static final int MAX_OPEN = 200;
+  private static final int MAX_OPEN = 100;
+
+  /** Compilers count calls and not seconds, so a slow machine is given more time. */
+  static final int MOST_OVERRUN = 4;
 
   @SuppressWarnings("FutureReturnValueIgnored") // A failure goes to the stage.
   void run(double seconds) {
     Ticket ticket = Ticket.parse(FencelineClient.await(client.grant(new Grant(target(-1), 0))));
     Semaphore room = new Semaphore(MAX_OPEN);
     long startNanos = System.nanoTime();
-    for (int n = 0; System.nanoTime() - startNanos < seconds * 1e9; n++) {
+    for (int n = 0; n < seconds * REVOKES_PER_S; n++) {
+      if (System.nanoTime() - startNanos > MOST_OVERRUN * seconds * 1e9) {
+ break;
+ }
       LockSupport.parkNanos(startNanos + n * (1_000_000_000L / REVOKES_PER_S) - System.nanoTime());
       if (n % REVOKES_PER_LOAN == 0) {
         stage.run(() -> queue.lendWarmUp(ticket));

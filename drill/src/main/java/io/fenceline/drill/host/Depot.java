@@ -13,7 +13,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The queue's end on one host: a small stock of jobs on loan from the driver. */
-@SuppressWarnings("EnumOrdinal") // The link numbers kinds in their order.
+@SuppressWarnings({
+  "BadInstanceof", // It names a value that may be null.
+  "EnumOrdinal" // The link numbers kinds in their order.
+})
 final class Depot {
   /** The stock covers this much work, which is well over a tally and the driver's answer. */
   private static final double STOCK_MILLIS = 60;

@@ -18,6 +18,7 @@ record HostFiles(Path root) {
     Disk.delete(root);
     Files.createDirectory(
         root, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> Disk.deleteOrSay(root)));
     return new HostFiles(root);
   }
 

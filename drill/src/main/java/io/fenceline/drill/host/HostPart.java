@@ -100,14 +100,13 @@ public final class HostPart implements Part {
   }
 
   @Override
-  public void tearDown() throws IOException {
+  public void tearDown() {
     hub.close();
     List<Supervised> all = Stream.concat(processes(), Stream.of(agent)).toList();
     all.forEach(process -> process.kill(Ending.STOPPED));
     all.forEach(Supervised::awaitEnd);
     strikes.close();
     routes.close();
-    Disk.delete(files.root());
   }
 
   private Stream<Supervised> processes() {

@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  * Serves a host's components as their queue and their sinks. It stands outside the host, so no
  * fault on the host stops it. The link's thread owns all of its state.
  */
+@SuppressWarnings("BadInstanceof") // It names a value that may be null.
 final class Hub {
   private static final int TICK_MILLIS = 10;
 

@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
  * The queue and the sink as one component sees them. Jobs, commits and their answers travel in
  * lanes that faults can cut or delay. What is only said for the record does not.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which is seen.
+@SuppressWarnings({
+  "BadInstanceof", // It names a value that may be null.
+  "FutureReturnValueIgnored" // A failed write closes the channel, which is seen.
+})
 final class Station implements Wire.End {
   private final Hub hub;
   private final Wire wire;

@@ -20,6 +20,7 @@ import org.agrona.collections.IntHashSet;
  * was written under. Only the importers' store hears of deletions, and it forgets them at each
  * compaction. So nothing but the guard stands between a reader and a revoked row.
  */
+@SuppressWarnings("BadInstanceof") // It names a value that may be null.
 final class Stores {
   /** Each call of {@link #toProbe} looks at this many revoked grants, old and new. */
   private static final int LOOKS = 200;

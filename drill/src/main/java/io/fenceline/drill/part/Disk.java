@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 
 /** A process's data directory, for the faults that empty it or put an old copy back. */
+@SuppressWarnings("BadInstanceof") // It names a value that may be null.
 public final class Disk {
   private final Path directory;
   private final Supervised owner;
@@ -48,6 +49,15 @@ public final class Disk {
   public static void delete(Path directory) throws IOException {
     if (Files.exists(directory)) {
       MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+
+  /** For cleaning up, where a failure should hide no other outcome. */
+  public static void deleteOrSay(Path directory) {
+    try {
+      delete(directory);
+    } catch (IOException e) {
+      System.err.println("cannot remove " + directory + ": " + e);
     }
   }
 

@@ -28,7 +28,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A part's connection to the driver. It dials until it gets through, and measures the clocks. */
-@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which is seen.
+@SuppressWarnings({
+  "BadInstanceof", // It names a value that may be null.
+  "FutureReturnValueIgnored" // A failed write closes the channel, which is seen.
+})
 public final class DriverLink {
   public static final int VERSION = 1;
   public static final int MAX_MESSAGE_BYTES = 16 << 20;

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the log who leads it, past the drill's own proxies. */
+@SuppressWarnings("BadInstanceof") // It names a value that may be null.
 final class Leaders implements AutoCloseable {
   private static final double AGAIN_S = 0.05;
   private static final Duration PATIENCE = Duration.ofSeconds(1);

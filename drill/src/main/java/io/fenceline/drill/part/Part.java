@@ -27,7 +27,7 @@ public interface Part {
   void begin();
 
   /** Ends the processes, and writes the last records. On the stage's thread. */
-  void tearDown() throws IOException;
+  void tearDown();
 
   /** Takes part in one run, and hands the records to the driver. */
   static void run(Site site, String name, Factory factory)

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * A process that is kept running, except while faults hold it down. Faults may overlap. Only the
  * stage's thread may call.
  */
+@SuppressWarnings("BadInstanceof") // It names a value that may be null.
 public final class Supervised {
   private static final int SIGKILL_STATUS = 137;
   private static final double RESTART_AFTER_S = 1;

@@ -42,7 +42,8 @@ class OneMachineIT {
     JsonNode summary = run("small-faults");
 
     assertThat(summary.at("/faults/applied").asInt()).isEqualTo(4);
-    assertThat(summary.at("/revokes/complete").asInt()).isEqualTo(summary.at("/revokes/sent").asInt());
+    assertThat(summary.at("/revokes/complete").asInt())
+        .isEqualTo(summary.at("/revokes/sent").asInt());
     assertThat(summary.at("/killed_at_deadline").asInt()).isEqualTo(4);
     assertThat(summary.at("/jobs/refused_lease_expired").asInt()).isPositive();
     assertThat(summary.at("/recovery_ms")).hasSize(1);
@@ -70,7 +71,8 @@ class OneMachineIT {
   @Test
   void aWrongWorkloadStartsNothing() throws Exception {
     Path file = directory.resolve("wrong.json");
-    Files.writeString(file, Files.readString(Drill.workload("small-storm")).replace("hosts", "hots"));
+    Files.writeString(
+        file, Files.readString(Drill.workload("small-storm")).replace("hosts", "hots"));
 
     try (Drill drill = Drill.start(directory.resolve("drill.log"), file, "--out", out())) {
       drill.expectExit(2);
@@ -92,7 +94,10 @@ class OneMachineIT {
   private void forgetEffectsOfOneHost() throws Exception {
     try (Stream<Path> files = Files.walk(out().resolve("history"))) {
       Path file =
-          files.filter(f -> f.getFileName().toString().startsWith("host-0-")).findAny().orElseThrow();
+          files
+              .filter(f -> f.getFileName().toString().startsWith("host-0-"))
+              .findAny()
+              .orElseThrow();
       List<String> kept =
           Files.readAllLines(file).stream().filter(line -> !line.startsWith("Effect\t")).toList();
       Files.write(file, kept);

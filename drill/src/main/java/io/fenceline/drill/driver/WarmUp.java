@@ -30,8 +30,8 @@ record WarmUp(Stage stage, FencelineClient client, JobQueue queue) {
     long startNanos = System.nanoTime();
     for (int n = 0; n < seconds * REVOKES_PER_S; n++) {
       if (System.nanoTime() - startNanos > MOST_OVERRUN * seconds * 1e9) {
- break;
- }
+        break;
+      }
       LockSupport.parkNanos(startNanos + n * (1_000_000_000L / REVOKES_PER_S) - System.nanoTime());
       if (n % REVOKES_PER_LOAN == 0) {
         stage.run(() -> queue.lendWarmUp(ticket));

@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * One occurrence of a fault, with its victims as far as the seed decides them.
  *
- * @param hosts the victims, for the targets {@code host} and {@code host_service}
+ * @param hosts the victims, if whole hosts or their agents are the target
  * @param members the members that it reaches, themselves or through their host, sink or log
  * @param logVictims how log nodes are chosen once the leader is known
  */

@@ -11,6 +11,11 @@
   <dependencies>
     <dependency>
       <groupId>io.fenceline</groupId>
+      <artifactId>fenceline-sidecar</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.fenceline</groupId>
       <artifactId>fenceline-api</artifactId>
       <version>${project.version}</version>
     </dependency>

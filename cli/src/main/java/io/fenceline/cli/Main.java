@@ -2,10 +2,12 @@ package io.fenceline.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fenceline.sidecar.SidecarCommand;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
+import java.util.Set;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -35,6 +37,7 @@ import picocli.CommandLine.TypeConversionException;
       InitCommand.class,
       LogCommand.class,
       AgentCommand.class,
+      SidecarCommand.class,
       CredentialCommands.class,
       TokenCommands.class,
       KeyCommands.class,
@@ -55,7 +58,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
-    if (args.length == 0 || !(args[0].equals("log") || args[0].equals("agent"))) {
+    if (args.length == 0 || !Set.of("log", "agent", "sidecar").contains(args[0])) {
       // Short commands say what they have to say themselves, and start sooner without a logger.
       System.setProperty("slf4j.provider", "org.slf4j.helpers.NOP_FallbackServiceProvider");
       System.setProperty("slf4j.internal.verbosity", "ERROR");

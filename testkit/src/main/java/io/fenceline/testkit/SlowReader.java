@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketException;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /** An HTTP client that asks for an export and then leaves it in the sockets' buffers. */
 public final class SlowReader implements AutoCloseable {
@@ -13,12 +15,21 @@ public final class SlowReader implements AutoCloseable {
 
   /** Sends the request, and returns once the response has stopped arriving for lack of room. */
   public SlowReader(int port, String path) throws IOException, InterruptedException {
+    this(port, path, null);
+  }
+
+  /** The same over TLS. Bytes are then counted as they are on the wire. */
+  public SlowReader(int port, String path, @Nullable SSLContext tls)
+      throws IOException, InterruptedException {
     socket = new Socket(InetAddress.getLoopbackAddress(), port);
     socket.setSoTimeout(30_000);
-    socket
-        .getOutputStream()
-        .write(("GET " + path + " HTTP/1.1\r\nHost: localhost\r\n\r\n").getBytes(US_ASCII));
-    socket.getInputStream().read();
+    Socket speaker =
+        tls == null
+            ? socket
+            : tls.getSocketFactory().createSocket(socket, "localhost", port, false);
+    String request = "GET " + path + " HTTP/1.1\r\nHost: localhost\r\n\r\n";
+    speaker.getOutputStream().write(request.getBytes(US_ASCII));
+    speaker.getInputStream().read();
     int before;
     do {
       before = held();

@@ -26,21 +26,37 @@ import picocli.CommandLine.Spec;
     name = "sidecar",
     mixinStandardHelpOptions = true,
     sortOptions = false,
-    description = "Guard a service written in any language, with a reverse proxy or a local API.")
+    description = "Guards a service in any language, with a reverse proxy or a local API.")
 @SuppressWarnings("NullAway.Init") // picocli fills the fields in.
 public final class SidecarCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
-  @Option(names = "--host-dir", required = true, description = "The agent's host directory.")
+  @Option(
+      names = "--host-dir",
+      paramLabel = "DIR",
+      required = true,
+      description = "The agent's host directory.")
   Path directory;
 
-  @Option(names = "--name", required = true, description = "The component's name in receipts.")
+  @Option(
+      names = "--name",
+      paramLabel = "NAME",
+      required = true,
+      description = "The component's name in receipts.")
   String name;
 
-  @Option(names = "--kind", defaultValue = "service", description = "Its kind (default: service).")
+  @Option(
+      names = "--kind",
+      paramLabel = "KIND",
+      defaultValue = "service",
+      description = "Its kind (default: service).")
   String kind;
 
-  @Option(names = "--owner", required = true, description = "The team that answers for it.")
+  @Option(
+      names = "--owner",
+      paramLabel = "TEAM",
+      required = true,
+      description = "The team that answers for it.")
   String owner;
 
   @ArgGroup(exclusive = false, heading = "Reverse proxy for reads and exports:%n")
@@ -48,14 +64,23 @@ public final class SidecarCommand implements Callable<Integer> {
 
   @Option(
       names = "--api-port",
+      paramLabel = "PORT",
       description = "Also serve the local API on this loopback port, for receiver-enforced writes.")
   @Nullable Integer apiPort;
 
   static final class Proxy {
-    @Option(names = "--service-port", required = true, description = "The service's loopback port.")
+    @Option(
+        names = "--service-port",
+        paramLabel = "PORT",
+        required = true,
+        description = "The service's loopback port.")
     int servicePort;
 
-    @Option(names = "--port", required = true, description = "The port that readers use.")
+    @Option(
+        names = "--port",
+        paramLabel = "PORT",
+        required = true,
+        description = "The port that readers use.")
     int port;
 
     @ArgGroup(exclusive = false)
@@ -63,13 +88,24 @@ public final class SidecarCommand implements Callable<Integer> {
   }
 
   static final class Tls {
-    @Option(names = "--certificate", required = true, description = "PEM chain, to serve HTTPS.")
+    @Option(
+        names = "--certificate",
+        paramLabel = "FILE",
+        required = true,
+        description = "PEM chain, to serve HTTPS.")
     Path certificate;
 
-    @Option(names = "--key", required = true, description = "Its PEM (PKCS #8) key.")
+    @Option(
+        names = "--key",
+        paramLabel = "FILE",
+        required = true,
+        description = "Its PEM (PKCS #8) key.")
     Path key;
 
-    @Option(names = "--bind", description = "The address to serve HTTPS on (default: loopback).")
+    @Option(
+        names = "--bind",
+        paramLabel = "ADDRESS",
+        description = "The address to serve HTTPS on (default: loopback).")
     InetAddress address = InetAddress.getLoopbackAddress();
   }
 

@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.Targets;
+import io.fenceline.protocol.Credential;
 import io.fenceline.receipt.Component;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.testkit.Child;
 import io.fenceline.testkit.Ports;
 import io.fenceline.testkit.SlowReader;
 import io.fenceline.testkit.TestCluster;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -18,6 +22,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
@@ -33,14 +38,16 @@ class SidecarIT {
   private static TestCluster cluster;
   private static Child service;
   private static Child sidecar;
+  private static Path host;
+  private static int servicePort;
   private static int proxyPort;
   private static int apiPort;
 
   @BeforeAll
   static void start() throws Exception {
     cluster = new TestCluster(directory, 1);
-    Path host = cluster.addHost("host").directory();
-    int servicePort = Ports.free();
+    host = cluster.addHost("host").directory();
+    servicePort = Ports.free();
     proxyPort = Ports.free();
     apiPort = Ports.free();
     String script = System.getProperty("fenceline.home") + "/examples/node/service.mjs";
@@ -48,18 +55,8 @@ class SidecarIT {
         Child.start(
             directory.resolve("node.log"),
             List.of("node", script, "" + servicePort, "" + directory));
-    sidecar =
-        Child.java(
-            directory.resolve("sidecar.log"),
-            SidecarCommand.class.getName(),
-            "--host-dir=" + host,
-            "--name=node-records",
-            "--owner=tests",
-            "--service-port=" + servicePort,
-            "--port=" + proxyPort,
-            "--api-port=" + apiPort);
     service.awaitOutput("listening");
-    sidecar.awaitOutput("holds a lease");
+    sidecar = startSidecar("node-records", "--port=" + proxyPort, "--api-port=" + apiPort);
   }
 
   @AfterAll
@@ -77,7 +74,7 @@ class SidecarIT {
     assertThat(before.headers().firstValue("fenceline-tickets")).isEmpty();
 
     Receipt receipt = cluster.revoke("ann", "labs");
-    assertThat(receipt.components()).map(Component::name).containsExactly("node-records");
+    assertThat(receipt.components()).map(Component::name).contains("node-records");
     cluster.grant("ann", "labs");
     assertAnswer(proxyPort, "GET", "/records/ann", "", 403, "revoked");
   }
@@ -103,6 +100,31 @@ class SidecarIT {
       int held = reader.held();
       cluster.revoke("cy", "labs");
       assertThat(reader.readUntilReset()).isLessThanOrEqualTo(held);
+    }
+  }
+
+  @Test
+  void overTlsARevokeDoesNotWaitForTheSlowReaderEither() throws Exception {
+    Path keys = cluster.nodes().getFirst().keys();
+    Path certificate = keys.resolve(Credential.CERTIFICATE_FILE);
+    Path key = keys.resolve(Credential.KEY_FILE);
+    var trust =
+        SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
+            .trustManager(certificate.toFile());
+    int port = Ports.free();
+    store("hal", 30_000_000);
+    try (Child secure =
+            startSidecar(
+                "secure", "--port=" + port, "--certificate=" + certificate, "--key=" + key);
+        var reader =
+            new SlowReader(port, "/records/hal", ((JdkSslContext) trust.build()).context())) {
+      int held = reader.held();
+      Receipt receipt = cluster.revoke("hal", "labs");
+      assertThat(reader.readUntilReset()).isLessThanOrEqualTo(held);
+      assertThat(receipt.lastStale()).isBefore(receipt.accepted().latest().plusSeconds(2));
+      secure.process().destroy();
+      assertThat(secure.process().waitFor()).as("stopped by SIGTERM alone").isEqualTo(128 + 15);
     }
   }
 
@@ -152,6 +174,17 @@ class SidecarIT {
     assertAnswer(apiPort, "POST", "/v1/permits", "{\"tickets\":[7]}", 400, "tickets[0]");
     assertAnswer(apiPort, "POST", "/v1/permits", "{", 400, "not JSON");
     assertAnswer(apiPort, "POST", "/v2/permits", noLimit, 404, "version 1");
+  }
+
+  private static Child startSidecar(String name, String... options) throws Exception {
+    List<String> arguments = new ArrayList<>(List.of(options));
+    arguments.addAll(List.of("--host-dir=" + host, "--name=" + name, "--owner=tests"));
+    arguments.add("--service-port=" + servicePort);
+    Child child =
+        Child.java(
+            directory.resolve(name + ".log"), SidecarCommand.class.getName(), arguments.toArray());
+    child.awaitOutput("holds a lease");
+    return child;
   }
 
   private static String permitRequest(Ticket ticket) {

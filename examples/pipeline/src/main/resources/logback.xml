@@ -5,6 +5,8 @@
       <pattern>%d{HH:mm:ss.SSS} %level %logger{0}: %message%n</pattern>
     </encoder>
   </appender>
+  <logger name="com.alipay" level="OFF"/>
+  <logger name="org.apache.kafka" level="ERROR"/>
   <root level="WARN">
     <appender-ref ref="errors"/>
   </root>

@@ -8,6 +8,8 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +20,7 @@ public final class Wire implements AutoCloseable {
   private final ServerSocket listener;
   private final int targetPort;
   private boolean holding;
-  private @Nullable String trigger;
+  private @Nullable Pattern trigger;
 
   /** Relays from a new port to a loopback port. */
   public Wire(int targetPort) throws IOException {
@@ -36,9 +38,9 @@ public final class Wire implements AutoCloseable {
     holding = true;
   }
 
-  /** Passes traffic up to the end of the text's next appearance, and holds what follows. */
-  public synchronized void holdAfter(String text) {
-    trigger = text;
+  /** Passes traffic up to the end of the pattern's next match, and holds what follows. */
+  public synchronized void holdAfter(String pattern) {
+    trigger = Pattern.compile(pattern);
   }
 
   public synchronized boolean isHolding() {
@@ -102,9 +104,9 @@ public final class Wire implements AutoCloseable {
     if (trigger == null || holding) {
       return 0;
     }
-    int at = new String(buffer, 0, length, ISO_8859_1).indexOf(trigger);
-    holding = at >= 0;
-    return holding ? at + trigger.length() : 0;
+    Matcher match = trigger.matcher(new String(buffer, 0, length, ISO_8859_1));
+    holding = match.find();
+    return holding ? match.end() : 0;
   }
 
   private synchronized void awaitHealed() throws InterruptedException {

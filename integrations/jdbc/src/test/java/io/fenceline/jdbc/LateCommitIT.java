@@ -79,6 +79,24 @@ class LateCommitIT extends Database {
     assertThat(stored()).isZero();
   }
 
+  /** The driver's own commit takes several messages, and the first one stops the server's timer. */
+  @Test
+  void aCommitLandsWithItsFirstWholeMessageOrNever() throws Exception {
+    var rows = List.of(row("message", 1));
+    try (Wire wire = new Wire(postgres.port())) {
+      GuardedTable<Note> remote = open(guard, wire.port());
+      wire.holdAfter("COMMIT\\x00+");
+      Future<BitSet> write = inBackground(() -> remote.putAll(rows));
+      await().until(wire::isHolding);
+      cluster.revoke("message", "labs");
+      long storedAtTheReceipt = stored();
+      wire.heal();
+      await().until(write::isDone);
+      awaitNoComponentSession();
+      assertThat(stored()).isEqualTo(storedAtTheReceipt);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"STOP", "KILL"})
   void aCommitFromAFrozenOrDeadSenderFails(String signal, @TempDir Path logs) throws Exception {

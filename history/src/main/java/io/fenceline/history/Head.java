@@ -12,6 +12,7 @@ import java.util.function.Predicate;
  * @param position the last revoke
  * @param open the positions that no seal has covered yet
  * @param zone the revokes since the last stored zone
+ * @param postings the part of the index that is not stored yet
  */
 record Head(
     long event,
@@ -19,6 +20,7 @@ record Head(
     RegistryVersion registry,
     RangeSet<Long> open,
     Span zone,
+    Postings postings,
     List<Era> eras,
     Tree tree) {
   Era era(int number) {

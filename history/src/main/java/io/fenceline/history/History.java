@@ -196,7 +196,8 @@ public final class History implements AutoCloseable {
   void archiveRound(long scrub) {
     List<String> trouble;
     try {
-      trouble = archives.isEmpty() ? List.of() : archive(writer.acquire(), scrub);
+      boolean unused = archives.isEmpty() && writer.head().eras().stream().noneMatch(Era::archived);
+      trouble = unused ? List.of() : archive(writer.acquire(), scrub);
     } catch (IOException | RuntimeException e) {
       trouble = List.of(Objects.requireNonNullElse(e.getMessage(), e.toString()));
     }

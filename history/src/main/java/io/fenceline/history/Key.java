@@ -1,15 +1,12 @@
 package io.fenceline.history;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
  * Where a record is stored. Keys sort by era first, so that an era can move to the archive whole.
  *
- * @param group a tile's level or an index's hashed term; otherwise 0
+ * @param group a tile's level or a bucket of the index; otherwise 0
  */
 record Key(int era, Kind kind, int group, long number) {
   static final int FORMAT = 1;
@@ -32,10 +29,8 @@ record Key(int era, Kind kind, int group, long number) {
     TILE('T'),
     /** A {@link Span} of about a thousand revokes, under its last position. */
     ZONE('Z'),
-    /** Empty index records, under the last position of each chunk that has the term. */
-    BY_PATIENT('p'),
-    BY_APP('a'),
-    BY_WHOLE_APP('w');
+    /** One bucket of {@link Postings}, under the last position that they reach. */
+    INDEX('I');
 
     private final byte tag;
 
@@ -48,11 +43,6 @@ record Key(int era, Kind kind, int group, long number) {
 
   static Key of(int era, Kind kind, long number) {
     return new Key(era, kind, 0, number);
-  }
-
-  /** Terms may collide, so whoever follows an index must compare the records themselves. */
-  static Key indexing(int era, Kind kind, String term, long position) {
-    return new Key(era, kind, Hashing.murmur3_32_fixed().hashString(term, UTF_8).asInt(), position);
   }
 
   /** Sorts before every key of the era, and after every key of those before it. */

@@ -15,11 +15,8 @@ import io.fenceline.receipt.Leaves;
 import io.fenceline.receipt.Moment;
 import io.fenceline.receipt.Revoke;
 import io.fenceline.receipt.Roster;
-import io.fenceline.receipt.Target;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
@@ -33,7 +30,6 @@ final class Recorder {
     void put(Key key, byte[] value);
   }
 
-  private static final byte[] NOTHING = new byte[0];
   private static final int ZONE_REVOKES = 1_024;
 
   /** A chain starts afresh once its steps outweigh a whole link and this much more. */
@@ -45,6 +41,7 @@ final class Recorder {
   private List<Era> eras = List.of();
   private Tree tree = new Tree();
   private long event;
+  private Postings postings = new Postings();
   private Span zone = Span.emptyAfter(0);
   private RegistryVersion registry = new RegistryVersion(0, 0, Roster.EMPTY);
   private long registryChainWeight;
@@ -63,6 +60,7 @@ final class Recorder {
     r.open.addAll(in.list(() -> Range.closedOpen(in.number(), in.number())));
     r.eras = in.list(() -> Era.unpack(in));
     r.tree = Tree.unpack(in);
+    r.postings = Postings.unpack(in);
     r.event = in.number();
     r.zone = Span.unpack(in);
     r.registry =
@@ -80,7 +78,7 @@ final class Recorder {
     out.list(open.asRanges(), r -> out.number(r.lowerEndpoint()).number(r.upperEndpoint()));
     out.list(eras, era -> era.pack(out));
     tree.pack(out);
-    zone.pack(out.number(event));
+    zone.pack(postings.pack(out).number(event));
     registry.whole().pack(out.number(registry.version())).number(registryChainWeight);
     return exceptions.pack(out).number(exceptionsLeaf).number(exceptionsChainWeight).finish();
   }
@@ -91,7 +89,14 @@ final class Recorder {
 
   Head head() {
     return new Head(
-        event, zone.last(), registry, ImmutableRangeSet.copyOf(open), zone, eras, tree.view());
+        event,
+        zone.last(),
+        registry,
+        ImmutableRangeSet.copyOf(open),
+        zone,
+        postings.view(),
+        eras,
+        tree.view());
   }
 
   /** Throws on an event that contradicts those before it, and must not be used after that. */
@@ -128,6 +133,7 @@ final class Recorder {
   private void startEra(Founding founding, Sink sink) {
     if (!eras.isEmpty()) {
       closeZone(sink);
+      closePostings(sink);
       replace(era().closedAt(tree.root()));
       sink.put(era().headerKey(), era().header());
     }
@@ -162,7 +168,10 @@ final class Recorder {
       Chunk chunk = new Chunk(tree.size(), List.copyOf(part));
       part.forEach(revoke -> addLeaf(Leaves.revoke(revoke, salts.apply(revoke.id())), sink));
       sink.put(key(Key.Kind.REVOKES, chunk.last()), chunk.pack());
-      index(chunk, sink);
+      postings.add(chunk);
+      if (postings.isFull()) {
+        closePostings(sink);
+      }
       recent.chunks.put(chunk.last(), chunk);
     }
     long last = revokes.getLast().id();
@@ -174,20 +183,9 @@ final class Recorder {
     }
   }
 
-  private void index(Chunk chunk, Sink sink) {
-    Set<Key> keys = new HashSet<>();
-    int era = era().number();
-    for (Revoke revoke : chunk.revokes()) {
-      Target target = revoke.target();
-      keys.add(
-          target.patient().isEmpty()
-              ? Key.indexing(era, Key.Kind.BY_WHOLE_APP, target.app(), chunk.last())
-              : Key.indexing(era, Key.Kind.BY_PATIENT, target.patient(), chunk.last()));
-      if (!target.app().isEmpty()) {
-        keys.add(Key.indexing(era, Key.Kind.BY_APP, target.app(), chunk.last()));
-      }
-    }
-    keys.forEach(key -> sink.put(key, NOTHING));
+  private void closePostings(Sink sink) {
+    postings.store(era().number(), sink);
+    postings = new Postings();
   }
 
   private void closeZone(Sink sink) {

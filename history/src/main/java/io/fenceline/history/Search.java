@@ -2,18 +2,61 @@ package io.fenceline.history;
 
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Revoke;
-import io.fenceline.receipt.Target;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 
-/** Fills one page. Each step moves past an era, a zone or a chunk, or part of one. */
+/** Fills one page. Each step moves past an era, a zone, an index record or a chunk. */
 final class Search {
   private static final int MAX_STEPS = 10_000;
   private static final int MAX_SLOW_STEPS = 32;
 
+  /** One term's place in the index. */
+  private final class Term {
+    private final int term;
+    private final Deque<Long> chunks = new ArrayDeque<>();
+
+    /** {@link #chunks} has every chunk with the term up to this position. */
+    private long known;
+
+    Term(int term) {
+      this.term = term;
+    }
+
+    /** The last position of the term's next chunk, or else how far there is known to be none. */
+    long next(Era era) {
+      if (known <= done) {
+        Optional<Cursor.Entry> stored =
+            reading.shelves.ceiling(Postings.key(era.number(), term, done + 1));
+        chunks.addAll(
+            stored
+                .map(entry -> Postings.find(term, entry.unpacker()))
+                .orElseGet(() ->
+                    era.revokes().last() == reading.head.position()
+                        ? reading.head.postings().find(term)
+                        : List.of()));
+        known =
+            Math.min(
+                era.revokes().last(), stored.map(entry -> entry.number).orElse(Long.MAX_VALUE));
+      }
+      while (!chunks.isEmpty() && chunks.element() <= done) {
+        chunks.remove();
+      }
+      return chunks.isEmpty() ? known : Math.min(known, chunks.element());
+    }
+
+    boolean isIn(long chunk) {
+      return !chunks.isEmpty() && chunks.element() == chunk;
+    }
+  }
+
   private final Reading reading;
   private final Receipts receipts;
   private final Query query;
+  private final List<Term> terms;
   private final List<Receipt> found = new ArrayList<>();
 
   /** Every position up to here has been dealt with. */
@@ -23,6 +66,7 @@ final class Search {
     this.reading = reading;
     this.receipts = new Receipts(reading);
     this.query = query;
+    this.terms = Arrays.stream(Postings.termsFor(query)).mapToObj(Term::new).toList();
     this.done = query.after();
   }
 
@@ -41,9 +85,13 @@ final class Search {
 
   private void step(Era era) {
     Span revokes = era.revokes();
-    long candidate = revokes.mayMatch(query) ? candidate(era) : Long.MAX_VALUE;
-    if (candidate > revokes.last()) {
+    if (!revokes.mayMatch(query)) {
       done = revokes.last();
+      return;
+    }
+    long candidate = terms.stream().mapToLong(term -> term.next(era)).min().orElse(done + 1);
+    if (!terms.isEmpty() && terms.stream().noneMatch(term -> term.isIn(candidate))) {
+      done = candidate;
       return;
     }
     Span zone = query.from() == null && query.until() == null ? revokes : zone(era, candidate);
@@ -52,26 +100,6 @@ final class Search {
     } else {
       done = zone.last();
     }
-  }
-
-  /** A position in the era's next chunk that may match, or one beyond the era. */
-  private long candidate(Era era) {
-    Target target = query.target();
-    if (!target.patient().isEmpty()) {
-      long ofPatient = indexed(era, Key.Kind.BY_PATIENT, target.patient());
-      return query.namesGrants()
-          ? Math.min(ofPatient, indexed(era, Key.Kind.BY_WHOLE_APP, target.app()))
-          : ofPatient;
-    }
-    return target.app().isEmpty() ? done + 1 : indexed(era, Key.Kind.BY_APP, target.app());
-  }
-
-  private long indexed(Era era, Key.Kind index, String term) {
-    return reading
-        .shelves
-        .ceiling(Key.indexing(era.number(), index, term, done + 1))
-        .map(entry -> entry.number)
-        .orElse(Long.MAX_VALUE);
   }
 
   private Span zone(Era era, long position) {

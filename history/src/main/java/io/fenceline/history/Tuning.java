@@ -37,7 +37,7 @@ final class Tuning {
       options
           .setCreateIfMissing(true)
           .setTableFormatConfig(table().setBlockCache(cache).setCacheIndexAndFilterBlocks(true))
-          .setWriteBufferSize(32 * MIB)
+          .setWriteBufferSize(16 * MIB)
           .setMaxWriteBufferNumber(4)
           .setMaxBackgroundJobs(4)
           .setMaxOpenFiles(512)

@@ -36,12 +36,14 @@ class ArchiveTest extends Nodes {
   @Test
   void aNodeWithAnEmptyDiskServesSearchesAndProvesFromTheArchive() throws Exception {
     List<Long> ofPatient = ids(first, new Target("p3", "", ""), null, null, 10);
-    long sizeBefore = snapshotBytes(first, "before");
+    long sizeBefore = HistoryBenchmark.snapshotBytes(first, temp);
     archiveBoth();
-    assertThat(snapshotBytes(first, "after")).isLessThan(sizeBefore / 2);
+    assertThat(HistoryBenchmark.snapshotBytes(first, temp)).isLessThan(sizeBefore / 2);
 
     History fresh = restoredFrom(first);
     assertThatThrownBy(() -> fresh.compact(1)).hasMessageContaining("no archive directory is set");
+    fresh.archiveRound(NO_SCRUB);
+    assertThat(fresh.archiveTrouble()).isNotEmpty();
     fresh.archiveTo(archives);
     script.assertHeldBy(fresh, 29);
     assertThat(ids(fresh, new Target("p3", "", ""), null, null, 10)).isEqualTo(ofPatient);
@@ -173,13 +175,6 @@ class ArchiveTest extends Nodes {
     History fresh = open("n3");
     fresh.load(snapshot);
     return fresh;
-  }
-
-  private long snapshotBytes(History history, String name) throws IOException {
-    history.save(temp.resolve(name)).join();
-    return files(temp.resolve(name), ".sst").stream()
-        .mapToLong(file -> file.toFile().length())
-        .sum();
   }
 
   private List<Path> directories(String one, String other) throws IOException {

@@ -15,6 +15,8 @@ import io.fenceline.receipt.ExpiredHost;
 import io.fenceline.receipt.Moment;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.ReceiptJson;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -85,6 +87,32 @@ class HistoryTest extends Nodes {
     assertThat(compact.isAbridged()).isTrue();
     assertThat(ReceiptJson.write(compact).length).isLessThan(64 << 10);
     script.assertHeldBy(history, 1);
+    assertNodeVerifies(history, List.of(1L));
+  }
+
+  @Test
+  void theSecondVerifierAcceptsABusyHistory() throws Exception {
+    Script busy = Script.random(7, 1_000);
+    assertNodeVerifies(
+        open("n1", busy), busy.seals.keySet().stream().filter(id -> id % 17 == 0).toList());
+  }
+
+  private void assertNodeVerifies(History history, List<Long> ids) throws Exception {
+    Path key =
+        Files.writeString(temp.resolve("cluster.pub"), Script.CLUSTER_KEY.publicKey().toString());
+    List<String> command =
+        new ArrayList<>(List.of("node", "../receipt/verifier/verify.mjs", key.toString()));
+    for (long id : ids) {
+      command.add(
+          Files.write(
+                  temp.resolve(id + ".json"),
+                  ReceiptJson.write(history.full(id, Script.SIGNER).orElseThrow()))
+              .toString());
+    }
+    Process node = new ProcessBuilder(command).redirectErrorStream(true).start();
+    assertThat(new String(node.getInputStream().readAllBytes(), UTF_8).lines())
+        .hasSize(ids.size())
+        .allMatch(line -> line.startsWith("VERIFIED"));
   }
 
   @Test

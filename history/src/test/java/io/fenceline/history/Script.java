@@ -243,7 +243,7 @@ final class Script {
       fenced.keySet().removeIf(_ -> random.nextInt(10) == 0);
       fenced.put(
           components - random.nextInt(Math.min(20, components + 1)),
-          Cause.values()[random.nextInt(4)]);
+          Cause.ofCode(1 + random.nextInt(4)));
     }
     fenced.forEach((component, cause) -> seal.addFenced(fence(component, 0, cause)));
     seal.addFenced(

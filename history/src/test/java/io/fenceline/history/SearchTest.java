@@ -8,7 +8,10 @@ import io.fenceline.receipt.Target;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SearchTest extends Nodes {
@@ -91,6 +94,47 @@ class SearchTest extends Nodes {
                   1 + random.nextInt(200)))
           .isEqualTo(expected);
     }
+  }
+
+  @Test
+  void theIndexOfALongEraIsSearchedWhereverItsPartsAre() throws Exception {
+    Script script = new Script();
+    for (int i = 0; i < 70; i++) {
+      script.revoke(
+          IntStream.range(0, 1_000)
+              .mapToObj(n ->
+                  n == 500
+                      ? new Target("", "app1", "")
+                      : Script.grant("p" + (script.position + n) % 9_001, "app" + n % 97))
+              .toList());
+    }
+    try (History history = History.open(temp.resolve("n1"), "n1", fatal::add)) {
+      history.append(script.events.subList(0, 30));
+      CompletableFuture<Void> saved = history.save(temp.resolve("snapshot"));
+      feed(history, script);
+      saved.join();
+      assertSearches(history, script, script.position);
+      history.load(temp.resolve("snapshot"));
+      assertSearches(history, script, 29_000);
+      feed(history, script);
+      assertSearches(history, script, script.position);
+    }
+  }
+
+  private static void assertSearches(History history, Script script, long through) {
+    Function<Predicate<Target>, List<Long>> scan =
+        matches ->
+            script.facts.headMap(through, true).values().stream()
+                .filter(f -> matches.test(f.target()))
+                .map(Script.Fact::id)
+                .toList();
+    assertThat(ids(history, new Target("p1", "", ""), null, null, 3))
+        .isEqualTo(scan.apply(t -> t.patient().equals("p1")));
+    assertThat(ids(history, new Target("", "app5", ""), null, null, 50))
+        .isEqualTo(scan.apply(t -> t.app().equals("app5")));
+    assertThat(ids(history, Script.grant("p1", "app1"), null, null, 50))
+        .isEqualTo(
+            scan.apply(t -> t.app().equals("app1") && Set.of("", "p1").contains(t.patient())));
   }
 
   @Test

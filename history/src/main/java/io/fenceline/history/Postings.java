@@ -1,0 +1,164 @@
+package io.fenceline.history;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import io.fenceline.receipt.Revoke;
+import io.fenceline.receipt.Target;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * The newest part of the search index: which chunks mention which terms. A record for each pair
+ * would cost more than all the rest of a revoke, so pairs gather here and are stored in bulk, in
+ * one record for each bucket of terms. The arrays are only appended to, so a {@link #view} shares
+ * them.
+ */
+final class Postings {
+  private static final int BUCKETS = 256;
+  private static final int FULL = 1 << 15;
+  private static final int CAPACITY = FULL + 2 * Chunk.MAX_REVOKES;
+
+  private final int[] terms;
+  private final long[] positions;
+  private int size;
+
+  Postings() {
+    this(new int[CAPACITY], new long[CAPACITY], 0);
+  }
+
+  private Postings(int[] terms, long[] positions, int size) {
+    this.terms = terms;
+    this.positions = positions;
+    this.size = size;
+  }
+
+  /** The terms under which a revoke is filed. They are hashes, so a search must check its finds. */
+  static int[] termsOf(Target revoked) {
+    if (revoked.app().isEmpty()) {
+      return new int[] {patient(revoked)};
+    }
+    return new int[] {
+      app(revoked), revoked.patient().isEmpty() ? wholeApp(revoked) : patient(revoked)
+    };
+  }
+
+  /** Every match is filed under one of these. None means that the index is of no help. */
+  static int[] termsFor(Query query) {
+    Target wanted = query.target();
+    if (query.namesGrants()) {
+      return new int[] {patient(wanted), wholeApp(wanted)};
+    }
+    if (!wanted.patient().isEmpty()) {
+      return new int[] {patient(wanted)};
+    }
+    return wanted.app().isEmpty() ? new int[0] : new int[] {app(wanted)};
+  }
+
+  /** The key at or after which the term's pairs from this position on are stored. */
+  static Key key(int era, int term, long position) {
+    return new Key(era, Key.Kind.INDEX, Math.floorMod(term, BUCKETS), position);
+  }
+
+  static Postings unpack(Unpacker in) {
+    Postings postings = new Postings();
+    unpack(in, (term, position) -> postings.add(term, position));
+    return postings;
+  }
+
+  /** The positions of one term in a stored record. */
+  static List<Long> find(int wanted, Unpacker in) {
+    List<Long> found = new ArrayList<>();
+    unpack(
+        in,
+        (term, position) -> {
+          if (term == wanted) {
+            found.add(position);
+          }
+        });
+    return found;
+  }
+
+  List<Long> find(int wanted) {
+    return IntStream.range(0, size)
+        .filter(i -> terms[i] == wanted)
+        .mapToObj(i -> positions[i])
+        .toList();
+  }
+
+  void add(Chunk chunk) {
+    Set<Integer> seen = new HashSet<>();
+    for (Revoke revoke : chunk.revokes()) {
+      for (int term : termsOf(revoke.target())) {
+        if (seen.add(term)) {
+          add(term, chunk.last());
+        }
+      }
+    }
+  }
+
+  boolean isFull() {
+    return size >= FULL;
+  }
+
+  Postings view() {
+    return new Postings(terms, positions, size);
+  }
+
+  Packer pack(Packer out) {
+    return pack(out, IntStream.range(0, size).boxed().toList());
+  }
+
+  void store(int era, Recorder.Sink sink) {
+    IntStream.range(0, size)
+        .boxed()
+        .collect(Collectors.groupingBy(i -> Math.floorMod(terms[i], BUCKETS)))
+        .forEach((bucket, pairs) ->
+            sink.put(key(era, bucket, positions[size - 1]), pack(new Packer(), pairs).finish()));
+  }
+
+  private Packer pack(Packer out, List<Integer> pairs) {
+    out.number(pairs.size());
+    long previous = 0;
+    for (int i : pairs) {
+      out.number(terms[i]).number(positions[i] - previous);
+      previous = positions[i];
+    }
+    return out;
+  }
+
+  private static void unpack(Unpacker in, BiConsumer<Integer, Long> pair) {
+    long position = 0;
+    for (long left = in.number(); left > 0; left--) {
+      int term = in.integer();
+      position += in.number();
+      pair.accept(term, position);
+    }
+  }
+
+  private void add(int term, long position) {
+    terms[size] = term;
+    positions[size++] = position;
+  }
+
+  private static int patient(Target target) {
+    return hash("p" + target.patient());
+  }
+
+  private static int app(Target target) {
+    return hash("a" + target.app());
+  }
+
+  private static int wholeApp(Target target) {
+    return hash("w" + target.app());
+  }
+
+  private static int hash(String term) {
+    return Hashing.murmur3_32_fixed().hashString(term, UTF_8).asInt();
+  }
+}

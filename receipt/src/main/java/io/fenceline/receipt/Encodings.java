@@ -11,8 +11,7 @@ final class Encodings {
   /** {@code getBytes} alone would turn half a surrogate pair into a question mark. */
   static byte[] utf8(String text) {
     byte[] bytes = text.getBytes(UTF_8);
-    if (text.chars().anyMatch(c -> Character.isSurrogate((char) c))
-        && !new String(bytes, UTF_8).equals(text)) {
+    if (!new String(bytes, UTF_8).equals(text)) {
       throw new IllegalArgumentException("a text is not valid Unicode");
     }
     return bytes;

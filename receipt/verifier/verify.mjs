@@ -1,0 +1,263 @@
+#!/usr/bin/env node
+// Verifies Fenceline receipts offline, as docs/receipt-format.md describes. Needs Node 18 or later.
+// Usage: node verify.mjs KEY_FILE RECEIPT...
+// Prints a line for each receipt. Exits with 0 if all hold, 1 if any does not, and 2 on bad usage.
+import { createHash, createPublicKey, verify as verifySignature } from 'node:crypto';
+import { readFileSync } from 'node:fs';
+
+const CAUSES = ['barred', 'exited', 'released', 'lease_expired'];
+const LIST_LIMIT = 256;
+
+/** @param {unknown} holds @param {string} reason */
+function check(holds, reason) {
+  if (!holds) throw new Error(reason);
+}
+
+/** @param {...Buffer} parts */
+const sha256 = (...parts) => createHash('sha256').update(Buffer.concat(parts)).digest();
+
+/** @param {string} encoded @param {number} length */
+function base64(encoded, length) {
+  const bytes = Buffer.from(encoded, 'base64');
+  check(bytes.length === length && bytes.toString('base64') === encoded, 'bad base64');
+  return bytes;
+}
+
+// Each encoder checks its value's type, so whatever is hashed has only one form in JSON.
+
+/** @param {number} bytes @returns {(value: number) => Buffer} */
+const unsigned = (bytes) => (value) => {
+  check(Number.isSafeInteger(value) && value >= 0 && value < 256 ** bytes, 'bad integer');
+  return Buffer.from(value.toString(16).padStart(2 * bytes, '0'), 'hex');
+};
+const [u8, u32, u64] = [1, 4, 8].map(unsigned);
+
+/** @param {string} value */
+function text(value) {
+  check(typeof value === 'string' && Buffer.from(value).toString() === value, 'bad string');
+  return Buffer.concat([u32(Buffer.byteLength(value)), Buffer.from(value)]);
+}
+
+/** @param {string} time @returns {bigint} microseconds since 1970 */
+function micros(time) {
+  check(typeof time === 'string' && /^.{20}\d{6}Z$/.test(time), 'bad time');
+  const millis = `${time.slice(0, 23)}Z`;
+  check(new Date(millis).toJSON() === millis, 'bad time');
+  return BigInt(Date.parse(millis)) * 1000n + BigInt(time.slice(23, 26));
+}
+
+/** @param {{earliest: string, latest: string}} value */
+function moment(value) {
+  only(value, 'earliest latest');
+  const bytes = Buffer.alloc(16);
+  bytes.writeBigInt64BE(micros(value.earliest), 0);
+  bytes.writeBigInt64BE(micros(value.latest), 8);
+  return bytes;
+}
+
+/** @param {object} value @param {string} keys */
+function only(value, keys) {
+  const found = Object.keys(value).sort().join();
+  check(found === keys.split(' ').sort().join(), `expected exactly the keys ${keys}`);
+}
+
+/** @param {any} given @param {any} derived @param {string} place */
+function same(given, derived, place) {
+  const sorted = (/** @type {string} */ _, /** @type {any} */ v) =>
+    v?.constructor === Object ? Object.fromEntries(Object.entries(v).sort()) : v;
+  check(JSON.stringify(given, sorted) === JSON.stringify(derived, sorted), `${place} was changed`);
+}
+
+/** JSON.parse hides repeated keys and fractions, so the tokens are looked at too. @param {Buffer} bytes */
+function parseStrictly(bytes) {
+  const source = new TextDecoder('utf-8', { fatal: true, ignoreBOM: true }).decode(bytes);
+  const value = JSON.parse(source);
+  const skeleton = (/** @type {string} */ json) => json.replace(/"(?:[^"\\]|\\.)*"/g, '');
+  const [given, kept] = [source, JSON.stringify(value)].map(skeleton);
+  check(given.split(':').length === kept.split(':').length, 'a key is repeated');
+  check(!/null|\d[.eE]/.test(given), 'there is a null, a fraction or an exponent');
+  return value;
+}
+
+/** @typedef {{name: string, id: Buffer, key: import('node:crypto').KeyObject}} Key */
+
+/** @param {string} line @returns {Key} */
+function parseKey(line) {
+  const [, name, hex, encoded] = /^([^+\s]+)\+([0-9a-f]{8})\+(\S+)$/.exec(line) ?? [];
+  check(name, 'not a public key');
+  const tagged = base64(encoded, 33);
+  const id = sha256(Buffer.from(`${name}\n`), tagged).subarray(0, 4);
+  check(tagged[0] === 1 && id.toString('hex') === hex, 'the public key is damaged');
+  const jwk = { kty: 'OKP', crv: 'Ed25519', x: tagged.subarray(1).toString('base64url') };
+  return { name, id, key: createPublicKey({ key: jwk, format: 'jwk' }) };
+}
+
+/** @param {string} note @param {Key} signer @param {string} what @returns {string[]} its lines */
+function openNote(note, signer, what) {
+  check(typeof note === 'string', `${what} is missing`);
+  const [, body, name, encoded] = /^((?:[^\n]+\n)+)\n— (\S+) (\S+)\n$/.exec(note) ?? [];
+  check(body, `${what} is not a note with one signature`);
+  const signed = base64(encoded, 68);
+  const named = name === signer.name && signer.id.equals(signed.subarray(0, 4));
+  const holds = named && verifySignature(null, Buffer.from(body), signer.key, signed.subarray(4));
+  check(holds, `${what} is not signed by the right key`);
+  return body.split('\n').slice(0, -1);
+}
+
+/** @typedef {{cluster: Key, withdrawn: string[]}} Trust */
+/** @typedef {{size: bigint, root: Buffer}} Log */
+
+/** @param {string} file @returns {Trust} */
+function parseKeyFile(file) {
+  const [first, ...rest] = file.trim().split(/\s*\n\s*/);
+  check(rest.every((line) => line.startsWith('withdrawn ')), 'not a key file');
+  const withdrawn = rest.map((line) => line.slice('withdrawn '.length));
+  withdrawn.forEach(parseKey);
+  return { cluster: parseKey(first), withdrawn };
+}
+
+/** @param {any} proof @param {Trust} trust @returns {Log} */
+function openLog(proof, trust) {
+  const endorsed = openNote(proof.endorsement, trust.cluster, 'the endorsement');
+  check(endorsed.length === 2 && endorsed[0] === 'fenceline signing key v1', 'bad endorsement');
+  check(!trust.withdrawn.includes(endorsed[1]), 'the signing key has been withdrawn');
+  const lines = openNote(proof.checkpoint, parseKey(endorsed[1]), 'the checkpoint');
+  check(lines.length === 3 && /^[1-9]\d*$/.test(lines[1]), 'bad checkpoint');
+  return { size: BigInt(lines[1]), root: base64(lines[2], 32) };
+}
+
+/**
+ * RFC 9162, section 2.1.3.2.
+ * @param {Log} log @param {any} inclusion @param {string} kind @param {Buffer[]} fields
+ * @param {string} what
+ */
+function checkLeaf(log, inclusion, kind, fields, what) {
+  only(inclusion, 'index path');
+  const reason = `${what} is not in the signed log`;
+  let index = u64(inclusion.index).readBigUInt64BE();
+  let last = log.size - 1n;
+  let hash = sha256(u8(0), u8(1), Buffer.from(kind), Buffer.concat(fields));
+  check(index <= last, reason);
+  for (const sibling of inclusion.path.map((/** @type {string} */ step) => base64(step, 32))) {
+    check(last > 0n, reason);
+    if (index & 1n || index === last) {
+      hash = sha256(u8(1), sibling, hash);
+      while (index > 0n && !(index & 1n)) [index, last] = [index >> 1n, last >> 1n];
+    } else {
+      hash = sha256(u8(1), hash, sibling);
+    }
+    [index, last] = [index >> 1n, last >> 1n];
+  }
+  check(last === 0n && hash.equals(log.root), reason);
+}
+
+/** @param {any} r */
+function revokeFields(r) {
+  const { patient = '', app = '', scope = '' } = r.target;
+  const parts = Object.entries({ patient, app, scope });
+  same(r.target, Object.fromEntries(parts.filter(([, part]) => part !== '')), 'target');
+  check(typeof r.known === 'boolean', 'bad boolean');
+  return [
+    base64(r.proof.salt, 16), text(r.cluster), u64(r.id), text(patient), text(app), text(scope),
+    u32(r.epoch), u8(Number(r.known)), text(r.requester), moment(r.requested), moment(r.accepted),
+    u32(r.bound_millis), u64(r.registry_version),
+  ];
+}
+
+/** @param {any[]} components */
+function registryDigest(components) {
+  const buckets = Array.from({ length: 256 }, () => createHash('sha256'));
+  components.forEach((c, i) => {
+    const names = [c.name, c.kind, c.owner, c.host].map(text);
+    const bytes = Buffer.concat([u32(c.number), ...names, u32(c.table), text(c.enforcement)]);
+    check(i === 0 || components[i - 1].number < c.number, 'the components are out of order');
+    buckets[c.number % 256].update(bytes);
+  });
+  return sha256(...buckets.map((bucket) => bucket.digest()));
+}
+
+/** @param {{first: number, last: number, at: any, fenced: any[], expired_tables: number[]}} seal */
+function sealFields(seal) {
+  only(seal, 'first last at fenced expired_tables');
+  const fences = seal.fenced.flatMap((fence) => {
+    only(fence, 'component after cause');
+    return [u32(fence.component), u64(fence.after), u8(CAUSES.indexOf(fence.cause) + 1)];
+  });
+  return [
+    u64(seal.first), u64(seal.last), moment(seal.at), u32(seal.fenced.length), ...fences,
+    u32(seal.expired_tables.length), ...seal.expired_tables.map(u32),
+  ];
+}
+
+/** @param {any} r @param {{fenced: any[], expired_tables: number[]}} seal */
+function checkOutcomes(r, seal) {
+  const causes = new Map(seal.fenced.filter((f) => f.after < r.id).map((f) => [f.component, f.cause]));
+  const expired = new Set(seal.expired_tables);
+  const hosts = new Map();
+  const counts = { total: r.components.length, acknowledged: 0, fenced: 0, pending: 0 };
+  for (const c of r.components) {
+    const { number, name, kind, owner, host, table, enforcement } = c;
+    const cause = causes.get(number) ?? (expired.has(table) ? 'lease_expired' : undefined);
+    const outcome = cause ? 'fenced' : 'acknowledged';
+    same(c, { number, name, kind, owner, host, table, enforcement, outcome, cause }, `component ${number}`);
+    counts[outcome]++;
+    if (cause && !causes.has(number)) {
+      hosts.set(table, { host, table, components: (hosts.get(table)?.components ?? 0) + 1 });
+    }
+  }
+  const fenced = r.components.filter((/** @type {any} */ c) => causes.has(c.number));
+  const byTable = [...hosts.values()].sort((a, b) => a.table - b.table);
+  same(r.counts, counts, 'counts');
+  same(r.fenced, fenced.slice(0, LIST_LIMIT), 'fenced');
+  same(r.expired_hosts, byTable.slice(0, LIST_LIMIT), 'expired_hosts');
+}
+
+/** @param {Buffer} bytes @param {Trust} trust @returns {string} what was proven */
+function verifyReceipt(bytes, trust) {
+  const r = parseStrictly(bytes);
+  check(r.format === 1, `this is receipt format ${r.format}, and only format 1 is known`);
+  check(r.state === 'complete' && r.proof, 'only the full form of a complete receipt has a proof');
+  only(r, 'format cluster id state target epoch known requester requested accepted bound_millis ' +
+    'last_stale completed registry_version counts fenced expired_hosts components proof');
+  const { proof } = r;
+  only(proof, 'salt seal revoke_leaf registry_leaf seal_leaf checkpoint endorsement');
+  const log = openLog(proof, trust);
+  const registry = [u64(r.registry_version), registryDigest(r.components)];
+  checkLeaf(log, proof.revoke_leaf, 'R', revokeFields(r), 'the revoke');
+  checkLeaf(log, proof.registry_leaf, 'V', registry, 'the list of components');
+  checkLeaf(log, proof.seal_leaf, 'S', sealFields(proof.seal), 'the seal');
+  check(proof.seal.first <= r.id && r.id <= proof.seal.last, 'the seal is for other revokes');
+  checkOutcomes(r, proof.seal);
+  same(r.completed, proof.seal.at, 'completed');
+  const sealed = micros(r.completed.latest);
+  const deadline = micros(r.accepted.latest) + BigInt(r.bound_millis) * 1000n;
+  check(micros(r.last_stale) === (sealed < deadline ? sealed : deadline), 'last_stale was changed');
+  return `receipt ${r.id}: all ${r.counts.total} components stopped by ${r.last_stale}`;
+}
+
+/** A reason may quote the file, so only plain characters are printed. @param {any} error */
+const reasonOf = (error) => String(error.message).replace(/[^\x20-\x7e]/g, '?');
+
+/** @param {string[]} args @returns {number} the exit status */
+function main([keyFile, ...receipts]) {
+  let trust;
+  try {
+    check(receipts.length > 0, 'usage: node verify.mjs KEY_FILE RECEIPT...');
+    trust = parseKeyFile(readFileSync(keyFile, 'utf8'));
+  } catch (error) {
+    console.error(reasonOf(error));
+    return 2;
+  }
+  let status = 0;
+  for (const file of receipts) {
+    try {
+      console.log(`VERIFIED ${file}: ${verifyReceipt(readFileSync(file), trust)}`);
+    } catch (error) {
+      console.log(`REFUSED ${file}: ${reasonOf(error)}`);
+      status = 1;
+    }
+  }
+  return status;
+}
+
+process.exitCode = main(process.argv.slice(2));

@@ -16,6 +16,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * A component that does as it is told on standard input. A name that starts with "receiver" has no
@@ -71,6 +73,7 @@ public final class WorkerMain {
                   Ticket.parse(words[1]), EffectOptions.receiverEnforced(Duration.ofSeconds(1)));
       case "end" -> permit.close();
       case "hang" -> guard.run(Ticket.parse(words[1]), _ -> hang());
+      case "work" -> work(Ticket.parse(words[1]));
       case "stress" -> stress(map(Path.of(words[1])));
       default -> throw new IllegalArgumentException(words[0]);
     }
@@ -84,6 +87,22 @@ public final class WorkerMain {
     } finally {
       Thread.sleep(SLOW_ABORT_MILLIS);
     }
+  }
+
+  /** From now on, runs ten effects of 20 ms a second. */
+  private void work(Ticket ticket) {
+    Thread.ofPlatform()
+        .daemon()
+        .start(() -> {
+          while (true) {
+            LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(160_000_000));
+            try {
+              guard.run(ticket, _ -> LockSupport.parkNanos(20_000_000));
+            } catch (Refused refused) {
+              IO.println(refused);
+            }
+          }
+        });
   }
 
   static MemorySegment map(Path file) throws IOException {

@@ -18,6 +18,10 @@ final class Keeper implements Runnable {
   private static final long STACK_BYTES = 256 * 1024;
   private static final long UNRENEWED_NANOS = 1_000_000_000;
 
+  /** An experiment: ignore the bell, and wake on a tick that all guards of the host share. */
+  private static final long TICK_NANOS =
+      Long.parseLong(System.getenv().getOrDefault("FENCELINE_TICK_NANOS", "0"));
+
   private final GuardOptions options;
   private final Runnable onWake;
   private final List<Attachment> draining = new ArrayList<>();
@@ -102,6 +106,8 @@ final class Keeper implements Runnable {
     }
     if (attachment.core.isRetired()) {
       detach(attachment);
+    } else if (TICK_NANOS > 0) {
+      LockSupport.parkNanos(TICK_NANOS - Math.floorMod(System.nanoTime(), TICK_NANOS));
     } else {
       attachment.bell.await(rings, Math.min(sleepNanos, maxSleepNanos));
     }

@@ -42,9 +42,7 @@ class DamageIT extends OnLiveHost {
     List<Integer> before = log.components();
     byte[] oldTable = Files.readAllBytes(table());
     Ticket stale = log.ticket(REVOKED);
-    log.revoke(REVOKED);
-    // The guard knows of a rolled-back table by its lease, so let it take one that has the revoke.
-    Thread.sleep(1_000);
+    awaitOutcome(before.getFirst(), log.revoke(REVOKED), FakeLog.Outcome.ACKNOWLEDGED);
     assertThat(worker.ask("run " + stale)).isEqualTo("REVOKED");
 
     apply(damage, oldTable);

@@ -63,10 +63,10 @@ public final class GuardCore {
    */
   public long wake() {
     // Before the lock, so that a busy worker cannot delay a receipt.
-    boolean slotSound = slot.acknowledge(table.position());
+    slot.acknowledge(table.position());
     synchronized (this) {
       takeLease();
-      if (!slotSound || !lease.fits(table) || table.state() == Table.State.RETIRED) {
+      if (!lease.fits(table) || table.state() == Table.State.RETIRED) {
         retire("the host's table is being replaced");
       }
       if (retiredBecause == null) {
@@ -111,9 +111,7 @@ public final class GuardCore {
       throw Refused.leaseExpired(retiredBecause);
     }
     takeLease();
-    if (!slot.acknowledge(table.position())) {
-      throw Refused.leaseExpired(DAMAGED);
-    }
+    slot.acknowledge(table.position());
     // This first look only spares the agent a stale ticket and the kernel a call.
     boolean current = allCurrent(tickets);
     requireRoom(options);

@@ -26,9 +26,12 @@ final class GuardLease {
     return endNanos;
   }
 
-  /** Whether the table is one that this lease is good for, and not an older copy of it. */
+  /** Whether slot and table are sound, and the table is no older than any this guard knew of. */
   boolean fits(Table table) {
-    return table.position() >= position && table.leaseSerial() >= serial;
+    long seen = slot.acknowledged();
+    return seen >= 0
+        && table.position() >= Math.max(position, seen)
+        && table.leaseSerial() >= serial;
   }
 
   /** When the last request that was granted was made. */

@@ -46,18 +46,23 @@ public final class GuardSlot {
     SlotLayout.FORMAT.write(memory);
   }
 
-  /** Records that this guard has seen the position. False means that the slot is damaged. */
-  boolean acknowledge(long position) {
+  /** The last position recorded, or -1 if the slot is damaged. */
+  long acknowledged() {
+    return Words.read(memory, SlotLayout.ACKNOWLEDGED, id, Words.MAX_VALUE);
+  }
+
+  /** Records that this guard has seen the position. It leaves a damaged record as it is. */
+  void acknowledge(long position) {
     long offset = SlotLayout.ACKNOWLEDGED;
     while (true) {
       long stored = Words.get(memory, offset);
       long recorded = Words.decode(stored, offset, id, Words.MAX_VALUE);
       if (recorded < 0 || recorded >= position) {
-        return recorded >= 0;
+        return;
       }
       if ((boolean)
           Words.LONG.compareAndSet(memory, offset, stored, Words.encode(position, offset, id))) {
-        return true;
+        return;
       }
     }
   }

@@ -1,0 +1,104 @@
+package io.fenceline.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RedialTest {
+  private static final long MILLIS = 1_000_000;
+
+  /**
+   * A connection that was open or dialled during a cut-off stays dead, as if TCP had backed off.
+   */
+  private static final class Network implements Redial.Dialler {
+    final Redial redial;
+    final long[] answersAtMillis;
+    final List<Long> dialsAtMillis = new ArrayList<>();
+    long nowMillis;
+    long handshakeMillis = 10;
+    boolean cutOff;
+
+    Network(int nodes, int seed) {
+      redial = new Redial(nodes, this, new SplittableRandom(seed));
+      answersAtMillis = new long[nodes];
+    }
+
+    void cutOff() {
+      cutOff = true;
+      Arrays.fill(answersAtMillis, Long.MAX_VALUE);
+    }
+
+    void run(long millis) {
+      for (long end = nowMillis + millis; nowMillis < end; nowMillis += 50) {
+        redial.tend(nowMillis * MILLIS);
+        for (int node = 0; node < answersAtMillis.length; node++) {
+          if (nowMillis >= answersAtMillis[node]) {
+            redial.heard(node, nowMillis * MILLIS);
+          }
+        }
+      }
+    }
+
+    long up() {
+      return Arrays.stream(answersAtMillis).filter(at -> at <= nowMillis).count();
+    }
+
+    @Override
+    public void dial(int node) {
+      dialsAtMillis.add(nowMillis);
+      answersAtMillis[node] = cutOff ? Long.MAX_VALUE : nowMillis + handshakeMillis;
+    }
+
+    @Override
+    public void hangUp(int node) {
+      answersAtMillis[node] = Long.MAX_VALUE;
+      redial.ended(node);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void everyAgentIsBackSoonAfterASilentCutOffWithOneHandshake(int nodes) {
+    for (int seed = 0; seed < 1_000; seed++) {
+      Network network = new Network(nodes, seed);
+      network.run(1_000);
+      network.cutOff();
+      network.run(60_000);
+      assertThat(network.dialsAtMillis).hasSizeLessThan(60 * 4);
+      network.cutOff = false;
+      network.run(500);
+      assertThat(network.up()).isPositive();
+      network.run(500);
+      assertThat(network.up()).isOne();
+      network.run(10_000);
+      assertThat(network.up()).isEqualTo(nodes);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 5})
+  void networkTooSlowForHastyAttemptsStillConnects(int nodes) {
+    Network network = new Network(nodes, 1);
+    network.cutOff();
+    network.run(10_000);
+    network.cutOff = false;
+    network.handshakeMillis = 3_000;
+    network.run(60_000);
+    assertThat(network.up()).isEqualTo(nodes);
+  }
+
+  @Test
+  void ownPauseClosesNoConnection() {
+    Network network = new Network(3, 1);
+    network.run(1_000);
+    network.nowMillis += 10_000;
+    network.run(1_000);
+    assertThat(network.dialsAtMillis).hasSize(3);
+  }
+}

@@ -1,0 +1,216 @@
+package io.fenceline.agent.core;
+
+import static io.fenceline.agent.core.Times.MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.guard.host.DamagedFileException;
+import io.fenceline.protocol.pb.Feed;
+import io.fenceline.protocol.pb.Refusal;
+import io.fenceline.protocol.pb.Roster;
+import io.fenceline.protocol.pb.ToAgent;
+import java.io.IOException;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** When the agent and its guards hold a lease, and when they must not. */
+class LeasesTest extends OnMemoryHost {
+  private void releaseWithheld() throws IOException {
+    inbound = (_, _) -> true;
+    withheld.forEach(message -> deliver(0, message));
+    run(20);
+  }
+
+  private void assertLeasedThroughout(Component component, int millis) throws IOException {
+    for (int i = 0; i < millis; i += 10) {
+      run(10);
+      assertThat(component.hasLease()).isTrue();
+    }
+  }
+
+  @Test
+  void guardsLeaseNeverOutlastsTheAgents() throws Exception {
+    Component component = enrolled();
+    log.setLeasing(false);
+    run(1_000);
+    long agentLeftMillis = agent.status().leaseMillisLeft();
+    assertThat(component.begin(1).remaining().toMillis())
+        .isBetween(agentLeftMillis - 5, agentLeftMillis);
+  }
+
+  @Test
+  void answerHeldForLongerThanTheLeaseIsDeadOnArrival() throws Exception {
+    Component component = enrolled();
+    inbound = (_, message) -> !message.hasLease();
+    run(300);
+    log.setLeasing(false);
+    run(3_500);
+    assertThat(withheld).isNotEmpty();
+    releaseWithheld();
+    assertThat(agent.status().serving()).isFalse();
+    assertThat(component.hasLease()).isFalse();
+  }
+
+  @Test
+  void leaseThatOvertakesTheFeedIsNotUsedUntilTheTableHasCaughtUp() throws Exception {
+    Component component = enrolled();
+    inbound = (_, message) -> !message.hasFeed();
+    nodeStates = (_, state) -> state.setPosition(0);
+    log.revoke(1);
+    run(3_600);
+    assertThat(agent.status().serving()).isFalse();
+    releaseWithheld();
+    assertThat(component.hasLease()).isTrue();
+  }
+
+  @Test
+  void guardThatJoinsDuringARevokeGetsNoLeaseUntilTheTableHoldsIt() throws Exception {
+    run(300);
+    inbound = (_, message) -> !message.hasFeed();
+    log.revoke(1);
+    Component component = enrolled();
+    assertThat(agent.status().serving()).isTrue();
+    assertThat(component.hasLease()).isFalse();
+    releaseWithheld();
+    assertThat(component.hasLease()).isTrue();
+  }
+
+  @Test
+  void guardOutsideTheRosterGetsNoLease() throws Exception {
+    outbound = (_, message) -> !message.hasAmend();
+    Component component = new Component();
+    run(1_000);
+    assertThat(agent.status().serving()).isTrue();
+    assertThat(component.hasLease()).isFalse();
+  }
+
+  @Test
+  void restartOfTheAgentCostsNoLease() throws Exception {
+    Component component = enrolled();
+    run(2_000);
+    restartAgent();
+    assertLeasedThroughout(component, 5_000);
+  }
+
+  @Test
+  void agentLeavesASilentNodeWithinHalfASecondAndReturnsLater() throws Exception {
+    enrolled();
+    assertThat(agent.status().feeder()).isEqualTo("n0");
+    inbound = (node, _) -> node != 0;
+    run(510);
+    assertThat(agent.status().feeder()).isNotEqualTo("n0");
+    inbound = (_, _) -> true;
+    run(10_200);
+    assertThat(agent.status().feeder()).isEqualTo("n0");
+  }
+
+  @Test
+  void agentLeavesANodeThatLags() throws Exception {
+    Component component = enrolled();
+    inbound = (node, message) -> node != 0 || !message.hasFeed();
+    nodeStates = (node, state) -> state.setPosition(node == 0 ? 0 : state.getPosition());
+    long revoke = log.revoke(1);
+    run(600);
+    assertThat(component.outcome(revoke)).hasToString("ACKNOWLEDGED");
+  }
+
+  @Test
+  void agentKeepsItsLeaseWhileAnyOneNodeHearsIt() throws Exception {
+    Component component = enrolled();
+    outbound = (node, _) -> node == 2;
+    assertLeasedThroughout(component, 30_000);
+  }
+
+  @Test
+  void agentKeepsItsLeaseWhileAnyOneNodeIsInTouch() throws Exception {
+    Component component = enrolled();
+    nodeStates = (node, state) -> state.setInTouch(node == 2);
+    outbound = (node, _) -> node == 2;
+    assertLeasedThroughout(component, 8_000);
+  }
+
+  @Test
+  void logOfAnotherClusterIsRefusedByName() throws Exception {
+    Component component = enrolled();
+    nodeStates = (_, state) -> state.setCluster(0xabc);
+    run(4_000);
+    assertThat(component.hasLease()).isFalse();
+    assertThat(agent.status().trouble()).contains("cluster 0000000000000abc");
+  }
+
+  @Test
+  void logThatWentBackGivesNoLease() throws Exception {
+    Component component = enrolled();
+    deliver(0, ToAgent.newBuilder().setFeed(Feed.newBuilder().setThrough(9).setDigest(9)).build());
+    run(4_000);
+    assertThat(component.hasLease()).isFalse();
+    assertThat(agent.status().trouble()).contains("restored from a backup");
+  }
+
+  @Test
+  void nodesOfAnotherHistoryGiveNoLease() throws Exception {
+    Component component = enrolled();
+    inbound = (_, message) -> !message.hasFeed();
+    for (int node = 0; node < NODES; node++) {
+      deliver(
+          node,
+          ToAgent.newBuilder()
+              .setRefusal(Refusal.newBuilder().setReason("other revokes").setOtherHistory(true))
+              .build());
+    }
+    run(8_000);
+    assertThat(component.hasLease()).isFalse();
+    assertThat(agent.status().trouble()).contains("other revokes");
+  }
+
+  @Test
+  void malformedFeedChangesNothing() throws Exception {
+    Component component = enrolled();
+    Feed.Builder feed = Feed.newBuilder().setThrough(2).setGrantCount(GRANTS);
+    feed.addOffsets(1).addCells(1).addEpochs(1).addOffsets(2).addCells(GRANTS).addEpochs(1);
+    agent.received(0, ToAgent.newBuilder().setFeed(feed).build());
+    assertThat(agent.status().trouble()).contains("a cell that is not in use");
+    assertThat(table.position()).isZero();
+    component.begin(1).check();
+  }
+
+  @Test
+  void agentThatALaterIncarnationHasShutOutGivesUpItsTable() throws Exception {
+    enrolled();
+    deliver(
+        0,
+        ToAgent.newBuilder()
+            .setRoster(Roster.newBuilder().setVersion(9).setIncarnation(2))
+            .build());
+    assertThatThrownBy(() -> run(1)).isInstanceOf(DamagedFileException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.5, 0.79, 1.26, 2})
+  void clockOutsideTheAllowanceLosesItsLeaseUntilItIsRightAgain(double rate) throws Exception {
+    Component component = enrolled();
+    hostRate = rate;
+    run(4_000);
+    assertThat(component.hasLease()).isFalse();
+    assertThat(log.trouble()).contains("clock runs at");
+    hostRate = 1;
+    run(5_000);
+    assertThat(component.hasLease()).isTrue();
+    assertThat(log.trouble()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.9 / 1.1, 1, 1.1 / 0.9})
+  void permittedClocksAreNeverFaultedWhateverTheDelays(double ratio) {
+    SplittableRandom random = new SplittableRandom(1);
+    ClockCheck check = new ClockCheck();
+    for (long asked = 0; asked < 10_000_000 * MILLIS; asked += 250 * MILLIS) {
+      long read = asked + random.nextLong(1L << random.nextInt(33));
+      long heard = read + random.nextLong(1L << random.nextInt(33));
+      check.sample(1, (long) (asked * ratio), read, (long) (heard * ratio));
+      assertThat(check.fault()).isEmpty();
+    }
+  }
+}

@@ -1,0 +1,229 @@
+package io.fenceline.agent.core;
+
+import static io.fenceline.agent.core.Times.MILLIS;
+
+import io.fenceline.agent.FakeLog;
+import io.fenceline.agent.Pace;
+import io.fenceline.base.Clock;
+import io.fenceline.guard.EffectOptions;
+import io.fenceline.guard.GuardOptions;
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.Refused;
+import io.fenceline.guard.host.AgentSlot;
+import io.fenceline.guard.host.GuardCore;
+import io.fenceline.guard.host.GuardSlot;
+import io.fenceline.guard.host.KillTimer;
+import io.fenceline.guard.host.SlotLayout;
+import io.fenceline.guard.host.TableLayout;
+import io.fenceline.guard.host.TableWriter;
+import io.fenceline.protocol.pb.FromAgent;
+import io.fenceline.protocol.pb.NodeState;
+import io.fenceline.protocol.pb.ToAgent;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
+import java.util.function.LongSupplier;
+import org.junit.jupiter.api.BeforeEach;
+
+/** An agent, its guards and three log nodes in one thread, in steps of a virtual millisecond. */
+abstract class OnMemoryHost {
+  static final int GRANTS = 100;
+  static final int NODES = 3;
+  private static final TableWriter.Storage ANY_SIZE = (_, _) -> {};
+
+  long hostNanos;
+  long logNanos;
+  double hostRate = 1;
+  int rings;
+  final Clock clock = clockOf(() -> hostNanos);
+  final FakeLog log = new FakeLog(clockOf(() -> logNanos), 3_500, GRANTS);
+
+  /** Messages that fail these tests are lost; those to the agent are kept in {@link #withheld}. */
+  BiPredicate<Integer, ToAgent> inbound = (_, _) -> true;
+
+  BiPredicate<Integer, FromAgent> outbound = (_, _) -> true;
+  BiConsumer<Integer, NodeState.Builder> nodeStates = (_, _) -> {};
+  final List<ToAgent> withheld = new ArrayList<>();
+  final List<Component> components = new ArrayList<>();
+  TableWriter table;
+  AgentCore agent;
+
+  private final MemorySegment memory = Arena.ofAuto().allocate(TableLayout.bytesFor(GRANTS), 8);
+  private final Deque<Map.Entry<Integer, ToAgent>> arriving = new ArrayDeque<>();
+  private int discovered;
+  private int slotIds;
+  private long tickAtNanos;
+
+  @BeforeEach
+  void start() throws IOException {
+    start(TableWriter.create(memory, ANY_SIZE, 42, 1));
+  }
+
+  void restartAgent() throws IOException {
+    start(TableWriter.adopt(memory, ANY_SIZE, 1));
+  }
+
+  private void start(TableWriter writer) {
+    table = writer;
+    discovered = 0;
+    arriving.clear();
+    agent = new AgentCore(table, new MemorySlots(), this::send, NODES, clock, Pace.DEFAULT);
+  }
+
+  private void send(int node, FromAgent message) {
+    if (outbound.test(node, message)) {
+      log.receive(agent.hello().getHello(), message, reply -> deliver(node, reply));
+    }
+  }
+
+  void deliver(int node, ToAgent message) {
+    arriving.add(Map.entry(node, message));
+  }
+
+  void run(int millis) throws IOException {
+    for (int i = 0; i < millis; i++) {
+      for (int node = 0; node < NODES && logNanos % (200 * MILLIS) == 0; node++) {
+        NodeState.Builder state = log.state().setNode("n" + node).setPreferred(node == 0);
+        nodeStates.accept(node, state);
+        deliver(node, ToAgent.newBuilder().setNodeState(state).build());
+      }
+      boolean heard = !arriving.isEmpty();
+      while (!arriving.isEmpty()) {
+        var next = arriving.remove();
+        if (inbound.test(next.getKey(), next.getValue())) {
+          agent.received(next.getKey(), next.getValue());
+        } else {
+          withheld.add(next.getValue());
+        }
+      }
+      if (heard || hostNanos >= tickAtNanos) {
+        tickAtNanos = hostNanos + agent.tick();
+      }
+      components.forEach(Component::step);
+      logNanos += MILLIS;
+      hostNanos += (long) (MILLIS * hostRate);
+    }
+  }
+
+  /** Adds a guard, and runs until it is in the roster. */
+  Component enrolled() throws IOException {
+    Component component = new Component();
+    run(300);
+    component.number = log.components().getLast();
+    return component;
+  }
+
+  private static Clock clockOf(LongSupplier nanos) {
+    return new Clock() {
+      @Override
+      public long bootNanos() {
+        return nanos.getAsLong();
+      }
+
+      @Override
+      public long wallMicros() {
+        throw new AssertionError("a host must not read the wall clock");
+      }
+
+      @Override
+      public long kernelNanosAt(long bootNanos) {
+        return bootNanos;
+      }
+    };
+  }
+
+  private final class MemorySlots implements Slots {
+    @Override
+    public List<Found> discover() {
+      List<Found> found = List.copyOf(components.subList(discovered, components.size()));
+      discovered = components.size();
+      return found;
+    }
+
+    @Override
+    public void ring() {
+      rings++;
+    }
+  }
+
+  final class Component implements Slots.Found, KillTimer {
+    final MemorySegment slotMemory = Arena.ofAuto().allocate(SlotLayout.FIRST_BYTES, 8);
+    final GuardCore guard;
+    int number;
+    boolean paused;
+    boolean exited;
+    boolean removed;
+
+    private final long id = ++slotIds;
+    private final AgentSlot slot;
+    private long killAtNanos = Long.MAX_VALUE;
+    private long wakeAtNanos;
+    private int ringsSeen;
+
+    Component() throws IOException {
+      GuardOptions options = GuardOptions.of(Path.of(""), "c" + id, "test", "tests");
+      GuardSlot own = new GuardSlot(slotMemory, ANY_SIZE, id, 42, id, options);
+      guard = new GuardCore(table.table(), own, this, clock, options.abortLead(), Runnable::run);
+      slot = new AgentSlot(slotMemory, id, 42, id);
+      components.add(this);
+    }
+
+    Permit begin(int grant) throws Refused {
+      return guard.tryBegin(List.of(log.ticket(grant)), EffectOptions.DEFAULT.withAbort(() -> {}));
+    }
+
+    boolean hasLease() {
+      return guard.hasRoom(EffectOptions.DEFAULT);
+    }
+
+    FakeLog.Outcome outcome(long revoke) {
+      return log.outcome(number, revoke);
+    }
+
+    private void step() {
+      exited |= hostNanos >= killAtNanos;
+      if (!paused && !exited && (ringsSeen != rings || hostNanos >= wakeAtNanos)) {
+        ringsSeen = rings;
+        wakeAtNanos = hostNanos + guard.wake();
+      }
+    }
+
+    @Override
+    public long id() {
+      return id;
+    }
+
+    @Override
+    public AgentSlot slot() {
+      return slot;
+    }
+
+    @Override
+    public boolean hasExited() {
+      return exited;
+    }
+
+    @Override
+    public void remove() {
+      removed = true;
+    }
+
+    @Override
+    public void arm(long deadlineNanos) {
+      killAtNanos = deadlineNanos;
+    }
+
+    @Override
+    public void disarm() {
+      killAtNanos = Long.MAX_VALUE;
+    }
+  }
+}

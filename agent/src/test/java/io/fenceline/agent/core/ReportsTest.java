@@ -1,0 +1,145 @@
+package io.fenceline.agent.core;
+
+import static io.fenceline.agent.FakeLog.Outcome.ACKNOWLEDGED;
+import static io.fenceline.agent.FakeLog.Outcome.BARRED;
+import static io.fenceline.agent.FakeLog.Outcome.EXITED;
+import static io.fenceline.agent.FakeLog.Outcome.LEASE_EXPIRED;
+import static io.fenceline.agent.FakeLog.Outcome.PENDING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.guard.Permit;
+import io.fenceline.protocol.pb.TablePart;
+import io.fenceline.protocol.pb.ToAgent;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What the agent tells the log about its guards. */
+class ReportsTest extends OnMemoryHost {
+  @Test
+  void graceIsPaidOnceAndDelaysNoRound() throws Exception {
+    Component healthy = enrolled();
+    Component victim = enrolled();
+    victim.paused = true;
+    long first = log.revoke(1);
+    run(10);
+    long second = log.revoke(2);
+    run(10);
+    assertThat(healthy.slot().acknowledged(second)).isEqualTo(second);
+    assertThat(victim.outcome(first)).isEqualTo(PENDING);
+    run(20);
+    assertThat(List.of(healthy.outcome(second), victim.outcome(second)))
+        .containsExactly(ACKNOWLEDGED, BARRED);
+
+    long third = log.revoke(3);
+    run(7);
+    assertThat(victim.outcome(third)).isEqualTo(BARRED);
+  }
+
+  @Test
+  void roundsKeepTheirSpacingInAStorm() throws Exception {
+    Component component = enrolled();
+    int before = rings;
+    long last = 0;
+    for (int i = 0; i < 400; i++) {
+      last = log.revoke(1);
+      run(1);
+    }
+    assertThat(rings - before).isBetween(99, 101);
+    run(6);
+    assertThat(component.outcome(last)).isEqualTo(ACKNOWLEDGED);
+  }
+
+  @Test
+  void openEffectHoldsEveryRevokeOfItsGrantOrAppAndNoOther() throws Exception {
+    Component component = enrolled();
+    Permit permit = component.begin(1);
+    long last = log.revoke(1, 2, -2, -3, 1);
+    run(10);
+    assertThat(log.report().getThrough()).isEqualTo(last);
+    assertThat(log.report().getLaggards(0).getHeldList()).containsExactly(1L, 3L, 5L);
+
+    Permit regranted = component.begin(1);
+    permit.close();
+    run(2);
+    assertThat(log.report().getLaggardsList()).isEmpty();
+    regranted.check();
+  }
+
+  @Test
+  void floodOfHeldRevokesKeepsTheReportSmall() throws Exception {
+    Component component = enrolled();
+    component.begin(0);
+    long last = log.revoke(new int[5_000]);
+    run(10);
+    assertThat(log.report().getLaggards(0).getHeldCount()).isEqualTo(1_024);
+    assertThat(List.of(component.outcome(1), component.outcome(1_025), component.outcome(last)))
+        .containsOnly(PENDING);
+  }
+
+  @Test
+  void effectThatIgnoresItsAbortHoldsForOneFenceWaitThoughItsGuardKeepsRenewing() throws Exception {
+    Component component = enrolled();
+    component.begin(1);
+    long revoke = log.revoke(1);
+    run(3_900);
+    assertThat(component.exited).isTrue();
+    assertThat(component.outcome(revoke)).isEqualTo(PENDING);
+    run(510);
+    assertThat(component.outcome(revoke)).isEqualTo(EXITED);
+  }
+
+  @Test
+  void exitedGuardLeavesTheRosterAndItsSlotIsRemoved() throws Exception {
+    Component component = enrolled();
+    component.exited = true;
+    long revoke = log.revoke(1);
+    run(10);
+    assertThat(component.outcome(revoke)).isEqualTo(EXITED);
+    run(100);
+    assertThat(log.components()).isEmpty();
+    assertThat(component.removed).isTrue();
+  }
+
+  @Test
+  void memberThatARestartedAgentCannotSeeIsPendingUntilItsLeaseIsOut() throws Exception {
+    Component component = enrolled();
+    components.clear();
+    restartAgent();
+    long revoke = log.revoke(1);
+    run(4_390);
+    assertThat(component.outcome(revoke)).isEqualTo(PENDING);
+    run(70);
+    assertThat(component.outcome(revoke)).isEqualTo(LEASE_EXPIRED);
+  }
+
+  @Test
+  void damagedEntryIsNotTakenForAFreeOne() throws Exception {
+    Component component = enrolled();
+    component.begin(1);
+    component.slotMemory.asSlice(1024).fill((byte) 0);
+    long revoke = log.revoke(1);
+    run(4_000);
+    assertThat(component.outcome(revoke)).isEqualTo(PENDING);
+    assertThat(component.hasLease()).isFalse();
+    run(500);
+    assertThat(component.outcome(revoke)).isEqualTo(LEASE_EXPIRED);
+  }
+
+  @Test
+  void wholeTableHoldsItsRevokesForAnEffectThatItMadeStale() throws Exception {
+    Component component = enrolled();
+    Permit permit = component.begin(7);
+    TablePart.Builder part =
+        TablePart.newBuilder().setPosition(50).setDigest(50).setGrantCount(GRANTS);
+    deliver(
+        0, ToAgent.newBuilder().setTablePart(part.setFirst(6).addEpochs(0).addEpochs(3)).build());
+    run(10);
+    assertThat(table.position()).isZero();
+    deliver(0, ToAgent.newBuilder().setTablePart(part.clearEpochs().setLast(true)).build());
+    run(10);
+    assertThat(List.of(component.outcome(1), component.outcome(50))).containsOnly(PENDING);
+    permit.close();
+    run(2);
+    assertThat(component.outcome(50)).isEqualTo(ACKNOWLEDGED);
+  }
+}

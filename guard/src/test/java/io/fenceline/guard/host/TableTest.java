@@ -1,0 +1,155 @@
+package io.fenceline.guard.host;
+
+import static io.fenceline.guard.host.MemoryHost.ANY_SIZE;
+import static io.fenceline.guard.host.MemoryHost.GRANTS;
+import static io.fenceline.guard.host.MemoryHost.ticket;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.host.Table.Standing;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.Test;
+
+class TableTest {
+  private final MemoryHost host;
+  private final MemorySegment memory;
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  TableTest() throws IOException {
+    host = new MemoryHost();
+    memory = host.tableMemory;
+    random.ints(GRANTS, 0, GRANTS).forEach(host::revoke);
+  }
+
+  private int stored(int cell) {
+    return memory.get(JAVA_INT, TableLayout.offset(cell));
+  }
+
+  private void store(int cell, int value) {
+    memory.set(JAVA_INT, TableLayout.offset(cell), value);
+  }
+
+  private void assertEveryCellShows(IntUnaryOperator damagedValueOf) {
+    for (int grant = 0; grant < GRANTS; grant++) {
+      int sound = stored(grant);
+      store(grant, damagedValueOf.applyAsInt(grant));
+      assertThat(host.table.standing(grant, 0, 0)).isEqualTo(Standing.DAMAGED);
+      assertThat(host.table.findRevoked(List.of(ticket(grant, 0))).isEmpty()).isTrue();
+      store(grant, sound);
+    }
+  }
+
+  @Test
+  void everyFlippedBitShowsEvenWithEpochsInTheMillions() throws IOException {
+    host.writer.raise(0, 1 << 23);
+    for (int bit = 0; bit < 32; bit++) {
+      int mask = 1 << bit;
+      assertEveryCellShows(grant -> stored(grant) ^ mask);
+    }
+  }
+
+  @Test
+  void zeroedFilledAndMisplacedCellsShow() {
+    assertEveryCellShows(_ -> 0);
+    assertEveryCellShows(_ -> -1);
+    for (int shift : new int[] {1, 2, 128, 1024}) {
+      assertEveryCellShows(grant -> stored((grant + shift) % GRANTS));
+    }
+  }
+
+  @Test
+  void everyFlippedBitOfAWordShows() {
+    for (int i = 0; i < 1_000; i++) {
+      long value = random.nextLong(Words.MAX_VALUE);
+      long salt = random.nextLong();
+      long stored = Words.encode(value, 8, salt);
+      assertThat(Words.decode(stored, 8, salt, Words.MAX_VALUE)).isEqualTo(value);
+      assertThat(Words.decode(0, 8, salt, Words.MAX_VALUE)).isEqualTo(Words.DAMAGED);
+      for (int bit = 0; bit < 64; bit++) {
+        assertThat(Words.decode(stored ^ (1L << bit), 8, salt, Words.MAX_VALUE))
+            .isEqualTo(Words.DAMAGED);
+      }
+    }
+  }
+
+  @Test
+  void screeningAgreesWithTheSingleCheck() {
+    host.revoke(TableLayout.appCell(1));
+    List<Ticket> tickets = new ArrayList<>();
+    BitSet expected = new BitSet();
+    for (int i = 0; i < 10_001; i++) {
+      long cluster = MemoryHost.CLUSTER + random.nextInt(10) / 9;
+      Ticket ticket =
+          new Ticket(cluster, random.nextInt(GRANTS + 99), random.nextInt(3), random.nextInt(3));
+      tickets.add(ticket);
+      expected.set(
+          i,
+          cluster == MemoryHost.CLUSTER
+              && host.table.standing(ticket.grant(), ticket.app(), ticket.stamp())
+                  == Standing.REVOKED);
+    }
+    assertThat(expected.cardinality()).isBetween(1_000, 9_000);
+    assertThat(host.table.findRevoked(tickets)).isEqualTo(expected);
+  }
+
+  @Test
+  void scrubFindsOneCellPutBackFromAnOlderCopyWhileRevokesGoOn() throws IOException {
+    for (int step = 0; step < 500; step++) {
+      host.writer.scrub(100);
+      host.writer.grow(GRANTS + step, 2 + step / 50);
+      host.revoke(random.nextInt(-2 - step / 50, GRANTS + step));
+    }
+    int old = stored(5);
+    host.revoke(5);
+    store(5, old);
+    assertThatThrownBy(
+            () -> {
+              host.writer.scrub(2 * GRANTS);
+              host.writer.scrub(2 * GRANTS);
+            })
+        .hasMessageContaining("sum");
+  }
+
+  @Test
+  void adoptionKeepsThePositionsOwnDigestAfterACrashMidway() throws IOException {
+    long position = host.writer.position();
+    long digest = host.writer.digest();
+    long published = memory.get(JAVA_LONG, TableLayout.POSITION);
+    host.revoke(1);
+    memory.set(JAVA_LONG, TableLayout.POSITION, published);
+
+    TableWriter next = TableWriter.adopt(memory, ANY_SIZE, 1);
+    assertThat(List.of(next.position(), next.digest())).containsExactly(position, digest);
+    assertThat(next.incarnation()).isEqualTo(2);
+  }
+
+  @Test
+  void tableOfAnotherBootOrFileIsNotAdopted() {
+    assertThatThrownBy(() -> TableWriter.adopt(memory, ANY_SIZE, 2))
+        .isInstanceOf(DamagedFileException.class)
+        .hasMessageContaining("reboot");
+  }
+
+  @Test
+  void tableWithAnyHeaderFieldDamagedIsNotAdopted() {
+    for (long offset = 0; offset <= TableLayout.HIGHEST_EPOCH; offset += 8) {
+      long sound = memory.get(JAVA_LONG, offset);
+      if (sound != 0) {
+        memory.set(JAVA_LONG, offset, sound ^ 4);
+        assertThatThrownBy(() -> TableWriter.adopt(memory, ANY_SIZE, 1))
+            .as("at %d", offset)
+            .isInstanceOf(DamagedFileException.class);
+        memory.set(JAVA_LONG, offset, sound);
+      }
+    }
+  }
+}

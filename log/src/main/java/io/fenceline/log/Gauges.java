@@ -28,6 +28,8 @@ final class Gauges {
     gauge(meters, "hosts", () -> status.getHostsCount());
     gauge(meters, "hosts.expired", () -> count(HostStatus::getLeaseExpired));
     gauge(meters, "hosts.near.expiry", () -> count(this::nearExpiry));
+    gauge(
+        meters, "hosts.deadline.kills", () -> hosts().mapToInt(HostStatus::getDeadlineKills).sum());
     gauge(meters, "hosts.in.trouble", () -> count(host -> !host.getTrouble().isEmpty()));
     gauge(
         meters,

@@ -1,6 +1,6 @@
 package io.fenceline.log;
 
-import com.google.common.base.Utf8;
+import io.fenceline.base.Texts;
 import io.fenceline.protocol.pb.ComponentInfo;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.Request;
@@ -10,7 +10,7 @@ import java.util.List;
 /** The sizes that the log accepts, and the checks that need no state. */
 public final class Limits {
   public static final int BATCH_ITEMS = 10_000;
-  public static final int TEXT_BYTES = 128;
+  public static final int TEXT_BYTES = Texts.MAX_BYTES;
   public static final int SETTING_BYTES = 4_096;
   public static final int SETTINGS = 100_000;
   public static final int GRANTS = 2_000_000_000;
@@ -35,13 +35,13 @@ public final class Limits {
       case LOOKUP -> targets(request.getLookup().getTargetsList(), false);
       case REVOKE -> {
         targets(request.getRevoke().getTargetsList(), true);
-        text("the requester", request.getRevoke().getRequester());
+        Texts.check("the requester", request.getRevoke().getRequester());
         if (!request.getRevoke().getIdempotencyKey().isEmpty()) {
-          text("the idempotency key", request.getRevoke().getIdempotencyKey());
+          Texts.check("the idempotency key", request.getRevoke().getIdempotencyKey());
         }
       }
       case SETTING -> {
-        text("the setting's key", request.getSetting().getKey());
+        Texts.check("the setting's key", request.getSetting().getKey());
         if (request.getSetting().getValueBytes().size() > SETTING_BYTES) {
           throw new IllegalArgumentException("the setting is over " + SETTING_BYTES + " bytes");
         }
@@ -56,10 +56,10 @@ public final class Limits {
 
   /** Checks what a component says about itself. */
   public static void check(ComponentInfo info) {
-    text("the component's name", info.getName());
-    text("the component's kind", info.getKind());
-    text("the component's owner", info.getOwner());
-    text("the component's enforcement", info.getEnforcement());
+    Texts.check("the component's name", info.getName());
+    Texts.check("the component's kind", info.getKind());
+    Texts.check("the component's owner", info.getOwner());
+    Texts.check("the component's enforcement", info.getEnforcement());
   }
 
   /** Checks one target; {@code wide} also allows a patient alone or an app alone. */
@@ -71,12 +71,13 @@ public final class Limits {
         throw new IllegalArgumentException(
             "give a patient, an app and a scope; or a patient alone; or an app alone");
       }
-      text(patient ? "the patient" : "the app", patient ? target.getPatient() : target.getApp());
+      Texts.check(
+          patient ? "the patient" : "the app", patient ? target.getPatient() : target.getApp());
       return;
     }
-    text("the patient", target.getPatient());
-    text("the app", target.getApp());
-    text("the scope", target.getScope());
+    Texts.check("the patient", target.getPatient());
+    Texts.check("the app", target.getApp());
+    Texts.check("the scope", target.getScope());
   }
 
   private static void targets(List<Target> targets, boolean wide) {
@@ -93,27 +94,5 @@ public final class Limits {
             : new IllegalArgumentException("item " + (i + 1) + ": " + e.getMessage(), e);
       }
     }
-  }
-
-  private static void text(String what, String text) {
-    if (text.isEmpty()) {
-      throw new IllegalArgumentException(what + " is missing");
-    }
-    if (Utf8.encodedLength(text) > TEXT_BYTES) {
-      throw new IllegalArgumentException(what + " is over " + TEXT_BYTES + " bytes");
-    }
-    // "p1 " would be revoked with a complete receipt while "p1" stayed readable.
-    if (isSpace(text.charAt(0)) || isSpace(text.charAt(text.length() - 1))) {
-      throw new IllegalArgumentException(what + " starts or ends with white space");
-    }
-    for (int i = 0; i < text.length(); i++) {
-      if (Character.isISOControl(text.charAt(i))) {
-        throw new IllegalArgumentException(what + " holds a control character");
-      }
-    }
-  }
-
-  private static boolean isSpace(char c) {
-    return Character.isSpaceChar(c) || Character.getType(c) == Character.FORMAT;
   }
 }

@@ -137,6 +137,7 @@ final class Leader {
       table.trouble("its table is more than a second behind the log");
     } else {
       table.trouble(renew.getTrouble());
+      table.deadlineKills(renew.getDeadlineKills());
       renewals.put(table, new Asked(incarnation, renew.getRequest()));
     }
   }

@@ -46,7 +46,8 @@ final class StatusReport {
             .setMillisSinceRenewal(TimeUnit.NANOSECONDS.toMillis(table.nanosSinceRenewal(nowNanos)))
             .setLeaseExpired(table.expiredThrough(nowNanos) == Long.MAX_VALUE)
             .setReportedThrough(table.reportedThrough())
-            .setTrouble(table.trouble());
+            .setTrouble(table.trouble())
+            .setDeadlineKills(table.deadlineKills());
     for (Laggard laggard : table.laggards()) {
       host.addLaggards(
           LaggardStatus.newBuilder()

@@ -33,6 +33,7 @@ final class TableWatch {
   private List<Laggard> laggards = List.of();
   private long accountedThrough;
   private String trouble = "";
+  private int deadlineKills;
 
   /** Counts from now, as if the table had renewed just before every revoke that is still open. */
   TableWatch(TableRow row, long fenceWaitNanos, long nowNanos) {
@@ -172,6 +173,14 @@ final class TableWatch {
 
   void trouble(String text) {
     trouble = text;
+  }
+
+  int deadlineKills() {
+    return deadlineKills;
+  }
+
+  void deadlineKills(int count) {
+    deadlineKills = count;
   }
 
   private void dropExpired(long nowNanos) {

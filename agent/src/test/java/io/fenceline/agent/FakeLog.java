@@ -13,6 +13,7 @@ import io.fenceline.protocol.pb.Laggard;
 import io.fenceline.protocol.pb.Lease;
 import io.fenceline.protocol.pb.Member;
 import io.fenceline.protocol.pb.NodeState;
+import io.fenceline.protocol.pb.Renew;
 import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.Roster;
 import io.fenceline.protocol.pb.ToAgent;
@@ -51,7 +52,7 @@ public final class FakeLog {
   private int incarnation;
   private long rosterVersion;
   private Report report = Report.getDefaultInstance();
-  private String trouble = "";
+  private Renew lastRenew = Renew.getDefaultInstance();
   private Consumer<ToAgent> subscriber = _ -> {};
   private Consumer<Report> onReport = _ -> {};
   private boolean leasing = true;
@@ -82,7 +83,7 @@ public final class FakeLog {
       }
       case JOIN -> join(from);
       case AMEND -> amend(from, message.getAmend());
-      case RENEW -> renew(message.getRenew().getRequest(), message.getRenew().getTrouble());
+      case RENEW -> renew(message.getRenew());
       case REPORT -> {
         report = message.getReport();
         onReport.accept(report);
@@ -119,9 +120,10 @@ public final class FakeLog {
     sendRoster(from);
   }
 
-  private void renew(long request, String reportedTrouble) {
-    trouble = reportedTrouble;
-    Lease.Builder lease = Lease.newBuilder().setIncarnation(incarnation).setRequest(request);
+  private void renew(Renew request) {
+    lastRenew = request;
+    Lease.Builder lease =
+        Lease.newBuilder().setIncarnation(incarnation).setRequest(request.getRequest());
     lease.setPosition(position).setRosterVersion(rosterVersion).setClockNanos(clock.bootNanos());
     if (leasing) {
       subscriber.accept(ToAgent.newBuilder().setLease(lease).build());
@@ -213,8 +215,8 @@ public final class FakeLog {
     return report;
   }
 
-  public synchronized String trouble() {
-    return trouble;
+  public synchronized Renew lastRenew() {
+    return lastRenew;
   }
 
   public synchronized void setLeasing(boolean value) {

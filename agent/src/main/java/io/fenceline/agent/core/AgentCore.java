@@ -17,6 +17,7 @@ import io.fenceline.protocol.pb.Hello;
 import io.fenceline.protocol.pb.Join;
 import io.fenceline.protocol.pb.Lease;
 import io.fenceline.protocol.pb.NodeState;
+import io.fenceline.protocol.pb.Renew;
 import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.Roster;
 import io.fenceline.protocol.pb.Subscribe;
@@ -159,8 +160,7 @@ public final class AgentCore {
       return;
     }
     if (TableFeed.apply(feed, table)) {
-      // The guards wake while the slots are scanned.
-      tenants.ringIfDue(now);
+
       tenants.scan(feed);
       nodes.fed(now, false);
     }
@@ -280,9 +280,9 @@ public final class AgentCore {
     report(renew);
     if (renew) {
       nodes.asked(now);
-      send(
-          FromAgent.newBuilder()
-              .setRenew(lease.request(now, table.position(), table.digest(), trouble(now))));
+      Renew.Builder request = lease.request(now, table.position(), table.digest());
+      request.setTrouble(trouble(now)).setDeadlineKills(tenants.deadlineKills());
+      send(FromAgent.newBuilder().setRenew(request));
     }
     if (now >= amendAtNanos) {
       amend(now);

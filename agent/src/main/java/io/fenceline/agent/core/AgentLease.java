@@ -51,15 +51,10 @@ final class AgentLease {
     renewAtNanos = Times.LONG_AGO;
   }
 
-  Renew request(long nowNanos, long position, long digest, String trouble) {
+  Renew.Builder request(long nowNanos, long position, long digest) {
     append(requests, new Request(nowNanos, position));
     renewAtNanos = nowNanos + terms.leaseNanos() / RENEWALS_PER_LEASE;
-    return Renew.newBuilder()
-        .setRequest(nowNanos)
-        .setPosition(position)
-        .setDigest(digest)
-        .setTrouble(trouble)
-        .build();
+    return Renew.newBuilder().setRequest(nowNanos).setPosition(position).setDigest(digest);
   }
 
   void granted(Lease lease, long nowNanos) throws BadMessage {

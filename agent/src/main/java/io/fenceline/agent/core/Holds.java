@@ -117,6 +117,14 @@ final class Holds {
     }
   }
 
+  /** The oldest lease that an open effect may depend on, given the guard's newest. */
+  long oldestLeaseAskedNanos(long newestNanos) {
+    return byEntry.values().stream()
+        .mapToLong(hold -> hold.leaseAskedNanos)
+        .min()
+        .orElse(newestNanos);
+  }
+
   /** Leases that were asked for at or before {@code lapsedNanos} have surely run out. */
   Held held(long lapsedNanos) {
     if (byEntry.isEmpty()) {

@@ -24,8 +24,10 @@ final class Nodes {
   private static final long FIRST_PATIENCE_NANOS = 1_000 * MILLIS;
   private static final long MAX_PATIENCE_NANOS = 4_000 * MILLIS;
 
-  /** A node that let the agent down is its last choice for this long. */
+  /** A node that let the agent down is its last choice for this long, and longer each time. */
   private static final long SHUN_NANOS = 10_000 * MILLIS;
+
+  private static final long MAX_SHUN_NANOS = 32 * SHUN_NANOS;
 
   private static final class Node {
     final int number;
@@ -35,9 +37,16 @@ final class Nodes {
     long heardNanos = LONG_AGO;
     long busyUntilNanos = LONG_AGO;
     long shunnedUntilNanos = LONG_AGO;
+    long shunNanos;
 
     Node(int number) {
       this.number = number;
+    }
+
+    void shun(long nowNanos) {
+      boolean again = nowNanos - shunnedUntilNanos < SHUN_NANOS;
+      shunNanos = again ? Math.min(2 * shunNanos, MAX_SHUN_NANOS) : SHUN_NANOS;
+      shunnedUntilNanos = nowNanos + shunNanos;
     }
 
     boolean inTouch(long nowNanos) {
@@ -53,6 +62,7 @@ final class Nodes {
   private long target;
   private long targetSeenNanos;
   private long unansweredSinceNanos = NEVER;
+  private int unansweredNodes;
   private long patienceNanos = FIRST_PATIENCE_NANOS;
 
   Nodes(int count) {
@@ -124,6 +134,7 @@ final class Nodes {
   }
 
   void answered() {
+    unansweredNodes = 0;
     unansweredSinceNanos = NEVER;
     patienceNanos = FIRST_PATIENCE_NANOS;
   }
@@ -144,10 +155,10 @@ final class Nodes {
       return false;
     }
     if (current != null && failing) {
-      current.shunnedUntilNanos = nowNanos + SHUN_NANOS;
+      current.shun(nowNanos);
     }
-    if (nowNanos - unansweredSinceNanos > patienceNanos) {
-      // The network may just be slow, and then moving on for ever would never get an answer.
+    if (nowNanos - unansweredSinceNanos > patienceNanos && ++unansweredNodes >= nodes.size()) {
+      // No node has answered in time, so the network may just be slow.
       patienceNanos = Math.min(2 * patienceNanos, MAX_PATIENCE_NANOS);
     }
     feeder = best;

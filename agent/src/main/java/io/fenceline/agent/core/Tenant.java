@@ -91,7 +91,7 @@ final class Tenant {
     try {
       // In this order: what it shows after it has gone is all that it will ever show.
       if (gone == Cause.CAUSE_UNSPECIFIED) {
-        boolean exited = hasExited(file, nowNanos);
+        boolean exited = checkForExit(file, nowNanos);
         gone = file.slot().released() ? Cause.CAUSE_RELEASED : exited ? Cause.CAUSE_EXITED : gone;
       }
       readAnswers(file.slot(), table, round, nowNanos);
@@ -104,7 +104,7 @@ final class Tenant {
     }
   }
 
-  private boolean hasExited(Slots.Found file, long nowNanos) {
+  private boolean checkForExit(Slots.Found file, long nowNanos) {
     if (nowNanos - Math.max(silentSinceNanos, exitCheckedNanos) < EXIT_CHECK_NANOS) {
       return false;
     }
@@ -127,6 +127,15 @@ final class Tenant {
     } else if (spoke || silentSinceNanos == NEVER) {
       silentSinceNanos = nowNanos;
     }
+  }
+
+  boolean hasExited() {
+    return gone == Cause.CAUSE_EXITED;
+  }
+
+  /** Whether it has an effect open under a lease that was asked for by then. */
+  boolean hasEffectOlderThan(long askedNanos) {
+    return anyOpen && holds.oldestLeaseAskedNanos(leaseAskedNanos) <= askedNanos;
   }
 
   /** Whether it has just become fit for a lease, and so should be told to ask under that serial. */

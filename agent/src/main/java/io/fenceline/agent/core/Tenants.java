@@ -40,9 +40,11 @@ final class Tenants {
 
   private Round round = new Round(0, 0, LONG_AGO);
   private boolean ringWanted;
+  private long ringAllowedNanos = LONG_AGO;
   private Limits limits = new Limits(LONG_AGO, LONG_AGO);
   private long through;
   private boolean awaiting;
+  private int deadlineKills;
 
   Tenants(TableWriter table, Slots slots, AgentLease lease, Clock clock, Pace pace) {
     this.table = table;
@@ -107,12 +109,14 @@ final class Tenants {
       ringWanted = false;
       round = new Round(table.position(), table.leaseSerial(), nowNanos);
       slots.ring();
+      // On a busy host, waking the guards can take the whole spacing. Leave time for other work.
+      ringAllowedNanos = Math.max(nowNanos + spacingNanos, clock.bootNanos() + spacingNanos / 4);
     }
   }
 
   private long nextRingNanos() {
     boolean news = table.position() > round.position() || table.leaseSerial() > round.leaseSerial();
-    return news || ringWanted ? round.startNanos() + spacingNanos : NEVER;
+    return news || ringWanted ? ringAllowedNanos : NEVER;
   }
 
   /** Reads every slot, and answers the requests for leases. */
@@ -121,10 +125,7 @@ final class Tenants {
     long before = clock.bootNanos();
     limits = new Limits(before - graceNanos, before - lease.terms().fenceWaitNanos());
     for (Tenant tenant : byId.values()) {
-      OptionalInt suspect = tenant.poll(table, round, before);
-      if (suspect.isPresent()) {
-        table.verify(suspect.getAsInt());
-      }
+      poll(tenant, before);
     }
     // Read again, since a guard counts its lease from before its request and we from after.
     long now = clock.bootNanos();
@@ -137,6 +138,25 @@ final class Tenants {
       awaiting |= tenant.isAwaited(limits);
     }
     through = Math.max(through, reportable);
+  }
+
+  private void poll(Tenant tenant, long nowNanos) throws DamagedFileException {
+    boolean hadExited = tenant.hasExited();
+    OptionalInt suspect = tenant.poll(table, round, nowNanos);
+    if (suspect.isPresent()) {
+      table.verify(suspect.getAsInt());
+    }
+    // The agent cannot see why a process ended, and a guard's deadline trails its own a little.
+    if (!hadExited
+        && tenant.hasExited()
+        && tenant.hasEffectOlderThan(nowNanos - lease.terms().leaseNanos() * 4 / 5)) {
+      deadlineKills++;
+    }
+  }
+
+  /** How many guards have ended at about the deadline of an open effect. */
+  int deadlineKills() {
+    return deadlineKills;
   }
 
   /** The state of things at the last poll, without a sequence number. */

@@ -194,11 +194,11 @@ class LeasesTest extends OnMemoryHost {
     hostRate = rate;
     run(4_000);
     assertThat(component.hasLease()).isFalse();
-    assertThat(log.trouble()).contains("clock runs at");
+    assertThat(log.lastRenew().getTrouble()).contains("clock runs at");
     hostRate = 1;
     run(5_000);
     assertThat(component.hasLease()).isTrue();
-    assertThat(log.trouble()).isEmpty();
+    assertThat(log.lastRenew().getTrouble()).isEmpty();
   }
 
   @ParameterizedTest

@@ -86,6 +86,7 @@ class ReportsTest extends OnMemoryHost {
     assertThat(component.outcome(revoke)).isEqualTo(PENDING);
     run(510);
     assertThat(component.outcome(revoke)).isEqualTo(EXITED);
+    assertThat(log.lastRenew().getDeadlineKills()).isOne();
   }
 
   @Test
@@ -95,7 +96,8 @@ class ReportsTest extends OnMemoryHost {
     long revoke = log.revoke(1);
     run(10);
     assertThat(component.outcome(revoke)).isEqualTo(EXITED);
-    run(100);
+    run(300);
+    assertThat(log.lastRenew().getDeadlineKills()).isZero();
     assertThat(log.components()).isEmpty();
     assertThat(component.removed).isTrue();
   }

@@ -73,7 +73,7 @@ public final class Checker {
       reasons.add(faults.missed.size() + " faults were not applied: " + faults.missed.getFirst());
     }
     long start = history.start.micros();
-    long ready = fleet.lives.stream().filter(life -> life.next(true, 0) <= start).count();
+    long ready = fleet.workers().filter(life -> life.next(true, 0) <= start).count();
     if (ready < history.run.components()) {
       reasons.add(
           "only %d of %d components had got a lease by second 0"

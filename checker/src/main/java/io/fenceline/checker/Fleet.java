@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the history says of each start of a component. Times are on the reference clock. */
@@ -21,6 +22,10 @@ final class Fleet {
   static final class Life {
     final int component;
     final long started;
+
+    /** The drill's probes are registered like components, but are not the workload's. */
+    final boolean probe;
+
     long ended = NEVER;
     @Nullable Ending ending;
 
@@ -30,7 +35,8 @@ final class Fleet {
     /** Whether it held a lease from each of these moments on. */
     final NavigableMap<Long, Boolean> leased = new TreeMap<>();
 
-    Life(int component, long started) {
+    Life(int component, long started, boolean probe) {
+      this.probe = probe;
       this.component = component;
       this.started = started;
     }
@@ -57,7 +63,9 @@ final class Fleet {
 
   Fleet(History history) {
     for (var start : history.all(ComponentStarted.class)) {
-      Life life = new Life(start.line().component(), start.at().micros());
+      Life life =
+          new Life(
+              start.line().component(), start.at().micros(), start.line().kind().equals("probe"));
       lives.add(life);
       if (byNumber.put(life.component, life) != null) {
         throw new HistoryFiles.Unreadable("component " + life.component + " was started twice");
@@ -92,8 +100,12 @@ final class Fleet {
     life.lastWorking = Math.max(life.lastWorking, micros);
   }
 
+  Stream<Life> workers() {
+    return lives.stream().filter(life -> !life.probe);
+  }
+
   long leasedAt(long micros) {
-    return lives.stream().filter(life -> life.leasedAt(micros)).count();
+    return workers().filter(life -> life.leasedAt(micros)).count();
   }
 
   long count(Ending ending) {

@@ -5,6 +5,8 @@ import io.fenceline.checker.Line.Metric;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -31,6 +33,7 @@ final class Series {
   /** A gauge's reading stands until the next, but for no longer than this. */
   private static final int READING_SECONDS = 3;
 
+  final Map<String, Double> meanCoresByRole = new LinkedHashMap<>();
   private final long startMicros;
   private final int seconds;
   private final Map<Column, double[]> columns = new EnumMap<>(Column.class);
@@ -47,9 +50,13 @@ final class Series {
       get(Column.COMPONENTS_LEASED)[second] =
           (double) fleet.leasedAt(startMicros + second * 1_000_000L);
     }
-    sum(history, Metric.QUEUE_DEPTH, Column.QUEUE_DEPTH);
-    sum(history, Metric.CPU_CORES, Column.CPU_CORES);
-    sum(history, Metric.LOG_REQUESTS_PER_S, Column.LOG_REQUESTS_PER_S);
+    columns.put(Column.QUEUE_DEPTH, sum(history, Metric.QUEUE_DEPTH, ""));
+    columns.put(Column.CPU_CORES, sum(history, Metric.CPU_CORES, ""));
+    columns.put(Column.LOG_REQUESTS_PER_S, sum(history, Metric.LOG_REQUESTS_PER_S, ""));
+    for (String role : List.of("log", "agent", "components", "drill")) {
+      double[] cores = sum(history, Metric.CPU_CORES, role + "/");
+      meanCoresByRole.put(role, Arrays.stream(cores).average().orElse(0));
+    }
   }
 
   double[] get(Column column) {
@@ -88,10 +95,10 @@ final class Series {
     return Math.floorDiv(at.micros() - startMicros, 1_000_000);
   }
 
-  private void sum(History history, Metric metric, Column column) {
+  private double[] sum(History history, Metric metric, String sourcePrefix) {
     Map<String, double[]> sources = new HashMap<>();
     for (var reading : history.all(Gauge.class)) {
-      if (reading.line().metric() == metric) {
+      if (reading.line().metric() == metric && reading.line().source().startsWith(sourcePrefix)) {
         double[] values =
             sources.computeIfAbsent(reading.line().source(), _ -> new double[seconds]);
         long second = secondOf(reading.at());
@@ -99,6 +106,8 @@ final class Series {
         Arrays.fill(values, Math.clamp(second, 0, seconds), to, reading.line().value());
       }
     }
-    Arrays.setAll(get(column), s -> sources.values().stream().mapToDouble(v -> v[s]).sum());
+    return IntStream.range(0, seconds)
+        .mapToDouble(s -> sources.values().stream().mapToDouble(v -> v[s]).sum())
+        .toArray();
   }
 }

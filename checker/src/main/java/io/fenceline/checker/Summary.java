@@ -38,7 +38,7 @@ record Summary(History history, Fleet fleet, Faults faults, Latency latency, Ser
     json.put("bound_ms", history.run.boundMillis());
     json.put("round_trip_ms", history.run.roundTripMillis());
     json.put("component_processes", fleet.leasedAt(history.start.micros()));
-    json.put("component_starts", fleet.lives.size());
+    json.put("component_starts", fleet.workers().count());
     json.putObject("faults").put("planned", faults.planned).put("applied", faults.applied.size());
     revokes(json.putObject("revokes").put("sent", latency.measured.size()), receipts);
     jobs(json.putObject("jobs"), work);
@@ -118,6 +118,7 @@ record Summary(History history, Fleet fleet, Faults faults, Latency latency, Ser
     json.putObject("cpu_cores")
         .put("mean", series.mean(Column.CPU_CORES))
         .put("max", series.max(Column.CPU_CORES));
+    series.meanCoresByRole.forEach(json.withObjectProperty("cpu_cores").putObject("by_role")::put);
     ArrayNode depths = json.putArray("queue_depth");
     Arrays.stream(series.get(Column.QUEUE_DEPTH)).forEach(depth -> depths.add((long) depth));
   }

@@ -24,6 +24,7 @@
     <module>client</module>
     <module>api</module>
     <module>checker</module>
+    <module>sim</module>
     <module>drill</module>
     <module>testkit</module>
     <module>integrations/data</module>

@@ -1,0 +1,204 @@
+package io.fenceline.sim;
+
+import static io.fenceline.sim.Timeline.MICROS;
+import static io.fenceline.sim.Timeline.MILLIS;
+
+import io.fenceline.agent.Pace;
+import io.fenceline.agent.core.AgentCore;
+import io.fenceline.agent.core.Slots;
+import io.fenceline.guard.host.AgentSlot;
+import io.fenceline.guard.host.DamagedFileException;
+import io.fenceline.guard.host.Table;
+import io.fenceline.guard.host.TableWriter;
+import io.fenceline.protocol.pb.FromAgent;
+import io.fenceline.sim.Host.SlotFile;
+import io.fenceline.sim.Host.TableFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** One run of an agent: the product's core, with files and sockets that the simulator owns. */
+final class AgentRun implements Slots {
+  private static final long DIAL_NANOS = 200 * MILLIS;
+
+  /** Something to tell the core. */
+  interface Input {
+    void into(AgentCore core) throws IOException;
+  }
+
+  final Host host;
+  final Program program;
+  private final World world;
+  private final Timeline time;
+  private final TableFile file;
+  private final TableWriter table;
+  private final AgentCore core;
+  private final Map<Integer, Connection> connections = new TreeMap<>();
+  private final List<SlotFile> opened = new ArrayList<>();
+  private long timerNanos = Long.MAX_VALUE;
+
+  AgentRun(Host host, World world) {
+    this.host = host;
+    this.world = world;
+    time = world.time;
+    program = new Program(host + "'s agent", host.machine, time);
+    try {
+      table = openTable();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    file = Objects.requireNonNull(host.table);
+    core =
+        new AgentCore(table, this, this::send, world.consensus.nodes.size(), program, Pace.DEFAULT);
+    program.after(0, this::dial);
+  }
+
+  void input(Input input) {
+    program.run(() -> {
+      try {
+        input.into(core);
+        tickIn(core.tick());
+      } catch (DamagedFileException e) {
+        retireTable(e);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    });
+  }
+
+  String complaint() {
+    return core.status().trouble();
+  }
+
+  void kill() {
+    program.kill();
+    dropConnections();
+  }
+
+  void dropConnections() {
+    List.copyOf(connections.values()).forEach(Connection::hangUp);
+  }
+
+  @Override
+  public List<Found> discover() {
+    List<Found> found = new ArrayList<>();
+    for (SlotFile slot : List.copyOf(host.slots)) {
+      try {
+        if (!opened.contains(slot)) {
+          long generation = table.table().generation();
+          found.add(new Opened(slot, new AgentSlot(slot.memory(), slot.id(), generation, 0)));
+          opened.add(slot);
+        }
+      } catch (IOException _) {
+        host.slots.remove(slot);
+      }
+    }
+    return found;
+  }
+
+  @Override
+  public void ring() {
+    file.ring();
+    program.mayBeHeldUp();
+  }
+
+  private TableWriter openTable() throws IOException {
+    try {
+      if (host.table != null) {
+        return TableWriter.adopt(host.table.memory, (_, _) -> {}, 0);
+      }
+    } catch (DamagedFileException e) {
+      time.trace(() -> host + " builds its table anew: " + e.getMessage());
+    }
+    host.table = new TableFile();
+    return TableWriter.create(host.table.memory, (_, _) -> {}, time.random.nextLong(), 0);
+  }
+
+  private void retireTable(DamagedFileException cause) {
+    time.trace(() -> host + " retires its table: " + cause.getMessage());
+    if (!world.filesDamaged) {
+      throw new UncheckedIOException(cause);
+    }
+    host.table = null;
+    table.setState(Table.State.RETIRED);
+    file.ring();
+    host.restartAgentAfter(0);
+  }
+
+  /** Timers fire somewhat late, as on a busy machine. */
+  private void tickIn(long nanos) {
+    long dueNanos = time.now() + nanos + time.span(50 * MICROS, 4 * MILLIS);
+    if (time.now() + nanos + 4 * MILLIS < timerNanos) {
+      timerNanos = dueNanos;
+      program.after(dueNanos - time.now(), () -> onTimer(dueNanos));
+    }
+  }
+
+  private void onTimer(long dueNanos) {
+    if (dueNanos == timerNanos) {
+      timerNanos = Long.MAX_VALUE;
+      input(_ -> {});
+    }
+  }
+
+  private void send(int node, FromAgent message) {
+    file.position.reached(table.position(), time.now());
+    program.mayBeHeldUp();
+    Connection connection = connections.get(node);
+    if (connection != null) {
+      connection.sendUp(message);
+    }
+  }
+
+  private void dial() {
+    program.after(time.random.nextLong(2 * DIAL_NANOS), this::dial);
+    for (int number = 0; number < world.consensus.nodes.size(); number++) {
+      Connection connection = connections.get(number);
+      NodeRun node = world.consensus.nodes.get(number).run();
+      if (connection != null && connection.open()) {
+        if (time.now() - connection.heardNanos > world.hangUpNanos) {
+          connection.hangUp();
+        }
+      } else if (node.program.awake() && world.network.joins(host.machine, node.node.machine)) {
+        connection = new Connection(world, this, node, number);
+        connections.put(number, connection);
+        connection.sendUp(core.hello());
+      }
+    }
+  }
+
+  private final class Opened implements Found {
+    private final SlotFile slotFile;
+    private final AgentSlot slot;
+
+    Opened(SlotFile slotFile, AgentSlot slot) {
+      this.slotFile = slotFile;
+      this.slot = slot;
+    }
+
+    @Override
+    public long id() {
+      return slotFile.id();
+    }
+
+    @Override
+    public AgentSlot slot() {
+      program.mayBeHeldUp();
+      return slot;
+    }
+
+    @Override
+    public boolean hasExited() {
+      return !slotFile.owner().alive();
+    }
+
+    @Override
+    public void remove() {
+      host.slots.remove(slotFile);
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package io.fenceline.sim;
+
+import static io.fenceline.sim.Timeline.MICROS;
+import static io.fenceline.sim.Timeline.MILLIS;
+import static io.fenceline.sim.Timeline.SECONDS;
+
+import io.fenceline.guard.GuardOptions;
+import io.fenceline.guard.host.GuardCore;
+import io.fenceline.guard.host.GuardSlot;
+import io.fenceline.guard.host.KillTimer;
+import io.fenceline.guard.host.Table;
+import io.fenceline.sim.Host.SlotFile;
+import io.fenceline.sim.Host.TableFile;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** One incarnation of a component: the product's guard core, its thread and its kernel timer. */
+final class Attachment implements KillTimer {
+  /** The kernel may take almost all of the 100 ms that the bound allows it. */
+  private static final long KILL_NANOS = 99 * MILLIS;
+
+  /** The name under which receipts list it. */
+  final String name;
+
+  final Worker worker;
+  final TableFile file;
+  final GuardCore core;
+
+  /** The positions that it has had the chance to acknowledge. */
+  final Progress seen = new Progress();
+
+  /** From when it may have told the agent that it starts nothing more. */
+  long retiredNanos = Long.MAX_VALUE;
+
+  private final Timeline time;
+  private final Program program;
+  private final Table table;
+  private final SlotFile slot;
+  private int armings;
+  private int sleeps;
+  private boolean rung;
+
+  Attachment(String name, Worker worker, TableFile file, Timeline time) throws IOException {
+    this.name = name;
+    this.worker = worker;
+    this.file = file;
+    this.time = time;
+    program = worker.program;
+    table = new Table(file.memory);
+    slot = new SlotFile(time.random.nextLong(), program);
+    GuardOptions who = GuardOptions.of(Path.of(worker.host.toString()), name, "worker", "sim");
+    core =
+        new GuardCore(
+            table,
+            new GuardSlot(slot.memory(), (_, _) -> {}, slot.id(), table.generation(), 0, who),
+            this,
+            program,
+            who.abortLead(),
+            hook -> program.after(0, hook));
+    worker.host.slots.add(slot);
+    file.listeners.add(this);
+    ring();
+  }
+
+  /** Notes what the guard can see, just before it is called. Returns the table's position. */
+  long look() {
+    long position = table.position();
+    seen.reached(position, time.now());
+    return position;
+  }
+
+  void ring() {
+    if (!rung) {
+      rung = true;
+      program.after(time.span(20 * MICROS, 2 * MILLIS), this::wake);
+    }
+  }
+
+  void retire(String why) {
+    retiredNanos = Math.min(retiredNanos, time.now());
+    core.retire(why);
+  }
+
+  private void wake() {
+    rung = false;
+    if (core.isDrained()) {
+      return;
+    }
+    long beganNanos = time.now();
+    look();
+    long sleepNanos = core.isRetired() ? core.tend() : core.wake();
+    if (core.isRetired()) {
+      retiredNanos = Math.min(retiredNanos, beganNanos);
+    } else if (!worker.host.slots.contains(slot) && !core.renewedWithin(SECONDS)) {
+      retire("the agent has dismissed this incarnation");
+    }
+    int sleep = ++sleeps;
+    program.after(
+        sleepNanos + time.span(20 * MICROS, 2 * MILLIS),
+        () -> {
+          if (sleep == sleeps) {
+            wake();
+          }
+        });
+  }
+
+  @Override
+  public void arm(long deadlineNanos) {
+    program.mayBeHeldUp();
+    int arming = ++armings;
+    if (deadlineNanos <= program.machine.bootNanos()) {
+      // The signal is delivered on the way back from the system call.
+      worker.killAtDeadline(0);
+    }
+    program.machine.at(deadlineNanos, () -> arming == armings && program.alive(), this::expire);
+    program.mayBeHeldUp();
+  }
+
+  @Override
+  public void disarm() {
+    program.mayBeHeldUp();
+    armings++;
+  }
+
+  private void expire() {
+    worker.killAtDeadline(time.chance(0.5) ? 0 : KILL_NANOS);
+  }
+}

@@ -1,0 +1,136 @@
+package io.fenceline.sim;
+
+import static io.fenceline.sim.Timeline.MILLIS;
+import static io.fenceline.sim.Timeline.SECONDS;
+import static io.fenceline.sim.Violation.Kind.LOST_EPOCH;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.Call;
+import io.fenceline.protocol.pb.GrantItem;
+import io.fenceline.protocol.pb.GrantRequest;
+import io.fenceline.protocol.pb.GrantState;
+import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.RevokeRequest;
+import io.fenceline.protocol.pb.Target;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Grants and revokes through any node, retries as the docs say, and checks every answer. */
+final class Client {
+  /** A ticket, with what the API said it is for. */
+  record Job(Ticket ticket, Target grant, int epoch) {
+    @Override
+    public String toString() {
+      return "{%s} in epoch %d".formatted(grant, epoch);
+    }
+  }
+
+  /** Every ticket ever issued, oldest first. */
+  final List<Job> jobs = new ArrayList<>();
+
+  int unanswered;
+  private final World world;
+  private final Timeline time;
+  private int keys;
+
+  Client(World world) {
+    this.world = world;
+    time = world.time;
+  }
+
+  static Target target(String patient, String app, String scope) {
+    return Target.newBuilder().setPatient(patient).setApp(app).setScope(scope).build();
+  }
+
+  void grant(Target grant) {
+    int epoch = world.truth.epoch(grant);
+    GrantItem item = GrantItem.newBuilder().setTarget(grant).setEpoch(epoch).build();
+    Request request =
+        Request.newBuilder().setGrant(GrantRequest.newBuilder().addItems(item)).build();
+    send(request, answer -> granted(item, epoch, answer.getGrants(0)));
+    world.network.mayReplay(() -> {
+      int least = world.truth.epoch(grant);
+      send(request, answer -> granted(item, least, answer.getGrants(0)));
+    });
+  }
+
+  void revoke(List<Target> targets) {
+    String key = "key" + keys++;
+    RevokeRequest.Builder revoke = RevokeRequest.newBuilder().setRequester("sim");
+    Request request =
+        Request.newBuilder()
+            .setRevoke(revoke.setIdempotencyKey(key).addAllTargets(targets))
+            .build();
+    Consumer<Answer> check =
+        answer ->
+            Violation.unless(
+                answer.getFirstPosition() == world.truth.firstPosition(key),
+                LOST_EPOCH,
+                () -> key + " is at " + world.truth.firstPosition(key) + ", not as in " + answer);
+    send(request, check);
+    world.network.mayReplay(() -> send(request, check));
+  }
+
+  private void granted(GrantItem item, int leastEpoch, GrantState state) {
+    int epoch = state.getEpoch();
+    boolean issued = !state.getTicket().isEmpty();
+    Violation.unless(
+        epoch >= leastEpoch
+            && epoch <= world.truth.epoch(item.getTarget())
+            && issued == (epoch == item.getEpoch()),
+        LOST_EPOCH,
+        () -> "{%s} got {%s}; the epoch was at least %d".formatted(item, state, leastEpoch));
+    if (issued) {
+      jobs.add(new Job(Ticket.parse(state.getTicket()), item.getTarget(), epoch));
+    }
+  }
+
+  private void send(Request request, Consumer<Answer> then) {
+    unanswered++;
+    new Attempts(Call.newBuilder().setRequest(request).build(), then).next();
+  }
+
+  /** The tries of one request. An earlier one may still take effect after a later one. */
+  private final class Attempts {
+    private final Call call;
+    private final Consumer<Answer> then;
+    private int tries;
+    private boolean answered;
+
+    Attempts(Call call, Consumer<Answer> then) {
+      this.call = call;
+      this.then = then;
+    }
+
+    void next() {
+      int attempt = ++tries;
+      time.after(SECONDS, () -> retry(attempt));
+      time.pick(world.consensus.nodes)
+          .run()
+          .input(core ->
+              core.call(
+                  call,
+                  reply -> {
+                    if (reply.hasAnswer()) {
+                      time.after(0, () -> answer(reply.getAnswer()));
+                    } else {
+                      time.after(time.span(20 * MILLIS, 500 * MILLIS), () -> retry(attempt));
+                    }
+                  }));
+    }
+
+    private void retry(int attempt) {
+      if (!answered && attempt == tries) {
+        next();
+      }
+    }
+
+    private void answer(Answer answer) {
+      unanswered -= answered ? 0 : 1;
+      answered = true;
+      then.accept(answer);
+    }
+  }
+}

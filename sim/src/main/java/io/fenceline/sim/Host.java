@@ -1,0 +1,95 @@
+package io.fenceline.sim;
+
+import io.fenceline.guard.host.SlotLayout;
+import io.fenceline.guard.host.TableLayout;
+import io.fenceline.protocol.pb.ToAgent;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** A machine of the fleet: its agent, its workers, and the directory that they share. */
+final class Host {
+  static final int MOST_GRANTS = 256;
+
+  /** One generation of the table. */
+  static final class TableFile {
+    final MemorySegment memory = zeroed(TableLayout.bytesFor(MOST_GRANTS));
+    final Progress position = new Progress();
+    final List<Attachment> listeners = new ArrayList<>();
+
+    void ring() {
+      listeners.removeIf(listener -> !listener.worker.program.alive());
+      listeners.forEach(Attachment::ring);
+    }
+  }
+
+  /** One guard's slot. The kernel holds a lock on it while its owner lives. */
+  record SlotFile(long id, MemorySegment memory, Program owner) {
+    SlotFile(long id, Program owner) {
+      this(id, zeroed(SlotLayout.FIRST_BYTES), owner);
+    }
+  }
+
+  final Machine machine;
+  final List<SlotFile> slots = new ArrayList<>();
+  final List<Worker> workers = new ArrayList<>();
+  @Nullable TableFile table;
+
+  /** How long to hold back a message for the agent, while later ones overtake it. */
+  ToLongFunction<ToAgent> holdBackNanos = _ -> 0;
+
+  private final World world;
+  private AgentRun agent;
+
+  Host(String name, World world) {
+    this.world = world;
+    machine = new Machine(name, world.time);
+    agent = new AgentRun(this, world);
+  }
+
+  /** The latest run, which may have been killed. */
+  AgentRun agent() {
+    return agent;
+  }
+
+  /** The workers that are alive. */
+  List<Worker> living() {
+    return workers.stream().filter(worker -> worker.program.alive()).toList();
+  }
+
+  Worker addWorker() {
+    Worker worker = new Worker(machine.name + "w" + workers.size(), this, world);
+    workers.add(worker);
+    return worker;
+  }
+
+  void restartAgentAfter(long nanos) {
+    AgentRun old = agent;
+    old.kill();
+    world.time.after(nanos, () -> agent = agent.equals(old) ? new AgentRun(this, world) : agent);
+  }
+
+  /** Everything on it dies, and its table is of no use afterwards. */
+  void reboot(long downNanos) {
+    living().forEach(worker -> worker.replaceAfter(downNanos));
+    restartAgentAfter(downNanos);
+    table = null;
+  }
+
+  /** Its processes stop, and its boot clock runs on. */
+  void suspend(long nanos) {
+    agent.program.pause(nanos);
+    living().forEach(worker -> worker.program.pause(nanos));
+  }
+
+  private static MemorySegment zeroed(long bytes) {
+    return MemorySegment.ofArray(new long[(int) Math.ceilDiv(bytes, Long.BYTES)]);
+  }
+
+  @Override
+  public String toString() {
+    return machine.name;
+  }
+}

@@ -1,0 +1,206 @@
+package io.fenceline.sim;
+
+import static io.fenceline.sim.Timeline.SECONDS;
+import static io.fenceline.sim.Timeline.format;
+import static io.fenceline.sim.Violation.Kind.EFFECT_AFTER_SEAL;
+import static io.fenceline.sim.Violation.Kind.FALSE_RECEIPT;
+import static io.fenceline.sim.Violation.Kind.HEALTHY_WORKER_KILLED;
+import static io.fenceline.sim.Violation.Kind.LATE_EFFECT;
+import static io.fenceline.sim.Violation.Kind.LOST_EPOCH;
+import static io.fenceline.sim.Violation.Kind.NO_PROGRESS;
+import static io.fenceline.sim.Violation.Kind.WRONG_REFUSAL;
+import static io.fenceline.sim.Violation.unless;
+
+import io.fenceline.guard.Refused;
+import io.fenceline.protocol.pb.Cause;
+import io.fenceline.sim.Client.Job;
+import io.fenceline.sim.Receipts.Member;
+import io.fenceline.sim.Receipts.Receipt;
+import io.fenceline.sim.Truth.Revoke;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Holds what really happened against the promises. It uses none of the product's logic. */
+final class Judge {
+  private static final long PROMISE_NANOS = 5 * SECONDS;
+
+  /** Set when no fault is bad enough to excuse refusing a valid job of a worker that is awake. */
+  boolean workMustFlow;
+
+  /** Set when the log stays well, so that every receipt is owed within five seconds. */
+  boolean receiptsMustBePrompt;
+
+  final Tally tally = new Tally();
+  private final World world;
+  private final List<Effect> effects = new ArrayList<>();
+  private final Map<String, Attachment> attachments = new HashMap<>();
+
+  Judge(World world) {
+    this.world = world;
+  }
+
+  void attached(Attachment attachment) {
+    attachments.put(attachment.name, attachment);
+  }
+
+  void began(Effect effect) {
+    world.time.trace(() -> "begins " + effect);
+    effects.add(effect);
+  }
+
+  void refused(Worker worker, List<Job> jobs, Refused refused) {
+    world.time.trace(() -> worker.program + " refuses " + jobs + ": " + refused.getMessage());
+    if (refused.reason() == Refused.Reason.REVOKED) {
+      tally.add("refused as revoked");
+      unless(
+          jobs.stream().anyMatch(job -> job.ticket().equals(refused.ticket()) && stale(job)),
+          WRONG_REFUSAL,
+          () -> worker.program + " called " + jobs + " revoked");
+    } else {
+      tally.add("refused as lease expired");
+      unless(
+          !(workMustFlow && worker.hasWorked && untroubled(worker) && !worker.leaving()),
+          NO_PROGRESS,
+          () -> worker.program + " refused a job for no good reason: " + refused.getMessage());
+    }
+  }
+
+  void killedAtDeadline(Worker worker, List<Effect> open) {
+    tally.add("killed at a deadline");
+    unless(
+        !untroubled(worker) || open.stream().anyMatch(e -> e.kind == Effect.Kind.STUBBORN),
+        HEALTHY_WORKER_KILLED,
+        () -> worker.program + " was killed with " + open + " open");
+  }
+
+  /** Judges everything so far. */
+  void safety() {
+    effects.forEach(this::judge);
+    for (Revoke revoke : world.truth.revokes) {
+      Receipt receipt = receiptOf(revoke);
+      if (receipt != null) {
+        judge(revoke, receipt);
+      }
+    }
+  }
+
+  /** Once every fault has been over for a while, nothing may be left waiting. */
+  void liveness() {
+    unless(world.client.unanswered == 0, NO_PROGRESS, () -> "a request is still unanswered");
+    for (Revoke revoke : world.truth.revokes) {
+      Receipt receipt = receiptOf(revoke);
+      unless(receipt != null && receipt.complete(), NO_PROGRESS, () -> revoke + " is still open");
+    }
+    for (Host host : world.hosts) {
+      for (Worker worker : host.living()) {
+        unless(
+            worker.leased(),
+            NO_PROGRESS,
+            () -> worker.program + " has no lease. Its agent says: " + host.agent().complaint());
+      }
+    }
+  }
+
+  private void judge(Effect effect) {
+    tally.add("effects");
+    long landed = effect.landedNanos(world.time.now());
+    for (Job job : effect.jobs) {
+      for (Revoke revoke : world.truth.after(job.grant(), job.epoch())) {
+        if (landed > Math.max(revoke.acceptedNanos(), effect.beganNanos)) {
+          tally.add("effects that met a revoke");
+          judgeStale(effect, landed, revoke);
+        }
+      }
+    }
+  }
+
+  private void judgeStale(Effect effect, long landed, Revoke revoke) {
+    String what = "%s, could land at %s; %s".formatted(effect, format(landed), revoke);
+    long bound = Math.min(PROMISE_NANOS, world.terms.boundMillis() * Timeline.MILLIS);
+    unless(landed <= revoke.acceptedNanos() + bound, LATE_EFFECT, () -> what);
+    Receipt receipt = receiptOf(revoke);
+    if (receipt != null) {
+      unless(landed <= receipt.acceptedNanos + bound, LATE_EFFECT, () -> what + " by its receipt");
+      unless(
+          landed <= receipt.sealedNanos,
+          EFFECT_AFTER_SEAL,
+          () -> what + ", was sealed at " + format(receipt.sealedNanos));
+      unless(
+          receipt.members.stream().anyMatch(member -> member.name().equals(effect.by.name)),
+          FALSE_RECEIPT,
+          () -> what + ", does not list it");
+    }
+  }
+
+  private void judge(Revoke revoke, Receipt receipt) {
+    tally.add("revokes");
+    unless(receipt.item.getTarget().equals(revoke.target()), LOST_EPOCH, () -> revoke + " moved");
+    if (!revoke.target().getScope().isEmpty()) {
+      long earlier =
+          world.truth.after(revoke.target(), 0).stream()
+              .filter(other -> other.position() <= revoke.position())
+              .count();
+      unless(
+          receipt.item.getEpoch() == earlier, LOST_EPOCH, () -> revoke + " gave " + receipt.item);
+    }
+    long doneNanos = Math.min(receipt.sealedNanos, world.time.now());
+    unless(
+        !receiptsMustBePrompt || doneNanos - revoke.acceptedNanos() <= PROMISE_NANOS,
+        NO_PROGRESS,
+        () -> revoke + ", was open until " + format(doneNanos));
+    if (receipt.complete()) {
+      receipt.members.forEach(member -> judge(revoke, receipt, member));
+    }
+  }
+
+  private void judge(Revoke revoke, Receipt receipt, Member member) {
+    Attachment it = Objects.requireNonNull(attachments.get(member.name()));
+    Cause cause = receipt.cause(member);
+    long at = receipt.sealedNanos;
+    boolean truthful =
+        switch (cause) {
+          case CAUSE_UNSPECIFIED -> it.seen.reachedBy(revoke.position(), at);
+          case CAUSE_BARRED -> it.file.position.reachedBy(revoke.position(), at);
+          case CAUSE_EXITED -> it.worker.program.diedNanos() <= at;
+          case CAUSE_RELEASED -> it.retiredNanos <= at;
+          case CAUSE_LEASE_EXPIRED -> !actedWithout(it, revoke, at);
+          case UNRECOGNIZED -> false;
+        };
+    String shown = cause == Cause.CAUSE_UNSPECIFIED ? "acknowledged" : cause.name();
+    tally.add("shown as " + shown);
+    unless(
+        truthful,
+        FALSE_RECEIPT,
+        () -> "%s, sealed at %s, shows %s as %s".formatted(revoke, format(at), it.name, shown));
+  }
+
+  /**
+   * Whether the guard, after that moment, let anything through on a table that lacked the revoke.
+   */
+  private boolean actedWithout(Attachment attachment, Revoke revoke, long afterNanos) {
+    return effects.stream()
+        .anyMatch(effect ->
+            effect.by.equals(attachment)
+                && effect.beganNanos > afterNanos
+                && effect.position >= 0
+                && effect.position < revoke.position());
+  }
+
+  private @Nullable Receipt receiptOf(Revoke revoke) {
+    return revoke.position() <= world.receipts.count()
+        ? world.receipts.get(revoke.position())
+        : null;
+  }
+
+  private boolean stale(Job job) {
+    return world.truth.epoch(job.grant()) > job.epoch();
+  }
+
+  private boolean untroubled(Worker worker) {
+    return worker.program.awakeSince(world.time.now() - PROMISE_NANOS);
+  }
+}

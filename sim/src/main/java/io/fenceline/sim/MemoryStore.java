@@ -1,0 +1,41 @@
+package io.fenceline.sim;
+
+import io.fenceline.log.ledger.Store;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The ledger's rows, in a map that is cheap to copy. */
+final class MemoryStore implements Store {
+  private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+
+  MemoryStore copy() {
+    MemoryStore copy = new MemoryStore();
+    copy.rows.putAll(rows);
+    return copy;
+  }
+
+  @Override
+  public List<byte @Nullable []> get(List<byte[]> keys) {
+    return keys.stream().map(rows::get).toList();
+  }
+
+  @Override
+  public void scan(byte family, Consumer<byte[]> visitor) {
+    rows.subMap(new byte[] {family}, new byte[] {(byte) (family + 1)}).values().forEach(visitor);
+  }
+
+  @Override
+  public void write(List<Change> changes) {
+    for (Change change : changes) {
+      switch (change) {
+        case Put(byte[] key, byte[] value) -> rows.put(key, value);
+        case Delete(byte[] key) -> rows.remove(key);
+        case DeleteRange(byte[] from, byte[] to) -> rows.subMap(from, to).clear();
+      }
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package io.fenceline.sim;
+
+import io.fenceline.log.ledger.Cells;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/** A log node's machine and disk. */
+final class Node {
+  /**
+   * What a node saves. As in production, the rows may hold entries after the index from which the
+   * log is replayed, and the cells may hold later ones still.
+   */
+  record Snapshot(int index, MemoryStore rows, Cells cells) {}
+
+  final Machine machine;
+  Snapshot snapshot = empty();
+  private final World world;
+  private NodeRun run;
+
+  Node(String name, World world) {
+    this.world = world;
+    machine = new Machine(name, world.time);
+    run = new NodeRun(this, world);
+  }
+
+  /** The latest run, which may have been killed. */
+  NodeRun run() {
+    return run;
+  }
+
+  /** Kills it, and starts it again from its snapshot after a while. */
+  void restartAfter(long nanos) {
+    NodeRun old = run;
+    old.kill();
+    world.time.after(nanos, () -> run = run.equals(old) ? new NodeRun(this, world) : run);
+  }
+
+  void loseSnapshot() {
+    snapshot = empty();
+  }
+
+  static Cells copy(Cells cells) {
+    try {
+      ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+      cells.writeTo(bytes);
+      return Cells.readFrom(new ByteArrayInputStream(bytes.toByteArray()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Snapshot empty() {
+    return new Snapshot(0, new MemoryStore(), new Cells());
+  }
+
+  @Override
+  public String toString() {
+    return machine.name;
+  }
+}

@@ -1,0 +1,248 @@
+package io.fenceline.sim;
+
+import static io.fenceline.sim.Timeline.MILLIS;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.fenceline.log.core.Core;
+import io.fenceline.log.ledger.Ledger;
+import io.fenceline.protocol.pb.Moment;
+import io.fenceline.protocol.pb.PeerMessage;
+import io.fenceline.raft.Replica;
+import io.fenceline.raft.ReplicatedLog;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a log node: the product's core, and its view of the fake replicated log. */
+final class NodeRun implements ReplicatedLog {
+  private static final long TICK_NANOS = 20 * MILLIS;
+  private static final long FOLLOW_UP_NANOS = 2 * MILLIS;
+  private static final long SILENCE_NANOS = 500 * MILLIS;
+
+  final Node node;
+  final Program program;
+  final List<Connection> connections = new ArrayList<>();
+
+  /** Until then its disk hangs: it replicates and learns nothing, while its core runs on. */
+  long stalledUntilNanos;
+
+  private final World world;
+  private final Timeline time;
+  private final List<Object> proposals = new ArrayList<>();
+  private MemoryStore rows;
+  private Ledger ledger;
+  private Core core;
+  private int applied;
+  private @Nullable Node knownLeader;
+  private long knownTerm;
+  private long ledTerm;
+  private long heardNanos;
+  private boolean followUpDue;
+
+  NodeRun(Node node, World world) {
+    this.node = node;
+    this.world = world;
+    time = world.time;
+    program = new Program(node.machine.name, node.machine, time);
+    load(node.snapshot);
+    program.after(time.random.nextLong(TICK_NANOS), this::tick);
+  }
+
+  /** Gives the core an input on its thread, and steps it then and once more shortly after. */
+  void input(Consumer<Core> input) {
+    program.run(() -> {
+      input.accept(core);
+      core.step();
+      if (!followUpDue) {
+        followUpDue = true;
+        program.after(FOLLOW_UP_NANOS, this::followUp);
+      }
+    });
+  }
+
+  boolean replicating() {
+    return program.awake() && time.now() >= stalledUntilNanos;
+  }
+
+  void kill() {
+    program.kill();
+    List.copyOf(connections).forEach(Connection::close);
+  }
+
+  /** The leader of a term says that the log has this many committed entries. */
+  void hear(Node leader, long term, int length) {
+    if (term < knownTerm || !replicating()) {
+      return;
+    }
+    heardNanos = time.now();
+    boolean news = term > knownTerm || knownLeader == null;
+    knownLeader = leader;
+    knownTerm = term;
+    if (news || length > applied) {
+      input(_ -> follow(leader, term, length));
+    }
+  }
+
+  void noticeSilence() {
+    if (knownLeader != null && replicating() && time.now() - heardNanos > SILENCE_NANOS) {
+      knownLeader = null;
+      world.consensus.steppedDown(this, knownTerm);
+      input(_ -> stepDown());
+    }
+  }
+
+  /** Takes a snapshot whose parts are copied at different moments. */
+  void save() {
+    int index = applied;
+    Ledger saved = ledger;
+    MemoryStore live = rows;
+    long gapNanos = time.span(1, 200 * MILLIS);
+    program.after(
+        gapNanos,
+        () -> {
+          MemoryStore copy = live.copy();
+          program.after(
+              gapNanos,
+              () -> node.snapshot = new Node.Snapshot(index, copy, Node.copy(saved.cells())));
+        });
+  }
+
+  private void follow(Node leader, long term, int length) {
+    if (ledTerm != term) {
+      stepDown();
+    }
+    if (leader.snapshot.index() > applied && !leader.equals(node)) {
+      time.trace(() -> node + " installs a snapshot at " + leader.snapshot.index());
+      core.retire("this node is loading a snapshot");
+      node.snapshot = leader.snapshot;
+      load(node.snapshot);
+    }
+    while (applied < length) {
+      apply(world.consensus.committed.get(applied++));
+      if (time.chance(0.3)) {
+        core.step();
+      }
+    }
+    if (leader.equals(node) && ledTerm != term) {
+      ledTerm = term;
+      core.leading(term);
+    }
+  }
+
+  private void apply(Consensus.Entry entry) {
+    Object proposal = proposals.remove(entry.proposal()) ? entry.proposal() : null;
+    try {
+      core.apply(List.of(new Replica.Entry(applied, ByteBuffer.wrap(entry.data()), proposal)));
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private void stepDown() {
+    if (ledTerm != 0) {
+      ledTerm = 0;
+      core.following();
+      List<Object> lost = List.copyOf(proposals);
+      proposals.clear();
+      lost.forEach(core::abandoned);
+    }
+  }
+
+  private void load(Node.Snapshot snapshot) {
+    applied = snapshot.index();
+    rows = snapshot.rows().copy();
+    ledger = new Ledger(rows, Node.copy(snapshot.cells()), world.receipts::add, world.retention);
+    var meters = new CompositeMeterRegistry();
+    var random = time.random.split();
+    core =
+        new Core(
+            new Core.Setting(
+                node.toString(), this, program, random, world.terms, meters, program::run),
+            ledger);
+  }
+
+  private void tick() {
+    program.after(TICK_NANOS, this::tick);
+    core.step();
+  }
+
+  private void followUp() {
+    followUpDue = false;
+    core.step();
+  }
+
+  @Override
+  public void propose(long term, byte[] entry, Object proposal) {
+    program.mayBeHeldUp();
+    proposals.add(proposal);
+    world.consensus.propose(this, term, new Consensus.Entry(entry, time.now(), proposal));
+  }
+
+  @Override
+  public void send(String to, byte[] message) {
+    Node other = world.node(to);
+    PeerMessage parsed;
+    try {
+      parsed = PeerMessage.parseFrom(message);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException(e);
+    }
+    world.network.post(
+        node.machine,
+        other.machine,
+        () -> other.run().input(c -> c.received(node.toString(), parsed)));
+  }
+
+  @Override
+  public Optional<String> leader() {
+    return Optional.ofNullable(knownLeader).map(Node::toString);
+  }
+
+  @Override
+  public long term() {
+    return knownTerm;
+  }
+
+  /** The narrowest true interval, which leaves a receipt's times no room to be wrong. */
+  @Override
+  public Moment now() {
+    program.mayBeHeldUp();
+    return Moment.newBuilder()
+        .setEarliestMicros(Math.floorDiv(time.now(), Timeline.MICROS))
+        .setLatestMicros(Math.ceilDiv(time.now(), Timeline.MICROS))
+        .build();
+  }
+
+  @Override
+  public List<NodeView> nodes() {
+    return world.consensus.nodes.stream()
+        .map(each -> new NodeView(each.toString(), each.toString(), true, null))
+        .toList();
+  }
+
+  @Override
+  public CompletableFuture<Void> compact() {
+    save();
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public CompletableFuture<Void> addNode(String name, String address) {
+    return removeNode(name);
+  }
+
+  @Override
+  public CompletableFuture<Void> removeNode(String name) {
+    return CompletableFuture.failedFuture(new IllegalStateException("the group's size is fixed"));
+  }
+
+  @Override
+  public void close() {
+    kill();
+  }
+}

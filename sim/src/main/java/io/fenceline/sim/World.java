@@ -1,0 +1,85 @@
+package io.fenceline.sim;
+
+import io.fenceline.base.LeaseTerms;
+import io.fenceline.log.ledger.Ledger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A cluster, its fleet, and those who watch them. */
+final class World {
+  /**
+   * What a world is made of.
+   *
+   * @param recentRevokes how far back the feed reaches; a small number forces whole tables
+   * @param hangUpNanos how long an agent keeps a silent connection, and so what late messages reach
+   *     it
+   */
+  record Shape(
+      int nodes,
+      int hosts,
+      int workersEach,
+      LeaseTerms terms,
+      int recentRevokes,
+      long hangUpNanos) {}
+
+  final Timeline time;
+  final LeaseTerms terms;
+  final Ledger.Retention retention;
+  final long hangUpNanos;
+  final Network network;
+  final Truth truth;
+  final Consensus consensus;
+  final Client client;
+  final Judge judge;
+  final List<Host> hosts = new ArrayList<>();
+
+  /** Replaced only when the log is made to go back. */
+  Receipts receipts = new Receipts();
+
+  /** Until a fault sets this, an agent that finds damage has caused it. */
+  boolean filesDamaged;
+
+  World(Timeline time, Shape shape) {
+    this.time = time;
+    terms = shape.terms;
+    retention = new Ledger.Retention(shape.recentRevokes, 1_000_000);
+    hangUpNanos = shape.hangUpNanos;
+    network = new Network(time);
+    truth = new Truth(time);
+    consensus = new Consensus(time, network, truth::committed);
+    client = new Client(this);
+    judge = new Judge(this);
+    for (int i = 1; i <= shape.nodes; i++) {
+      consensus.nodes.add(new Node("n" + i, this));
+    }
+    for (int i = 0; i < shape.hosts; i++) {
+      addHost(shape.workersEach);
+    }
+  }
+
+  Host addHost(int workers) {
+    Host host = new Host("h" + (hosts.size() + 1), this);
+    hosts.add(host);
+    for (int i = 0; i < workers; i++) {
+      host.addWorker();
+    }
+    return host;
+  }
+
+  Node node(String name) {
+    return consensus.nodes.get(Integer.parseInt(name.substring(1)) - 1);
+  }
+
+  List<Machine> logMachines() {
+    return consensus.nodes.stream().map(node -> node.machine).toList();
+  }
+
+  List<Machine> machines() {
+    return Stream.concat(logMachines().stream(), hosts.stream().map(host -> host.machine)).toList();
+  }
+
+  List<Worker> workers() {
+    return hosts.stream().flatMap(host -> host.living().stream()).toList();
+  }
+}

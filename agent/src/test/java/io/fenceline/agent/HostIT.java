@@ -40,6 +40,9 @@ class HostIT extends OnLiveHost {
         .hasMessageStartingWith("revoked");
     guard.read(() -> "row", _ -> List.of(log.ticket(5)), effects::add);
     assertThat(effects).containsExactly("before", "row");
+    assertThat(List.of(old, new Ticket(1, 5, 1, 0)))
+        .map(guard::isForeign)
+        .containsExactly(false, true);
     assertThat(guard.findRevoked(List.of(log.ticket(4), old, log.ticket(5))).stream())
         .containsExactly(1);
   }

@@ -21,7 +21,7 @@ import java.util.concurrent.locks.LockSupport;
 public final class RoundsBench {
   private static final int GRANTS = 1_000_000;
   private static final int REVOKES_PER_SECOND = 667;
-  private static final int SECONDS = 15;
+  private static final int SECONDS = 10;
 
   private final LiveHost host;
   private final List<Worker> workers = new ArrayList<>();

@@ -124,6 +124,12 @@ public interface Guard extends AutoCloseable {
     return !findRevoked(List.of(ticket)).isEmpty();
   }
 
+  /**
+   * Whether the ticket is known to be from another cluster than the one this host serves, as every
+   * ticket from before a restore is. No effect under it can start here. False permits nothing.
+   */
+  boolean isForeign(Ticket ticket);
+
   /** Waits until the lease has room for an effect with {@link EffectOptions#DEFAULT}. */
   default boolean awaitLease(Duration timeout) throws InterruptedException {
     return awaitLease(EffectOptions.DEFAULT, timeout);

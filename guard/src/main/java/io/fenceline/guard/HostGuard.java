@@ -91,6 +91,11 @@ final class HostGuard implements Guard {
   }
 
   @Override
+  public boolean isForeign(Ticket ticket) {
+    return fromTable(table -> table.hasCluster() && table.cluster() != ticket.cluster(), false);
+  }
+
+  @Override
   public long position() {
     return Math.max(0, fromTable(Table::position, 0L));
   }

@@ -32,6 +32,11 @@ final class NoGuard implements Guard, Permit {
   }
 
   @Override
+  public boolean isForeign(Ticket ticket) {
+    return false;
+  }
+
+  @Override
   public long position() {
     return 0;
   }

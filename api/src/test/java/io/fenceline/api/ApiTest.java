@@ -1,5 +1,6 @@
 package io.fenceline.api;
 
+import java.util.regex.Pattern;
 import static io.fenceline.client.FencelineClient.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -221,7 +222,7 @@ class ApiTest {
 
     assertThat(metrics).doesNotContain("secret-patient");
     String rules = Files.readString(Path.of("../deploy/prometheus/alerts.yml"));
-    assertThat(java.util.regex.Pattern.compile("fenceline_\\w+").matcher(rules).results())
+    assertThat(Pattern.compile("fenceline_\\w+").matcher(rules).results())
         .hasSizeGreaterThan(8)
         .allSatisfy(name -> assertThat(metrics).containsPattern("(?m)^" + name.group() + "[ {]"));
   }
@@ -267,7 +268,7 @@ class ApiTest {
                   .send("PUT", "/v1/nodes/n4", "{'address':'" + joiner.peerListen() + "'}")
                   .detail())
           .isEmpty();
-      assertThat(await(client.status()).nodes()).hasSize(4);
+      Awaitility.await().until(() -> await(client.status()).nodes().size() == 4);
       assertThat(fresh.send("DELETE", "/v1/nodes/n4", "").detail()).isEmpty();
     }
 

@@ -1,5 +1,6 @@
 package io.fenceline.api;
 
+import java.util.Locale;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -38,7 +39,7 @@ final class Contract {
         .get("paths")
         .forEachEntry((path, methods) ->
             methods.forEachEntry((method, spec) ->
-                all.add(new Operation(method.toUpperCase(java.util.Locale.ROOT), path, spec))));
+                all.add(new Operation(method.toUpperCase(Locale.ROOT), path, spec))));
     return all;
   }
 

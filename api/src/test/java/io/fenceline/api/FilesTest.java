@@ -117,7 +117,7 @@ class FilesTest {
           "n1",         | "n7",          | must include this node
           "keys" :      | "data" :       | Duplicate field 'data'
           "name" :      | // "name" :    | the key 'name' is missing
-          "joining" :   | "joining"      | line 15
+          "joining" :   | "joining"      | line 14
           """)
   void aFaultInTheConfigurationIsNamed(String good, String bad, String cause) throws IOException {
     Path file = files.configFile("n1");

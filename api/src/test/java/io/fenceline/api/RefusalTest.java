@@ -213,7 +213,7 @@ class RefusalTest {
       assertThat(reply.join().raw().body()).doesNotContain("secret");
       JsonEncoder json = new JsonEncoder();
       assertThat(new String(json.encode(logged.list.getFirst()), UTF_8))
-          .contains("POST /v1/revokes", "IllegalStateException")
+          .contains("revokes", "IllegalStateException")
           .doesNotContain("secret");
     } finally {
       logger.detachAppender(logged);

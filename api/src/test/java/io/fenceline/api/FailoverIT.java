@@ -1,0 +1,69 @@
+package io.fenceline.api;
+
+import static io.fenceline.client.FencelineClient.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Revocation;
+import io.fenceline.client.Targets;
+import io.fenceline.receipt.Receipt;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The client against three real processes, of which the leader dies or freezes in a storm. */
+@Timeout(120)
+class FailoverIT {
+  /**
+   * The client's hang-up and the node's own time limit both come at 2 s, so a shorter stall shows
+   * that the probes moved the calls. The drill holds a quiet machine to the 1 s target.
+   */
+  private static final double MOST_STALL_MILLIS = 2_000;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"KILL", "STOP"})
+  void everyRevokeActsExactlyOnceAndSoon(String signal, @TempDir Path directory) throws Exception {
+    try (Cluster cluster = new Cluster(directory, 3);
+        var later = Executors.newSingleThreadScheduledExecutor()) {
+      Map<String, NodeProcess> nodes = new HashMap<>();
+      for (String name : List.of("n1", "n2", "n3")) {
+        nodes.put(name, cluster.closing(NodeProcess.start(cluster.files.configFile(name))));
+      }
+      FencelineClient client = cluster.client(cluster.files.profile().withPatience(Cluster.START));
+      Load.run(200, Duration.ofSeconds(2), _ -> client.revoke(Targets.app("warm-up")).complete());
+      Awaitility.await()
+          .until(() -> await(client.status()).nodes().stream().allMatch(node -> node.trouble() == null));
+      long before = await(client.status()).position();
+      String leader = await(client.status()).leader();
+
+      var fault = later.schedule(() -> nodes.get(leader).signal(signal), 1, TimeUnit.SECONDS);
+      List<Revocation<Receipt>> revocations = new ArrayList<>();
+      Load load = Load.run(500, Duration.ofSeconds(3), i -> revoke(client, i, revocations));
+
+      fault.get();
+      System.out.println("leader got SIG" + signal + "; request to accepted: " + load);
+      for (int i = 0; i < revocations.size(); i++) {
+        assertThat(revocations.get(i).await().target()).isEqualTo(Targets.patient("p" + i));
+      }
+      assertThat(await(client.status()).position() - before).isEqualTo(revocations.size());
+      assertThat(await(client.status()).leader()).isNotEqualTo(leader);
+      assertThat(load.millisAt(1)).isLessThan(MOST_STALL_MILLIS);
+    }
+  }
+
+  private static CompletableFuture<?> revoke(FencelineClient client, int i, List<Revocation<Receipt>> all) {
+    all.add(client.revoke(Targets.patient("p" + i)));
+    return all.getLast().accepted();
+  }
+}

@@ -57,7 +57,10 @@ class ApiBenchmark {
     Http jdk = Http.to(cluster.files, await(client.status()).leader(), HttpClient.Version.HTTP_2);
     IntFunction<CompletableFuture<?>> ours = _ -> client.publicKey();
     IntFunction<CompletableFuture<?>> theirs =
-        _ -> jdk.client().sendAsync(jdk.request("/v1/public-key").build(), HttpResponse.BodyHandlers.ofString());
+        _ ->
+            jdk.client()
+                .sendAsync(
+                    jdk.request("/v1/public-key").build(), HttpResponse.BodyHandlers.ofString());
     theirs.apply(0).join();
     Load.run(4_000, Duration.ofSeconds(4), ours);
     Load.run(4_000, Duration.ofSeconds(4), theirs);
@@ -69,7 +72,8 @@ class ApiBenchmark {
 
   @Test
   void singleRevokes() throws Exception {
-    IntFunction<CompletableFuture<?>> revoke = i -> client.revoke(Targets.grant("q" + i, "app", "labs")).complete();
+    IntFunction<CompletableFuture<?>> revoke =
+        i -> client.revoke(Targets.grant("q" + i, "app", "labs")).complete();
     Load.run(3_000, RUN, revoke);
     System.out.println("request to complete: " + Load.run(STORM_PER_SECOND, RUN, revoke));
     AtomicBoolean loading = new AtomicBoolean(true);
@@ -85,7 +89,10 @@ class ApiBenchmark {
     System.out.printf("bulk grants: %.0f a second%n", pump(forOneRun(), _ -> grantNew()));
     int loaded = BATCHES.get() - first;
     IntFunction<CompletableFuture<?>> revoke =
-        i -> client.revokeBatch(grants(first + i % loaded).stream().map(Grant::target).toList()).complete();
+        i ->
+            client
+                .revokeBatch(grants(first + i % loaded).stream().map(Grant::target).toList())
+                .complete();
     System.out.printf("batch revokes, complete: %.0f a second%n", pump(forOneRun(), revoke));
   }
 
@@ -101,13 +108,12 @@ class ApiBenchmark {
     long startNanos = System.nanoTime();
     try (var senders = Executors.newCachedThreadPool()) {
       for (int i = 0; i < 6; i++) {
-        senders.execute(
-            () -> {
-              while (goOn.getAsBoolean()) {
-                batch.apply(next.getAndIncrement()).join();
-                done.addAndGet(BATCH);
-              }
-            });
+        senders.execute(() -> {
+          while (goOn.getAsBoolean()) {
+            batch.apply(next.getAndIncrement()).join();
+            done.addAndGet(BATCH);
+          }
+        });
       }
     }
     return done.get() * 1e9 / (System.nanoTime() - startNanos);

@@ -1,6 +1,5 @@
 package io.fenceline.api;
 
-import java.util.regex.Pattern;
 import static io.fenceline.client.FencelineClient.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,7 +17,6 @@ import io.fenceline.client.Revocation;
 import io.fenceline.client.Search;
 import io.fenceline.client.Summary;
 import io.fenceline.client.Targets;
-import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.receipt.Checkpoint;
@@ -34,6 +32,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterAll;
@@ -88,7 +87,7 @@ class ApiTest {
   void acceptanceComesWhileAnOpenEffectKeepsTheReceiptPending() throws Exception {
     Ticket ticket = Ticket.parse(await(client.grant(Grant.of("bob", "app", "labs"))));
     Revocation<Receipt> revocation;
-    try (Permit _ = guard.begin(ticket, EffectOptions.receiverEnforced(Duration.ofSeconds(2)))) {
+    try (Permit _ = Cluster.beginStubbornEffect(guard, ticket)) {
       revocation = client.revoke(Targets.patient("bob"));
       long id = await(revocation.accepted()).first();
       Awaitility.await()

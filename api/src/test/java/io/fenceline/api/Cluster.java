@@ -6,11 +6,15 @@ import com.google.common.io.Closer;
 import io.fenceline.agent.Agent;
 import io.fenceline.agent.AgentOptions;
 import io.fenceline.base.LeaseTerms;
+import io.fenceline.base.Ticket;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Profile;
+import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Enforcement;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.Refused;
 import io.fenceline.protocol.Addresses;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -113,6 +117,15 @@ final class Cluster implements AutoCloseable {
       }
     }
     return guards;
+  }
+
+  /** An effect that ignores its abort, and so holds a receipt open. */
+  static Permit beginStubbornEffect(Guard guard, Ticket ticket)
+      throws Refused, InterruptedException {
+    EffectOptions options =
+        EffectOptions.receiverEnforced(Duration.ofMillis(2_500)).withAbort(() -> {});
+    guard.awaitLease(options, START);
+    return guard.begin(ticket, options);
   }
 
   <T extends AutoCloseable> T closing(T part) {

@@ -9,7 +9,6 @@ import io.fenceline.base.Ticket;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.Targets;
-import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import java.io.File;
@@ -41,7 +40,8 @@ import org.openqa.selenium.chrome.ChromeOptions;
 class ConsoleIT {
   private static final int HOSTS = Integer.getInteger("console.hosts", 3);
   private static final int GUARDS = Integer.getInteger("console.guards", 40);
-  private static final List<String> KINDS = List.of("importer", "cache", "view-builder", "exporter");
+  private static final List<String> KINDS =
+      List.of("importer", "cache", "view-builder", "exporter");
   private static final List<String> OWNERS = List.of("ingest", "serving", "analytics", "exports");
   private static final String MARKUP = "<img src=x onerror=\"document.title='run'\">";
 
@@ -56,9 +56,15 @@ class ConsoleIT {
     cluster = Cluster.start(directory, 3);
     for (int host = 0; host < HOSTS; host++) {
       String kind = KINDS.get(host % KINDS.size());
-      List<String> names = IntStream.range(host * GUARDS, (host + 1) * GUARDS).mapToObj(i -> kind + "-" + i).toList();
+      List<String> names =
+          IntStream.range(host * GUARDS, (host + 1) * GUARDS)
+              .mapToObj(i -> kind + "-" + i)
+              .toList();
       AGENTS.add(cluster.startAgent("host-" + host));
-      worker = cluster.openGuards("host-" + host, kind, OWNERS.get(host % OWNERS.size()), names).getLast();
+      worker =
+          cluster
+              .openGuards("host-" + host, kind, OWNERS.get(host % OWNERS.size()), names)
+              .getLast();
     }
     client = cluster.client(cluster.files.profile());
     browser = chromium();
@@ -75,20 +81,24 @@ class ConsoleIT {
     signIn(cluster.profile("auditor", Role.AUDIT).token());
     shows("#health", "Healthy");
     shows("#fleet", "%,d".formatted(HOSTS * GUARDS));
-    Ticket ticket = Ticket.parse(await(client.grant(Grant.of("patient-1207", "sleep-coach", "labs"))));
+    Ticket ticket =
+        Ticket.parse(await(client.grant(Grant.of("patient-1207", "sleep-coach", "labs"))));
     FencelineClient portal = cluster.client(cluster.profile("patient-portal", Role.REVOKE));
     var storm =
-        CompletableFuture.runAsync(
-            () ->
-                Load.run(
-                    50,
-                    Duration.ofSeconds(8),
-                    i -> portal.revoke(Targets.grant("patient-" + i * 7919, "fit-track", "vitals")).complete()));
-    Awaitility.await().until(() -> text("#rate").matches("[1-9].*") && text("#complete").endsWith("s"));
+        CompletableFuture.runAsync(() ->
+            Load.run(
+                50,
+                Duration.ofSeconds(8),
+                i ->
+                    portal
+                        .revoke(Targets.grant("patient-" + i * 7919, "fit-track", "vitals"))
+                        .complete()));
+    Awaitility.await()
+        .until(() -> text("#rate").matches("[1-9].*") && text("#complete").endsWith("s"));
     Awaitility.await().until(() -> await(client.status()).position() > 200);
 
     String name = KINDS.get((HOSTS - 1) % KINDS.size()) + "-" + (HOSTS * GUARDS - 1);
-    try (Permit _ = worker.begin(ticket, EffectOptions.receiverEnforced(Duration.ofMillis(2_500)))) {
+    try (Permit _ = Cluster.beginStubbornEffect(worker, ticket)) {
       long id = await(portal.revoke(Targets.patient("patient-1207")).accepted()).first();
       shows("#holders", name, "inside an effect", "" + id);
       Files.write(Path.of("target/console.png"), browser.getScreenshotAs(OutputType.BYTES));
@@ -123,7 +133,8 @@ class ConsoleIT {
     shows("#health", "Healthy");
 
     browser.findElement(By.name("patient")).sendKeys(MARKUP + "\n");
-    Awaitility.await().until(() -> text("#receipts").lines().count() == 1 && text("#receipts").contains(MARKUP));
+    Awaitility.await()
+        .until(() -> text("#receipts").lines().count() == 1 && text("#receipts").contains(MARKUP));
     browser.findElement(By.cssSelector("#receipts button")).click();
     Awaitility.await().until(() -> browser.findElement(By.id("page")).isDisplayed());
     browser.switchTo().frame("page");
@@ -156,11 +167,15 @@ class ConsoleIT {
   }
 
   private static void shows(String selector, String... texts) {
-    Awaitility.await().atMost(Duration.ofSeconds(20)).untilAsserted(() -> assertThat(text(selector)).contains(texts));
+    Awaitility.await()
+        .atMost(Duration.ofSeconds(20))
+        .untilAsserted(() -> assertThat(text(selector)).contains(texts));
   }
 
   private static String text(String selector) {
-    return (String) browser.executeScript("return document.querySelector(arguments[0])?.innerText ?? ''", selector);
+    return (String)
+        browser.executeScript(
+            "return document.querySelector(arguments[0])?.innerText ?? ''", selector);
   }
 
   private static ChromeDriver chromium() {
@@ -181,7 +196,8 @@ class ConsoleIT {
     }
     options.setAcceptInsecureCerts(true);
     return new ChromeDriver(
-        new ChromeDriverService.Builder().usingDriverExecutable(onPath("chromedriver")).build(), options);
+        new ChromeDriverService.Builder().usingDriverExecutable(onPath("chromedriver")).build(),
+        options);
   }
 
   private static File onPath(String program) {
@@ -190,6 +206,8 @@ class ConsoleIT {
         .map(directory -> new File(directory, program))
         .filter(File::canExecute)
         .findFirst()
-        .orElseThrow(() -> new IllegalStateException(program + " is not on the PATH: install chromium and chromium-driver"));
+        .orElseThrow(() ->
+            new IllegalStateException(
+                program + " is not on the PATH: install chromium and chromium-driver"));
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Revocation;
+import io.fenceline.client.Status;
 import io.fenceline.client.Targets;
 import io.fenceline.receipt.Receipt;
 import java.nio.file.Path;
@@ -43,26 +44,30 @@ class FailoverIT {
       FencelineClient client = cluster.client(cluster.files.profile().withPatience(Cluster.START));
       Load.run(200, Duration.ofSeconds(2), _ -> client.revoke(Targets.app("warm-up")).complete());
       Awaitility.await()
-          .until(() -> await(client.status()).nodes().stream().allMatch(node -> node.trouble() == null));
-      long before = await(client.status()).position();
-      String leader = await(client.status()).leader();
+          .until(() ->
+              await(client.status()).nodes().stream().allMatch(node -> node.trouble() == null));
+      Status before = await(client.status());
+      String leader = before.leader();
 
       var fault = later.schedule(() -> nodes.get(leader).signal(signal), 1, TimeUnit.SECONDS);
       List<Revocation<Receipt>> revocations = new ArrayList<>();
       Load load = Load.run(500, Duration.ofSeconds(3), i -> revoke(client, i, revocations));
 
       fault.get();
-      System.out.println("leader got SIG" + signal + "; request to accepted: " + load);
+      long elections = await(client.status()).term() - before.term();
+      System.out.printf("SIG%s, %d elections; request to accepted: %s%n", signal, elections, load);
       for (int i = 0; i < revocations.size(); i++) {
         assertThat(revocations.get(i).await().target()).isEqualTo(Targets.patient("p" + i));
       }
-      assertThat(await(client.status()).position() - before).isEqualTo(revocations.size());
+      assertThat(await(client.status()).position() - before.position())
+          .isEqualTo(revocations.size());
       assertThat(await(client.status()).leader()).isNotEqualTo(leader);
       assertThat(load.millisAt(1)).isLessThan(MOST_STALL_MILLIS);
     }
   }
 
-  private static CompletableFuture<?> revoke(FencelineClient client, int i, List<Revocation<Receipt>> all) {
+  private static CompletableFuture<?> revoke(
+      FencelineClient client, int i, List<Revocation<Receipt>> all) {
     all.add(client.revoke(Targets.patient("p" + i)));
     return all.getLast().accepted();
   }

@@ -9,7 +9,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 
-/** The latencies, in order of size, of calls that were made on a schedule whatever their answers. */
+/**
+ * The latencies, in order of size, of calls that were made on a schedule whatever their answers.
+ */
 record Load(long[] nanos) {
   static Load run(int perSecond, Duration length, IntFunction<CompletableFuture<?>> call) {
     List<CompletableFuture<Long>> calls = new ArrayList<>();

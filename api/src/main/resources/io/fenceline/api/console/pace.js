@@ -22,7 +22,7 @@ export function drawPace(status) {
     const rate = Math.max(0, (1000 * (now.position - last.position)) / (now.millis - last.millis));
     rates = [...rates, rate].slice(-POINTS);
     const top = Math.max(1, ...rates);
-    const points = rates.map((each, i) => `${POINTS - rates.length + i},${19 - (18 * each) / top}`);
+    const points = rates.map((each, i) => `${(POINTS * i) / Math.max(1, rates.length - 1)},${19 - (18 * each) / top}`);
     show("rate", count(rate));
     byId("rate-line").setAttribute("points", points.join(" "));
   }

@@ -2,7 +2,6 @@ package io.fenceline.api;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.fenceline.history.History;
 import io.fenceline.log.Service;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
@@ -26,16 +25,14 @@ final class ApiMeters {
   private final Timer accept;
   private final Timer complete;
 
-  ApiMeters(
-      PrometheusMeterRegistry registry, Service service, History history, Admission admission) {
+  ApiMeters(PrometheusMeterRegistry registry, Service service, Admission admission) {
     this.registry = registry;
     revokes = registry.counter("fenceline.api.revokes");
     accept = timer("fenceline.api.revoke.accept");
     complete = timer("fenceline.api.revoke.complete");
     Gauge.builder("fenceline.node.in.touch", () -> service.inTouch() ? 1 : 0).register(registry);
     Gauge.builder("fenceline.node.leads", () -> service.leads() ? 1 : 0).register(registry);
-    Gauge.builder("fenceline.archive.troubles", () -> history.archiveTrouble().size())
-        .register(registry);
+
     for (Traffic traffic : Traffic.values()) {
       Gauge.builder("fenceline.api.open.requests", () -> admission.open(traffic))
           .tag("kind", traffic.label())

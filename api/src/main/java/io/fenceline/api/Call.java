@@ -84,7 +84,10 @@ final class Call {
         loop.owner()
             .setTimer(
                 BODY_MILLIS,
-                _ -> whole.tryFail(TOO_SLOW.because("the body took over " + BODY_MILLIS + " ms")));
+                _ ->
+                    whole.tryFail(
+                        TOO_SLOW.retryAfter(
+                            traffic.retryMillis, "the body took over " + BODY_MILLIS + " ms")));
     request.handler(chunk -> {
       if (body.length() + chunk.length() > limit) {
         whole.tryFail(tooLarge(limit));

@@ -49,7 +49,7 @@ final class HttpApi implements AutoCloseable {
       History history,
       PrometheusMeterRegistry registry) {
     Admission admission = new Admission();
-    ApiMeters meters = new ApiMeters(registry, service, history, admission);
+    ApiMeters meters = new ApiMeters(registry, service, admission);
     Submitter log = new Submitter(service);
     Receipts receipts = new Receipts(log, history, pool("receipts", 2));
     Executor queries = pool("queries", 2);

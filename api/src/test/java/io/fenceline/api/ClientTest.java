@@ -1,5 +1,6 @@
 package io.fenceline.api;
 
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static io.fenceline.client.FencelineClient.await;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -20,7 +21,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -118,6 +123,47 @@ class ClientTest {
 
     assertThat(revocations.stream().map(revocation -> revocation.await().id()).distinct())
         .hasSize(count);
+  }
+
+  @Test
+  void thousandsOfCallsMoveOnceAndAnAnswerFromTheOldNodeStillCounts() throws Exception {
+    int count = 3_000;
+    FencelineClient client = cluster.client(profile);
+    List<Revocation<Receipt>> revocations =
+        IntStream.range(0, count).mapToObj(_ -> client.revoke(Targets.patient("p"))).toList();
+    Held oldest = first.service().held.take();
+
+    first.service().inTouch = false;
+    second.service().inTouch = true;
+    Awaitility.await().until(() -> !second.service().held.isEmpty());
+    oldest.answer().complete(accepted(1));
+
+    assertThat(await(revocations.getFirst().accepted()).first()).isOne();
+    Set<String> keys = new HashSet<>();
+    while (keys.size() < count) {
+      Held moved = second.service().held.take();
+      assertThat(keys.add(moved.request().getRevoke().getIdempotencyKey())).isTrue();
+      moved.answer().complete(accepted(keys.size()));
+    }
+    revocations.forEach(revocation -> await(revocation.accepted()));
+    assertThat(first.service().held).hasSizeLessThan(512);
+  }
+
+  @Test
+  void aBlockedCallbackDoesNotMakeAHealthyNodeLookSilent() throws Exception {
+    FencelineClient client = cluster.client(profile);
+    Revocation<Receipt> blocking = client.revoke(Targets.patient("p"));
+    Held released = first.service().held.take();
+    Revocation<Receipt> bystander = client.revoke(Targets.patient("q"));
+    Held kept = first.service().held.take();
+
+    var blocked = blocking.accepted().thenRun(() -> sleepUninterruptibly(Duration.ofMillis(2_500)));
+    released.answer().complete(accepted(1));
+    blocked.get();
+
+    assertThat(first.service().held.poll(300, MILLISECONDS)).isNull();
+    kept.answer().complete(accepted(2));
+    assertThat(await(bystander.accepted()).first()).isEqualTo(2);
   }
 
   @Test

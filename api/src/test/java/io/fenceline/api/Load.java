@@ -12,7 +12,7 @@ import java.util.function.IntFunction;
 /**
  * The latencies, in order of size, of calls that were made on a schedule whatever their answers.
  */
-record Load(long[] nanos) {
+record Load(List<Long> nanos) {
   static Load run(int perSecond, Duration length, IntFunction<CompletableFuture<?>> call) {
     List<CompletableFuture<Long>> calls = new ArrayList<>();
     long startNanos = System.nanoTime();
@@ -23,16 +23,16 @@ record Load(long[] nanos) {
       }
       calls.add(call.apply(i).thenApply(_ -> System.nanoTime() - dueNanos));
     }
-    return new Load(calls.stream().mapToLong(CompletableFuture::join).sorted().toArray());
+    return new Load(calls.stream().map(CompletableFuture::join).sorted().toList());
   }
 
   double millisAt(double share) {
-    return nanos[(int) Math.ceil(share * nanos.length) - 1] / 1e6;
+    return nanos.get((int) Math.ceil(share * nanos.size()) - 1) / 1e6;
   }
 
   @Override
   public String toString() {
     return "p50 %.2f, p99 %.2f, p99.9 %.2f, max %.1f ms (%d calls)"
-        .formatted(millisAt(0.5), millisAt(0.99), millisAt(0.999), millisAt(1), nanos.length);
+        .formatted(millisAt(0.5), millisAt(0.99), millisAt(0.999), millisAt(1), nanos.size());
   }
 }

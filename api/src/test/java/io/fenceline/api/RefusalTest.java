@@ -22,6 +22,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -135,8 +136,7 @@ class RefusalTest {
 
   @Test
   void queuingRevokesShutOutGrantsAndQueriesButNotRevokesOrStatus() throws Exception {
-    FencelineClient client = cluster.client(cluster.files.profile());
-    queueRevokes(client, 600);
+    queueRevokes(600);
 
     for (Http.Response refused :
         List.of(http.post("/v1/grants", GRANT), http.post("/v1/searches", "{}"))) {
@@ -145,7 +145,7 @@ class RefusalTest {
     }
     assertThat(http.get("/v1/status").status()).isEqualTo(200);
 
-    queueRevokes(client, Traffic.REVOKE.maxOpen);
+    queueRevokes(Traffic.REVOKE.maxOpen);
     assertThat(http.post("/v1/revokes", GRANT).json().get("retry_after_millis").asInt())
         .isPositive();
   }
@@ -221,9 +221,11 @@ class RefusalTest {
     }
   }
 
-  private void queueRevokes(FencelineClient client, int total) {
-    for (int i = node.service().held.size(); i < total; i++) {
-      client.revoke(Targets.patient("p"));
+  /** One client keeps only so many revokes out, so this takes several. */
+  private void queueRevokes(int total) throws IOException {
+    for (int left = total - node.service().held.size(); left > 0; left -= 500) {
+      FencelineClient client = cluster.client(cluster.files.profile());
+      IntStream.range(0, Math.min(left, 500)).forEach(_ -> client.revoke(Targets.patient("p")));
     }
     await().until(() -> node.service().held.size() == total);
   }

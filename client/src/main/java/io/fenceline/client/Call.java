@@ -1,12 +1,18 @@
 package io.fenceline.client;
 
+import java.util.function.Consumer;
+
 /** What the caller wants, which may take several exchanges with several nodes. */
 interface Call {
-  /** What to send now. It is asked again after a reply that left the call unfinished. */
-  Exchange next();
+  /**
+   * One try. Tries may overlap, and answer in any order.
+   *
+   * @param reader takes the successful reply, or each line of it
+   */
+  record Attempt(Exchange exchange, Consumer<byte[]> reader) {}
 
-  /** Takes a successful reply, or one line of it. */
-  void received(byte[] document);
+  /** What to send now. It is asked again after a reply that left the call unfinished. */
+  Attempt next();
 
   boolean finished();
 

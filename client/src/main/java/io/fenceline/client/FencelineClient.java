@@ -2,7 +2,6 @@ package io.fenceline.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.fenceline.client.Lane.Route;
 import io.fenceline.receipt.Checkpoint;
 import io.fenceline.receipt.ConsistencyProof;
 import io.fenceline.receipt.Receipt;
@@ -244,11 +243,11 @@ public final class FencelineClient implements AutoCloseable {
   }
 
   private static Exchange receiptWait(long id) {
-    return Exchange.get("/v1/receipts/" + id + "?" + WAIT);
+    return Exchange.waiting("/v1/receipts/" + id + "?" + WAIT);
   }
 
   private static Exchange rangeWait(long first, long last) {
-    return Exchange.get("/v1/completion?first=" + first + "&last=" + last + "&" + WAIT);
+    return Exchange.waiting("/v1/completion?first=" + first + "&last=" + last + "&" + WAIT);
   }
 
   private static Exchange fullReceiptRequest(long id) {

@@ -2,7 +2,7 @@ package io.fenceline.client;
 
 import static io.fenceline.client.Problem.Kind.OVERLOADED;
 import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
-import static java.util.stream.Collectors.joining;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.vertx.core.Context;
 import io.vertx.core.Future;
@@ -12,47 +12,55 @@ import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.parsetools.RecordParser;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Carries calls to the best node, and moves them when that changes. One event loop owns it.
  *
- * <p>A call is never sent again for being slow, which would feed an overload. It moves when its
- * node stops answering probes or loses touch, and when another node takes the lead.
+ * <p>A failover with thousands of calls open must not feed on itself. So a call is never sent again
+ * for being slow, and never twice at once to one node; an answer counts whichever attempt it
+ * belongs to; sending is paced; and the loop's own delays are not held against a node.
  */
 final class Lane {
-  private static final long TICK_MILLIS = 50;
+  private static final long TICK_MILLIS = 25;
 
-  /** Which nodes can take a call. */
-  sealed interface Route {
-    Route HEALTHY = new Healthy();
-    Route ANY = new Any();
+  /** After sending this many, the loop reads its sockets before it sends more. */
+  private static final int BURST = 64;
 
-    /** The leader if possible, else a node in touch with it. */
-    record Healthy() implements Route {}
+  private static final int BROKEN_REST_MILLIS = 10;
 
-    /** The same, or failing that any node that answers. */
-    record Any() implements Route {}
+  /**
+   * What a lane is for.
+   *
+   * @param silence how long a node may leave a probe unanswered before its calls move
+   * @param window the most requests, other than waits, that one node may have unanswered
+   * @param capacity the most calls that may be open
+   */
+  record Sizing(Duration silence, int window, int capacity) {}
 
-    /** The node with this name or API address. */
-    record Only(String node) implements Route {}
-  }
-
-  /** A call in progress. It has no link while it rests or waits for a node. */
+  /** A call in progress. */
   private static final class Open {
     final Call call;
     final Route route;
     final long deadlineNanos;
-    @Nullable Link link;
-    int attempt;
+
+    /** Every link on which an attempt is still out. */
+    final List<Link> attempts = new ArrayList<>(1);
+
+    /** The attempt that is relied on; null while the call is queued or resting. */
+    @Nullable Link current;
+
+    int overloads;
     String lastRefusal = "";
 
     Open(Call call, Route route, long deadlineNanos) {
@@ -64,33 +72,30 @@ final class Lane {
 
   private final Context loop;
   private final Duration patience;
-  private final int capacity;
-  private final List<Link> links;
+  private final Sizing sizing;
+  private final Links links;
 
   /** Callers add to it; all else happens on the loop. */
   private final Set<Open> open = ConcurrentHashMap.newKeySet();
 
-  private final Set<Open> parked = new LinkedHashSet<>();
+  private final Map<Route, Queue<Open>> queues = new HashMap<>();
   private volatile boolean closed;
   private boolean ticking;
-  private @Nullable Link best;
-  private @Nullable Link lastLeader;
+  private boolean pumpDue;
+  private long tickNanos;
 
-  /**
-   * Makes a lane that connects on {@link #warmUp} or its first call.
-   *
-   * @param silence how long a node may leave a probe unanswered before its calls move
-   * @param capacity the most calls that may be open
-   */
-  Lane(Context loop, HttpClientAgent http, Profile profile, Duration silence, int capacity) {
+  /** Makes a lane that connects on {@link #warmUp} or its first call. */
+  Lane(Context loop, HttpClientAgent http, Profile profile, Sizing sizing) {
     this.loop = loop;
     this.patience = profile.patience();
-    this.capacity = capacity;
+    this.sizing = sizing;
+    Runnable changed = () -> loop.runOnContext(_ -> review());
     this.links =
-        profile.nodes().stream()
-            .map(Address::parse)
-            .map(node -> new Link(node, http, profile.token(), silence.toNanos(), this::review))
-            .toList();
+        new Links(
+            profile.nodes().stream()
+                .map(Address::parse)
+                .map(node -> new Link(node, http, profile.token(), sizing.silence(), changed))
+                .toList());
   }
 
   void warmUp() {
@@ -98,8 +103,8 @@ final class Lane {
   }
 
   void submit(Call call, Route route) {
-    if (open.size() >= capacity) {
-      call.fail(OVERLOADED.retryAfter(100, "this client has " + capacity + " calls open already"));
+    if (open.size() >= sizing.capacity()) {
+      call.fail(OVERLOADED.retryAfter(100, "this client has " + open.size() + " calls open"));
       return;
     }
     Open entry = new Open(call, route, System.nanoTime() + patience.toNanos());
@@ -110,7 +115,8 @@ final class Lane {
     }
     loop.runOnContext(_ -> {
       startTicking();
-      dispatch(entry);
+      enqueue(entry);
+      pump();
     });
   }
 
@@ -118,123 +124,126 @@ final class Lane {
   void close() {
     closed = true;
     for (Open entry : List.copyOf(open)) {
-      open.remove(entry);
-      entry.call.fail(UNAVAILABLE.because("the client was closed before an answer came"));
+      fail(entry, UNAVAILABLE.because("the client was closed before an answer came"));
     }
   }
 
   private void startTicking() {
-    if (!ticking) {
+    if (!ticking && !closed) {
       ticking = true;
-      loop.owner().setPeriodic(TICK_MILLIS, _ -> tick());
+      tickNanos = System.nanoTime();
       tick();
     }
   }
 
   private void tick() {
+    if (closed) {
+      return;
+    }
     long nowNanos = System.nanoTime();
-    links.forEach(link -> link.tend(nowNanos, !open.isEmpty()));
+    long lateNanos = Math.max(0, nowNanos - tickNanos);
+    links.all().forEach(link -> link.tend(nowNanos, lateNanos, !open.isEmpty()));
+    links.judge(nowNanos);
     for (Open entry : open) {
       if (entry.call.finished()) {
-        finish(entry);
+        forget(entry);
       } else if (nowNanos - entry.deadlineNanos > 0) {
-        fail(entry, UNAVAILABLE.because(explainSilence(entry, nowNanos)));
+        giveUp(entry);
+      } else if (isStranded(entry)) {
+        enqueue(entry);
       }
     }
-    review();
+    pump();
+    tickNanos = nowNanos + MILLISECONDS.toNanos(TICK_MILLIS);
+    loop.owner().setTimer(TICK_MILLIS, _ -> tick());
   }
 
-  private String explainSilence(Open entry, long nowNanos) {
-    return "no answer within %d ms (%s%s); %s"
-        .formatted(
-            patience.toMillis(),
-            entry.lastRefusal,
-            links.stream().map(link -> link.describe(nowNanos)).collect(joining("; ")),
-            entry.call.ifUnanswered());
+  private boolean isStranded(Open entry) {
+    return entry.current != null
+        && !(entry.route instanceof Route.Only)
+        && links.strands(entry.current);
   }
 
-  /** Chooses the best node, and sends there whatever is stranded. */
+  private void giveUp(Open entry) {
+    String why =
+        "no answer within %d ms (%s%s); %s"
+            .formatted(
+                patience.toMillis(),
+                entry.lastRefusal,
+                links.describe(),
+                entry.call.ifUnanswered());
+    fail(entry, UNAVAILABLE.because(why));
+  }
+
   private void review() {
-    long nowNanos = System.nanoTime();
-    best = choose(nowNanos);
-    boolean newLeader = false;
-    if (best != null && best.leads()) {
-      newLeader = lastLeader != null && !best.equals(lastLeader);
-      lastLeader = best;
-    }
-    if (newLeader) {
-      moveFrom(_ -> true);
-    } else if (best != null && !links.stream().allMatch(link -> link.healthy(nowNanos))) {
-      moveFrom(link -> !link.healthy(nowNanos));
-    }
-    List<Open> waiting = List.copyOf(parked);
-    parked.clear();
-    waiting.forEach(this::dispatch);
+    links.judge(System.nanoTime());
+    pump();
   }
 
-  /** Of two that claim the lead, the later claim is the live one. */
-  private @Nullable Link choose(long nowNanos) {
-    List<Link> healthy = links.stream().filter(link -> link.healthy(nowNanos)).toList();
-    return healthy.stream()
-        .filter(Link::leads)
-        .max(Comparator.comparingLong(link -> link.leadsSinceNanos() - nowNanos))
-        .or(() -> Optional.ofNullable(best).filter(healthy::contains))
-        .or(() -> healthy.stream().findFirst())
-        .orElse(null);
+  /** The oldest call goes first, however often it has been moved. */
+  private void enqueue(Open entry) {
+    entry.current = null;
+    queues.computeIfAbsent(entry.route, _ -> new PriorityQueue<>(Lane::byDeadline)).add(entry);
   }
 
-  private void moveFrom(Predicate<Link> stranded) {
-    for (Open entry : open) {
-      if (entry.link != null && !(entry.route instanceof Route.Only) && stranded.test(entry.link)) {
-        dispatch(entry);
+  private static int byDeadline(Open one, Open other) {
+    return Long.signum(one.deadlineNanos - other.deadlineNanos);
+  }
+
+  /** Sends what is queued, as far as the nodes' windows and one burst allow. */
+  private void pump() {
+    if (pumpDue || closed) {
+      return;
+    }
+    int budget = BURST;
+    for (Map.Entry<Route, Queue<Open>> each : List.copyOf(queues.entrySet())) {
+      Link link = links.pick(each.getKey());
+      Queue<Open> queue = each.getValue();
+      while (budget > 0 && !queue.isEmpty()) {
+        if (queue.element().call.finished()) {
+          queue.remove();
+        } else if (link != null && link.unanswered() < sizing.window()) {
+          send(queue.remove(), link);
+          budget--;
+        } else {
+          break;
+        }
       }
     }
+    if (budget == 0) {
+      pumpSoon();
+    }
   }
 
-  private @Nullable Link linkFor(Route route) {
-    return switch (route) {
-      case Route.Healthy _ -> best;
-      case Route.Any _ -> best != null ? best : answering(_ -> true);
-      case Route.Only(String node) -> answering(link -> link.is(node));
-    };
+  private void pumpSoon() {
+    if (!pumpDue && !closed) {
+      pumpDue = true;
+      loop.owner()
+          .setTimer(
+              1,
+              _ -> {
+                pumpDue = false;
+                pump();
+              });
+    }
   }
 
-  private @Nullable Link answering(Predicate<Link> wanted) {
-    long nowNanos = System.nanoTime();
-    return links.stream()
-        .filter(wanted.and(link -> link.answers(nowNanos)))
-        .findFirst()
-        .orElse(null);
-  }
-
-  /** Starts a new attempt. An earlier one is ignored, not reset: servers limit stream resets. */
-  private void dispatch(Open entry) {
-    if (entry.call.finished()) {
-      finish(entry);
+  /** An earlier attempt is left to run, and not reset: it may yet answer first. */
+  private void send(Open entry, Link link) {
+    entry.current = link;
+    if (entry.attempts.contains(link)) {
       return;
     }
-    int attempt = ++entry.attempt;
-    Link link = linkFor(entry.route);
-    entry.link = link;
-    if (link == null) {
-      parked.add(entry);
-      return;
-    }
-    link.send(entry.call.next(), response -> read(entry, attempt, response))
-        .onComplete(
-            _ -> {
-              if (entry.attempt == attempt) {
-                dispatch(entry);
-              }
-            },
-            cause -> {
-              if (entry.attempt == attempt) {
-                refused(entry, cause);
-              }
-            });
+    entry.attempts.add(link);
+    Call.Attempt attempt = entry.call.next();
+    link.send(attempt.exchange(), response -> read(response, line -> deliver(entry, attempt, line)))
+        .onComplete(outcome -> ended(entry, link, outcome.cause()));
   }
 
-  private Future<Void> read(Open entry, int attempt, HttpClientResponse response) {
+  private Future<Void> read(HttpClientResponse response, Consumer<Buffer> reader) {
+    if (queues.values().stream().anyMatch(queue -> !queue.isEmpty())) {
+      pumpSoon();
+    }
     if (response.statusCode() >= 300) {
       return response
           .body()
@@ -242,48 +251,68 @@ final class Lane {
           .compose(problem -> Future.failedFuture(new FencelineException(problem)));
     }
     if (Wire.JSON_LINES.equals(response.getHeader("content-type"))) {
-      response.handler(RecordParser.newDelimited("\n", line -> deliver(entry, attempt, line)));
+      response.handler(RecordParser.newDelimited("\n", reader::accept));
       return response.end();
     }
-    return response.body().onSuccess(body -> deliver(entry, attempt, body)).mapEmpty();
+    return response.body().onSuccess(reader::accept).mapEmpty();
   }
 
-  private void deliver(Open entry, int attempt, Buffer document) {
-    if (entry.attempt == attempt) {
-      try {
-        entry.call.received(document.getBytes());
-      } catch (UncheckedIOException | IllegalArgumentException e) {
-        fail(entry, e);
+  private void deliver(Open entry, Call.Attempt attempt, Buffer document) {
+    try {
+      attempt.reader().accept(document.getBytes());
+    } catch (UncheckedIOException | IllegalArgumentException e) {
+      fail(entry, e);
+    }
+  }
+
+  private void ended(Open entry, Link link, @Nullable Throwable failure) {
+    entry.attempts.remove(link);
+    if (entry.call.finished()) {
+      forget(entry);
+    } else if (link.equals(entry.current)) {
+      entry.current = null;
+      if (failure == null) {
+        rest(entry, 0);
+      } else {
+        refused(entry, failure);
       }
     }
   }
 
   private void refused(Open entry, Throwable cause) {
-    entry.link = null;
     entry.lastRefusal = "last: " + cause.getMessage() + "; ";
     if (!(cause instanceof FencelineException refusal)) {
-      // The connection broke. The next review has another, or knows that there is none.
-      parked.add(entry);
+      rest(entry, BROKEN_REST_MILLIS);
       return;
     }
     Integer hintMillis = refusal.problem().retryAfterMillis();
     if (hintMillis == null) {
       fail(entry, refusal);
-      return;
+    } else if (refusal.problem().is(OVERLOADED)) {
+      rest(entry, (long) hintMillis << Math.min(entry.overloads++, 3));
+    } else {
+      rest(entry, hintMillis);
     }
-    long restMillis = 1L + hintMillis + ThreadLocalRandom.current().nextInt(1 + hintMillis);
-    loop.owner().setTimer(restMillis, _ -> dispatch(entry));
+  }
+
+  /** Queues a call again after between once and twice the time given. */
+  private void rest(Open entry, long millis) {
+    long jittered = 1 + millis + ThreadLocalRandom.current().nextLong(1 + millis);
+    loop.owner()
+        .setTimer(
+            jittered,
+            _ -> {
+              enqueue(entry);
+              pumpSoon();
+            });
   }
 
   private void fail(Open entry, RuntimeException cause) {
-    finish(entry);
+    forget(entry);
     entry.call.fail(cause);
   }
 
-  private void finish(Open entry) {
-    entry.attempt++;
-    entry.link = null;
+  private void forget(Open entry) {
     open.remove(entry);
-    parked.remove(entry);
   }
 }

@@ -4,12 +4,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClientAgent;
 import io.vertx.core.http.HttpClientConnection;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpConnectOptions;
 import io.vertx.core.http.RequestOptions;
 import io.vertx.core.net.SocketAddress;
+import java.time.Duration;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -36,38 +38,56 @@ final class Link {
   private String trouble = "not connected yet";
   private boolean asking;
   private long askedNanos = System.nanoTime() - IDLE_PROBE_NANOS;
-  private long heardNanos = askedNanos;
+  private long tendedNanos;
+
+  /** How long the node has said nothing while a probe was out, less this thread's own delays. */
+  private long silentNanos;
+
+  private int unanswered;
   private boolean leads;
   private long leadsSinceNanos;
 
-  Link(Address address, HttpClientAgent http, String token, long silenceNanos, Runnable changed) {
+  Link(Address address, HttpClientAgent http, String token, Duration silence, Runnable changed) {
     this.address = address;
     this.http = http;
     this.authorization = "Bearer " + token;
-    this.silenceNanos = silenceNanos;
+    this.silenceNanos = silence.toNanos();
     this.changed = changed;
   }
 
-  /** Connects, probes or hangs up, whichever is due. */
-  void tend(long nowNanos, boolean busy) {
+  /**
+   * Connects, probes or hangs up, whichever is due.
+   *
+   * @param lateNanos how late this thread is, which is no fault of the node's
+   */
+  void tend(long nowNanos, long lateNanos, boolean busy) {
+    if (asking) {
+      silentNanos += Math.max(0, nowNanos - tendedNanos - lateNanos);
+    }
+    tendedNanos = nowNanos;
     long sinceAsked = nowNanos - askedNanos;
     if (connection == null) {
       if (!asking && sinceAsked >= (busy ? REDIAL_NANOS : IDLE_PROBE_NANOS)) {
         dial(nowNanos);
       }
-    } else if (silentNanos(nowNanos) > HANG_UP_NANOS) {
+    } else if (silentNanos > HANG_UP_NANOS) {
       drop(connection, "it does not answer");
     } else if (!asking && sinceAsked >= (busy ? BUSY_PROBE_NANOS : IDLE_PROBE_NANOS)) {
       probe(connection, nowNanos);
     }
   }
 
-  boolean answers(long nowNanos) {
-    return readiness != null && silentNanos(nowNanos) <= silenceNanos;
+  boolean answers() {
+    return readiness != null && silentNanos <= silenceNanos;
   }
 
-  boolean healthy(long nowNanos) {
-    return answers(nowNanos) && readiness != null && readiness.healthy();
+  boolean saysHealthy() {
+    return readiness != null && readiness.healthy();
+  }
+
+  /** How many requests, waits aside, the node has yet to begin to answer. */
+  int unanswered() {
+    return unanswered;
   }
 
   boolean leads() {
@@ -83,11 +103,11 @@ final class Link {
     return address.toString().equals(node) || (readiness != null && readiness.node().equals(node));
   }
 
-  String describe(long nowNanos) {
+  String describe() {
     if (readiness == null) {
       return address + ": " + trouble;
     }
-    return address + ": " + (answers(nowNanos) ? readiness.state() : "it does not answer");
+    return address + ": " + (answers() ? readiness.state() : "it does not answer");
   }
 
   /** Sends a request. {@code reader} gets the reply before any of its body has been delivered. */
@@ -103,27 +123,28 @@ final class Link {
             .setURI(exchange.uri())
             .putHeader("authorization", authorization);
     exchange.headers().forEach(options::putHeader);
+    int weight = exchange.waits() ? 0 : 1;
+    unanswered += weight;
+    Buffer body = exchange.body();
     return connection
         .request(options)
         .compose(request -> {
-          Future<T> reply = request.response().compose(head -> reader.apply(heard(head)));
-          var _ = exchange.body().length() == 0 ? request.send() : request.send(exchange.body());
-          return reply;
-        });
+          // Failures reach the reply's future; with no handler they would be logged as well.
+          request.exceptionHandler(_ -> {});
+          return body.length() == 0 ? request.send() : request.send(body);
+        })
+        .andThen(_ -> unanswered -= weight)
+        .compose(head -> reader.apply(heard(head)));
   }
 
   private HttpClientResponse heard(HttpClientResponse response) {
-    heardNanos = System.nanoTime();
+    silentNanos = 0;
     boolean leadsNow = "true".equals(response.getHeader(Wire.LEADS));
     if (leadsNow && !leads) {
-      leadsSinceNanos = heardNanos;
+      leadsSinceNanos = System.nanoTime();
     }
     leads = leadsNow;
     return response;
-  }
-
-  private long silentNanos(long nowNanos) {
-    return asking ? Math.min(nowNanos - askedNanos, nowNanos - heardNanos) : 0;
   }
 
   private void dial(long nowNanos) {
@@ -139,7 +160,9 @@ final class Link {
             opened -> {
               connection = opened;
               opened.closeHandler(_ -> drop(opened, "it closed the connection"));
-              opened.exceptionHandler(cause -> drop(opened, cause.toString()));
+              opened.goAwayHandler(_ -> drop(opened, "it is closing"));
+              opened.exceptionHandler(_ -> {});
+              silentNanos = 0;
               probe(opened, System.nanoTime());
             },
             cause -> {

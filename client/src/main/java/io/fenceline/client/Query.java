@@ -6,19 +6,23 @@ import java.util.function.Predicate;
 
 /** A call that repeats one exchange until its answer is good enough. */
 record Query<T>(
-    Exchange next, Function<byte[], T> reader, Predicate<T> enough, CompletableFuture<T> result)
+    Exchange exchange, Function<byte[], T> reader, Predicate<T> enough, CompletableFuture<T> result)
     implements Call {
 
-  Query(Exchange next, Function<byte[], T> reader) {
-    this(next, reader, _ -> true, new CompletableFuture<>());
+  Query(Exchange exchange, Function<byte[], T> reader) {
+    this(exchange, reader, _ -> true, new CompletableFuture<>());
   }
 
   Query<T> until(Predicate<T> enough) {
-    return new Query<>(next, reader, enough, result);
+    return new Query<>(exchange, reader, enough, result);
   }
 
   @Override
-  public void received(byte[] document) {
+  public Attempt next() {
+    return new Attempt(exchange, this::received);
+  }
+
+  private void received(byte[] document) {
     T answer = reader.apply(document);
     if (enough.test(answer)) {
       result.complete(answer);

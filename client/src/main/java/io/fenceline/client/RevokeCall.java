@@ -3,6 +3,7 @@ package io.fenceline.client;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -38,18 +39,31 @@ final class RevokeCall<T> implements Call {
   }
 
   @Override
-  public Exchange next() {
-    return accepted == null ? request : waitFor.apply(accepted);
+  public Attempt next() {
+    Accepted known = accepted;
+    return known == null
+        ? new Attempt(request, new Lines())
+        : new Attempt(waitFor.apply(known), document -> progressed(known, document));
   }
 
-  @Override
-  public void received(byte[] document) {
-    if (accepted == null) {
-      accepted = Wire.decode(document, Accepted.class);
-      revocation.accepted().complete(accepted);
-    } else {
-      ifComplete.apply(accepted, document).ifPresent(revocation.complete()::complete);
+  /** Reads one streamed reply: the acceptance, and then how far it has come. */
+  private final class Lines implements Consumer<byte[]> {
+    private @Nullable Accepted first;
+
+    @Override
+    public void accept(byte[] line) {
+      if (first == null) {
+        first = Wire.decode(line, Accepted.class);
+        accepted = first;
+        revocation.accepted().complete(first);
+      } else {
+        progressed(first, line);
+      }
     }
+  }
+
+  private void progressed(Accepted range, byte[] document) {
+    ifComplete.apply(range, document).ifPresent(revocation.complete()::complete);
   }
 
   @Override

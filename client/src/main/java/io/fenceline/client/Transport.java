@@ -41,9 +41,10 @@ final class Transport implements AutoCloseable {
                 .setUseDaemonThread(true)
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
     http = vertx.createHttpClient(options);
-    quick = new Lane(newLoop(), http, profile, Duration.ofMillis(250), 60_000);
+    quick =
+        new Lane(newLoop(), http, profile, new Lane.Sizing(Duration.ofMillis(250), 512, 60_000));
     // Here a probe may have to queue behind megabytes.
-    bulk = new Lane(newLoop(), http, profile, Duration.ofMillis(600), 1_024);
+    bulk = new Lane(newLoop(), http, profile, new Lane.Sizing(Duration.ofMillis(600), 8, 1_024));
     quick.warmUp();
   }
 

@@ -36,7 +36,7 @@ public final class ComponentMain {
       if (kind.equals(REHEARSAL)) {
         guard.awaitLease(Duration.ofMillis(1));
       } else {
-        socket.send(Message.of(Message.Type.HELLO, number, 0, 0));
+        socket.send(Message.of(Message.Verb.HELLO, number, 0, 0));
         worker.run();
       }
     } finally {

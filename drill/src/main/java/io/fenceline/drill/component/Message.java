@@ -9,16 +9,16 @@ import java.nio.ByteBuffer;
  * What a component and its host's queue and sink say to each other. Both ends always run the same
  * build. Times are microseconds since 1970 on the machine's real clock.
  *
- * @param id a job's number, unless the type says otherwise
+ * @param id a job's number, unless the verb says otherwise
  * @param ticket empty in a message from a component
  */
-public record Message(Type type, int id, long at, long micros, String ticket) {
+public record Message(Verb verb, int id, long at, long micros, String ticket) {
   public static final int BYTES = 22 + Ticket.LENGTH;
 
-  private static final Type[] TYPES = Type.values();
+  private static final Verb[] VERBS = Verb.values();
 
   /** What a message means. */
-  public enum Type {
+  public enum Verb {
     /** To a component: do this job, whose effect takes {@code micros}. */
     JOB,
     /** The same, but say {@link #IN_EFFECT} and wait to be frozen before the effect lands. */
@@ -44,25 +44,26 @@ public record Message(Type type, int id, long at, long micros, String ticket) {
     WITHHELD
   }
 
-  public static Message of(Type type, int id, long at, long micros) {
-    return new Message(type, id, at, micros, "");
+  public static Message of(Verb verb, int id, long at, long micros) {
+    return new Message(verb, id, at, micros, "");
   }
 
   /** Takes {@link #BYTES} from the buffer. */
   public static Message read(ByteBuffer bytes) {
     int end = bytes.position() + BYTES;
-    Type type = TYPES[bytes.get()];
+    Verb verb = VERBS[bytes.get()];
     int id = bytes.getInt();
     long at = bytes.getLong();
     long micros = bytes.getLong();
     byte[] ticket = new byte[bytes.get()];
     bytes.get(ticket).position(end);
-    return new Message(type, id, at, micros, new String(ticket, US_ASCII));
+    return new Message(verb, id, at, micros, new String(ticket, US_ASCII));
   }
 
+  @SuppressWarnings("EnumOrdinal")
   public ByteBuffer toBytes() {
     return ByteBuffer.allocate(BYTES)
-        .put((byte) type.ordinal())
+        .put((byte) verb.ordinal())
         .putInt(id)
         .putLong(at)
         .putLong(micros)

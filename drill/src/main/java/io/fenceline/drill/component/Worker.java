@@ -2,7 +2,7 @@ package io.fenceline.drill.component;
 
 import io.fenceline.base.Clock;
 import io.fenceline.base.Ticket;
-import io.fenceline.drill.component.Message.Type;
+import io.fenceline.drill.component.Message.Verb;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
@@ -51,7 +51,7 @@ final class Worker {
       early = null;
       if (message == null) {
         awaitLease(EffectOptions.DEFAULT);
-      } else if (message.type() == Type.ROW) {
+      } else if (message.verb() == Verb.ROW) {
         probe(message);
       } else if (isJob(message)) {
         work(message);
@@ -62,7 +62,7 @@ final class Worker {
   private void work(Message job) throws IOException, InterruptedException {
     Ticket ticket = Ticket.parse(job.ticket());
     if (guard.isKnownRevoked(ticket)) {
-      socket.send(Message.of(Type.REVOKED, job.id(), now(), 0));
+      socket.send(Message.of(Verb.REVOKED, job.id(), now(), 0));
       return;
     }
     EffectOptions options =
@@ -79,8 +79,8 @@ final class Worker {
       if (!revoked) {
         noteLease(guard.awaitLease(options, Duration.ZERO));
       }
-      Type type = revoked ? Type.REVOKED : Type.LEASE_EXPIRED;
-      socket.send(Message.of(type, job.id(), at, openedAt == 0 ? 0 : at - openedAt));
+      Verb verb = revoked ? Verb.REVOKED : Verb.LEASE_EXPIRED;
+      socket.send(Message.of(verb, job.id(), at, openedAt == 0 ? 0 : at - openedAt));
       if (!revoked) {
         awaitLease(options);
       }
@@ -96,26 +96,26 @@ final class Worker {
       LockSupport.parkNanos(1000 * Math.min(left, GLANCE_MICROS));
       left = Math.min(openedAt + job.micros(), abortHoldsAt) - now();
     }
-    if (job.type() == Type.JOB_TO_FREEZE_IN) {
-      socket.send(Message.of(Type.IN_EFFECT, job.id(), now(), 0));
-      await(Type.THAWED, job, Long.MAX_VALUE);
+    if (job.verb() == Verb.JOB_TO_FREEZE_IN) {
+      socket.send(Message.of(Verb.IN_EFFECT, job.id(), now(), 0));
+      await(Verb.THAWED, job, Long.MAX_VALUE);
     }
     for (long at = now(); at < abortHoldsAt; at = now()) {
       long voidAt = Math.min(at + ABORT_MICROS, abortHoldsAt);
-      socket.send(Message.of(Type.COMMIT, job.id(), voidAt, openedAt));
-      if (await(Type.LANDED, job, voidAt)) {
+      socket.send(Message.of(Verb.COMMIT, job.id(), voidAt, openedAt));
+      if (await(Verb.LANDED, job, voidAt)) {
         return;
       }
     }
     throw new TimeoutException("aborted");
   }
 
-  private boolean await(Type type, Message job, long until) throws IOException {
+  private boolean await(Verb verb, Message job, long until) throws IOException {
     for (long left = until - now(); left >= 0; left = until - now()) {
       Message message = socket.receive(Math.min(left, ABORT_MICROS));
       if (message != null && isJob(message)) {
         early = message;
-      } else if (message != null && message.type() == type && message.id() == job.id()) {
+      } else if (message != null && message.verb() == verb && message.id() == job.id()) {
         return true;
       }
     }
@@ -128,9 +128,9 @@ final class Worker {
       guard.<Message, IOException>read(
           () -> row,
           stored -> List.of(Ticket.parse(stored.ticket())),
-          stored -> socket.send(Message.of(Type.SERVED, stored.id(), at, 0)));
+          stored -> socket.send(Message.of(Verb.SERVED, stored.id(), at, 0)));
     } catch (Refused refused) {
-      socket.send(Message.of(Type.WITHHELD, row.id(), at, 0));
+      socket.send(Message.of(Verb.WITHHELD, row.id(), at, 0));
     }
     noteLease(guard.awaitLease(Duration.ZERO));
   }
@@ -145,12 +145,12 @@ final class Worker {
   private void noteLease(boolean held) throws IOException {
     if (held != leased) {
       leased = held;
-      socket.send(Message.of(held ? Type.LEASE_HELD : Type.LEASE_LOST, 0, now(), 0));
+      socket.send(Message.of(held ? Verb.LEASE_HELD : Verb.LEASE_LOST, 0, now(), 0));
     }
   }
 
   private static boolean isJob(Message message) {
-    return message.type() == Type.JOB || message.type() == Type.JOB_TO_FREEZE_IN;
+    return message.verb() == Verb.JOB || message.verb() == Verb.JOB_TO_FREEZE_IN;
   }
 
   private static long now() {

@@ -162,7 +162,7 @@ public final class Driver implements AutoCloseable {
           new Line.FaultPlanned(
               stage.microsAt(strike.atS()),
               strike.number(),
-              Names.of(strike.fault().type()),
+              Names.of(strike.fault().action()),
               Names.of(strike.fault().target())));
     }
   }

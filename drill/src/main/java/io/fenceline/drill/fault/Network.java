@@ -32,7 +32,7 @@ public final class Network {
         new Rule(
             victims(strike, logNodes),
             fault.direction(),
-            fault.type() != Fault.Type.DELAY,
+            fault.action() != Fault.Action.DELAY,
             (long) (fault.amount() * 1e6));
     rules.add(rule);
     return () -> rules.remove(rule);

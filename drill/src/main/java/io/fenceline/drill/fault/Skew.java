@@ -7,13 +7,14 @@ import io.fenceline.drill.workload.Fault;
  *
  * @param amount as in {@link Fault#amount}
  */
-public record Skew(Fault.Type type, long fromNanos, long toNanos, double amount) {
+public record Skew(Fault.Action action, long fromNanos, long toNanos, double amount) {
   /** Far beyond any run, and far from overflow. */
   static final long NEVER_NANOS = Long.MAX_VALUE / 4;
 
   public static Skew of(Fault fault, long fromNanos) {
-    long toNanos = (long) Math.min(NEVER_NANOS, fromNanos + fault.forS() * 1e9);
-    return new Skew(fault.type(), fromNanos, toNanos, fault.amount());
+    long toNanos =
+        Double.isFinite(fault.forS()) ? fromNanos + (long) (fault.forS() * 1e9) : NEVER_NANOS;
+    return new Skew(fault.action(), fromNanos, toNanos, fault.amount());
   }
 
   boolean covers(long kernelNanos) {

@@ -21,6 +21,7 @@ import java.util.List;
  * only grows. A skew that is added ahead of its time also moves the kill timers that are set across
  * it. Only the drill's own main classes hand this clock to the product.
  */
+@SuppressWarnings("EnumOrdinal") // Writer and readers run the same build.
 public final class SkewFile implements Clock {
   private static final int SKEW_BYTES = 32;
   private static final int MAX_SKEWS = 32_767;
@@ -53,7 +54,7 @@ public final class SkewFile implements Clock {
     int count = bytes.getInt(0) + 1;
     bytes
         .slice(count * SKEW_BYTES, SKEW_BYTES)
-        .putLong(skew.type().ordinal())
+        .putLong(skew.action().ordinal())
         .putLong(skew.fromNanos())
         .putLong(skew.toNanos())
         .putDouble(skew.amount());
@@ -97,8 +98,8 @@ public final class SkewFile implements Clock {
       List<Skew> skews = new ArrayList<>();
       for (int i = 1; i <= count; i++) {
         ByteBuffer skew = bytes.slice(i * SKEW_BYTES, SKEW_BYTES);
-        Fault.Type type = Fault.Type.values()[(int) skew.getLong()];
-        skews.add(new Skew(type, skew.getLong(), skew.getLong(), skew.getDouble()));
+        Fault.Action action = Fault.Action.values()[(int) skew.getLong()];
+        skews.add(new Skew(action, skew.getLong(), skew.getLong(), skew.getDouble()));
       }
       known = new Timeline(skews);
       timeline = known;

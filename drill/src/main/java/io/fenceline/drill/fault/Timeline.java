@@ -1,6 +1,6 @@
 package io.fenceline.drill.fault;
 
-import io.fenceline.drill.workload.Fault.Type;
+import io.fenceline.drill.workload.Fault.Action;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
@@ -34,9 +34,9 @@ final class Timeline {
       long syncNanos = 0;
       for (Skew skew : all) {
         if (skew.covers(at)) {
-          rate = skew.type() == Type.CLOCK_RATE ? skew.amount() : rate;
-          stepMicros += skew.type() == Type.CLOCK_STEP ? (long) (skew.amount() * 1e6) : 0;
-          syncNanos += skew.type() == Type.SLOW_DISK ? (long) (skew.amount() * 1e6) : 0;
+          rate = skew.action() == Action.CLOCK_RATE ? skew.amount() : rate;
+          stepMicros += skew.action() == Action.CLOCK_STEP ? (long) (skew.amount() * 1e6) : 0;
+          syncNanos += skew.action() == Action.SLOW_DISK ? (long) (skew.amount() * 1e6) : 0;
         }
       }
       pieces.add(new Piece(at, pieces.getLast().bootAt(at), rate, stepMicros, syncNanos));

@@ -9,8 +9,8 @@ import io.fenceline.drill.part.Disk;
 import io.fenceline.drill.part.Stage;
 import io.fenceline.drill.part.Strikes;
 import io.fenceline.drill.part.Supervised;
+import io.fenceline.drill.workload.Fault.Action;
 import io.fenceline.drill.workload.Fault.Target;
-import io.fenceline.drill.workload.Fault.Type;
 import io.fenceline.drill.workload.Strike;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +30,7 @@ record HostFaults(
   @Override
   public void strike(Strike strike, List<Integer> logNodes) {
     List<Place> reached = new ArrayList<>(components.among(strike.members()));
-    if (strike.fault().type() == Type.PAUSE_IN_EFFECT) {
+    if (strike.fault().action() == Action.PAUSE_IN_EFFECT) {
       reached.forEach(place -> freezeInEffect(strike, place));
       return;
     }
@@ -47,7 +47,7 @@ record HostFaults(
   /** Returns what lifts it. */
   private Runnable apply(Strike strike, List<Integer> logNodes, List<Place> reached) {
     Target target = strike.fault().target();
-    if (strike.fault().type().hitsNetwork() || target == Target.SINK) {
+    if (strike.fault().action().hitsNetwork() || target == Target.SINK) {
       return network.impose(strike, logNodes);
     }
     List<Place> hit = target == Target.HOST || target == Target.COMPONENT ? reached : List.of();
@@ -56,10 +56,10 @@ record HostFaults(
       processes.addFirst(agent);
     }
     Runnable release = () -> processes.forEach(Supervised::release);
-    return switch (strike.fault().type()) {
+    return switch (strike.fault().action()) {
       case KILL, EMPTY_DISK, OLD_DISK -> {
         processes.forEach(process -> process.kill(Ending.KILLED));
-        if (strike.fault().type() != Type.KILL && processes.contains(agent)) {
+        if (strike.fault().action() != Action.KILL && processes.contains(agent)) {
           processes.forEach(Supervised::awaitEnd);
           disk.spoil(strike);
         }
@@ -75,7 +75,8 @@ record HostFaults(
       }
       case PAUSE -> pause(hit, processes.contains(agent));
       // Clock faults are in the skew file from the start, and nothing on a host syncs a disk.
-      default -> () -> {};
+      case CLOCK_STEP, CLOCK_RATE, SLOW_DISK -> () -> {};
+      case SPLIT, DELAY, PAUSE_IN_EFFECT -> throw new IllegalStateException("handled above");
     };
   }
 

@@ -121,7 +121,7 @@ public final class HostPart implements Part {
   }
 
   private boolean skewsThisHost(Strike strike) {
-    return strike.fault().type().hitsClock() && strike.hosts().contains(host);
+    return strike.fault().action().hitsClock() && strike.hosts().contains(host);
   }
 
   /** Starts a few at a time, and says that the host is ready once each holds a lease. */

@@ -207,11 +207,11 @@ final class Hub {
         end = greet(new Wire(context.channel(), number));
         return;
       }
-      if (message.type() == Message.Type.LEASE_HELD) {
+      if (message.verb() == Message.Verb.LEASE_HELD) {
         record(new Line.LeaseHeld(message.at(), number));
         firstLeases.addAndGet(hasHeldLease ? 0 : 1);
         hasHeldLease = true;
-      } else if (message.type() == Message.Type.LEASE_LOST) {
+      } else if (message.verb() == Message.Verb.LEASE_LOST) {
         record(new Line.LeaseLost(message.at(), number));
       }
       if (!closed) {

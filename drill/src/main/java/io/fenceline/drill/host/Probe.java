@@ -2,7 +2,7 @@ package io.fenceline.drill.host;
 
 import io.fenceline.checker.Line;
 import io.fenceline.drill.component.Message;
-import io.fenceline.drill.component.Message.Type;
+import io.fenceline.drill.component.Message.Verb;
 import io.fenceline.drill.workload.Names;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -28,7 +28,7 @@ final class Probe implements Wire.End {
     if (asked.isEmpty()) {
       for (Stores.Row row : hub.stores().toProbe(ROWS_PER_TICK)) {
         asked.add(row);
-        wire.write(new Message(Type.ROW, 0, 0, 0, hub.depot().ticketOf(row.job())));
+        wire.write(new Message(Verb.ROW, 0, 0, 0, hub.depot().ticketOf(row.job())));
       }
       wire.flush();
     }
@@ -36,7 +36,7 @@ final class Probe implements Wire.End {
 
   @Override
   public void receive(Message message) {
-    if (message.type() == Type.SERVED || message.type() == Type.WITHHELD) {
+    if (message.verb() == Verb.SERVED || message.verb() == Verb.WITHHELD) {
       Stores.Row row = asked.remove();
       int grant = row.job().getGrant();
       hub.record(
@@ -46,7 +46,7 @@ final class Probe implements Wire.End {
               grant,
               hub.population().patientOf(grant),
               hub.population().appOf(grant),
-              message.type() == Type.SERVED ? row.job().getEpoch() : -1));
+              message.verb() == Verb.SERVED ? row.job().getEpoch() : -1));
     }
   }
 

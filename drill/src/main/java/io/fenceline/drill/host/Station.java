@@ -3,7 +3,7 @@ package io.fenceline.drill.host;
 import io.fenceline.checker.Line;
 import io.fenceline.checker.Recorder;
 import io.fenceline.drill.component.Message;
-import io.fenceline.drill.component.Message.Type;
+import io.fenceline.drill.component.Message.Verb;
 import io.fenceline.drill.fault.Lane;
 import io.fenceline.drill.fault.Place;
 import io.fenceline.drill.pb.Job;
@@ -73,7 +73,7 @@ final class Station implements Wire.End {
     frozen = value;
     if (!frozen && awaitsThaw && loan != null) {
       awaitsThaw = false;
-      wire.send(Message.of(Type.THAWED, loan.getId(), 0, 0));
+      wire.send(Message.of(Verb.THAWED, loan.getId(), 0, 0));
     }
   }
 
@@ -82,19 +82,19 @@ final class Station implements Wire.End {
     if (loan == null && canWork() && hub.depot().take(member.kind()) instanceof Job job) {
       loan = job;
       refused = false;
-      Type type = job.getId() >= 0 && hub.isToFreeze(member) ? Type.JOB_TO_FREEZE_IN : Type.JOB;
+      Verb verb = job.getId() >= 0 && hub.isToFreeze(member) ? Verb.JOB_TO_FREEZE_IN : Verb.JOB;
       Message message =
-          new Message(type, job.getId(), 0, job.getEffectMicros(), hub.depot().ticketOf(job));
+          new Message(verb, job.getId(), 0, job.getEffectMicros(), hub.depot().ticketOf(job));
       fromQueue.send(() -> wire.send(message));
     }
   }
 
   @Override
   public void receive(Message message) {
-    switch (message.type()) {
+    switch (message.verb()) {
       case COMMIT -> toSink.send(() -> commit(message));
       case REVOKED, LEASE_EXPIRED -> refuse(message);
-      case LEASE_HELD, LEASE_LOST -> leased = message.type() == Type.LEASE_HELD;
+      case LEASE_HELD, LEASE_LOST -> leased = message.verb() == Verb.LEASE_HELD;
       case IN_EFFECT -> {
         awaitsThaw = true;
         hub.inEffect(this);
@@ -120,12 +120,12 @@ final class Station implements Wire.End {
    */
   private void commit(Message commit) {
     long at = Recorder.now();
-    Message landed = Message.of(Type.LANDED, commit.id(), 0, 0);
+    Message landed = Message.of(Verb.LANDED, commit.id(), 0, 0);
     if (!(loan instanceof Job job) || job.getId() != commit.id() || at >= commit.at()) {
       return;
     }
     boolean answerNow = fromSink.isClear();
-    ChannelFuture sent = wire.write(answerNow ? landed : Message.of(Type.NOTHING, 0, 0, 0));
+    ChannelFuture sent = wire.write(answerNow ? landed : Message.of(Verb.NOTHING, 0, 0, 0));
     loan = null;
     offer();
     wire.flush();
@@ -163,7 +163,7 @@ final class Station implements Wire.End {
     if (!(loan instanceof Job job) || job.getId() != refusal.id()) {
       return;
     }
-    boolean revoked = refusal.type() == Type.REVOKED;
+    boolean revoked = refusal.verb() == Verb.REVOKED;
     refused = true;
     if (job.getId() >= 0) {
       Population population = hub.population();

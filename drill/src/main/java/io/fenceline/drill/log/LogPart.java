@@ -20,7 +20,7 @@ import io.fenceline.drill.part.Site.Port;
 import io.fenceline.drill.part.Stage;
 import io.fenceline.drill.part.Strikes;
 import io.fenceline.drill.part.Supervised;
-import io.fenceline.drill.workload.Fault.Type;
+import io.fenceline.drill.workload.Fault.Action;
 import io.fenceline.drill.workload.Names;
 import io.fenceline.drill.workload.Strike;
 import java.io.IOException;
@@ -63,7 +63,7 @@ public final class LogPart implements Part {
     Path home = Files.createDirectories(site.data().toAbsolutePath().resolve(stage.name()));
     Path skewFile = home.resolve("skews");
     Files.deleteIfExists(skewFile);
-    boolean skewed = stage.workload().has(Type.CLOCK_RATE, Type.CLOCK_STEP, Type.SLOW_DISK);
+    boolean skewed = stage.workload().has(Action.CLOCK_RATE, Action.CLOCK_STEP, Action.SLOW_DISK);
     skews = skewed ? SkewFile.open(skewFile) : null;
     Path configFile = home.resolve("node.json");
     Files.deleteIfExists(configFile);
@@ -110,7 +110,7 @@ public final class LogPart implements Part {
   }
 
   private void strike(Strike strike, List<Integer> victims) {
-    if (victims.contains(index) || strike.fault().type().hitsNetwork()) {
+    if (victims.contains(index) || strike.fault().action().hitsNetwork()) {
       long beganAt = Recorder.now();
       Runnable lift = apply(strike, victims);
       strikes.applied(strike, beganAt, Strikes.describe(victims), IdSet.EMPTY, lift);
@@ -119,7 +119,7 @@ public final class LogPart implements Part {
 
   /** Returns what lifts it. */
   private Runnable apply(Strike strike, List<Integer> victims) {
-    return switch (strike.fault().type()) {
+    return switch (strike.fault().action()) {
       case SPLIT, DELAY -> routes.network().impose(strike, victims);
       case PAUSE -> node.pause();
       case KILL -> {

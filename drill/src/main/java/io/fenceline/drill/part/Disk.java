@@ -27,7 +27,7 @@ public final class Disk {
    * Has the copy that an {@code old_disk} strike needs taken in time, at second 0 at the latest.
    */
   public void prepare(Stage stage, Strike strike) {
-    if (strike.fault().type() == Fault.Type.OLD_DISK) {
+    if (strike.fault().action() == Fault.Action.OLD_DISK) {
       stage.at(Math.max(0, strike.atS() - strike.fault().amount()), () -> copy(strike));
     }
   }

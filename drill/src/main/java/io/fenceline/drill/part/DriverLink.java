@@ -122,7 +122,8 @@ public final class DriverLink {
       FilePiece.Builder piece =
           FilePiece.newBuilder().setPath(directory.relativize(file).toString());
       try (InputStream in = Files.newInputStream(file)) {
-        for (byte[] bytes; (bytes = in.readNBytes(PIECE_BYTES)).length > 0; ) {
+        while (in.available() > 0) {
+          byte[] bytes = in.readNBytes(PIECE_BYTES);
           piece.setBytes(ByteString.copyFrom(bytes));
           write(open, ToDriver.newBuilder().setFilePiece(piece));
           piece.setOffset(piece.getOffset() + bytes.length);

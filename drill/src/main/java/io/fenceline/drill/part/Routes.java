@@ -42,7 +42,7 @@ public final class Routes implements AutoCloseable {
   public static boolean touches(Strike strike, Port port) {
     Target target = strike.fault().target();
     boolean ofTheProduct = target != Target.COMPONENT && target != Target.SINK;
-    return strike.fault().type().hitsNetwork()
+    return strike.fault().action().hitsNetwork()
         && (port == Port.AGENT ? ofTheProduct : strike.logVictims().dependOnLeader());
   }
 

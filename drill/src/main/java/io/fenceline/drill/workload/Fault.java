@@ -11,7 +11,7 @@ package io.fenceline.drill.workload;
  */
 public record Fault(
     double atS,
-    Type type,
+    Action action,
     Target target,
     double forS,
     int count,
@@ -24,7 +24,7 @@ public record Fault(
     double amount) {
 
   /** What happens. The file calls this the kind. */
-  public enum Type {
+  public enum Action {
     KILL,
     RESTART,
     PAUSE,

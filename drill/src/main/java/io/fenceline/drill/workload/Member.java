@@ -5,6 +5,6 @@ package io.fenceline.drill.workload;
  *
  * @param index the place's number; a host's first members have neighbouring numbers
  * @param idle it gets no jobs
- * @param joins it is not there at second 0, and starts with a {@code join} fault
+ * @param joins it is not there at second 0, and a fault starts it
  */
 public record Member(int index, int host, Workload.Kind kind, boolean idle, boolean joins) {}

@@ -1,7 +1,7 @@
 package io.fenceline.drill.workload;
 
+import io.fenceline.drill.workload.Fault.Action;
 import io.fenceline.drill.workload.Fault.Target;
-import io.fenceline.drill.workload.Fault.Type;
 import io.fenceline.drill.workload.Strike.LogVictims;
 import io.fenceline.drill.workload.Workload.Kind;
 import java.util.ArrayList;
@@ -88,7 +88,8 @@ public final class Plan {
       case LEADER, FOLLOWER, LOG -> onLog(atS, fault, drawLog(atS, fault));
       case HOST, HOST_SERVICE -> onHosts(atS, fault, drawHosts(atS, fault));
       case COMPONENT ->
-          onMembers(atS, fault, fault.type() == Type.JOIN ? join(fault) : drawMembers(atS, fault));
+          onMembers(
+              atS, fault, fault.action() == Action.JOIN ? join(fault) : drawMembers(atS, fault));
       case SINK -> {
         victims(fault, 1);
         yield onMembers(atS, fault, range(members.size()));
@@ -105,10 +106,10 @@ public final class Plan {
     Target was = first.fault().target();
     if (was.isLog() != fault.target().isLog()
         || (was == Target.SINK) != (fault.target() == Target.SINK)
-        || fault.type() == Type.JOIN) {
+        || fault.action() == Action.JOIN) {
       throw new IllegalArgumentException(
           "same_as names a fault on %s, whose victims a %s on %s cannot have"
-              .formatted(Names.of(was), Names.of(fault.type()), Names.of(fault.target())));
+              .formatted(Names.of(was), Names.of(fault.action()), Names.of(fault.target())));
     }
     return switch (fault.target()) {
       case LEADER, FOLLOWER, LOG -> onLog(atS, fault, first.logVictims());
@@ -140,7 +141,7 @@ public final class Plan {
     stopping(atS).stream()
         .filter(strike -> Set.of(Target.COMPONENT, Target.HOST).contains(strike.fault().target()))
         .forEach(strike -> unfit.addAll(strike.members()));
-    if (fault.type() == Type.PAUSE_IN_EFFECT) {
+    if (fault.action() == Action.PAUSE_IN_EFFECT) {
       members.stream().filter(Member::idle).forEach(member -> unfit.add(member.index()));
     }
     return take(fault, range(members.size()), unfit);
@@ -150,11 +151,13 @@ public final class Plan {
   private List<Strike> stopping(double atS) {
     return strikes.stream()
         .filter(strike -> {
-          Type type = strike.fault().type();
-          return type == Type.JOIN
+          Action action = strike.fault().action();
+          return action == Action.JOIN
               ? strike.endS() <= atS
               : strike.endS() > atS
-                  && (type.endsProcess() || type == Type.PAUSE || type == Type.PAUSE_IN_EFFECT);
+                  && (action.endsProcess()
+                      || action == Action.PAUSE
+                      || action == Action.PAUSE_IN_EFFECT);
         })
         .toList();
   }
@@ -202,7 +205,7 @@ public final class Plan {
 
   /** A host is the unit of clocks, so a component's wrong clock is its host's. */
   private Strike onMembers(double atS, Fault fault, List<Integer> victims) {
-    return fault.type().hitsClock()
+    return fault.action().hitsClock()
         ? onHosts(atS, fault, hostsOf(victims))
         : new Strike(strikes.size(), atS, fault, List.of(), victims, LogVictims.NONE);
   }

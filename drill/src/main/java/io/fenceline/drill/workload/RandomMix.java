@@ -3,8 +3,8 @@ package io.fenceline.drill.workload;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.fenceline.drill.workload.Fault.Action;
 import io.fenceline.drill.workload.Fault.Target;
-import io.fenceline.drill.workload.Fault.Type;
 import io.fenceline.drill.workload.Workload.Kind;
 import io.fenceline.drill.workload.Workload.Pick;
 import java.util.ArrayList;
@@ -67,13 +67,14 @@ public final class RandomMix {
         .addObject()
         .put("at_s", between(5, LAST_REVOKE_S))
         .put("app_rank", random.nextInt(1, 6));
-    List<Type> types = new ArrayList<>(List.of(Type.values()));
+    List<Action> actions = new ArrayList<>(List.of(Action.values()));
     for (int i = 0; i < EXTRA_FAULTS; i++) {
-      types.add(oneOf(List.of(Type.KILL, Type.PAUSE, Type.SPLIT, Type.SPLIT, Type.CLOCK_RATE)));
+      actions.add(
+          oneOf(List.of(Action.KILL, Action.PAUSE, Action.SPLIT, Action.SPLIT, Action.CLOCK_RATE)));
     }
-    Collections.shuffle(types, random);
+    Collections.shuffle(actions, random);
     ArrayNode faults = root.putArray("faults");
-    types.forEach(type -> fault(faults.addObject(), type));
+    actions.forEach(action -> fault(faults.addObject(), action));
     return root;
   }
 
@@ -87,17 +88,17 @@ public final class RandomMix {
     }
   }
 
-  private void fault(ObjectNode fault, Type type) {
-    Target target = target(type);
-    fault.put("at_s", between(1, LAST_FAULT_S)).put("kind", Names.of(type));
+  private void fault(ObjectNode fault, Action action) {
+    Target target = target(action);
+    fault.put("at_s", between(1, LAST_FAULT_S)).put("kind", Names.of(action));
     fault.put("target", Names.of(target));
-    if (type != Type.JOIN && type != Type.RETIRE) {
-      fault.put("for_s", between(0.5, type.hitsClock() ? 11 : 7));
+    if (action != Action.JOIN && action != Action.RETIRE) {
+      fault.put("for_s", between(0.5, action.hitsClock() ? 11 : 7));
     }
     if (target == Target.COMPONENT) {
       fault.put("count", random.nextInt(1, 4));
     }
-    switch (type) {
+    switch (action) {
       case SPLIT -> {
         if (random.nextBoolean()) {
           fault.put("one_way", oneOf(List.of("in", "out")));
@@ -112,15 +113,15 @@ public final class RandomMix {
     }
   }
 
-  private Target target(Type type) {
-    return switch (type) {
+  private Target target(Action action) {
+    return switch (action) {
       case JOIN, RETIRE, PAUSE_IN_EFFECT -> Target.COMPONENT;
       case SLOW_DISK -> oneOf(List.of(Target.LEADER, Target.FOLLOWER, Target.LOG));
       case EMPTY_DISK, OLD_DISK ->
           random.nextInt(4) > 0 && disksToLose-- > 0
               ? oneOf(List.of(Target.LEADER, Target.FOLLOWER))
               : oneOf(List.of(Target.HOST, Target.HOST_SERVICE));
-      default -> oneOf(WorkloadReader.targets(type));
+      default -> oneOf(WorkloadReader.targets(action));
     };
   }
 

@@ -96,7 +96,7 @@ public record Workload(
     return new SplittableRandom(new SplittableRandom(seed).nextLong() + purpose.hashCode()).split();
   }
 
-  public boolean has(Fault.Type... types) {
-    return faults.stream().anyMatch(fault -> List.of(types).contains(fault.type()));
+  public boolean has(Fault.Action... actions) {
+    return faults.stream().anyMatch(fault -> List.of(actions).contains(fault.action()));
   }
 }

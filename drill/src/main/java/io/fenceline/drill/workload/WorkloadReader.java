@@ -6,9 +6,9 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.fenceline.drill.workload.Fault.Action;
 import io.fenceline.drill.workload.Fault.Direction;
 import io.fenceline.drill.workload.Fault.Target;
-import io.fenceline.drill.workload.Fault.Type;
 import io.fenceline.drill.workload.Workload.Kind;
 import io.fenceline.drill.workload.Workload.Pick;
 import java.io.IOException;
@@ -133,29 +133,29 @@ final class WorkloadReader {
 
   private static Fault fault(Fields fields, double lastS) {
     double atS = fields.number("at_s", 0, lastS);
-    Type type = fields.choice("kind", List.of(Type.values()));
+    Action action = fields.choice("kind", List.of(Action.values()));
     boolean counted = fields.has("count");
     fields.require(!counted || !fields.has("share"), "share", "cannot be given beside count");
     fields.require(!fields.has("until_s") || fields.has("every_s"), "until_s", "needs every_s");
     return new Fault(
         atS,
-        type,
-        fields.choice("target", targets(type)),
-        fields.number("for_s", 0, DAY_S, type == Type.RESTART ? 0 : POSITIVE_INFINITY),
+        action,
+        fields.choice("target", targets(action)),
+        fields.number("for_s", 0, DAY_S, action == Action.RESTART ? 0 : POSITIVE_INFINITY),
         fields.count("count", 1, MAX_PROCESSES, 1),
         fields.number("share", 0.000_001, 1, 0),
         fields.number("every_s", SHORTEST_S, DAY_S, POSITIVE_INFINITY),
         Math.min(lastS, fields.number("until_s", atS, DAY_S, lastS)),
         fields.text("name", ""),
         fields.text("same_as", ""),
-        type == Type.SPLIT && fields.has("one_way")
+        action == Action.SPLIT && fields.has("one_way")
             ? fields.choice("one_way", List.of(Direction.IN, Direction.OUT))
             : Direction.BOTH,
-        amount(fields, type));
+        amount(fields, action));
   }
 
-  static List<Target> targets(Type type) {
-    return switch (type) {
+  static List<Target> targets(Action action) {
+    return switch (action) {
       case JOIN, RETIRE -> List.of(Target.COMPONENT);
       case PAUSE_IN_EFFECT -> List.of(Target.COMPONENT, Target.HOST);
       case PAUSE, SPLIT -> List.of(Target.values());
@@ -163,8 +163,8 @@ final class WorkloadReader {
     };
   }
 
-  private static double amount(Fields fields, Type type) {
-    return switch (type) {
+  private static double amount(Fields fields, Action action) {
+    return switch (action) {
       case DELAY, SLOW_DISK -> fields.number("ms", 0, DAY_S * 1000);
       case CLOCK_STEP -> fields.number("by_s", -1e9, 1e9);
       case CLOCK_RATE -> fields.number("rate", 0.01, 100);

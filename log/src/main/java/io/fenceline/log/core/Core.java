@@ -291,17 +291,20 @@ public final class Core {
               Reply.newBuilder()
                   .setStatus(ownStatus().toBuilder().setLeader(setting.node()))
                   .build());
-      case PROGRESS ->
-          reply.accept(
-              Reply.newBuilder()
-                  .setProgress(leader.sealer().progress(call.getProgress(), clock.bootNanos()))
-                  .build());
+      case PROGRESS -> reply.accept(progress(leader.sealer(), call.getProgress()));
       case ADD_NODE ->
           whenDone(log.addNode(call.getAddNode().getName(), call.getAddNode().getAddress()), reply);
       case REMOVE_NODE -> whenDone(log.removeNode(call.getRemoveNode()), reply);
       case KIND_NOT_SET ->
           reply.accept(Calls.rejected(Rejection.Kind.KIND_INVALID, "the call is of no known kind"));
     }
+  }
+
+  /** A follower can apply a revoke first. Listing nobody then would say that all acknowledged. */
+  private Reply progress(Sealer sealer, long position) {
+    return position > ledger.position()
+        ? Calls.unavailable("the leader has not applied that revoke yet")
+        : Reply.newBuilder().setProgress(sealer.progress(position, clock.bootNanos())).build();
   }
 
   private void whenDone(CompletableFuture<Void> change, Consumer<Reply> reply) {

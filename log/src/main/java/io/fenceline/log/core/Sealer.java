@@ -59,10 +59,11 @@ final class Sealer {
     return seals(candidates, cuts);
   }
 
+  /** Only for a revoke that the ledger holds. */
   Progress progress(long position, long nowNanos) {
     Progress.Builder progress = Progress.newBuilder().setEvent(ledger.event());
     if (!ledger.open().contains(position)) {
-      return progress.setSealed(position <= ledger.position()).build();
+      return progress.setSealed(true).build();
     }
     for (TableWatch table : fleet.all()) {
       table.explain(position, position <= table.expiredThrough(nowNanos), progress);

@@ -1,0 +1,279 @@
+/*
+ * Raft with the start gate (Survey, Gate and Canvass in the raft module), where a node may restart
+ * with any older disk. No term may have two leaders, and no leader may lack an entry
+ * that was committed in an earlier term.
+ *
+ * Assumed: the nodes that have lost data and not yet opened their gate are never a majority, and
+ * the members do not change.
+ *
+ * Each leader writes one entry, so a log is named by its last term. Votes, acknowledgements and
+ * survey answers are gathered one at a time, with anything in between. A leader's entries may
+ * arrive at any later time, even after it has been deposed.
+ *
+ * holds: -DN=3 -DTERMS=3 -DRESTARTS=2
+ * holds: -DN=3 -DRESTARTS=3
+ * holds: -DN=5
+ * holds: -DN=5 -DRESTARTS=2 -DSLOTS=1 -DONLY_LOSSES
+ * fails: -DN=3 -DNO_GATE
+ * fails: -DN=3 -DNO_TERM
+ * fails: -DN=3 -DNO_ABSTAIN
+ * fails: -DN=3 -DNO_FLOOR
+ * fails: -DN=3 -DCOUNT_SELF
+ * fails: -DN=3 -DRESTARTS=2 -DTOO_MANY_LOST
+ * fails: -DN=5 -DNO_LEADER
+ * fails: -DN=5 -DNO_CONFIRM
+ * fails: -DN=5 -DRESTARTS=2 -DSLOTS=1 -DONLY_LOSSES -DCOUNT_SHUT
+ * fails: -DN=5 -DRESTARTS=2 -DSLOTS=1 -DONLY_LOSSES -DNO_SECOND_ROUND
+ *
+ * NO_GATE          a restarted node trusts its disk
+ * NO_TERM          it does not move to the term that it learned
+ * NO_ABSTAIN       it may vote in that term
+ * NO_FLOOR         it votes by its own log, before it has caught up
+ * COUNT_SELF       it counts itself as a witness
+ * COUNT_SHUT       it counts witnesses that have not yet learned their own term
+ * NO_LEADER        witnesses are enough, without the leader of their term
+ * NO_SECOND_ROUND  one answer from every node is enough, even if some restarted meanwhile
+ * NO_CONFIRM       a candidate counts the vote of a node that has restarted since
+ * TOO_MANY_LOST    the assumption does not hold
+ */
+#ifndef TERMS
+#define TERMS 2
+#endif
+#ifndef RESTARTS
+#define RESTARTS 1
+#endif
+#ifndef SLOTS
+#define SLOTS 2 /* campaigns, and surveys, that may be under way at once: 1 or 2 */
+#endif
+#define MAJORITY (N / 2 + 1)
+#define BIT(k) (1 << (k))
+#define HAS(set, k) (((set) >> (k)) & 1)
+#define MAX(a, b) ((a) > (b) -> (a) : (b))
+
+#define OPEN 0
+#define SHUT 1
+#define LEARNED 2
+
+#define FOLLOWER 0
+#define ELECTED 1 /* its votes are confirmed, but it has not heard so yet */
+#define LEADER 2
+
+/* Nothing refers to a node by number, so states that differ only in the nodes' order are one. */
+typedef Node {
+  byte term, voted, last;     /* on its disk */
+  byte role, gate, floor, abstains;
+  byte lost;                  /* it has lost data, and has not yet opened its gate */
+  byte acked;                 /* the terms whose leader holds its acknowledgement */
+  byte runs, backs;           /* the campaigns that are its own, and that hold its vote */
+  byte asks, heard, witness;  /* the surveys that are its own, that it answered, and as a witness */
+  byte moved                  /* the surveys during whose round it restarted before answering */
+}
+typedef Campaign { byte term, last }
+typedef Survey { byte open, term, longest, leaderTerm }
+
+Node node[N];
+Campaign campaign[2];
+Survey survey[2];
+byte logOf[4]; /* the entries in the log of each term's leader; 0 if it had none */
+byte committed; /* the terms whose own entry is on a majority, which commits all before it */
+byte restarts;
+hidden byte j, n, seen;
+
+c_code {
+  static int byBytes(const void *a, const void *b) { return memcmp(a, b, sizeof *now.node); }
+}
+#define SORT c_code { qsort(now.node, sizeof now.node / sizeof *now.node, sizeof *now.node, byBytes); }
+
+#if N == 3
+#define COUNT(P, k) (P(0, k) + P(1, k) + P(2, k))
+#define EACH(STEP, k) STEP(0, k) STEP(1, k) STEP(2, k)
+#else
+#define COUNT(P, k) (P(0, k) + P(1, k) + P(2, k) + P(3, k) + P(4, k))
+#define EACH(STEP, k) STEP(0, k) STEP(1, k) STEP(2, k) STEP(3, k) STEP(4, k)
+#endif
+#define IS_LOST(i, k) node[i].lost
+#define ACKED(i, t) HAS(node[i].acked, t)
+#define BACKS(i, k) HAS(node[i].backs, k)
+#define WITNESS(i, k) HAS(node[i].witness, k)
+#define STEADY(i, k) HAS(node[i].heard & ~node[i].moved, k)
+
+inline endCampaign(k) {
+  campaign[k].term = 0; campaign[k].last = 0;
+  for (j : 0 .. N - 1) { node[j].runs = node[j].runs & ~BIT(k); node[j].backs = node[j].backs & ~BIT(k) }
+}
+
+inline endSurvey(k) {
+  survey[k].open = 0; survey[k].term = 0; survey[k].longest = 0; survey[k].leaderTerm = 0;
+  for (j : 0 .. N - 1) {
+    node[j].asks = node[j].asks & ~BIT(k); node[j].heard = node[j].heard & ~BIT(k);
+    node[j].witness = node[j].witness & ~BIT(k); node[j].moved = node[j].moved & ~BIT(k)
+  }
+}
+
+inline stepDown(i) {
+  if
+  :: node[i].runs -> n = node[i].runs >> 1; endCampaign(n)
+  :: node[i].role == LEADER ->
+     for (j : 0 .. N - 1) { node[j].acked = node[j].acked & ~BIT(node[i].term) }
+  :: else
+  fi;
+  node[i].role = FOLLOWER
+}
+
+inline seeTerm(i, t) {
+  if
+  :: t > node[i].term -> stepDown(i); node[i].term = t; node[i].voted = 0; node[i].abstains = 0
+  :: else
+  fi
+}
+
+inline openIfCaughtUp(i) {
+  if
+  :: node[i].gate == LEARNED && node[i].last >= node[i].floor ->
+     node[i].gate = OPEN; node[i].floor = 0; node[i].lost = 0
+  :: else
+  fi
+}
+
+inline checkLeaders() {
+  for (j : 1 .. TERMS) { assert(logOf[j] == 0 || (committed & (BIT(j) - 1) & ~logOf[j]) == 0) }
+}
+
+/* ---- Raft ---- */
+
+#define CAMPAIGN(i, k) :: d_step { \
+  node[i].gate == OPEN && node[i].role == FOLLOWER && node[i].term < TERMS && campaign[k].term == 0 \
+    && (k == 0 || campaign[0].term != 0) -> \
+  stepDown(i); node[i].term++; node[i].voted = 1; node[i].abstains = 0; \
+  campaign[k].term = node[i].term; campaign[k].last = node[i].last; \
+  node[i].runs = BIT(k); node[i].backs = node[i].backs | BIT(k); SORT }
+
+#define VOTE(i, k) :: d_step { \
+  node[i].gate != SHUT && campaign[k].term > 0 && campaign[k].last >= node[i].floor \
+    && (campaign[k].term > node[i].term \
+        || (campaign[k].term == node[i].term && !node[i].voted && !node[i].abstains)) -> \
+  seen = campaign[k].term; seeTerm(i, seen); \
+  if \
+  :: campaign[k].last >= node[i].last -> node[i].voted = 1; node[i].backs = node[i].backs | BIT(k) \
+  :: else \
+  fi; SORT }
+
+/* The moment at which the candidate asks its voters whether they are still running. */
+#define CONFIRM(i, k) :: d_step { \
+  HAS(node[i].runs, k) && COUNT(BACKS, k) >= MAJORITY -> endCampaign(k); node[i].role = ELECTED; SORT }
+
+#define LEAD(i, k) :: d_step { \
+  node[i].role == ELECTED -> \
+  assert(logOf[node[i].term] == 0); \
+  logOf[node[i].term] = logOf[node[i].last] | BIT(node[i].term); \
+  node[i].role = LEADER; node[i].last = node[i].term; \
+  node[i].acked = node[i].acked | BIT(node[i].term); checkLeaders(); SORT }
+
+#define LEADS(i, t) (node[i].role == LEADER && node[i].term == t)
+#define APPEND(i, t) :: d_step { \
+  logOf[t] && node[i].gate != SHUT && node[i].term <= t && node[i].last < t -> \
+  seeTerm(i, t); stepDown(i); node[i].last = t; openIfCaughtUp(i); \
+  node[i].acked = node[i].acked | (COUNT(LEADS, t) -> BIT(t) : 0); \
+  if \
+  :: COUNT(ACKED, t) >= MAJORITY -> committed = committed | BIT(t); checkLeaders() \
+  :: else \
+  fi; SORT }
+
+/* ---- Restarts ---- */
+
+inline restart(i) {
+  restarts++;
+  stepDown(i);
+  if
+  :: node[i].asks -> n = node[i].asks >> 1; endSurvey(n)
+  :: else
+  fi;
+  node[i].floor = 0; node[i].abstains = 0;
+#ifndef NO_GATE
+  node[i].gate = SHUT;
+#endif
+#ifndef NO_CONFIRM
+  node[i].backs = 0;
+#endif
+#ifndef NO_SECOND_ROUND
+  node[i].moved = (survey[0].open | survey[1].open << 1) & (node[i].moved | ~node[i].heard)
+#endif
+}
+
+#ifdef ONLY_LOSSES /* a smaller search: every restart loses data, and comes after a first election */
+#define MAY_RESTART(loses) (restarts < RESTARTS && loses && logOf[1])
+#else
+#define MAY_RESTART(loses) (restarts < RESTARTS)
+#endif
+#define RESTART(i, k) :: d_step { MAY_RESTART(false) -> restart(i); SORT }
+
+#ifdef TOO_MANY_LOST
+#define MAY_LOSE(i) true
+#else
+#define MAY_LOSE(i) (node[i].lost || COUNT(IS_LOST, 0) < N - MAJORITY)
+#endif
+/* The disk goes back to the log of term t, in that term, with no vote. Term 0 is an empty disk. */
+#define LOSE(i, t) :: d_step { \
+  MAY_RESTART(true) && t <= node[i].term && (t == 0 || logOf[t]) && MAY_LOSE(i) -> \
+  restart(i); node[i].lost = 1; node[i].term = t; node[i].last = t; node[i].voted = 0; SORT }
+
+/* ---- The gate ---- */
+
+inline answer(i, k) {
+  node[i].heard = node[i].heard | BIT(k);
+  survey[k].term = MAX(survey[k].term, node[i].term);
+  survey[k].longest = MAX(survey[k].longest, node[i].last);
+  survey[k].leaderTerm = MAX(survey[k].leaderTerm, (node[i].role == LEADER -> node[i].term : 0));
+#if defined(COUNT_SELF)
+  node[i].witness = node[i].witness | (node[i].gate != SHUT || node[i].asks -> BIT(k) : 0)
+#elif defined(COUNT_SHUT)
+  node[i].witness = node[i].witness | (HAS(node[i].asks, k) -> 0 : BIT(k))
+#else
+  node[i].witness = node[i].witness | (node[i].gate != SHUT -> BIT(k) : 0)
+#endif
+}
+
+/* Starts between the two rounds: the first only notes who is running. */
+#define ASK(i, k) :: d_step { \
+  node[i].gate == SHUT && !node[i].asks && !survey[k].open && (k == 0 || survey[0].open) -> \
+  survey[k].open = 1; node[i].asks = BIT(k); answer(i, k); SORT }
+
+#define ANSWER(i, k) :: d_step { survey[k].open && !HAS(node[i].heard, k) -> answer(i, k); SORT }
+
+inline learn(i, k) {
+#ifndef NO_TERM
+  seen = survey[k].term; seeTerm(i, seen);
+#endif
+#ifndef NO_ABSTAIN
+  node[i].abstains = (node[i].term <= survey[k].term);
+#endif
+#ifndef NO_FLOOR
+  node[i].floor = survey[k].longest;
+#endif
+  node[i].gate = LEARNED; endSurvey(k); openIfCaughtUp(i)
+}
+
+#ifdef NO_LEADER
+#define HEARD_LEADER(k) true
+#else
+#define HEARD_LEADER(k) (survey[k].term > 0 && survey[k].leaderTerm == survey[k].term)
+#endif
+#define LEARN(i, k) :: d_step { \
+  HAS(node[i].asks, k) \
+    && ((N - COUNT(WITNESS, k) < MAJORITY && HEARD_LEADER(k)) || COUNT(STEADY, k) == N) -> \
+  learn(i, k); SORT }
+
+#if SLOTS == 1
+#define SLOTTED(STEP) EACH(STEP, 0)
+#else
+#define SLOTTED(STEP) EACH(STEP, 0) EACH(STEP, 1)
+#endif
+
+active proctype cluster() {
+  do
+  SLOTTED(LEARN) SLOTTED(ANSWER) SLOTTED(ASK)
+  EACH(LOSE, 0) EACH(LOSE, 1) EACH(LOSE, 2) EACH(RESTART, 0)
+  EACH(LEAD, 0) SLOTTED(CONFIRM) SLOTTED(VOTE) SLOTTED(CAMPAIGN)
+  EACH(APPEND, 1) EACH(APPEND, 2) EACH(APPEND, 3)
+  od
+}

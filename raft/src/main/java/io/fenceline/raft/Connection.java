@@ -101,6 +101,13 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
     close();
   }
 
+  /** Stops listening to the other end, and gives it time to read why. */
+  private void turnAway(String reason) {
+    peer = null;
+    write(0, Kind.KIND_REFUSAL, ByteString.copyFromUtf8(reason));
+    channel().eventLoop().schedule(() -> reject(reason), TICK_MILLIS, MILLISECONDS);
+  }
+
   @Override
   public final void handlerAdded(ChannelHandlerContext context) {
     channel = context.channel();
@@ -114,7 +121,7 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
     }
     Identity node = Tls.peer(context.channel());
     if (node.role() != Credential.Role.NODE) {
-      reject(node.name() + " is not a log node");
+      turnAway(node.name() + " is not a log node");
     } else if (isInGoodStanding(node)) {
       peer = node;
       ticker =
@@ -127,7 +134,12 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
 
   @Override
   protected final void channelRead0(ChannelHandlerContext context, Frame frame) throws Exception {
-    if (peer != null && frame.getKind() != Kind.KIND_KEEPALIVE) {
+    if (peer == null || frame.getKind() == Kind.KIND_KEEPALIVE) {
+      return;
+    }
+    if (frame.getKind() == Kind.KIND_REFUSAL && frame.getCall() == 0) {
+      reject(peer.name() + " says that " + frame.getBody().toStringUtf8());
+    } else {
       received(peer, frame);
     }
   }
@@ -150,7 +162,7 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
   }
 
   private void keepAlive(Identity node) {
-    if (isInGoodStanding(node)) {
+    if (peer != null && isInGoodStanding(node)) {
       write(0, Kind.KIND_KEEPALIVE, ByteString.EMPTY);
       tick();
     }
@@ -158,7 +170,7 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
 
   private boolean isInGoodStanding(Identity node) {
     if (withdrawn.test(node.id())) {
-      reject("the credential %s of %s has been withdrawn".formatted(node.id(), node.name()));
+      turnAway("the credential %s of %s has been withdrawn".formatted(node.id(), node.name()));
       return false;
     }
     return true;

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 
 /** Runs the writes that Raft waits for, and knows when one has stalled. A failure is fatal. */
 final class DiskWatch {
-  private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+  private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   interface Write {
     void run() throws IOException;

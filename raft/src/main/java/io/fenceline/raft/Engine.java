@@ -135,6 +135,11 @@ final class Engine {
     return logEnd(true);
   }
 
+  /** The last entry on the disk. It never waits. */
+  long syncedIndex() {
+    return storage.log().getLastLogIndex();
+  }
+
   /** The members according to the log, or to the options while it is empty. */
   Membership membership() {
     ConfigurationEntry latest = log().checkAndSetConfiguration(new ConfigurationEntry());

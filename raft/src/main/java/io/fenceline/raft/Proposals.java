@@ -39,7 +39,8 @@ final class Proposals {
     }
     try {
       node.apply(new Task(ByteBuffer.wrap(entry), open, term));
-    } catch (IllegalStateException shuttingDown) {
+    } catch (RuntimeException e) {
+      // The library is shutting down, or has: what it throws depends on how far it has got.
       open.abandon();
     }
   }

@@ -121,6 +121,7 @@ final class Pulses {
         .setEarliestMicros(time.earliestMicros())
         .setLatestMicros(time.latestMicros())
         .setLearned(gate.isLearned())
+        .setSyncedIndex(engine.syncedIndex())
         .setTrouble(Objects.requireNonNullElse(ownTrouble(), ""))
         .build();
   }
@@ -148,6 +149,16 @@ final class Pulses {
       case SLOW -> "its clock runs too slowly against the majority's";
       case POSSIBLE -> disk.isStalled() ? "its disk has stalled" : null;
     };
+  }
+
+  /** In place of a stalled disk, only one that has been seen to get further will do. */
+  boolean isFitToSucceed(Member member) {
+    Heard answer = heard.get(member);
+    return answer != null
+        && isRecent(answer)
+        && peers.isConnected(member)
+        && answer.pulse().getTrouble().isEmpty()
+        && (!disk.isStalled() || answer.pulse().getSyncedIndex() > engine.syncedIndex());
   }
 
   ReplicatedLog.NodeView view(Member member) {

@@ -131,7 +131,8 @@ final class ReplicaDriver extends StateMachineAdapter {
     if (self.equals(leader)) {
       LOG.info("{}: no longer leading: {}", self.name(), reason.getErrorMsg());
       leader = null;
-      attempt(replica::following);
+      // Even after a failure, so that a stopped node does not go on believing that it leads.
+      run(replica::following);
     }
   }
 
@@ -161,11 +162,12 @@ final class ReplicaDriver extends StateMachineAdapter {
     return attempt(step) ? Status.OK() : new Status(RaftError.ESHUTDOWN, "the node has stopped");
   }
 
-  /** After one failure the replica's state is unknown, so it is never called again. */
+  /** After one failure the replica's state is unknown, so it is given nothing more. */
   private boolean attempt(Step step) {
-    if (halt.cause() != null) {
-      return false;
-    }
+    return halt.cause() == null && run(step);
+  }
+
+  private boolean run(Step step) {
     try {
       step.run();
       return true;

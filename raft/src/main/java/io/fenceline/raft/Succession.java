@@ -5,18 +5,42 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Hands the lead on when this node is unfit for it or is closing, and another is fit. */
-record Succession(Member self, Engine engine, Gate gate, Pulses pulses) {
+final class Succession {
   private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
   private static final long HAND_OVER_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** Disks that stall together recover at nearly the same time, and that calls for no election. */
+  private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+  private final Member self;
+  private final Engine engine;
+  private final Gate gate;
+  private final Pulses pulses;
+  private @Nullable Long outdoneSinceNanos;
+
+  Succession(Member self, Engine engine, Gate gate, Pulses pulses) {
+    this.self = self;
+    this.engine = engine;
+    this.gate = gate;
+    this.pulses = pulses;
+  }
+
+  /** One thread calls this, often. */
   void leaveIfUnfit() {
     // A node that has won an election has reached its floor, so its gate is about to open.
-    String trouble = gate.isOpen() ? pulses.ownTrouble() : null;
-    if (trouble != null && engine.isLeading() && handOver()) {
+    String trouble = engine.isLeading() && gate.isOpen() ? pulses.ownTrouble() : null;
+    List<Member> better = trouble == null ? List.of() : successors();
+    long nowNanos = System.nanoTime();
+    if (better.isEmpty()) {
+      outdoneSinceNanos = null;
+    } else if (outdoneSinceNanos == null) {
+      outdoneSinceNanos = nowNanos;
+    } else if (nowNanos - outdoneSinceNanos > PATIENCE_NANOS && handOver(better)) {
       LOG.warn("{}: giving up the lead: {}", self.name(), trouble);
     }
   }
@@ -24,25 +48,27 @@ record Succession(Member self, Engine engine, Gate gate, Pulses pulses) {
   /** Waits up to a second, as the successor may need this node's vote. */
   void leaveForGood() throws InterruptedException {
     long startNanos = System.nanoTime();
-    if (!engine.isLeading() || !handOver()) {
+    long term = engine.term();
+    if (!engine.isLeading() || !handOver(successors())) {
       return;
     }
     while (System.nanoTime() - startNanos < HAND_OVER_NANOS
-        && (engine.node().getNodeState() != State.STATE_FOLLOWER
-            || engine.logEnd().term() < engine.term())) {
+        && engine.node().getNodeState() != State.STATE_LEADER
+        && engine.logEnd().term() == term) {
       Thread.sleep(2);
     }
   }
 
-  private boolean handOver() {
+  private List<Member> successors() {
     List<Member> fit = new ArrayList<>(engine.membership().current());
-    fit.removeIf(member -> member.equals(self) || !isFit(pulses.view(member)));
+    fit.removeIf(member -> !pulses.isFitToSucceed(member));
     // If one is behind and the hand-over times out, the next try may pick another.
     Collections.shuffle(fit);
-    return fit.stream().anyMatch(next -> engine.node().transferLeadershipTo(next.peerId()).isOk());
+    return fit;
   }
 
-  private static boolean isFit(ReplicatedLog.NodeView node) {
-    return node.reachable() && node.trouble() == null;
+  private boolean handOver(List<Member> successors) {
+    return successors.stream()
+        .anyMatch(next -> engine.node().transferLeadershipTo(next.peerId()).isOk());
   }
 }

@@ -145,6 +145,11 @@ final class TestCluster implements AutoCloseable {
     wire(other, one).cut = true;
   }
 
+  void mend(Node one, Node other) {
+    wire(one, other).cut = false;
+    wire(other, one).cut = false;
+  }
+
   void isolate(Node node) {
     nodes.stream().filter(other -> other != node).forEach(other -> cut(node, other));
   }

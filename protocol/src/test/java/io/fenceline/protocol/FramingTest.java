@@ -1,0 +1,140 @@
+package io.fenceline.protocol;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.ssl.SslContext;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@SuppressWarnings("FutureReturnValueIgnored")
+class FramingTest {
+  private final Authority authority = Authority.create();
+
+  @Test
+  void framesSurviveBeingSplitAnywhere() {
+    Random random = new Random(1);
+    List<byte[]> sent = new ArrayList<>();
+    ByteArrayOutputStream stream = new ByteArrayOutputStream();
+    for (int i = 0; i < 300; i++) {
+      byte[] bytes = new byte[random.nextInt(20_000) >> random.nextInt(15)];
+      random.nextBytes(bytes);
+      BytesValue message = BytesValue.of(ByteString.copyFrom(bytes));
+      sent.add(message.toByteArray());
+      stream.writeBytes(Framing.frame(message));
+    }
+    EmbeddedChannel channel = new EmbeddedChannel(new FrameDecoder(20_010));
+
+    for (ByteBuf all = Unpooled.wrappedBuffer(stream.toByteArray()); all.isReadable(); ) {
+      int piece = Math.min(all.readableBytes(), 1 + random.nextInt(9));
+      channel.writeInbound(all.readRetainedSlice(piece));
+    }
+
+    for (byte[] expected : sent) {
+      assertThat(ByteBufUtil.getBytes(channel.readInbound())).isEqualTo(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"e907", "ffffffff0f", "8080808080"})
+  void aLengthOverTheLimitIsRefusedBeforeItsBodyAndEndsTheStream(String hex) {
+    EmbeddedChannel channel = new EmbeddedChannel(new FrameDecoder(1_000));
+
+    assertThatThrownBy(
+            () -> channel.writeInbound(Unpooled.wrappedBuffer(ByteBufUtil.decodeHexDump(hex))))
+        .isInstanceOf(TooLongFrameException.class);
+    assertThat(channel.writeInbound(Unpooled.wrappedBuffer(new byte[] {1, 42}))).isFalse();
+  }
+
+  @Test
+  void aNodeLearnsWhichHostIsCalling() throws Exception {
+    Credential host = authority.issueHost("h1");
+
+    assertThat(call(authority.issueNode("n1", List.of()), host))
+        .isEqualTo(new Identity(Credential.Role.HOST, "h1", host.id()));
+  }
+
+  @Test
+  void aHostCannotServeAndAnotherClustersCredentialCannotCall() {
+    assertThatThrownBy(() -> call(authority.issueHost("h1"), authority.issueHost("h2")))
+        .hasMessageContaining("SSLHandshakeException");
+    Credential foreign = Authority.create().issueHost("h1");
+    Credential trusting =
+        new Credential(authority.certificate(), foreign.certificate(), foreign.key());
+    assertThatThrownBy(() -> call(authority.issueNode("n1", List.of()), trusting))
+        .hasMessageContaining("SSLHandshakeException");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "host", "host:", ":80", "host:65536", "::1:80", "a b:1", "h:-1"})
+  void refusesWhatIsNotAnAddress(String text) {
+    assertThatThrownBy(() -> Addresses.parse(text)).hasMessageContaining("is not an address");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"log-1.example:7400", "127.0.0.1:0", "[::1]:65535"})
+  void addressesSurviveParsing(String text) {
+    assertThat(Addresses.format(Addresses.parse(text))).isEqualTo(text);
+  }
+
+  /** Sends one message, and returns whom the server heard it from. */
+  private static Identity call(Credential server, Credential client) throws Exception {
+    CompletableFuture<Identity> heard = new CompletableFuture<>();
+    EventLoopGroup threads = Framing.threads("test", 2);
+    try {
+      Channel listener =
+          Framing.server(threads)
+              .childHandler(pipeline(Tls.server(server), heard))
+              .bind(Addresses.resolve("127.0.0.1:0"))
+              .sync()
+              .channel();
+      Framing.client(threads)
+          .handler(pipeline(Tls.client(client), heard))
+          .connect(listener.localAddress())
+          .sync()
+          .channel()
+          .writeAndFlush(BytesValue.of(ByteString.copyFromUtf8("hello")));
+      return heard.get(20, SECONDS);
+    } finally {
+      threads.shutdownGracefully(0, 1, SECONDS);
+    }
+  }
+
+  private static ChannelHandler pipeline(SslContext tls, CompletableFuture<Identity> heard) {
+    return Framing.pipeline(
+        tls,
+        BytesValue.getDefaultInstance(),
+        100,
+        () ->
+            new SimpleChannelInboundHandler<BytesValue>() {
+              @Override
+              protected void channelRead0(ChannelHandlerContext context, BytesValue message) {
+                heard.complete(Tls.peer(context.channel()));
+              }
+
+              @Override
+              public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+                heard.completeExceptionally(cause);
+              }
+            });
+  }
+}

@@ -1,0 +1,116 @@
+package io.fenceline.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.raft.ClusterTime.Anchor;
+import io.fenceline.raft.ClusterTime.Reading;
+import io.fenceline.raft.RateWatch.Sample;
+import io.fenceline.raft.RateWatch.Verdict;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class ClusterTimeTest {
+  private static final long HOUR_MICROS = 3_600_000_000L;
+  private static final long SECOND_NANOS = 1_000_000_000L;
+
+  /** Its clocks start right at true time 0. Times are in true microseconds. */
+  private record Machine(double rate, long stepMicros) {
+    long bootNanos(long micros) {
+      return (long) (micros * 1_000 * rate);
+    }
+
+    Interval read(long micros) {
+      return new Anchor(0).read(bootNanos(micros), (long) (micros * rate) + stepMicros);
+    }
+  }
+
+  @Test
+  void holdsTheTrueTimeWithAMinorityAtAnyAllowedRateAndStepsOnAnyNodes() {
+    Random random = new Random(1);
+    for (int trial = 0; trial < 50_000; trial++) {
+      int members = random.nextBoolean() ? 3 : 5;
+      List<Machine> machines = new ArrayList<>();
+      for (int i = 0; i < members; i++) {
+        double rate = i < members / 2 ? Math.clamp(random.nextDouble(0.8, 1.2), 0.9, 1.1) : 1;
+        long step = random.nextBoolean() ? 0 : random.nextLong(-HOUR_MICROS, HOUR_MICROS);
+        machines.add(new Machine(rate, step >> random.nextInt(30)));
+      }
+      Machine own = machines.remove(random.nextInt(members));
+      long now = 10_000_000 + (random.nextLong(HOUR_MICROS) >> random.nextInt(30));
+      List<Reading> readings = new ArrayList<>();
+      for (Machine other : machines) {
+        long answered = now - (random.nextLong(5_000_000) >> random.nextInt(14));
+        long read = answered - random.nextLong(20_000);
+        long asked = read - random.nextLong(20_000);
+        readings.add(new Reading(own.bootNanos(asked), own.bootNanos(answered), other.read(read)));
+      }
+
+      Interval time = ClusterTime.now(own.bootNanos(now), own.read(now), readings, members);
+
+      assertThat(now).as("trial %d", trial).isBetween(time.earliestMicros(), time.latestMicros());
+    }
+  }
+
+  @Test
+  void aMinorityOfWildClocksDoesNotWidenIt() {
+    Interval time = withOthersAt(HOUR_MICROS, 0, 0, 0, -HOUR_MICROS);
+
+    assertThat(time).isEqualTo(new Interval(-100, 100));
+  }
+
+  @Test
+  void withNoMajorityInAgreementItCoversEveryClock() {
+    Interval time = withOthersAt(0, 5_000, 9_000);
+
+    assertThat(time).isEqualTo(new Interval(-100, 9_100));
+  }
+
+  @Test
+  void aStepWidensAClockUntilItIsUndone() {
+    assertThat(new Machine(1, -HOUR_MICROS).read(5)).isEqualTo(new Interval(5 - HOUR_MICROS, 5));
+    assertThat(new Machine(1, 0).read(5)).isEqualTo(new Interval(5, 5));
+  }
+
+  @Test
+  void aRateIsBlamedOnlyWhenNoTwoAllowedRatesExplainIt() {
+    assertThat(compare(1.1, 0.9)).isEqualTo(Verdict.POSSIBLE);
+    assertThat(compare(0.9, 1.1)).isEqualTo(Verdict.POSSIBLE);
+    assertThat(compare(1.3, 1)).isEqualTo(Verdict.FAST);
+    assertThat(compare(0.75, 1)).isEqualTo(Verdict.SLOW);
+  }
+
+  @Test
+  void aSlowAnswerOrARestartProvesNothingAboutARate() {
+    RateWatch watch = RateWatch.from(new Sample(1, 0, 0, 0));
+
+    assertThat(
+            watch.with(new Sample(1, SECOND_NANOS, 9 * SECOND_NANOS, 8 * SECOND_NANOS)).verdict())
+        .isEqualTo(Verdict.POSSIBLE);
+    assertThat(watch.with(new Sample(2, SECOND_NANOS, SECOND_NANOS, 0)).verdict())
+        .isEqualTo(Verdict.POSSIBLE);
+  }
+
+  @Test
+  void oneWildClockIsNotBlamedOnTheOthers() {
+    assertThat(RateWatch.judge(List.of(Verdict.SLOW, Verdict.POSSIBLE), 3))
+        .isEqualTo(Verdict.POSSIBLE);
+    assertThat(RateWatch.judge(List.of(Verdict.FAST, Verdict.FAST), 5)).isEqualTo(Verdict.POSSIBLE);
+    assertThat(RateWatch.judge(List.of(Verdict.FAST, Verdict.FAST), 3)).isEqualTo(Verdict.FAST);
+  }
+
+  private static Interval withOthersAt(long ownMicros, long... otherMicros) {
+    List<Reading> readings =
+        LongStream.of(otherMicros).mapToObj(at -> new Reading(0, 0, new Interval(at, at))).toList();
+    return ClusterTime.now(0, new Interval(ownMicros, ownMicros), readings, otherMicros.length + 1);
+  }
+
+  private static Verdict compare(double ourRate, double theirRate) {
+    long ours = (long) (2 * SECOND_NANOS * ourRate);
+    return RateWatch.from(new Sample(1, 0, 100_000, 50_000))
+        .with(new Sample(1, ours, ours + 100_000, (long) (2 * SECOND_NANOS * theirRate) + 50_000))
+        .verdict();
+  }
+}

@@ -1,0 +1,184 @@
+package io.fenceline.raft;
+
+import static io.fenceline.raft.TestCluster.await;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.raft.TestCluster.Node;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DamageTest {
+  @TempDir Path root;
+
+  /** The largest of the node's files whose name matches. */
+  private static Path file(Node node, String pattern) throws IOException {
+    try (Stream<Path> files = Files.walk(node.directory.resolve("data"))) {
+      return files
+          .filter(path -> path.getFileName().toString().matches(pattern))
+          .max(Comparator.comparingLong(path -> path.toFile().length()))
+          .orElseThrow();
+    }
+  }
+
+  private static void flipABit(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length / 2] ^= 0x10;
+    Files.write(file, bytes);
+  }
+
+  @Test
+  void damageToAnyKindOfFileIsSetAsideAndRepaired() throws Exception {
+    List<String> flipped =
+        List.of("vote", "format", "\\d+\\.log", "MANIFEST.*", "texts", "contents", "__raft_snap.*");
+    List<String> deleted = List.of("vote", "format", "CURRENT", "texts", "__raft_snap.*");
+    try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
+      Node node = cluster.others(cluster.leader()).getFirst();
+      List<String> accepted = new ArrayList<>();
+      for (int i = 0; i < flipped.size() + deleted.size(); i++) {
+        accepted.addAll(cluster.commit(20));
+        cluster.assertAgree(cluster.nodes, accepted);
+        node.log.compact().get(20, SECONDS);
+        node.stop();
+        Path victim =
+            file(node, i < flipped.size() ? flipped.get(i) : deleted.get(i - flipped.size()));
+        if (i < flipped.size()) {
+          flipABit(victim);
+        } else {
+          Files.delete(victim);
+        }
+
+        node.start();
+
+        cluster.awaitOpen();
+        cluster.assertAgree(cluster.nodes, accepted);
+        assertThat(node.directory.resolve("damaged-" + (i + 1))).as("%s", victim).isDirectory();
+        assertThat(node.directory.resolve("repairing")).doesNotExist();
+      }
+    }
+  }
+
+  @Test
+  void aWriteCutShortIsNotDamage() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
+      List<String> accepted = cluster.commit(50);
+      cluster.commit(1);
+      cluster.nodes.forEach(Node::stop);
+      for (Node node : cluster.nodes) {
+        Path log = file(node, "\\d+\\.log");
+        byte[] bytes = Files.readAllBytes(log);
+        Files.write(log, Arrays.copyOf(bytes, bytes.length - 5));
+      }
+
+      cluster.start().assertAgree(cluster.nodes, accepted);
+
+      assertThat(cluster.nodes).noneMatch(n -> Files.exists(n.directory.resolve("damaged-1")));
+    }
+  }
+
+  @Test
+  void damageOnEveryNodeDoesNotFoundANewCluster() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
+      cluster.commit(10);
+      cluster.nodes.forEach(Node::stop);
+      for (Node node : cluster.nodes) {
+        flipABit(file(node, "vote"));
+        node.start();
+        node.stop();
+        node.start();
+      }
+
+      for (Node node : cluster.nodes) {
+        await().until(() -> node.trouble().contains("n1, n2, n3 have lost their data"));
+        assertThat(node.directory.resolve("damaged-1/entries")).isNotEmptyDirectory();
+      }
+    }
+  }
+
+  @Test
+  void aLoneNodeRefusesDamageOtherVersionsAndASecondProcess() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 1, 0).start()) {
+      Node node = cluster.leader();
+      assertThatThrownBy(() -> RaftLog.start(node.options(), new ListReplica()))
+          .hasMessageContaining("in use by another log node");
+      node.stop();
+
+      flipABit(file(node, "vote"));
+      assertThatThrownBy(node::start).hasMessageContainingAll("vote", "checksum", "backup");
+      Files.writeString(file(node, "format"), "fenceline log 2\n");
+      assertThatThrownBy(node::start).hasMessageContainingAll("version 2", "version 1");
+      assertThat(node.directory.resolve("damaged-1")).doesNotExist();
+    }
+  }
+
+  @Test
+  void aDamagedSnapshotStopsItsSenderAndDoesNotSpread() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
+      Node behind = cluster.others(cluster.leader()).getFirst();
+      cluster.isolate(behind);
+      List<String> accepted = cluster.commitAmong(cluster.others(behind), 100);
+      Node sender = cluster.leaderAmong(cluster.others(behind));
+      sender.log.compact().get(20, SECONDS);
+      flipABit(file(sender, "texts"));
+
+      cluster.heal();
+
+      assertThat(sender.fatal.get(20, SECONDS)).hasMessageContainingAll("texts", "checksum");
+      sender.stop();
+      sender.start();
+      cluster.assertAgree(cluster.nodes, accepted);
+      assertThat(behind.fatal).isNotDone();
+    }
+  }
+
+  @Test
+  void aFailedSyncStopsTheNodeWithItsCause() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
+      Node full = cluster.leader();
+      full.beforeSync =
+          () -> {
+            throw new UncheckedIOException(new IOException("No space left on device"));
+          };
+
+      List<String> accepted = new ArrayList<>(cluster.commit(1));
+
+      assertThat(full.fatal.get(20, SECONDS)).hasMessageContaining("No space left on device");
+      assertThat(full.log.leader()).isEmpty();
+      full.stop();
+      accepted.addAll(cluster.commit(10));
+      full.beforeSync = () -> {};
+      full.start();
+      cluster.assertAgree(cluster.nodes, accepted);
+    }
+  }
+
+  @Test
+  void aReplicaThatThrowsStopsTheNode() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 0)) {
+      Node broken = cluster.nodes.getFirst();
+      broken.replicas =
+          () ->
+              new ListReplica() {
+                @Override
+                public void apply(List<Entry> entries) {
+                  throw new IllegalStateException("out of order");
+                }
+              };
+      var unused = cluster.start().leader().propose(new byte[] {1});
+
+      assertThat(broken.fatal.get(20, SECONDS)).hasMessage("out of order");
+      broken.stop();
+      cluster.assertAgree(cluster.running(), cluster.commit(1));
+    }
+  }
+}

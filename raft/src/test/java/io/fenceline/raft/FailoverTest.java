@@ -1,0 +1,157 @@
+package io.fenceline.raft;
+
+import static io.fenceline.raft.TestCluster.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.base.Clock;
+import io.fenceline.protocol.pb.Moment;
+import io.fenceline.raft.TestCluster.Node;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FailoverTest {
+  @TempDir Path root;
+
+  @Test
+  void aLeaderThatIsCutOffStepsDownCommitsNothingAndRejoins() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
+      List<String> accepted = new ArrayList<>(cluster.commit(10));
+      Node old = cluster.leader();
+
+      cluster.isolate(old);
+      CompletableFuture<Void> stranded = old.propose("stranded".getBytes(UTF_8));
+
+      accepted.addAll(cluster.commitAmong(cluster.others(old), 10));
+      await().until(() -> stranded.isCompletedExceptionally() && old.log.leader().isEmpty());
+      Node next = cluster.leaderAmong(cluster.others(old));
+      await().until(() -> !next.viewOf(old).reachable());
+      cluster.heal();
+      cluster.assertAgree(cluster.nodes, accepted);
+      assertThat(old.replica.texts()).doesNotContain("stranded");
+    }
+  }
+
+  @Test
+  void aLeaderWhoseDiskStallsGivesUpTheLead() throws Exception {
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
+      Node stalled = cluster.leader();
+      List<String> accepted = new ArrayList<>();
+      stalled.beforeSync = released::join;
+      try {
+        accepted.addAll(cluster.commit(1));
+
+        accepted.addAll(cluster.commitAmong(cluster.others(stalled), 10));
+        assertThat(stalled.leads()).isFalse();
+        assertThat(stalled.log.leader()).isNotEqualTo(Optional.of(stalled.name));
+        Node next = cluster.leaderAmong(cluster.others(stalled));
+        await().until(() -> "its disk has stalled".equals(next.viewOf(stalled).trouble()));
+      } finally {
+        released.complete(null);
+      }
+      cluster.assertAgree(cluster.nodes, accepted);
+    }
+  }
+
+  @Test
+  void nothingCommitsUntilAMajorityHasSynced() throws Exception {
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
+      Node leader = cluster.leader();
+      cluster.assertAgree(cluster.nodes, cluster.commit(1));
+      cluster.others(leader).forEach(node -> node.beforeSync = released::join);
+      CompletableFuture<Void> entry = leader.propose("held".getBytes(UTF_8));
+      try {
+        await().until(() -> leader.viewOf(cluster.others(leader).getFirst()).trouble() != null);
+        assertThat(entry).isNotCompleted();
+        assertThat(cluster.nodes).noneMatch(node -> node.replica.texts().contains("held"));
+      } finally {
+        released.complete(null);
+      }
+      cluster.assertAgree(cluster.nodes, List.of("held"));
+    }
+  }
+
+  @Test
+  void closingHandsOverTheLeadBeforeItReturns() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
+      Node leader = cluster.leader();
+      await().until(() -> leader.log.nodes().stream().allMatch(FailoverTest::isFit));
+      long term = leader.log.term();
+
+      leader.stop();
+
+      assertThat(cluster.running()).anyMatch(node -> node.log.term() > term);
+      cluster.assertAgree(cluster.running(), cluster.commit(1));
+    }
+  }
+
+  @Test
+  void aLeaderWithAWildClockGivesUpTheLeadAndTheTimeStaysTrue() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 0)) {
+      List<WrongClock> clocks = List.of(new WrongClock(), new WrongClock(), new WrongClock());
+      for (int i = 0; i < 3; i++) {
+        WrongClock clock = clocks.get(i);
+        cluster.nodes.get(i).settings = options -> options.clock(clock);
+      }
+      Node leader = cluster.start().leader();
+
+      clocks.get(cluster.nodes.indexOf(leader)).speedUp();
+
+      Node next = cluster.leaderAmong(cluster.others(leader));
+      await().until(() -> String.valueOf(next.viewOf(leader).trouble()).contains("too fast"));
+      assertTrueTime(next, SECONDS.toMicros(1));
+      clocks.forEach(clock -> clock.stepMicros.set(-SECONDS.toMicros(3_600)));
+      assertTrueTime(next, SECONDS.toMicros(3_700));
+    }
+  }
+
+  private static void assertTrueTime(Node node, long widestMicros) {
+    long beforeMicros = Clock.system().wallMicros();
+    Moment now = node.log.now();
+    assertThat(now.getEarliestMicros()).isLessThanOrEqualTo(Clock.system().wallMicros());
+    assertThat(now.getLatestMicros()).isGreaterThanOrEqualTo(beforeMicros);
+    assertThat(now.getLatestMicros() - now.getEarliestMicros()).isLessThan(widestMicros);
+  }
+
+  private static boolean isFit(ReplicatedLog.NodeView node) {
+    return node.reachable() && node.trouble() == null;
+  }
+
+  /** Right until it is stepped, or made to run at twice the true rate. */
+  private static final class WrongClock implements Clock {
+    final AtomicLong stepMicros = new AtomicLong();
+    private volatile long fastFromNanos = Long.MAX_VALUE;
+
+    void speedUp() {
+      fastFromNanos = Clock.system().bootNanos();
+    }
+
+    private long gainedNanos() {
+      return Math.max(0, Clock.system().bootNanos() - fastFromNanos);
+    }
+
+    @Override
+    public long bootNanos() {
+      return Clock.system().bootNanos() + gainedNanos();
+    }
+
+    @Override
+    public long wallMicros() {
+      return Clock.system().wallMicros() + gainedNanos() / 1_000 + stepMicros.get();
+    }
+
+    @Override
+    public long kernelNanosAt(long bootNanos) {
+      throw new UnsupportedOperationException("the log sets no kernel timer");
+    }
+  }
+}

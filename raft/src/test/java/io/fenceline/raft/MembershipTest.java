@@ -1,0 +1,95 @@
+package io.fenceline.raft;
+
+import static io.fenceline.raft.TestCluster.await;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.raft.ReplicatedLog.NodeView;
+import io.fenceline.raft.TestCluster.Node;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MembershipTest {
+  @TempDir Path root;
+
+  @Test
+  void replacesADeadNodeAndThenTheLeaderUnderLoad() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 2).start()) {
+      AtomicBoolean loading = new AtomicBoolean(true);
+      CompletableFuture<List<String>> load =
+          CompletableFuture.supplyAsync(
+              () -> {
+                List<String> accepted = new ArrayList<>();
+                while (loading.get()) {
+                  accepted.addAll(cluster.commit(5));
+                }
+                return accepted;
+              },
+              Thread::startVirtualThread);
+      Node fourth = cluster.nodes.get(3);
+      Node fifth = cluster.nodes.get(4);
+      Node leader = cluster.leader();
+      Node dead = cluster.others(leader).getFirst();
+      try {
+        dead.stop();
+        leader.log.compact().get(20, SECONDS);
+        fourth.start();
+        leader.log.removeNode(dead.name).get(20, SECONDS);
+        leader.log.addNode(fourth.name, fourth.address()).get(20, SECONDS);
+        fifth.start();
+        await().until(() -> fifth.trouble().endsWith("waiting to be added"));
+        leader.log.addNode(fifth.name, fifth.address()).get(20, SECONDS);
+        leader.log.removeNode(leader.name).get(20, SECONDS);
+        leader.stop();
+      } finally {
+        loading.set(false);
+      }
+      List<String> accepted = load.get(30, SECONDS);
+      List<Node> members = cluster.running();
+      cluster.assertAgree(members, accepted);
+
+      // The founder's options name neither newcomer, and theirs name nodes that have gone.
+      members.forEach(Node::stop);
+      for (Node member : members) {
+        member.start();
+      }
+      cluster.awaitOpen();
+      cluster.assertAgree(members, accepted);
+      assertThat(fifth.log.nodes())
+          .extracting(NodeView::name)
+          .isEqualTo(members.stream().map(node -> node.name).toList());
+    }
+  }
+
+  @Test
+  void refusesChangesThatMakeNoSenseOrWouldStopTheLog() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 1).start()) {
+      Node leader = cluster.leader();
+      Node up = cluster.others(leader).getFirst();
+      Node down = cluster.others(leader).getLast();
+      Node absent = cluster.nodes.get(3);
+      CompletableFuture<Void> notRunning = leader.log.addNode(absent.name, absent.address());
+      down.stop();
+      await().until(() -> !leader.viewOf(down).reachable());
+
+      assertRefused(leader.log.removeNode(up.name), "too few of the members");
+      assertRefused(leader.log.removeNode("n9"), "n9 is not a member");
+      assertRefused(up.log.removeNode(down.name), "only the leader");
+      assertRefused(leader.log.addNode(up.name, absent.address()), "remove it first");
+      assertRefused(leader.log.addNode("n 4", absent.address()), "is not a name");
+      assertRefused(leader.log.addNode("n4", "nowhere"), "is not an address");
+      assertRefused(notRunning, "Start it first");
+      cluster.assertAgree(cluster.running(), cluster.commit(1));
+    }
+  }
+
+  private static void assertRefused(CompletableFuture<Void> change, String reason) {
+    assertThatThrownBy(() -> change.get(20, SECONDS)).hasMessageContaining(reason);
+  }
+}

@@ -1,0 +1,177 @@
+package io.fenceline.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fenceline.protocol.Credential;
+import io.fenceline.protocol.pb.Moment;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
+
+/**
+ * A node in a process of its own, driven by lines on its input. While it leads it proposes entries
+ * on a fixed schedule; each holds the time it was due, on the clock that all processes share.
+ */
+final class NodeMain implements Replica {
+  private final Path tables;
+  private final Recorder latencyMicros = new Recorder(3);
+  private final Recorder widthMicros = new Recorder(3);
+  private volatile RaftLog log;
+  private volatile long leadingTerm;
+  private volatile long count;
+  private volatile long appliedNanos;
+  private volatile long longestGapNanos;
+  private volatile int perSecond;
+  private volatile int entryBytes;
+  private volatile long syncDelayMillis;
+
+  private NodeMain(Path tables) {
+    this.tables = tables;
+  }
+
+  /** Arguments: the node's directory, then each member as name=address. */
+  public static void main(String[] args) throws Exception {
+    Path home = Path.of(args[0]);
+    Map<String, String> members = new HashMap<>();
+    Stream.of(args).skip(1).map(arg -> arg.split("=", 2)).forEach(m -> members.put(m[0], m[1]));
+    NodeMain node = new NodeMain(Files.createDirectories(home.resolve("tables")));
+    node.log =
+        RaftLog.start(
+            RaftOptions.builder(home.resolve("log"), members, Credential.load(home.resolve("tls")))
+                .beforeSync(() -> LockSupport.parkNanos(node.syncDelayMillis * 1_000_000))
+                .onFatal(cause -> Runtime.getRuntime().halt(1))
+                .build(),
+            node);
+    Thread.ofPlatform().daemon().start(node::proposeOnSchedule);
+    BufferedReader in = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+    for (String line; (line = in.readLine()) != null; ) {
+      System.out.println(node.obey(line.split(" ", -1)));
+    }
+    node.log.close();
+  }
+
+  private String obey(String[] command) throws Exception {
+    switch (command[0]) {
+      case "load" -> {
+        entryBytes = Integer.parseInt(command[2]);
+        perSecond = Integer.parseInt(command[1]);
+      }
+      case "slow" -> syncDelayMillis = Long.parseLong(command[1]);
+      case "compact" -> log.compact().get();
+      case "leads" -> {
+        return String.valueOf(leadingTerm > 0);
+      }
+      case "open" -> {
+        return String.valueOf(log.leader().isPresent());
+      }
+      case "term" -> {
+        return String.valueOf(log.term());
+      }
+      case "count" -> {
+        return String.valueOf(count);
+      }
+      case "gap" -> {
+        long gapMillis = longestGapNanos / 1_000_000;
+        longestGapNanos = 0;
+        return String.valueOf(gapMillis);
+      }
+      case "latency" -> {
+        return summary(latencyMicros.getIntervalHistogram());
+      }
+      case "width" -> {
+        return summary(widthMicros.getIntervalHistogram());
+      }
+      default -> throw new IllegalArgumentException(command[0]);
+    }
+    return "ok";
+  }
+
+  private static String summary(Histogram micros) {
+    return "n %d, p50 %.2f, p99 %.2f, p99.9 %.2f, max %.1f ms"
+        .formatted(
+            micros.getTotalCount(),
+            micros.getValueAtPercentile(50) / 1e3,
+            micros.getValueAtPercentile(99) / 1e3,
+            micros.getValueAtPercentile(99.9) / 1e3,
+            micros.getMaxValue() / 1e3);
+  }
+
+  private void proposeOnSchedule() {
+    for (long dueNanos = System.nanoTime(); ; ) {
+      int rate = perSecond;
+      dueNanos = rate == 0 ? System.nanoTime() + 10_000_000 : dueNanos + 1_000_000_000L / rate;
+      LockSupport.parkNanos(dueNanos - System.nanoTime());
+      long term = leadingTerm;
+      if (term > 0 && rate > 0) {
+        log.propose(term, ByteBuffer.allocate(entryBytes).putLong(dueNanos).array(), this);
+        Moment now = log.now();
+        widthMicros.recordValue(now.getLatestMicros() - now.getEarliestMicros());
+      }
+    }
+  }
+
+  @Override
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only this thread writes the count.
+  public void apply(List<Entry> entries) {
+    long nowNanos = System.nanoTime();
+    entries.forEach(
+        e -> latencyMicros.recordValue(Math.abs(nowNanos - e.data().getLong(0)) / 1_000));
+    longestGapNanos = Math.max(longestGapNanos, appliedNanos == 0 ? 0 : nowNanos - appliedNanos);
+    appliedNanos = nowNanos;
+    count += entries.size();
+  }
+
+  @Override
+  public CompletableFuture<Void> save(Path directory) {
+    try {
+      Files.writeString(directory.resolve("count"), String.valueOf(count));
+      link(tables, directory);
+      return CompletableFuture.completedFuture(null);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void load(Path directory) throws IOException {
+    count = Long.parseLong(Files.readString(directory.resolve("count")));
+    link(directory, tables);
+  }
+
+  private static void link(Path from, Path to) throws IOException {
+    try (var files = Files.newDirectoryStream(from, "*.sst")) {
+      for (Path file : files) {
+        Files.deleteIfExists(to.resolve(file.getFileName()));
+        Files.createLink(to.resolve(file.getFileName()), file);
+      }
+    }
+  }
+
+  @Override
+  public void leading(long term) {
+    leadingTerm = term;
+  }
+
+  @Override
+  public void following() {
+    leadingTerm = 0;
+  }
+
+  @Override
+  public void abandoned(Object proposal) {}
+
+  @Override
+  public void received(String node, byte[] message) {}
+}

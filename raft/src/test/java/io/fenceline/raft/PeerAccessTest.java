@@ -1,0 +1,105 @@
+package io.fenceline.raft;
+
+import static io.fenceline.raft.TestCluster.await;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.protocol.Addresses;
+import io.fenceline.protocol.Authority;
+import io.fenceline.protocol.Credential;
+import io.fenceline.protocol.Framing;
+import io.fenceline.protocol.Tls;
+import io.fenceline.raft.TestCluster.Node;
+import io.fenceline.raft.pb.Frame;
+import io.fenceline.raft.pb.Hello;
+import io.fenceline.raft.pb.Kind;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PeerAccessTest {
+  @TempDir Path root;
+
+  @Test
+  void greetsOnlyThisClustersLogNodesInThisVersion() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 1, 0).start()) {
+      Node node = cluster.leader();
+      Credential peer = cluster.authority.issueNode("n2", List.of());
+      Credential stranger = Authority.create().issueNode("n2", List.of());
+      Hello hello = Hello.newBuilder().setVersion(1).setTo("n1@" + node.address()).build();
+
+      assertThat(greet(node, peer, hello)).isEqualTo("KIND_ANSWER ");
+      assertThat(greet(node, cluster.authority.issueHost("n2"), hello))
+          .isEqualTo("KIND_REFUSAL n2 is not a log node");
+      assertThat(greet(node, stranger, hello)).isEqualTo("closed");
+      assertThat(greet(node, peer, hello.toBuilder().setVersion(2).build()))
+          .contains("KIND_REFUSAL", "version 1", "version 2");
+      assertThat(greet(node, peer, hello.toBuilder().setTo("n1@127.0.0.1:1").build()))
+          .contains("KIND_REFUSAL", "keeps the address");
+      cluster.withdrawn.add(peer.id());
+      assertThat(greet(node, peer, hello)).contains("KIND_REFUSAL", "has been withdrawn");
+    }
+  }
+
+  @Test
+  void withdrawingACredentialEndsItsOpenLinks() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
+      Node leader = cluster.leader();
+      Node ousted = cluster.others(leader).getFirst();
+      await().until(() -> leader.viewOf(ousted).reachable());
+
+      cluster.withdrawn.add(ousted.credential.id());
+
+      await().until(() -> !leader.viewOf(ousted).reachable());
+      cluster.assertAgree(cluster.others(ousted), cluster.commit(1));
+      assertThat(ousted.replica.texts()).isEmpty();
+    }
+  }
+
+  /** Returns the kind and text of the node's answer, or "closed". */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private static String greet(Node node, Credential credential, Hello hello) throws Exception {
+    CompletableFuture<String> outcome = new CompletableFuture<>();
+    var handler =
+        new SimpleChannelInboundHandler<Frame>() {
+          @Override
+          protected void channelRead0(ChannelHandlerContext context, Frame frame) {
+            if (frame.getKind() != Kind.KIND_KEEPALIVE) {
+              outcome.complete(frame.getKind() + " " + frame.getBody().toStringUtf8());
+            }
+          }
+
+          @Override
+          public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            context.close();
+          }
+        };
+    EventLoopGroup threads = Framing.threads("test", 1);
+    try {
+      Channel channel =
+          Framing.client(threads)
+              .handler(
+                  Framing.pipeline(
+                      Tls.client(credential), Frame.getDefaultInstance(), 1_024, () -> handler))
+              .connect(Addresses.parse(node.address()))
+              .sync()
+              .channel();
+      channel.closeFuture().addListener(closed -> outcome.complete("closed"));
+      channel.writeAndFlush(
+          Frame.newBuilder()
+              .setCall(1)
+              .setKind(Kind.KIND_HELLO)
+              .setBody(hello.toByteString())
+              .build());
+      return outcome.get(20, SECONDS);
+    } finally {
+      threads.shutdownGracefully(0, 1, SECONDS);
+    }
+  }
+}

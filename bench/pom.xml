@@ -11,6 +11,8 @@
   <properties>
     <fenceline.jars>${fenceline.home}/build/bench</fenceline.jars>
     <grpc.version>1.70.0</grpc.version>
+    <maven.deploy.skip>true</maven.deploy.skip>
+    <maven.javadoc.skip>true</maven.javadoc.skip>
   </properties>
   <dependencies>
     <dependency>

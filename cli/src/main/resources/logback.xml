@@ -18,6 +18,8 @@
     <neverBlock>true</neverBlock>
   </appender>
   <logger name="io.fenceline" level="${FENCELINE_LOG_LEVEL:-INFO}"/>
+  <!-- It reports a dead peer several times a second; io.fenceline.raft says what matters. -->
+  <logger name="com.alipay" level="OFF"/>
   <root level="WARN">
     <appender-ref ref="queue"/>
   </root>

@@ -54,7 +54,7 @@ public final class Server implements AutoCloseable {
     LogNode node =
         LogNode.start(
             new LogOptions(
-                config.data().resolve("state"),
+                config.state(),
                 raft,
                 config.agentListen(),
                 config.lease(),

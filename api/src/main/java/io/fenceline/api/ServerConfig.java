@@ -108,6 +108,11 @@ public record ServerConfig(
     ConfigFile.write(file, values);
   }
 
+  /** The part of {@link #data} that a backup is restored into. */
+  public Path state() {
+    return data.resolve("state");
+  }
+
   public ServerConfig withRoutes(Map<String, String> routes) {
     return new ServerConfig(
         name, data, keys, peerListen, agentListen, apiListen, members, routes, joining, lease);

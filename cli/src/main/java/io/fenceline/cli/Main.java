@@ -42,6 +42,9 @@ import picocli.CommandLine.TypeConversionException;
       TokenCommands.class,
       KeyCommands.class,
       NodeCommands.class,
+      BackupCommand.class,
+      RestoreCommand.class,
+      ArchiveCommand.class,
       HelpCommand.class
     })
 public final class Main {

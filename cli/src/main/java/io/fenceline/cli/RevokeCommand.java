@@ -50,7 +50,7 @@ final class RevokeCommand extends TargetAction {
       names = "--progress",
       paramLabel = "FILE",
       order = 26,
-      description = "Where a run notes what it has done. Default: the file's name plus .progress.")
+      description = "Where a run notes what it has done. Default: beside the file.")
   @Nullable Path progressFile;
 
   @Override

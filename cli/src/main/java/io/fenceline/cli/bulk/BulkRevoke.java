@@ -7,7 +7,6 @@ import io.fenceline.client.GrantState;
 import io.fenceline.client.Revocation;
 import io.fenceline.client.Summary;
 import io.fenceline.receipt.Target;
-import io.fenceline.receipt.VerifierKey;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -41,10 +40,9 @@ public final class BulkRevoke {
     this.tally = tally;
   }
 
-  /** Tells clusters apart in a progress file. */
+  /** Tells clusters apart in a progress file, even one that was restored with the same keys. */
   public String clusterName() {
-    String keyFile = FencelineClient.await(client.publicKey());
-    return VerifierKey.parse(keyFile.lines().findFirst().orElse("")).id();
+    return FencelineClient.await(client.status()).cluster();
   }
 
   public Outcome send(Progress progress) throws IOException {

@@ -1,0 +1,81 @@
+package io.fenceline.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.api.ServerConfig;
+import io.fenceline.cli.local.AgentConfig;
+import io.fenceline.client.Profile;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The commands that need no running cluster. */
+class MainTest {
+  private static final String INIT =
+      "init --dir DIR/c --node n1=127.0.0.1 --node n2=127.0.0.2 --node n3=[::1]:9000";
+
+  @TempDir Path directory;
+  private final StringWriter out = new StringWriter();
+  private final StringWriter err = new StringWriter();
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "revoke | give --patient",
+        "revoke --patient= --app=sleep | --patient is empty",
+        "revoke --app=sleep --dry-run | --dry-run needs --file",
+        "revoke --app=sleep --file=x | --app does not go with --file",
+        "revoke --file=DIR/none.csv | none.csv does not exist",
+        "revok | fenceline revoke",
+        "status --dir=DIR | fenceline up",
+        "verify --dir=DIR x | --key",
+        "receipt search --from=yesterday | 2027-01-31T09:00:00Z",
+        "init --dir=DIR --node=n1=127.0.0.1 | five log nodes, or three",
+        "init --dir=DIR --node=127.0.0.1 | n1=10.0.0.1",
+      })
+  void badInputIsNamedAndChangesNothing(String words, String message) {
+    assertThat(run(words + " --json")).isEqualTo(2);
+    assertThat(err.toString()).contains(message).doesNotContain("\tat ");
+    assertThat(out.toString()).startsWith("{\"error\":");
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void issuedFilesWorkWhereverTheyAreCopied() throws IOException {
+    assertThat(run(INIT)).isZero();
+    assertThat(run("credential issue h1 --dir DIR/c")).isZero();
+    assertThat(run("token issue desk --role revoke,audit --dir DIR/c --out DIR/t")).isZero();
+    Path host = Files.move(directory.resolve("c/hosts/h1"), directory.resolve("h"));
+    Path caller = Files.move(directory.resolve("t"), directory.resolve("caller"));
+
+    AgentConfig agent = AgentConfig.read(host.resolve("agent.json"));
+    assertThat(agent.logs()).containsExactly("127.0.0.1:7402", "127.0.0.2:7402", "[::1]:9001");
+    assertThat(agent.options().credential().name()).isEqualTo("h1");
+    assertThat(Profile.read(caller.resolve("client.json")).authority()).hasParent(caller);
+    assertThat(ServerConfig.read(directory.resolve("c/nodes/n3/node.json")).apiListen())
+        .isEqualTo("[::1]:9002");
+  }
+
+  @Test
+  void neverReplacesStartsOrDeletesARealClustersFiles() throws IOException {
+    run(INIT);
+    String key = Files.readString(directory.resolve("c/receipt.pub"));
+    assertThat(run(INIT)).isEqualTo(2);
+    assertThat(run("up --dir DIR/c")).isEqualTo(2);
+    assertThat(run("down --delete --dir DIR/c")).isEqualTo(2);
+    assertThat(run("up --dir DIR")).isEqualTo(2);
+    assertThat(directory.resolve("c/receipt.pub")).hasContent(key);
+  }
+
+  private int run(String words) {
+    String[] args = words.replace("DIR", directory.toString()).split(" ");
+    return Main.run(new PrintWriter(out, true), new PrintWriter(err, true), args);
+  }
+}

@@ -1,0 +1,81 @@
+package io.fenceline.cli.bulk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.client.Wire;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ProgressTest {
+  @TempDir Path directory;
+  private Path path;
+  private BulkFile rows;
+  private String firstKey;
+
+  @BeforeEach
+  void acceptOneBatch() throws IOException {
+    path = directory.resolve("progress");
+    rows = rowsOf("ada");
+    try (Progress progress = Progress.open(path, rows, "c1", false)) {
+      progress.accepted(0, 41);
+      firstKey = progress.idempotencyKey(0);
+    }
+  }
+
+  @Test
+  void dropsALineThatACrashCutShort() throws IOException {
+    Files.writeString(path, "batch=1 first=50", APPEND);
+    try (Progress progress = Progress.open(path, rows, "c1", false)) {
+      assertThat(progress.firstReceipt(0)).hasValue(41);
+      assertThat(progress.firstReceipt(1)).isEmpty();
+      progress.accepted(1, 5041);
+    }
+    assertThat(path).content().endsWith("batch=0 first=41\nbatch=1 first=5041\n");
+  }
+
+  @Test
+  void aNewRunHasNewKeysAndResumesWithThem() throws IOException {
+    String key;
+    try (Progress progress = Progress.open(path, rows, "c1", true)) {
+      assertThat(progress.firstReceipt(0)).isEmpty();
+      key = progress.idempotencyKey(999_999);
+      assertThat(Wire.isIdempotencyKey(key)).isTrue();
+      assertThat(progress.idempotencyKey(0)).isNotEqualTo(firstKey);
+    }
+    try (Progress progress = Progress.open(path, rows, "c1", false)) {
+      assertThat(progress.idempotencyKey(999_999)).isEqualTo(key);
+    }
+  }
+
+  @Test
+  void neverSkipsRowsOnTheWordOfAnotherRun() throws IOException {
+    assertThatThrownBy(() -> Progress.open(path, rows, "c2", false))
+        .hasMessageContaining("another cluster");
+    BulkFile others = rowsOf("ben");
+    assertThatThrownBy(() -> Progress.open(path, others, "c1", false))
+        .hasMessageContaining("other rows");
+    Files.writeString(path, Files.readString(path).replace("progress 1", "progress 2"));
+    assertThatThrownBy(() -> Progress.open(path, rows, "c1", false))
+        .hasMessageContaining("format version 1");
+  }
+
+  @Test
+  void leavesAnyOtherFileAlone() throws IOException {
+    Files.writeString(path, "my notes");
+    assertThatThrownBy(() -> Progress.open(path, rows, "c1", true))
+        .hasMessageContaining("not a progress file");
+    assertThat(path).hasContent("my notes");
+  }
+
+  private BulkFile rowsOf(String patient) throws IOException {
+    Path file = Files.writeString(directory.resolve(patient), "patient\n" + patient);
+    return BulkFile.check(file, UTF_8, RowRules.WHOLE_REVOKES, _ -> {});
+  }
+}

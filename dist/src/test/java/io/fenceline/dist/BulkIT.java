@@ -1,0 +1,106 @@
+package io.fenceline.dist;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Grant;
+import io.fenceline.client.Targets;
+import io.fenceline.receipt.Target;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BulkIT {
+  private static Shell shell;
+  private static FencelineClient client;
+
+  @BeforeAll
+  static void up(@TempDir Path directory) throws Exception {
+    shell = Shell.in(directory);
+    shell.ok("up --port 0");
+    client = FencelineClient.open(shell.file(".fenceline/client.json"));
+  }
+
+  @AfterAll
+  static void down() throws Exception {
+    client.close();
+    shell.ok("down --delete");
+  }
+
+  @Test
+  void aKilledRunResumesAndNoRepeatRevokesTwice() throws Exception {
+    int rows = 100_000;
+    Stream<String> lines = IntStream.range(0, rows).mapToObj(i -> "p" + i + ",big,labs");
+    Files.write(shell.file("big.csv"), Stream.concat(Stream.of("patient,app,scope"), lines).toList());
+    assertThat(shell.ok("grant --file big.csv --json").json().at("/results/granted").asInt())
+        .isEqualTo(rows);
+    long start = position();
+
+    Process first = shell.start("revoke --file big.csv");
+    await().atMost(Duration.ofMinutes(1)).pollInterval(Duration.ofMillis(5)).until(() -> position() > start);
+    first.destroyForcibly().waitFor();
+    Target regranted = Targets.grant("p0", "big", "labs");
+    String ticket = FencelineClient.await(client.grant(new Grant(regranted, 1)));
+
+    JsonNode resumed = shell.ok("revoke --file big.csv --json").json();
+    assertThat(resumed.at("/results/revoked").asInt()).isEqualTo(rows);
+    assertThat(resumed.at("/receipts/from_earlier_run").asInt()).isPositive();
+
+    Files.delete(shell.file("big.csv.progress"));
+    assertThat(shell.ok("revoke --file big.csv").out()).contains("100,000 rows had been accepted");
+    assertThat(position()).isEqualTo(start + rows);
+    assertThat(FencelineClient.await(client.lookUp(regranted)).ticket()).isEqualTo(ticket);
+
+    shell.ok("revoke --file big.csv --again");
+    assertThat(position()).isEqualTo(start + 2 * rows);
+    assertThat(FencelineClient.await(client.lookUp(regranted)).ticket()).isNull();
+  }
+
+  @Test
+  void namesUnknownRowsAndConflictsByLine() throws Exception {
+    FencelineClient.await(client.grant(Grant.of("007", "sleep", "labs")));
+    write("typo.csv", "Patient ID;App;Scope\r\n007;sleep;labs\r\n\r\n7;sleep;labs\r\n");
+    long start = position();
+
+    assertThat(shell.fenceline("revoke --file typo.csv --dry-run").expect(4).err())
+        .contains("line 4: matches no known grant");
+    assertThat(position()).isEqualTo(start);
+
+    shell.fenceline("revoke --file typo.csv --report done.csv").expect(4);
+    assertThat(Files.readAllLines(shell.file("done.csv")))
+        .containsExactly(
+            "line,patient,app,scope,result,detail",
+            "2,007,sleep,labs,revoked," + (start + 1),
+            "4,7,sleep,labs,unknown," + (start + 2));
+
+    assertThat(shell.fenceline("grant --file typo.csv").expect(4).err())
+        .contains("line 2: not granted, as it is in epoch 1");
+  }
+
+  @Test
+  void oneBadRowStopsTheWholeFile() throws Exception {
+    write("gap.csv", "patient,app,scope\nada,sleep,labs\n,sleep,\n");
+    long start = position();
+
+    assertThat(shell.fenceline("revoke --file gap.csv").expect(2).err())
+        .contains("line 3: the patient is missing", "nothing was sent");
+    assertThat(position()).isEqualTo(start);
+  }
+
+  private static void write(String name, String text) throws IOException {
+    Files.writeString(shell.file(name), text);
+  }
+
+  private static long position() {
+    return FencelineClient.await(client.status()).position();
+  }
+}

@@ -1,0 +1,94 @@
+package io.fenceline.dist;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What an administrator and an auditor do with the command, on a running cluster. */
+class OperationsIT {
+  private static final String GRANT = "--patient ada --app sleep --scope labs";
+
+  private Shell shell;
+  private JsonNode cluster;
+
+  @BeforeEach
+  void up(@TempDir Path directory) throws Exception {
+    shell = Shell.in(directory);
+    cluster = shell.ok("up --port 0 --json").json();
+    shell.ok("grant " + GRANT);
+  }
+
+  @AfterEach
+  void down() throws Exception {
+    shell.ok("down --delete");
+    assertThat(shell.file(".fenceline")).doesNotExist();
+  }
+
+  @Test
+  void tokensHaveRolesAndCanBeWithdrawn() throws Exception {
+    String id = shell.ok("token issue desk --role revoke --out desk --json").json().get("id").asText();
+    shell.fenceline("grant --dir desk " + GRANT).expect(1);
+    assertThat(shell.ok("revoke --dir desk --json " + GRANT).json().get("requester").asText())
+        .isEqualTo("desk");
+    assertThat(shell.ok("receipt search --patient ada").out()).contains("desk", "complete");
+
+    shell.ok("token withdraw " + id);
+    assertThat(shell.fenceline("revoke --dir desk " + GRANT).expect(1).err()).contains("withdrawn");
+  }
+
+  @Test
+  void aNodeJoinsAndLeaves() throws Exception {
+    // Nodes are ten ports apart and use three, so the fourth fits between the first two.
+    String api = cluster.at("/api/0").asText();
+    int port = Integer.parseInt(api.substring(api.indexOf(':') + 1)) + 3;
+    shell.ok("node issue n4=127.0.0.1:" + port);
+    Process joining = shell.start("log --config .fenceline/nodes/n4/node.json");
+    try {
+      shell.ok("node add n4");
+      assertThat(shell.ok("status --json").json().get("nodes")).hasSize(4);
+      shell.ok("node remove n4");
+      assertThat(shell.ok("status --json").json().get("nodes")).hasSize(3);
+    } finally {
+      joining.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  void receiptsOutliveNewKeysAndARestore() throws Exception {
+    shell.ok("revoke " + GRANT);
+    shell.ok("grant --epoch 1 " + GRANT);
+    shell.ok("receipt export 1 --out old.json");
+    shell.ok("checkpoint kept.json");
+    Path backup = Path.of(shell.ok("backup n1 --json").json().get("directory").asText());
+    shell.run(List.of("cp", "-r", backup.toString(), "backup")).expect(0);
+    shell.ok("key rotate");
+    shell.ok("down");
+    shell.fenceline("status --timeout 1").expect(3);
+
+    for (String node : List.of("n1", "n2", "n3")) {
+      String home = ".fenceline/nodes/" + node;
+      Files.move(shell.file(home + "/data"), shell.file("lost-" + node));
+      shell.ok("restore backup --config " + home + "/node.json");
+    }
+    // An agent refuses a log with another history, until its table is cleared as by a reboot.
+    shell.run(List.of("rm", "-r", "" + shell.file(".fenceline/run/local").toRealPath())).expect(0);
+    shell.ok("up");
+
+    shell.fenceline("grant --epoch 1 " + GRANT).expect(1);
+    assertThat(shell.ok("checkpoint kept.json").out()).contains("none was rewritten");
+    shell.ok("receipt export 1 --out new.json");
+    assertThat(shell.file("new.json")).content().isNotEqualTo(Files.readString(shell.file("old.json")));
+    shell.ok("verify old.json new.json");
+    Files.writeString(
+        shell.file("forged.json"), Files.readString(shell.file("old.json")).replace("\"ada\"", "\"bob\""));
+    assertThat(shell.fenceline("verify forged.json").expect(1).out()).contains("NOT VERIFIED");
+  }
+}

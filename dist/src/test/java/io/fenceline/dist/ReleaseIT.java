@@ -1,0 +1,100 @@
+package io.fenceline.dist;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Uses what bin/release made, outside the checkout. */
+class ReleaseIT {
+  private static final Path RELEASE = Shell.HOME.resolve("build/release");
+  private static final Path CONSUMER = Shell.HOME.resolve("dist/src/test/resources/consumer");
+  private static final String VERSION = System.getProperty("fenceline.version");
+  private static final String GRANT = "--patient ada --app sleep --scope labs";
+
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void requireRelease() {
+    assertThat(RELEASE).as("bin/release makes this").exists();
+  }
+
+  @Test
+  void aNewProjectGuardsAnEffectOnAClusterFromTheArchive() throws Exception {
+    Shell shell = new Shell(directory, directory.resolve("fenceline-" + VERSION + "/bin/fenceline"));
+    String archive = RELEASE.resolve("fenceline-" + VERSION + ".tar.gz").toString();
+    shell.run(List.of("tar", "xzf", archive)).expect(0);
+    String classPath = buildNewProject(shell);
+    try {
+      String guards = shell.ok("up --port 0 --json").json().get("guard_directory").asText();
+      String ticket = shell.ok("grant " + GRANT).out().strip();
+      String java = System.getProperty("java.home") + "/bin/java";
+      List<String> importer = List.of(java, "-cp", classPath, "Importer", guards, ticket);
+
+      shell.run(importer).expect(0);
+      assertThat(Files.deleteIfExists(shell.file("record.txt"))).isTrue();
+
+      shell.ok("revoke " + GRANT);
+      assertThat(shell.run(importer).expect(0).out()).isEqualTo("REVOKED\n");
+      assertThat(shell.file("record.txt")).doesNotExist();
+
+      shell.ok("receipt export 1");
+      assertThat(shell.ok("verify receipt-1.json").out()).contains("VERIFIED receipt-1.json");
+    } finally {
+      shell.ok("down --delete");
+    }
+  }
+
+  /** Builds it with an empty local repository, so that only the release can supply the guard. */
+  private String buildNewProject(Shell shell) throws Exception {
+    shell.run(List.of("cp", "-r", CONSUMER.toString(), "project")).expect(0);
+    shell
+        .run(
+            List.of(
+                "mvn",
+                "-q",
+                "-B",
+                "--file=project",
+                "-Dmaven.repo.local=" + shell.file("repository"),
+                "-Dfenceline.repository=" + RELEASE.resolve("maven").toUri(),
+                "-Dfenceline.version=" + VERSION,
+                "compiler:compile"))
+        .expect(0);
+    try (Stream<Path> files = Files.walk(shell.file("repository/io/fenceline"))) {
+      List<Path> jars = files.filter(file -> file.toString().endsWith(".jar")).toList();
+      assertThat(jars).as("the guard and what it brings").hasSize(2);
+      return Stream.concat(Stream.of(shell.file("project/target/classes")), jars.stream())
+          .map(Path::toString)
+          .collect(Collectors.joining(File.pathSeparator));
+    }
+  }
+
+  @Test
+  void everyLibraryHasItsSourcesAndJavadoc() throws IOException {
+    List<Path> jars;
+    try (Stream<Path> files = Files.walk(RELEASE.resolve("maven"))) {
+      jars = files.filter(file -> file.toString().endsWith(VERSION + ".jar")).toList();
+    }
+    assertThat(jars)
+        .map(jar -> jar.getFileName().toString())
+        .contains("fenceline-guard-" + VERSION + ".jar", "fenceline-client-" + VERSION + ".jar");
+    for (Path jar : jars) {
+      assertThat(Path.of(jar.toString().replaceAll("\\.jar$", "-sources.jar"))).isNotEmptyFile();
+      assertThat(Path.of(jar.toString().replaceAll("\\.jar$", "-javadoc.jar"))).isNotEmptyFile();
+    }
+  }
+
+  @Test
+  void theReadmeShowsTheCodeThatIsTested() throws IOException {
+    assertThat(Files.readString(Shell.HOME.resolve("README.md")))
+        .contains(Files.readString(CONSUMER.resolve("src/main/java/Importer.java")));
+  }
+}

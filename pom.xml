@@ -44,6 +44,9 @@
     <fenceline.home>${maven.multiModuleProjectDirectory}</fenceline.home>
     <!-- Set while tests run from the jars in build/, so that nothing replaces them. -->
     <fenceline.keepBuild>false</fenceline.keepBuild>
+    <!-- Seconds after which a hung test JVM fails the build. -->
+    <surefire.timeout>600</surefire.timeout>
+    <failsafe.timeout>600</failsafe.timeout>
     <!-- SOFAJRaft's generated code needs the 3.x runtime. -->
     <protobuf.version>3.25.9</protobuf.version>
     <vertx.version>5.2.3</vertx.version>

@@ -40,13 +40,17 @@ class BulkIT {
   void aKilledRunResumesAndNoRepeatRevokesTwice() throws Exception {
     int rows = 100_000;
     Stream<String> lines = IntStream.range(0, rows).mapToObj(i -> "p" + i + ",big,labs");
-    Files.write(shell.file("big.csv"), Stream.concat(Stream.of("patient,app,scope"), lines).toList());
+    Files.write(
+        shell.file("big.csv"), Stream.concat(Stream.of("patient,app,scope"), lines).toList());
     assertThat(shell.ok("grant --file big.csv --json").json().at("/results/granted").asInt())
         .isEqualTo(rows);
     long start = position();
 
     Process first = shell.start("revoke --file big.csv");
-    await().atMost(Duration.ofMinutes(1)).pollInterval(Duration.ofMillis(5)).until(() -> position() > start);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .pollInterval(Duration.ofMillis(5))
+        .until(() -> position() > start);
     first.destroyForcibly().waitFor();
     Target regranted = Targets.grant("p0", "big", "labs");
     String ticket = FencelineClient.await(client.grant(new Grant(regranted, 1)));

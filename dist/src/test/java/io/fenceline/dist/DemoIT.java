@@ -17,13 +17,15 @@ class DemoIT {
     String options = "FENCELINE_JAVA_OPTS=-Djava.io.tmpdir=" + scratch;
 
     JsonNode result =
-        shell.run(List.of("env", options, "" + shell.launcher(), "demo", "--json")).expect(0).json();
+        shell
+            .run(List.of("env", options, "" + shell.launcher(), "demo", "--json"))
+            .expect(0)
+            .json();
 
     assertThat(result.at("/paused_worker/fenced").valueStream())
-        .anyMatch(
-            fenced ->
-                fenced.get("name").asText().equals("exporter-1")
-                    && fenced.get("cause").asText().equals("barred"));
+        .anyMatch(fenced ->
+            fenced.get("name").asText().equals("exporter-1")
+                && fenced.get("cause").asText().equals("barred"));
     assertThat(result.at("/cut_off_host/expired_hosts").findValuesAsText("host"))
         .containsExactly("host-b");
     assertThat(scratch).isDirectoryNotContaining("glob:**/fenceline-demo-*");

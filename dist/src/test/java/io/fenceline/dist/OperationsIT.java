@@ -1,11 +1,12 @@
 package io.fenceline.dist;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,7 +35,8 @@ class OperationsIT {
 
   @Test
   void tokensHaveRolesAndCanBeWithdrawn() throws Exception {
-    String id = shell.ok("token issue desk --role revoke --out desk --json").json().get("id").asText();
+    String id =
+        shell.ok("token issue desk --role revoke --out desk --json").json().get("id").asText();
     shell.fenceline("grant --dir desk " + GRANT).expect(1);
     assertThat(shell.ok("revoke --dir desk --json " + GRANT).json().get("requester").asText())
         .isEqualTo("desk");
@@ -52,6 +54,9 @@ class OperationsIT {
     shell.ok("node issue n4=127.0.0.1:" + port);
     Process joining = shell.start("log --config .fenceline/nodes/n4/node.json");
     try {
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> Files.readString(shell.file("background.log")).contains("n4 serves"));
       shell.ok("node add n4");
       assertThat(shell.ok("status --json").json().get("nodes")).hasSize(4);
       shell.ok("node remove n4");
@@ -85,10 +90,13 @@ class OperationsIT {
     shell.fenceline("grant --epoch 1 " + GRANT).expect(1);
     assertThat(shell.ok("checkpoint kept.json").out()).contains("none was rewritten");
     shell.ok("receipt export 1 --out new.json");
-    assertThat(shell.file("new.json")).content().isNotEqualTo(Files.readString(shell.file("old.json")));
+    assertThat(shell.file("new.json"))
+        .content()
+        .isNotEqualTo(Files.readString(shell.file("old.json")));
     shell.ok("verify old.json new.json");
     Files.writeString(
-        shell.file("forged.json"), Files.readString(shell.file("old.json")).replace("\"ada\"", "\"bob\""));
+        shell.file("forged.json"),
+        Files.readString(shell.file("old.json")).replace("\"ada\"", "\"bob\""));
     assertThat(shell.fenceline("verify forged.json").expect(1).out()).contains("NOT VERIFIED");
   }
 }

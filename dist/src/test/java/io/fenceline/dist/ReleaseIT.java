@@ -29,7 +29,8 @@ class ReleaseIT {
 
   @Test
   void aNewProjectGuardsAnEffectOnAClusterFromTheArchive() throws Exception {
-    Shell shell = new Shell(directory, directory.resolve("fenceline-" + VERSION + "/bin/fenceline"));
+    Shell shell =
+        new Shell(directory, directory.resolve("fenceline-" + VERSION + "/bin/fenceline"));
     String archive = RELEASE.resolve("fenceline-" + VERSION + ".tar.gz").toString();
     shell.run(List.of("tar", "xzf", archive)).expect(0);
     String classPath = buildNewProject(shell);

@@ -252,12 +252,14 @@
     <profile>
       <!-- Error Prone on all code, NullAway on the source, and warnings as errors. -->
       <id>lint</id>
+      <properties>
+        <maven.compiler.failOnWarning>true</maven.compiler.failOnWarning>
+      </properties>
       <build>
         <plugins>
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>
             <configuration>
-              <failOnWarning>true</failOnWarning>
               <compilerArgs>
                 <arg>-Xlint:all,-processing,-serial,-restricted,-classfile,-path,-try</arg>
                 <arg>-XDcompilePolicy=simple</arg>

@@ -1,5 +1,7 @@
 package io.fenceline.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.Problem;
 import io.fenceline.client.Wire;
@@ -37,13 +39,14 @@ final class Failures {
   }
 
   static int ofCommand(Exception thrown, CommandLine command, ParseResult parsed) throws Exception {
-    Exception failure = thrown instanceof UncheckedIOException io ? io.getCause() : thrown;
+    Exception failure =
+        thrown instanceof UncheckedIOException io ? requireNonNull(io.getCause()) : thrown;
     Exit exit =
         switch (failure) {
           case FencelineException refusal -> exitOf(refusal.problem());
           case VerificationException _, IllegalStateException _ -> Exit.REFUSED;
           case IllegalArgumentException _, IOException _ -> Exit.BAD_INPUT;
-          case null, default -> throw thrown;
+          default -> throw thrown;
         };
     return report(command, parsed.originalArgs(), exit, describe(failure));
   }

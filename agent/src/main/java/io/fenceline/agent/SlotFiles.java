@@ -130,6 +130,11 @@ final class SlotFiles implements Slots, AutoCloseable {
   }
 
   @Override
+  public void nudge() {
+    bell.nudge();
+  }
+
+  @Override
   public String trouble() {
     return trouble;
   }

@@ -2,6 +2,7 @@ package io.fenceline.guard;
 
 import io.fenceline.guard.host.Bell;
 import io.fenceline.guard.host.DamagedFileException;
+import io.fenceline.guard.host.Doze;
 import io.fenceline.guard.host.GuardCore;
 import io.fenceline.guard.host.GuardSlot;
 import io.fenceline.guard.host.HostDirectory;
@@ -18,6 +19,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** One incarnation of a component: its slot, its view of one table generation, and its timer. */
 final class Attachment implements AutoCloseable {
@@ -30,6 +32,7 @@ final class Attachment implements AutoCloseable {
 
   final Table table;
   final Bell bell;
+  final Doze doze;
   final GuardCore core;
 
   private final SharedFile tableFile;
@@ -37,7 +40,8 @@ final class Attachment implements AutoCloseable {
   private final Path slotPath;
   private final KernelTimer timer;
 
-  private Attachment(GuardOptions options, HostDirectory directory, SharedFile tableFile)
+  private Attachment(
+      GuardOptions options, HostDirectory directory, SharedFile tableFile, AtomicInteger waiters)
       throws IOException {
     if (!tableFile.isBacked(TableLayout.HEADER_BYTES)) {
       throw new DamagedFileException("the table is truncated");
@@ -67,6 +71,7 @@ final class Attachment implements AutoCloseable {
               slotFile.inode(),
               options);
       core = new GuardCore(table, slot, timer, options.clock(), options.abortLead(), HOOKS);
+      doze = new Doze(tableFile.memory(), table.generation(), slotFile.memory(), id, waiters);
       Files.move(draft, slotPath, StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException | InternalError e) {
       slotFile.close();
@@ -75,11 +80,11 @@ final class Attachment implements AutoCloseable {
     }
   }
 
-  static Attachment open(GuardOptions options) throws IOException {
+  static Attachment open(GuardOptions options, AtomicInteger waiters) throws IOException {
     HostDirectory directory = new HostDirectory(options.directory());
     SharedFile tableFile = SharedFile.open(directory.table(), TableLayout.MAPPED_BYTES, false);
     try {
-      return new Attachment(options, directory, tableFile);
+      return new Attachment(options, directory, tableFile, waiters);
     } catch (IOException | InternalError e) {
       tableFile.close();
       throw e;

@@ -34,7 +34,7 @@ final class HostGuard implements Guard {
     if (enforcement == Enforcement.KERNEL_TIMER) {
       KernelTimer.checkUsable();
     }
-    keeper = Keeper.start(options, this::signalWaiters);
+    keeper = Keeper.start(options, waiters, this::signalWaiters);
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ final class Keeper implements Runnable {
       Long.parseLong(System.getenv().getOrDefault("FENCELINE_TICK_NANOS", "0"));
 
   private final GuardOptions options;
+  private final AtomicInteger waiters;
   private final Runnable onWake;
   private final List<Attachment> draining = new ArrayList<>();
 
@@ -31,14 +33,16 @@ final class Keeper implements Runnable {
   private volatile boolean closed;
   private long lookedAtNanos = System.nanoTime();
 
-  private Keeper(GuardOptions options, Runnable onWake) {
+  private Keeper(GuardOptions options, AtomicInteger waiters, Runnable onWake) {
+    this.waiters = waiters;
     this.options = options;
     this.onWake = onWake;
   }
 
   /** A table that is missing or damaged is waited for. Any other failure is the caller's. */
-  static Keeper start(GuardOptions options, Runnable onWake) throws IOException {
-    Keeper keeper = new Keeper(options, onWake);
+  static Keeper start(GuardOptions options, AtomicInteger waiters, Runnable onWake)
+      throws IOException {
+    Keeper keeper = new Keeper(options, waiters, onWake);
     keeper.attach();
     Thread.ofPlatform().name("fenceline-guard").daemon().stackSize(STACK_BYTES).start(keeper);
     return keeper;
@@ -94,7 +98,7 @@ final class Keeper implements Runnable {
   }
 
   private void serve(Attachment attachment, long maxSleepNanos) {
-    int rings = attachment.bell.rings();
+    long rings = attachment.bell.rings();
     long sleepNanos = attachment.core.wake();
     onWake.run();
     long now = System.nanoTime();
@@ -109,7 +113,7 @@ final class Keeper implements Runnable {
     } else if (TICK_NANOS > 0) {
       LockSupport.parkNanos(TICK_NANOS - Math.floorMod(System.nanoTime(), TICK_NANOS));
     } else {
-      attachment.bell.await(rings, Math.min(sleepNanos, maxSleepNanos));
+      attachment.doze.until(rings, now + Math.min(sleepNanos, maxSleepNanos));
     }
   }
 
@@ -145,7 +149,7 @@ final class Keeper implements Runnable {
   private synchronized void attach() throws IOException {
     try {
       if (!closed) {
-        current = Attachment.open(options);
+        current = Attachment.open(options, waiters);
       }
     } catch (NoSuchFileException e) {
       whyDetached = "no agent has set up " + options.directory();

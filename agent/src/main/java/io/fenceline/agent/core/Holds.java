@@ -58,6 +58,7 @@ final class Holds {
   }
 
   private final Map<Integer, Hold> byEntry = new HashMap<>();
+  private boolean news;
 
   /** Call after the table has taken the feed, and before anything is reported about it. */
   void scan(AgentSlot slot, Table table, long leaseAskedNanos, Feed feed)
@@ -83,6 +84,7 @@ final class Holds {
         if (hold == null || !hold.entry.equals(entry)) {
           hold = new Hold(entry, leaseAskedNanos);
           byEntry.put(i, hold);
+          news = true;
         }
         action.accept(hold);
       }
@@ -102,6 +104,13 @@ final class Holds {
         }
       }
     }
+  }
+
+  /** Whether a hold has begun since the last call. */
+  boolean takeNews() {
+    boolean taken = news;
+    news = false;
+    return taken;
   }
 
   /** Forgets the effects that have ended. */

@@ -11,6 +11,11 @@ public interface Slots {
   /** Wakes every guard. */
   void ring();
 
+  /** Wakes every guard, which need do no more than acknowledge. */
+  default void nudge() {
+    ring();
+  }
+
   /** Why some slot cannot be read, or empty. */
   default String trouble() {
     return "";

@@ -168,6 +168,11 @@ final class Tenant {
     return wasShort;
   }
 
+  /** True once for each time that a scan has found one of its open tickets stale. */
+  boolean hasNewEffectToAbort() {
+    return holds.takeNews();
+  }
+
   /** Whether its answer to a round is worth waiting for. */
   boolean isAwaited(Limits limits) {
     return silentSinceNanos != NEVER && holdsUpReports(limits);

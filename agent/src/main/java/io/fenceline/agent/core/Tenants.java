@@ -106,9 +106,14 @@ final class Tenants {
   /** Starts a round if one is due. Guards that still owe an answer to the last do not delay it. */
   void ringIfDue(long nowNanos) {
     if (nowNanos >= nextRingNanos()) {
+      boolean full = ringWanted || table.leaseSerial() > round.leaseSerial();
       ringWanted = false;
       round = new Round(table.position(), table.leaseSerial(), nowNanos);
-      slots.ring();
+      if (full) {
+        slots.ring();
+      } else {
+        slots.nudge();
+      }
       // On a busy host, waking the guards can take the whole spacing. Leave time for other work.
       ringAllowedNanos = Math.max(nowNanos + spacingNanos, clock.bootNanos() + spacingNanos / 4);
     }
@@ -135,6 +140,7 @@ final class Tenants {
     for (Tenant tenant : byId.values()) {
       ringWanted |= leased && tenant.grantLease(lease, table.position(), now);
       reportable = Math.min(reportable, tenant.reportableThrough(limits));
+      ringWanted |= tenant.hasNewEffectToAbort();
       awaiting |= tenant.isAwaited(limits);
     }
     through = Math.max(through, reportable);

@@ -29,23 +29,30 @@ final class Search {
     /** The last position of the term's next chunk, or else how far there is known to be none. */
     long next(Era era) {
       if (known <= done) {
-        Optional<Cursor.Entry> stored =
-            reading.shelves.ceiling(Postings.key(era.number(), term, done + 1));
-        chunks.addAll(
-            stored
-                .map(entry -> Postings.find(term, entry.unpacker()))
-                .orElseGet(() ->
-                    era.revokes().last() == reading.head.position()
-                        ? reading.head.postings().find(term)
-                        : List.of()));
-        known =
-            Math.min(
-                era.revokes().last(), stored.map(entry -> entry.number).orElse(Long.MAX_VALUE));
+        known = done;
+        chunks.clear();
+        // A term's records lie side by side, so reading several in a row decompresses a block once.
+        while (known < era.revokes().last() && chunks.size() < query.limit()) {
+          readRecord(era);
+        }
       }
       while (!chunks.isEmpty() && chunks.element() <= done) {
         chunks.remove();
       }
       return chunks.isEmpty() ? known : Math.min(known, chunks.element());
+    }
+
+    private void readRecord(Era era) {
+      steps++;
+      long last = era.revokes().last();
+      Optional<Cursor.Entry> stored =
+          reading.shelves.ceiling(Postings.key(era.number(), term, known + 1));
+      if (stored.isPresent()) {
+        chunks.addAll(Postings.find(term, stored.get().unpacker()));
+      } else if (last == reading.head.position()) {
+        chunks.addAll(reading.head.postings().find(term));
+      }
+      known = Math.min(last, stored.map(entry -> entry.number).orElse(last));
     }
 
     boolean isIn(long chunk) {
@@ -62,6 +69,8 @@ final class Search {
   /** Every position up to here has been dealt with. */
   private long done;
 
+  private int steps;
+
   Search(Reading reading, Query query) {
     this.reading = reading;
     this.receipts = new Receipts(reading);
@@ -72,7 +81,7 @@ final class Search {
 
   Page page() {
     long end = reading.head.position();
-    for (int steps = 0;
+    for (;
         done < end
             && found.size() < query.limit()
             && steps < MAX_STEPS

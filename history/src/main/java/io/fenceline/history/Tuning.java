@@ -32,7 +32,7 @@ final class Tuning {
 
   /** Indexes are cached like data, in parts, so that memory does not grow with the history. */
   static RocksDB openStore(Path directory) throws RocksDBException {
-    try (LRUCache cache = new LRUCache(64 * MIB);
+    try (LRUCache cache = new LRUCache(32 * MIB);
         Options options = common()) {
       options
           .setCreateIfMissing(true)
@@ -40,7 +40,7 @@ final class Tuning {
           .setWriteBufferSize(16 * MIB)
           .setMaxWriteBufferNumber(4)
           .setMaxBackgroundJobs(4)
-          .setMaxOpenFiles(512)
+          .setMaxOpenFiles(64)
           .setBytesPerSync(MIB)
           .setAvoidFlushDuringShutdown(true)
           .setInfoLogLevel(InfoLogLevel.WARN_LEVEL);

@@ -52,7 +52,7 @@ final class HistoryBenchmark {
         }
       }
 
-      case "memory" -> rate(1_000, 10_000_000, 8);
+      case "memory" -> rate(1_000, 10_000_000, 12);
       case "latency" -> latency();
       case "archive" -> archive();
       default ->

@@ -1,6 +1,5 @@
 package io.fenceline.jdbc;
 
-import io.fenceline.base.LeaseTerms;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
@@ -27,11 +26,8 @@ final class GuardedCommit {
 
   private static final int ANSWER_MILLIS = 5_000;
 
-  /** The window on the slowest server clock, as the fastest clock here would count it. */
-  private static final Duration LIMIT =
-      Duration.ofMillis(
-          (long) Math.ceil(WINDOW_MILLIS * LeaseTerms.FASTEST_RATE / LeaseTerms.SLOWEST_RATE)
-              + FINISH_MILLIS);
+  /** The guard allows for the two clocks' rates itself. */
+  private static final Duration LIMIT = Duration.ofMillis(WINDOW_MILLIS + FINISH_MILLIS);
 
   /** A commit that has been sent cannot be called back, so an abort does nothing. */
   private static final EffectOptions OPTIONS =

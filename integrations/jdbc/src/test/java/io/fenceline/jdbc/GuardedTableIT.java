@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Ticketed;
+import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.testkit.TestHost;
 import java.time.Duration;
@@ -74,7 +75,8 @@ class GuardedTableIT extends Database {
     Ticket ticket = cluster.grant("dee", "labs");
     table.putAll(rows(1, ticket));
     host.cutOff();
-    await().until(() -> !alone.awaitLease(Duration.ZERO));
+    var briefest = EffectOptions.receiverEnforced(Duration.ofMillis(1));
+    await().until(() -> !alone.awaitLease(briefest, Duration.ZERO));
 
     assertThatThrownBy(() -> table.putAll(rows(5, ticket))).hasMessageStartingWith("lease expired");
     assertThatThrownBy(() -> table.read(_ -> {}, "true")).hasMessageStartingWith("lease expired");

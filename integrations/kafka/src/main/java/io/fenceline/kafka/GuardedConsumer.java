@@ -224,7 +224,13 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     if (header == null || header.value() == null) {
       throw new IllegalArgumentException("it has no " + Tickets.HEADER + " header");
     }
-    return Ticketed.of(Tickets.parse(new String(header.value(), US_ASCII)), record);
+    List<Ticket> tickets = Tickets.parse(new String(header.value(), US_ASCII));
+    for (Ticket ticket : tickets) {
+      if (guard.isForeign(ticket)) {
+        throw new IllegalArgumentException("its ticket is from another cluster");
+      }
+    }
+    return Ticketed.of(tickets, record);
   }
 
   private void rewindUnfinished() {

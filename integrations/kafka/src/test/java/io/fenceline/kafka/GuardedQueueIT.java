@@ -1,5 +1,6 @@
 package io.fenceline.kafka;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -7,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Batches;
 import io.fenceline.data.Ticketed;
+import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
 import io.fenceline.testkit.TestCluster;
@@ -51,6 +53,7 @@ class GuardedQueueIT {
 
   private final String topic = UUID.randomUUID().toString();
   private final List<String> events = new ArrayList<>();
+  private boolean passOver;
 
   @BeforeAll
   static void start(@TempDir Path directory) throws Exception {
@@ -171,6 +174,19 @@ class GuardedQueueIT {
   }
 
   @Test
+  void anotherClustersJobIsNamedAndCanBePassedOver() throws Exception {
+    var foreign = new ProducerRecord<String, String>(topic, "foreign");
+    foreign.headers().add(Tickets.HEADER, new Ticket(1, 0, 0, 0).toString().getBytes(US_ASCII));
+    plain.send(foreign).get();
+    producer.send(job(cluster.grant("own", topic), "a")).get();
+    passOver = true;
+    try (var consumer = consumer(guard)) {
+      pollUntil(consumer, guard, true, () -> events.size() >= 2);
+    }
+    assertThat(events).containsExactly("0 its ticket is from another cluster", "a");
+  }
+
+  @Test
   void automaticCommitsAreRefused() {
     var strings = new StringDeserializer();
     var config = Map.of("enable.auto.commit", "true");
@@ -183,6 +199,14 @@ class GuardedQueueIT {
     @Override
     public void revoked(TopicPartition partition, long offset, Refused reason) {
       events.add(offset + " " + reason.reason());
+    }
+
+    @Override
+    public void unreadable(ConsumerRecord<String, String> record, IllegalArgumentException cause) {
+      if (!passOver) {
+        Skipped.super.unreadable(record, cause);
+      }
+      events.add(record.offset() + " " + cause.getMessage());
     }
 
     @Override

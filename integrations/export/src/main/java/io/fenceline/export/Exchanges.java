@@ -10,17 +10,17 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.timeout.IdleStateEvent;
-import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Queue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.slf4j.event.Level;
 
 /** Answers one connection's requests in turn. Its state belongs to the event loop. */
 final class Exchanges extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static final Logger LOG = LoggerFactory.getLogger(ExportServer.class);
   private static final int MAX_PIPELINED = 4;
+  private static final int LOGGED_FRAMES = 8;
 
   private final Guard guard;
   private final GuardedSocket socket;
@@ -88,12 +88,18 @@ final class Exchanges extends SimpleChannelInboundHandler<FullHttpRequest> {
         case LEASE_EXPIRED -> response.fail(503, "lease-expired", "cannot confirm the grant now");
       }
     } catch (Exception | Error failure) {
-      // A message may quote the request or the data, so only the debug level shows it.
-      LOG.atLevel(failure instanceof IOException ? Level.INFO : Level.WARN)
-          .log("a response failed with {}", failure.getClass().getName());
-      LOG.debug("the failure in full", failure);
+      log(failure);
       response.fail(500, "internal", "the response failed; the server's log has the cause");
     }
+  }
+
+  /** A message may quote the request or the data, so only the debug level shows it. */
+  private void log(Throwable failure) {
+    if (socket.isOpen()) {
+      var where = Arrays.stream(failure.getStackTrace()).limit(LOGGED_FRAMES).toList();
+      LOG.warn("a response failed with {} at {}", failure.getClass().getName(), where);
+    }
+    LOG.debug("a response failed, or its reader left", failure);
   }
 
   private static void rejectMalformed(Request request, HttpExport response) {

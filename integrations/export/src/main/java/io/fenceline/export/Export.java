@@ -48,8 +48,21 @@ public abstract sealed class Export permits FileExport, HttpExport {
     int length = 0;
     do {
       writeChunk(source.tickets(), ByteBuffer.wrap(buffer, 0, length));
-      length = source.uncheckedValue().read(buffer);
+      length = readAvailable(source.uncheckedValue(), buffer);
     } while (length >= 0);
+  }
+
+  /** Waits for one read only, and adds whatever else is at hand. */
+  private static int readAvailable(InputStream source, byte[] buffer) throws IOException {
+    int length = source.read(buffer);
+    while (length > 0 && length < buffer.length && source.available() > 0) {
+      int more = source.read(buffer, length, buffer.length - length);
+      if (more < 0) {
+        break;
+      }
+      length += more;
+    }
+    return length;
   }
 
   /** Checks the tickets and writes the chunk, which the caller may then reuse. */

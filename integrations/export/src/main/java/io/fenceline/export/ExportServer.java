@@ -5,8 +5,10 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -30,6 +32,8 @@ public final class ExportServer implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 1_024;
   private static final int MAX_REQUEST_BYTES = 1 << 20;
   private static final int EVENT_LOOPS = 2;
+  private static final WriteBufferWaterMark WRITE_AHEAD_BYTES =
+      new WriteBufferWaterMark(256 * 1024, 512 * 1024);
 
   /** A reader that takes nothing, or asks nothing, for this long is cut off. */
   private static final int PATIENCE_SECONDS = 60;
@@ -82,6 +86,7 @@ public final class ExportServer implements AutoCloseable {
             .group(loops)
             .channel(EpollServerSocketChannel.class)
             .childOption(EpollChannelOption.TCP_USER_TIMEOUT, PATIENCE_SECONDS * 1_000)
+            .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WRITE_AHEAD_BYTES)
             .childHandler(new Acceptor(guard, tls, handler))
             .bind(address)
             .awaitUninterruptibly();

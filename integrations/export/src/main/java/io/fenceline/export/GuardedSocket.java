@@ -50,7 +50,9 @@ final class GuardedSocket {
 
   /** Returns once open permits cover the tickets, and none of them has cause to stop. */
   void cover(List<Ticket> tickets) throws Refused, IOException {
-    awaitLastWrite();
+    if (!channel.isWritable()) {
+      awaitLastWrite();
+    }
     if (isCovered(tickets)) {
       return;
     }
@@ -79,6 +81,10 @@ final class GuardedSocket {
     }
     release();
     onEventLoop(() -> channel.config().setSoLinger(-1).getSoLinger());
+  }
+
+  boolean isOpen() {
+    return channel.isOpen();
   }
 
   /** Closes the connection at once. Starting at the pipeline's head skips TLS's goodbye. */

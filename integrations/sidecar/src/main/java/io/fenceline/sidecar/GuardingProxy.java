@@ -51,6 +51,10 @@ final class GuardingProxy implements ExportServer.Handler, AutoCloseable {
           .build();
 
   GuardingProxy(int servicePort) {
+    if (servicePort < 1 || servicePort > 65_535) {
+      throw new IllegalArgumentException(
+          "the service's port must be 1 to 65535, not " + servicePort);
+    }
     origin = "http://127.0.0.1:" + servicePort;
   }
 

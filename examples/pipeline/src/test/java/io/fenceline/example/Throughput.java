@@ -1,5 +1,6 @@
 package io.fenceline.example;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.zaxxer.hikari.HikariDataSource;
@@ -7,14 +8,17 @@ import io.fenceline.base.Ticket;
 import io.fenceline.cache.GuardedCache;
 import io.fenceline.client.Grant;
 import io.fenceline.data.Ticketed;
+import io.fenceline.data.Tickets;
 import io.fenceline.example.Pipeline.Observation;
 import io.fenceline.export.ExportServer;
 import io.fenceline.export.FileExport;
+import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.jdbc.GuardedTable;
 import io.fenceline.kafka.GuardedConsumer;
 import io.fenceline.testkit.Directories;
 import io.fenceline.testkit.TestCluster;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
 import java.nio.file.Files;
@@ -30,16 +34,18 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 
 /** Times each part on one thread, with and without the guard in turn, and prints the medians. */
 final class Throughput {
-  private static final int ROUNDS = 7;
+  private static final int ROUNDS = 9;
   private static final int GRANTS = 100_000;
-  private static final int MESSAGES = 2_000_000;
+  private static final int HITS = 1_000_000;
+  private static final int ROWS = 30_000;
   private static final int BATCH = 500;
-  private static final int EXPORT_MEBIBYTES = 2_048;
+  private static final int EXPORT_MEBIBYTES = 512;
   private static final Duration TICK = Duration.ofMillis(100);
   private static final StringDeserializer TEXT = new StringDeserializer();
 
@@ -56,6 +62,8 @@ final class Throughput {
   private interface Work {
     long run() throws Exception;
   }
+
+  private interface Job extends Guard.HandOver<ConsumerRecord<String, String>, IOException> {}
 
   private Throughput(Path directory, TestCluster cluster, Site site) throws Exception {
     this.directory = directory;
@@ -76,8 +84,7 @@ final class Throughput {
     try (var cluster = new TestCluster(directory, 1);
         var site = new Site(directory, Pipeline.class, 1)) {
       var parts = new Throughput(directory, cluster, site);
-      parts.queue(100);
-      parts.queue(1_000);
+      parts.queues();
       parts.exports();
       parts.store();
       parts.cache();
@@ -86,51 +93,62 @@ final class Throughput {
     System.exit(0);
   }
 
-  /** Both sides read the same messages, header included, and do next to nothing with them. */
-  private void queue(int bytes) throws Exception {
-    String topic = "bytes-" + bytes;
+  private void queues() throws Exception {
+    queue("idle-100B", 500_000, "x".repeat(100), record -> sink += record.value().length());
+    var json = new ObjectMapper();
+    String document =
+        json.writeValueAsString(
+            IntStream.range(0, 16).mapToObj(i -> row(i).uncheckedValue()).toList());
+    String topic = "parse-" + document.length() + "B-of-JSON";
+    queue(topic, 100_000, document, record -> sink += json.readTree(record.value()).size());
+  }
+
+  /** Both sides read the same messages, header included, and do the same with each. */
+  private void queue(String topic, int messages, String value, Job job) throws Exception {
     site.createTopic(topic);
-    String value = "x".repeat(bytes);
-    for (int i = 0; i < MESSAGES; i++) {
+    for (int i = 0; i < messages; i++) {
       var _ = site.producer.send(Site.job(topic, tickets.get(i % GRANTS), "" + i, value));
     }
     site.producer.flush();
-    Work plain = () -> consumePlain(topic);
-    compare("queue, " + bytes + " B, a permit a batch: jobs", plain, () -> consume(topic, true));
-    compare("queue, " + bytes + " B, a permit a job: jobs", plain, () -> consume(topic, false));
+    Work plain = () -> consumePlain(topic, messages, job);
+    compare(topic + ", a permit a batch: jobs", plain, () -> consume(topic, messages, job, true));
+    compare(topic + ", a permit a job: jobs", plain, () -> consume(topic, messages, job, false));
   }
 
-  private long consumePlain(String topic) {
+  private long consumePlain(String topic, int messages, Job job) throws IOException {
     try (var consumer = new KafkaConsumer<>(consumerConfig(), TEXT, TEXT)) {
       consumer.subscribe(List.of(topic));
-      for (int done = 0; done < MESSAGES; consumer.commitAsync()) {
+      for (int done = 0; done < messages; consumer.commitAsync()) {
         for (var record : consumer.poll(TICK)) {
-          sink += record.value().length();
+          job.accept(record);
           done++;
         }
       }
     }
-    return MESSAGES;
+    return messages;
   }
 
-  private long consume(String topic, boolean batch) throws Exception {
-    GuardedConsumer.BatchHandler<String, String, RuntimeException> together =
+  private long consume(String topic, int messages, Job job, boolean batch) throws Exception {
+    GuardedConsumer.BatchHandler<String, String, IOException> together =
         jobs -> {
-          Ticketed.combine(jobs, all -> all)
-              .use(guard, all -> all.forEach(record -> sink += record.value().length()));
+          guard.run(
+              Tickets.of(jobs),
+              EffectOptions.DEFAULT,
+              permit -> {
+                for (var each : jobs) {
+                  job.accept(each.uncheckedValue());
+                }
+              });
           return new BitSet();
         };
     try (var consumer =
         new GuardedConsumer<>(
             guard, consumerConfig(), TEXT, TEXT, List.of(topic), (_, _, _) -> {})) {
-      for (int done = 0; done < MESSAGES; ) {
-        done +=
-            batch
-                ? consumer.pollBatch(TICK, together)
-                : consumer.poll(TICK, record -> sink += record.value().length());
+      for (int done = 0; done < messages; ) {
+        done += batch ? consumer.pollBatch(TICK, together) : consumer.poll(TICK, job);
       }
     }
-    return MESSAGES;
+    return messages;
   }
 
   private Map<String, Object> consumerConfig() {
@@ -181,8 +199,8 @@ final class Throughput {
     site.postgres.execute(
         "CREATE TABLE plain (LIKE observations INCLUDING ALL); ALTER TABLE plain DROP tickets");
     var table = new GuardedTable<>(guard, database, "observations", Observation.class);
-    var rows = IntStream.range(0, GRANTS).mapToObj(this::row).toList();
-    var few = rows.subList(0, 2_000);
+    var rows = IntStream.range(0, ROWS).mapToObj(this::row).toList();
+    var few = rows.subList(0, 500);
     compare("write, a row a commit: rows", () -> putPlain(few, 1), () -> put(table, few, 1));
     compare(
         "write, 500 a commit: rows", () -> putPlain(rows, BATCH), () -> put(table, rows, BATCH));
@@ -228,7 +246,7 @@ final class Throughput {
 
   private long read(GuardedTable<Observation> table) throws Exception {
     table.read(row -> sink += row.id().length(), "true");
-    return GRANTS;
+    return ROWS;
   }
 
   private long readPlain() throws Exception {
@@ -242,7 +260,7 @@ final class Throughput {
         sink += read.id().length();
       }
     }
-    return GRANTS;
+    return ROWS;
   }
 
   private void cache() throws Exception {
@@ -255,16 +273,16 @@ final class Throughput {
     compare(
         "cache: hits",
         () -> {
-          for (int i = 0; i < MESSAGES; i++) {
+          for (int i = 0; i < HITS; i++) {
             sink += plain.get(i % GRANTS, key -> key);
           }
-          return MESSAGES;
+          return HITS;
         },
         () -> {
-          for (int i = 0; i < MESSAGES; i++) {
+          for (int i = 0; i < HITS; i++) {
             guarded.read(i % GRANTS, value -> sink += value);
           }
-          return MESSAGES;
+          return HITS;
         });
   }
 
@@ -273,11 +291,15 @@ final class Throughput {
     with.run();
     double[] plain = new double[ROUNDS];
     double[] guarded = new double[ROUNDS];
+    double[] percent = new double[ROUNDS];
     for (int round = 0; round < ROUNDS; round++) {
       plain[round] = rate(without);
       guarded[round] = rate(with);
+      percent[round] = 100 * guarded[round] / plain[round];
     }
-    System.out.printf("%s a second: without %s, with %s%n", name, spread(plain), spread(guarded));
+    System.out.printf(
+        "%s a second: without %s, with %s, pairs %s%%%n",
+        name, spread(plain), spread(guarded), spread(percent));
   }
 
   private static double rate(Work work) throws Exception {

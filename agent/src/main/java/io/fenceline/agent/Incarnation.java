@@ -21,6 +21,7 @@ final class Incarnation implements Links.Listener, AutoCloseable {
 
   private final EventLoop loop;
   private final Consumer<Throwable> onFailure;
+  private final HostDirectory directory;
   private final SharedFile lock;
   private final TableFile table;
   private final SlotFiles slots;
@@ -38,10 +39,10 @@ final class Incarnation implements Links.Listener, AutoCloseable {
       throws IOException {
     this.loop = loop;
     this.onFailure = onFailure;
-    HostDirectory directory = new HostDirectory(options.directory());
+    directory = new HostDirectory(options.directory());
     lock = lock(directory);
     try {
-      SlotFiles.createDirectory(directory.slots());
+      SlotFiles.createDirectory(directory);
       table = TableFile.open(directory);
     } catch (IOException e) {
       lock.close();
@@ -82,6 +83,9 @@ final class Incarnation implements Links.Listener, AutoCloseable {
       if (now - verifiedNanos >= VERIFY_NANOS) {
         verifiedNanos = now;
         table.verify();
+        if (Files.notExists(directory.slots())) {
+          SlotFiles.createDirectory(directory);
+        }
       }
     });
   }

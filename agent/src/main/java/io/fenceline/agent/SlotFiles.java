@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermission;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -33,10 +34,12 @@ final class SlotFiles implements Slots, AutoCloseable {
   private static final long ABANDONED_DRAFT_MILLIS = 60_000;
 
   /**
-   * Anyone who can reach it may add a file, which gets the agent's group. Only the agent may list
-   * it, or remove or replace another's file.
+   * Whoever can enter the host directory may add a file, which gets the agent's group. Only the
+   * agent may list the slots, or remove or replace another's.
    */
-  private static final int DIRECTORY_MODE = 03733;
+  private static final int SHARED_MODE = 03733;
+
+  private static final int PRIVATE_MODE = 0700;
 
   private final Path directory;
   private final long generation;
@@ -53,18 +56,18 @@ final class SlotFiles implements Slots, AutoCloseable {
     this.bell = bell;
   }
 
-  static void createDirectory(Path directory) throws IOException {
-    if (Files.notExists(directory)) {
-      Files.createDirectory(directory);
-      Files.setAttribute(directory, "unix:mode", DIRECTORY_MODE);
-    }
+  /** Admits other users only if the host directory says which: not if it is open to all. */
+  static void createDirectory(HostDirectory host) throws IOException {
+    boolean openToAll =
+        Files.getPosixFilePermissions(host.root()).contains(PosixFilePermission.OTHERS_EXECUTE);
+    Files.createDirectories(host.slots());
+    Files.setAttribute(host.slots(), "unix:mode", openToAll ? PRIVATE_MODE : SHARED_MODE);
   }
 
   @Override
   public List<Found> discover() {
     List<Found> found = new ArrayList<>();
     try {
-      createDirectory(directory);
       FileTime modified = Files.getLastModifiedTime(directory);
       // File times are coarse, so a second change may hide behind the first: list twice.
       boolean changed = !modified.equals(listedAt);

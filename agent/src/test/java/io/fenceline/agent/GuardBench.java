@@ -36,16 +36,33 @@ public final class GuardBench {
             effectMicros(guard, jobs, EffectOptions.DEFAULT),
             effectMicros(guard, jobs, EffectOptions.receiverEnforced(Duration.ofMillis(500))));
       }
-      start = System.nanoTime();
-      long last = 0;
-      for (int i = 0; i < JOBS / BATCH; i++) {
-        last = host.log.revoke(random.ints(BATCH, 0, GRANTS).toArray());
-      }
-      while (host.log.report().getThrough() < last) {
-        LockSupport.parkNanos(1_000_000);
-      }
-      System.out.printf("revokes reported: %.0f a second%n", last / secondsSince(start));
+      intake(host.log, random);
       System.out.printf("jobs that they made stale: %d%n", guard.findRevoked(jobs).cardinality());
+      wholeTable(host.log, random);
+    }
+  }
+
+  private static void intake(FakeLog log, SplittableRandom random) {
+    long start = System.nanoTime();
+    long last = 0;
+    for (int i = 0; i < JOBS / BATCH; i++) {
+      last = log.revoke(random.ints(BATCH, 0, GRANTS).toArray());
+    }
+    awaitReport(log, last);
+    System.out.printf("revokes reported: %.0f a second%n", last / secondsSince(start));
+  }
+
+  private static void wholeTable(FakeLog log, SplittableRandom random) {
+    List<Integer> page = random.ints(100_000, 0, 6).map(die -> die / 5).boxed().toList();
+    long start = System.nanoTime();
+    awaitReport(log, log.sendWholeTable(page));
+    System.out.printf(
+        "whole table, a sixth of it revoked, taken in: %.2f s%n", secondsSince(start));
+  }
+
+  private static void awaitReport(FakeLog log, long position) {
+    while (log.report().getThrough() < position) {
+      LockSupport.parkNanos(1_000_000);
     }
   }
 

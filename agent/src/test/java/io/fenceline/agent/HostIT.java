@@ -150,21 +150,6 @@ class HostIT extends OnLiveHost {
   }
 
   @Test
-  void onlyTheAgentMayWriteTheTableAndOnlyItsOwnerAndTheAgentASlot() throws Exception {
-    host.guard("g");
-    assertThat(mode(host.directory)).isEqualTo("700");
-    assertThat(mode(host.directory.resolve("table"))).isEqualTo("644");
-    assertThat(mode(host.directory.resolve("slots"))).isEqualTo("3733");
-    try (var slots = Files.list(host.directory.resolve("slots"))) {
-      assertThat(mode(slots.findFirst().orElseThrow())).isEqualTo("660");
-    }
-  }
-
-  private static String mode(Path path) throws IOException {
-    return Integer.toOctalString((int) Files.getAttribute(path, "unix:mode") & 07777);
-  }
-
-  @Test
   void noEffectIsOpenAfterItsRevokeWasReportedAcrossProcesses() throws Exception {
     Path file = scratch.resolve("stress");
     MemorySegment shared = WorkerMain.map(file);

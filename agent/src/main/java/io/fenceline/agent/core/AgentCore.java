@@ -103,11 +103,7 @@ public final class AgentCore {
       }
     } catch (BadMessage bad) {
       String name = (message.hasNodeState() ? message.getNodeState() : nodes.state(node)).getNode();
-      linkTrouble =
-          "no service from log node "
-              + (name.isEmpty() ? "#" + (node + 1) : name)
-              + ": "
-              + bad.getMessage();
+      linkTrouble = bad.from(name.isEmpty() ? "#" + (node + 1) : name);
       nodes.setOtherHistory(node, bad.otherHistory || nodes.hasOtherHistory(node));
       nodes.busy(node, now + REFUSED_NANOS);
     }
@@ -122,10 +118,7 @@ public final class AgentCore {
       case BUSY ->
           nodes.busy(
               node,
-              now
-                  + Math.min(
-                      REFUSED_NANOS,
-                      Integer.toUnsignedLong(message.getBusy().getRetryMillis()) * MILLIS));
+              now + Math.clamp(message.getBusy().getRetryMillis() * MILLIS, 0, REFUSED_NANOS));
       default -> {}
     }
   }
@@ -323,23 +316,19 @@ public final class AgentCore {
   }
 
   private String trouble(long now) {
-    long logPosition = nodes.feederState().getPosition();
-    boolean rewound =
-        nodes.feederState().getInTouch()
-            && logPosition < table.position()
-            && lease.leftNanos(now) == 0
-            && now - subscribedNanos > RESEND_NANOS;
-    String behind =
-        rewound
-            ? "no service from log node "
-                + nodes.feederState().getNode()
-                + ": "
-                + BadMessage.rewound(logPosition, table.position()).getMessage()
-            : "";
-    return Stream.of(lease.clockFault(), linkTrouble, slots.trouble(), behind)
+    return Stream.of(lease.clockFault(), linkTrouble, slots.trouble(), rewoundLog(now))
         .filter(text -> !text.isEmpty())
         .findFirst()
         .orElse("");
+  }
+
+  /** A log that has gone back says nothing, as it takes itself for a node that lags. */
+  private String rewoundLog(long now) {
+    NodeState feeder = nodes.feederState();
+    boolean behind = feeder.getInTouch() && feeder.getPosition() < table.position();
+    return behind && lease.leftNanos(now) == 0 && now - subscribedNanos > RESEND_NANOS
+        ? BadMessage.rewound(feeder.getPosition(), table.position()).from(feeder.getNode())
+        : "";
   }
 
   public AgentStatus status() {

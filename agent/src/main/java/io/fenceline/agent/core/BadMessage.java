@@ -10,6 +10,11 @@ final class BadMessage extends Exception {
     this.otherHistory = otherHistory;
   }
 
+  /** The words for the agent's status. */
+  String from(String node) {
+    return "no service from log node " + node + ": " + getMessage();
+  }
+
   static BadMessage rewound(long logPosition, long tablePosition) {
     return new BadMessage(
         "its log ends at revoke %d, and this host has seen %d; was it restored from a backup?"

@@ -65,7 +65,11 @@ final class OpenEffect implements Permit {
 
   @Override
   public void check() throws Refused {
-    core.check(this);
+    try {
+      core.check(this);
+    } catch (InternalError truncated) {
+      throw Refused.leaseExpired("a file in the host directory was truncated");
+    }
   }
 
   @Override
@@ -80,7 +84,11 @@ final class OpenEffect implements Permit {
 
   @Override
   public void close() {
-    core.close(this);
+    try {
+      core.close(this);
+    } catch (InternalError truncated) {
+      // The timer is off already, and the agent waits out the lease of a slot that it cannot read.
+    }
     if (hookStarted) {
       awaitHook();
     }

@@ -80,11 +80,8 @@ public final class GuardCore {
    * The part of {@link #wake} that aborts and ends effects. It is all that a retired core needs.
    */
   public synchronized long tend() {
-    if (open.isEmpty()) {
-      return MAX_SLEEP_NANOS;
-    }
     long now = clock.bootNanos();
-    long next = now + MAX_SLEEP_NANOS;
+    long next = Math.min(now + MAX_SLEEP_NANOS, lease.nextAbortNanos(abortLeadNanos, now));
     for (int i = open.size() - 1; i >= 0; i--) {
       OpenEffect effect = open.get(i);
       if (!effect.closed && !effect.hookStarted) {

@@ -1,11 +1,14 @@
 package io.fenceline.guard.host;
 
 import io.fenceline.base.Clock;
+import io.fenceline.base.LeaseTerms;
 
 /** A guard's lease from its agent: read the clock, ask, and count the answer from that reading. */
 final class GuardLease {
   /** Far enough in the past that no subtraction overflows. */
   private static final long NEVER = Long.MIN_VALUE / 2;
+
+  private static final long ANSWER_POLL_NANOS = 50_000_000;
 
   private final GuardSlot slot;
   private final Clock clock;
@@ -37,6 +40,16 @@ final class GuardLease {
   /** When the last request that was granted was made. */
   long renewedAtNanos() {
     return renewedAtNanos;
+  }
+
+  /** When an effect that starts from now on may first need aborting, on this lease or the next. */
+  long nextAbortNanos(long abortLeadNanos, long nowNanos) {
+    if (endNanos - abortLeadNanos > nowNanos) {
+      return endNanos - abortLeadNanos;
+    }
+    boolean answerMayCount =
+        awaitingAnswer && nowNanos - askedAtNanos < LeaseTerms.MAX_LEASE_MILLIS * 1_000_000L;
+    return answerMayCount ? nowNanos + ANSWER_POLL_NANOS : Long.MAX_VALUE;
   }
 
   void askIfOffered(long offeredSerial) {

@@ -136,6 +136,17 @@ class GuardCoreTest {
   }
 
   @Test
+  void guardWithNothingOpenWakesInTimeToAbortAnEffectThatStartsWhileItSleeps() throws Exception {
+    host.lease(750);
+    assertThat(guard.wake()).isEqualTo(150 * MILLIS);
+    host.nowNanos += 10_000 * MILLIS;
+    host.ask();
+    assertThat(guard.wake()).as("the answer may be a short lease").isLessThanOrEqualTo(50 * MILLIS);
+    host.nowNanos += 10_000 * MILLIS;
+    assertThat(guard.wake()).isEqualTo(GuardCore.MAX_SLEEP_NANOS);
+  }
+
+  @Test
   void unknownOutcomeStaysOpenUntilTheSlowestReceiverHasTimedOut() throws Exception {
     host.lease(3_000);
     try (Permit permit = begin(remote, ticket(1, 0))) {

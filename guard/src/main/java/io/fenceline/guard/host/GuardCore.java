@@ -72,7 +72,10 @@ public final class GuardCore {
       if (retiredBecause == null) {
         lease.askIfOffered(table.leaseSerial());
       }
-      return tend();
+      long sleepNanos = tend();
+      // An effect may begin during the sleep, and nothing wakes the sleeper for its abort.
+      long untilAborts = lease.endNanos() - abortLeadNanos - clock.bootNanos();
+      return untilAborts > 0 ? Math.min(sleepNanos, untilAborts) : sleepNanos;
     }
   }
 

@@ -56,6 +56,17 @@ class GuardCoreTest {
   }
 
   @Test
+  void sleepEndsInTimeToAbortAnEffectThatBeginsDuringIt() throws Exception {
+    host.lease(750);
+    long sleepNanos = guard.wake();
+    begin(direct, ticket(1, 0));
+    host.nowNanos += sleepNanos;
+    guard.wake();
+    assertThat(aborts).isOne();
+    assertThat(host.killAtNanos - host.nowNanos).isEqualTo(600 * MILLIS);
+  }
+
+  @Test
   void answerToAnEarlierRequestGrantsNothing() throws Exception {
     host.ask();
     host.nowNanos += 60_000 * MILLIS;

@@ -34,6 +34,7 @@ final class Tenant {
   private @Nullable Member member;
   private long acknowledged;
   private long asked;
+  private long shown;
   private long answered;
   private long firstSerialOffered = NOT_OFFERED;
 
@@ -94,14 +95,24 @@ final class Tenant {
         boolean exited = checkForExit(file, nowNanos);
         gone = file.slot().released() ? Cause.CAUSE_RELEASED : exited ? Cause.CAUSE_EXITED : gone;
       }
-      readAnswers(file.slot(), table, round, nowNanos);
-      anyOpen = file.slot().entriesUsed() > 0;
-      holds.dropEnded(file.slot());
-      return file.slot().suspect();
+      AgentSlot slot = file.slot();
+      checkShown(slot);
+      readAnswers(slot, table, round, nowNanos);
+      anyOpen = slot.entriesUsed() > 0;
+      holds.dropEnded(slot);
+      return slot.suspect();
     } catch (DamagedFileException e) {
       remove();
       return OptionalInt.empty();
     }
+  }
+
+  private void checkShown(AgentSlot slot) throws DamagedFileException {
+    long nowShown = slot.shown();
+    if (nowShown < shown) {
+      throw new DamagedFileException("the slot has lost an effect that it showed");
+    }
+    shown = nowShown;
   }
 
   private boolean checkForExit(Slots.Found file, long nowNanos) {
@@ -275,7 +286,9 @@ final class Tenant {
   private void withSlot(SlotAction action) {
     try {
       if (found != null) {
-        action.run(found.slot());
+        AgentSlot slot = found.slot();
+        checkShown(slot);
+        action.run(slot);
       }
     } catch (DamagedFileException e) {
       remove();

@@ -60,6 +60,11 @@ public final class AgentSlot {
     return read(SlotLayout.ASKED, tableSerial);
   }
 
+  /** How many effects the guard has ever shown. */
+  public long shown() throws DamagedFileException {
+    return read(SlotLayout.SHOWN, Words.MAX_VALUE);
+  }
+
   public boolean released() throws DamagedFileException {
     return read(SlotLayout.RELEASED, 1) == 1;
   }

@@ -17,6 +17,7 @@ public final class GuardSlot {
   private final long id;
   private final BitSet used = new BitSet();
   private int usedCount;
+  private volatile long shown;
   private long backedBytes = SlotLayout.FIRST_BYTES;
 
   /** Fills in zeroed memory. */
@@ -42,6 +43,7 @@ public final class GuardSlot {
     write(SlotLayout.ASKED, 0);
     write(SlotLayout.ENTRIES_USED, 0);
     write(SlotLayout.RELEASED, 0);
+    write(SlotLayout.SHOWN, 0);
     write(SlotLayout.SUSPECT, SlotLayout.NO_SUSPECT);
     SlotLayout.FORMAT.write(memory);
   }
@@ -53,6 +55,9 @@ public final class GuardSlot {
 
   /** Records that this guard has seen the position. It leaves a damaged record as it is. */
   void acknowledge(long position) {
+    if (!holdsAllShown()) {
+      return;
+    }
     long offset = SlotLayout.ACKNOWLEDGED;
     while (true) {
       long stored = Words.get(memory, offset);
@@ -65,6 +70,16 @@ public final class GuardSlot {
         return;
       }
     }
+  }
+
+  /** A slot that has lost an effect is spoiled for good, so that the agent stops trusting it. */
+  private boolean holdsAllShown() {
+    long expected = shown;
+    if (Words.read(memory, SlotLayout.SHOWN, id, Words.MAX_VALUE) >= expected) {
+      return true;
+    }
+    Words.put(memory, SlotLayout.SHOWN, 0);
+    return false;
   }
 
   /** Asks for a lease. Each serial may be used once, after reading the clock. */
@@ -87,6 +102,11 @@ public final class GuardSlot {
   /** Shows tickets as open, and returns their entries. The caller reads the table afterwards. */
   int[] show(List<Ticket> tickets) {
     makeRoom(usedCount + tickets.size());
+    if (holdsAllShown()) {
+      long next = shown + 1;
+      write(SlotLayout.SHOWN, next);
+      shown = next;
+    }
     int[] entries = new int[tickets.size()];
     for (int i = 0, free = 0; i < entries.length; i++) {
       free = used.nextClearBit(free);

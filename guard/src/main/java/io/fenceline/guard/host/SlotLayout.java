@@ -28,6 +28,9 @@ public final class SlotLayout {
   static final long RELEASED = 88;
   static final long SUSPECT = 96;
 
+  /** Counts the effects shown, so that an older copy of the slot cannot pass for their closing. */
+  static final long SHOWN = 104;
+
   // The agent writes this one.
   static final long ANSWER_POSITION = 128;
   static final long ANSWER_MICROS = 136;

@@ -1,0 +1,43 @@
+package io.fenceline.sim;
+
+import static io.fenceline.sim.Timeline.MILLIS;
+import static io.fenceline.sim.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.sim.Receipts.Receipt;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A slot that is overwritten with a copy from just before an effect began still holds a receipt.
+ */
+class OldSlotTest {
+  private final Scene scene = new Scene(1, 1, 1);
+  private final MemorySegment slot = scene.host.slots.getFirst().memory();
+  private final MemorySegment copy = MemorySegment.ofArray(slot.toArray(ValueLayout.JAVA_LONG));
+
+  @Test
+  void theAgentNoticesWhileTheGuardIsFrozen() {
+    scene.attempt(scene.worker, scene.job, Effect.Kind.STUBBORN, 10 * SECONDS);
+    scene.worker.program.pause(10 * SECONDS);
+    scene.time.pass(100 * MILLIS);
+    assertThatTheReceiptWaits();
+  }
+
+  @Test
+  void theGuardNoticesBeforeTheAgentHasLooked() {
+    scene.attempt(scene.worker, scene.job, Effect.Kind.STUBBORN, 10 * SECONDS);
+    assertThatTheReceiptWaits();
+  }
+
+  private void assertThatTheReceiptWaits() {
+    slot.copyFrom(copy);
+    Receipt receipt = scene.revoke(Scene.GRANT);
+    scene.time.pass(3 * SECONDS);
+    assertThat(receipt.complete()).isFalse();
+    scene.time.pass(2 * SECONDS);
+    assertThat(receipt.complete()).isTrue();
+    scene.world.judge.safety();
+  }
+}

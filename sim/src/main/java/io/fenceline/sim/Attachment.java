@@ -27,7 +27,7 @@ final class Attachment implements KillTimer {
   final GuardCore core;
 
   /** The positions that it has had the chance to acknowledge. */
-  final Progress seen = new Progress();
+  final Milestones seen = new Milestones();
 
   /** From when it may have told the agent that it starts nothing more. */
   long retiredNanos = Long.MAX_VALUE;

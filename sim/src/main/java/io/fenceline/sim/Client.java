@@ -73,6 +73,23 @@ final class Client {
     world.network.mayReplay(() -> send(request, check));
   }
 
+  /** Asks any node about the latest revoke that it knows of, as a request for that receipt does. */
+  void readReceipt() {
+    NodeRun node = time.pick(world.consensus.nodes).run();
+    node.input(core -> {
+      long position = node.position();
+      if (position > 0) {
+        core.call(
+            Call.newBuilder().setProgress(position).build(),
+            reply -> {
+              if (reply.hasProgress() && !reply.getProgress().getSealed()) {
+                world.judge.toldProgress(position, reply.getProgress());
+              }
+            });
+      }
+    });
+  }
+
   private void granted(GrantItem item, int leastEpoch, GrantState state) {
     int epoch = state.getEpoch();
     boolean issued = !state.getTicket().isEmpty();

@@ -34,7 +34,7 @@ final class Connection implements Link {
   }
 
   void sendUp(FromAgent message) {
-    world.time.trace(() -> host() + " to " + node.node + ": " + message);
+    world.time.trace(() -> agent.host + " to " + node.node + ": " + message);
     if (!agentClosed) {
       up.send(() ->
           node.input(core -> {
@@ -56,7 +56,7 @@ final class Connection implements Link {
 
   @Override
   public String host() {
-    return agent.program.machine.name;
+    return agent.host.certified;
   }
 
   @Override
@@ -95,7 +95,7 @@ final class Connection implements Link {
     agent.input(core -> {
       if (!agentClosed) {
         heardNanos = world.time.now();
-        world.time.trace(() -> node.node + " to " + host() + ": " + message);
+        world.time.trace(() -> node.node + " to " + agent.host + ": " + message);
         core.received(number, message);
       }
     });

@@ -118,8 +118,9 @@ final class Consensus {
       NodeRun run = node.run();
       if (from != null && inTouch(from, run)) {
         long delayNanos = network.extraNanos(from.node.machine, node.machine);
+        // A leader may be slower to apply an entry than its followers are.
         time.after(
-            run.equals(from) ? 0 : delayNanos + network.hopNanos(),
+            run.equals(from) ? time.span(MICROS, 5 * MILLIS) : delayNanos + network.hopNanos(),
             () -> run.hear(from.node, itsTerm, length));
       }
     }

@@ -24,6 +24,10 @@ final class Effect {
   final long position;
 
   long receiversLimitNanos;
+
+  /** It was given up with its outcome unknown, so it may land whatever becomes of the worker. */
+  boolean abandoned;
+
   long endedNanos = Long.MAX_VALUE;
 
   Effect(Attachment by, List<Job> jobs, Kind kind, long beganNanos, long position) {
@@ -36,7 +40,8 @@ final class Effect {
 
   /** A request to a receiver can outlive the worker that sent it. */
   long landedNanos(long nowNanos) {
-    long limit = kind == Kind.REMOTE ? receiversLimitNanos : by.worker.program.diedNanos();
+    long diedNanos = abandoned ? Long.MAX_VALUE : by.worker.program.diedNanos();
+    long limit = kind == Kind.REMOTE ? receiversLimitNanos : diedNanos;
     return Math.min(nowNanos, Math.min(endedNanos, limit));
   }
 

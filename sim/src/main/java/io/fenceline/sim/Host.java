@@ -16,7 +16,7 @@ final class Host {
   /** One generation of the table. */
   static final class TableFile {
     final MemorySegment memory = zeroed(TableLayout.bytesFor(MOST_GRANTS));
-    final Progress position = new Progress();
+    final Milestones position = new Milestones();
     final List<Attachment> listeners = new ArrayList<>();
 
     void ring() {
@@ -40,11 +40,15 @@ final class Host {
   /** How long to hold back a message for the agent, while later ones overtake it. */
   ToLongFunction<ToAgent> holdBackNanos = _ -> 0;
 
+  /** The name in its certificate. Two hosts may have been given the same one. */
+  String certified;
+
   private final World world;
   private AgentRun agent;
 
   Host(String name, World world) {
     this.world = world;
+    certified = name;
     machine = new Machine(name, world.time);
     agent = new AgentRun(this, world);
   }

@@ -13,6 +13,7 @@ import static io.fenceline.sim.Violation.unless;
 
 import io.fenceline.guard.Refused;
 import io.fenceline.protocol.pb.Cause;
+import io.fenceline.protocol.pb.Progress;
 import io.fenceline.sim.Client.Job;
 import io.fenceline.sim.Receipts.Member;
 import io.fenceline.sim.Receipts.Receipt;
@@ -75,6 +76,22 @@ final class Judge {
         !untroubled(worker) || open.stream().anyMatch(e -> e.kind == Effect.Kind.STUBBORN),
         HEALTHY_WORKER_KILLED,
         () -> worker.program + " was killed with " + open + " open");
+  }
+
+  /** What a receipt that is still open says of each component must be true already. */
+  void toldProgress(long position, Progress progress) {
+    Revoke revoke = world.truth.revokes.get((int) position - 1);
+    tally.add("open receipts read");
+    for (Member member : world.receipts.get(position).members) {
+      Cause listed = progress.getComponentsMap().get(member.component());
+      boolean expired = progress.getExpiredTablesList().contains(member.table());
+      if (listed == null && !progress.getPendingTablesList().contains(member.table())) {
+        Cause cause = expired ? Cause.CAUSE_LEASE_EXPIRED : Cause.CAUSE_UNSPECIFIED;
+        judge(revoke, member, cause, world.time.now());
+      } else if (listed != null && listed != Cause.CAUSE_UNSPECIFIED) {
+        judge(revoke, member, listed, world.time.now());
+      }
+    }
   }
 
   /** Judges everything so far. */
@@ -153,14 +170,12 @@ final class Judge {
         NO_PROGRESS,
         () -> revoke + ", was open until " + format(doneNanos));
     if (receipt.complete()) {
-      receipt.members.forEach(member -> judge(revoke, receipt, member));
+      receipt.members.forEach(m -> judge(revoke, m, receipt.cause(m), receipt.sealedNanos));
     }
   }
 
-  private void judge(Revoke revoke, Receipt receipt, Member member) {
+  private void judge(Revoke revoke, Member member, Cause cause, long at) {
     Attachment it = Objects.requireNonNull(attachments.get(member.name()));
-    Cause cause = receipt.cause(member);
-    long at = receipt.sealedNanos;
     boolean truthful =
         switch (cause) {
           case CAUSE_UNSPECIFIED -> it.seen.reachedBy(revoke.position(), at);
@@ -175,7 +190,7 @@ final class Judge {
     unless(
         truthful,
         FALSE_RECEIPT,
-        () -> "%s, sealed at %s, shows %s as %s".formatted(revoke, format(at), it.name, shown));
+        () -> "%s, at %s, shows %s as %s".formatted(revoke, format(at), it.name, shown));
   }
 
   /**

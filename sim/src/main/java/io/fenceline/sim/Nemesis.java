@@ -48,8 +48,11 @@ final class Nemesis {
     FEED_DELAY(Harm.HOSTS),
     LEASE_DELAY(Harm.HOSTS),
     ROSTER_DELAY(Harm.HOSTS),
+    TWIN_HOST(Harm.HOSTS),
     FILE_LOSS(Harm.HOSTS),
     BIT_FLIP(Harm.HOSTS),
+    TABLE_PUT_BACK(Harm.HOSTS),
+    SLOT_PUT_BACK(Harm.HOSTS),
     NODE_PAUSE(Harm.ALL),
     NODE_KILL(Harm.ALL),
     NODE_DISK_LOSS(Harm.ALL),
@@ -97,7 +100,8 @@ final class Nemesis {
       case WORKER_KILL -> withWorker(worker -> worker.replaceAfter(nanos));
       case WORKER_JOIN -> host.addWorker();
       case WORKER_LEAVE -> withWorker(Worker::leave);
-      case HOST_JOIN -> addHost();
+      case HOST_JOIN -> addHost("h" + (world.hosts.size() + 1));
+      case TWIN_HOST -> addHost(host.certified);
       case AGENT_PAUSE -> pause(host.agent().program, nanos);
       case AGENT_KILL -> host.restartAgentAfter(nanos);
       case HOST_SUSPEND -> host.suspend(nanos);
@@ -109,6 +113,8 @@ final class Nemesis {
       case ROSTER_DELAY -> joinUnheard(host, nanos);
       case FILE_LOSS -> loseFile(host);
       case BIT_FLIP -> flipBit(host);
+      case TABLE_PUT_BACK -> putBackTable(host, nanos);
+      case SLOT_PUT_BACK -> putBackSlot(host, nanos);
       case NODE_PAUSE -> pause(node.run().program, nanos);
       case NODE_KILL -> node.restartAfter(nanos);
       case NODE_DISK_LOSS -> loseDisk(node, nanos);
@@ -135,9 +141,9 @@ final class Nemesis {
     }
   }
 
-  private void addHost() {
+  private void addHost(String certified) {
     if (world.hosts.size() < MOST_HOSTS) {
-      world.addHost(1);
+      world.addHost(1).certified = certified;
     }
   }
 
@@ -226,6 +232,30 @@ final class Nemesis {
           time.chance(0.5) ? time.random.nextLong(8, 144) : time.random.nextLong(1024, 1072);
       flip(time.pick(host.slots).memory(), offset);
     }
+  }
+
+  private void putBackTable(Host host, long ageNanos) {
+    if (host.table != null) {
+      putBack(host.table.memory, ageNanos);
+    }
+  }
+
+  private void putBackSlot(Host host, long ageNanos) {
+    if (!host.slots.isEmpty()) {
+      putBack(time.pick(host.slots).memory(), ageNanos);
+    }
+  }
+
+  /** Copies a file now, and later overwrites it in place with that copy. */
+  private void putBack(MemorySegment memory, long ageNanos) {
+    world.filesDamaged = true;
+    MemorySegment copy = MemorySegment.ofArray(memory.toArray(ValueLayout.JAVA_LONG));
+    time.after(
+        ageNanos,
+        () -> {
+          time.trace(() -> "puts back a file of " + memory.byteSize() + " bytes");
+          memory.copyFrom(copy);
+        });
   }
 
   private void flip(MemorySegment memory, long offset) {

@@ -65,6 +65,10 @@ final class NodeRun implements ReplicatedLog {
     });
   }
 
+  long position() {
+    return ledger.position();
+  }
+
   boolean replicating() {
     return program.awake() && time.now() >= stalledUntilNanos;
   }

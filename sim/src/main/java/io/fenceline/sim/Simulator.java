@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a range of seeds, or replays one with a trace. */
 public final class Simulator {
-  private static final int SHOWN_FAILURES = 20;
+  private static final int SHOWN_FAILURES = 40;
   private static final int FIRST_ROUND = 100;
   private static final int LARGEST_ROUND = 5_000;
   private static final String USAGE =

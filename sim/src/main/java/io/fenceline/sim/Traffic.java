@@ -41,6 +41,7 @@ final class Traffic {
 
   private void revoke() {
     int count = time.chance(0.15) ? time.random.nextInt(2, 6) : 1;
+    time.after(time.span(MILLIS, 5 * SECONDS), world.client::readReceipt);
     world.client.revoke(Stream.generate(this::anyTarget).limit(count).toList());
   }
 

@@ -154,7 +154,8 @@ final class Worker {
       hasWorked = true;
       running.add(this);
       world.judge.began(effect);
-      program.after(lengthNanos, () -> finish(effect.kind != Kind.REMOTE || time.chance(0.7)));
+      program.after(
+          lengthNanos, () -> finish(time.chance(effect.kind == Kind.REMOTE ? 0.7 : 0.97)));
     }
 
     private void abort() {
@@ -173,6 +174,11 @@ final class Worker {
       if (outcomeKnown) {
         effect.endedNanos = time.now();
       } else {
+        long deadlineNanos = host.machine.bootNanos() + open.remaining().toNanos();
+        effect.abandoned = true;
+        if (effect.kind != Kind.REMOTE) {
+          host.machine.at(deadlineNanos, () -> true, () -> effect.endedNanos = time.now());
+        }
         open.outcomeUnknown();
       }
       open.close();

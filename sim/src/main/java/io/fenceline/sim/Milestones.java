@@ -5,7 +5,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** When a table or a guard first reached each position. */
-final class Progress {
+final class Milestones {
   private final NavigableMap<Long, Long> reachedNanos = new TreeMap<>();
 
   void reached(long position, long nowNanos) {

@@ -65,7 +65,7 @@ class BulkIT {
     assertThat(FencelineClient.await(client.lookUp(regranted)).ticket()).isEqualTo(ticket);
 
     shell.ok("revoke --file big.csv --again");
-    assertThat(position()).isEqualTo(start + 2 * rows);
+    assertThat(position()).isEqualTo(start + 2L * rows);
     assertThat(FencelineClient.await(client.lookUp(regranted)).ticket()).isNull();
   }
 

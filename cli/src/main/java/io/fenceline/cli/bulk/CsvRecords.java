@@ -16,7 +16,7 @@ import org.apache.commons.csv.CSVRecord;
 /** Reads a table whose header row names its columns, and so gives its delimiter away too. */
 final class CsvRecords {
   private static final int MAX_LINES_ABOVE_HEADER = 20;
-  private static final String DELIMITERS = ",;\t|";
+  private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
 
   private record Header(long line, CSVFormat format, int width, Map<Column, Integer> places) {}
 
@@ -46,7 +46,7 @@ final class CsvRecords {
         break;
       }
       Header best = asHeader(line, content, ',');
-      for (char delimiter : DELIMITERS.toCharArray()) {
+      for (char delimiter : DELIMITERS) {
         Header other = asHeader(line, content, delimiter);
         best = other.places().size() > best.places().size() ? other : best;
       }

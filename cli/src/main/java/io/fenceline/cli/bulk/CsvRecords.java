@@ -58,7 +58,7 @@ final class CsvRecords {
       }
     }
     throw new IllegalArgumentException(
-        "found no header row: add one that names the columns, such as patient,app,scope");
+        "found no header row. CSV needs one, such as patient,app,scope; JSON Lines needs one object on each line, and nothing else");
   }
 
   private static Header asHeader(int line, String content, char delimiter) {

@@ -11,7 +11,7 @@ public enum Fate {
   REVOKED("revoked"),
   WOULD_REVOKE("granted now, and would be revoked"),
   WOULD_REVOKE_WHOLE("a whole patient or app, and would be revoked"),
-  NOT_GRANTED_NOW("revoked before and not granted since"),
+  NOT_GRANTED_NOW("covered by an earlier revoke, and not granted since"),
   UNKNOWN("matching no known grant");
 
   final String words;

@@ -47,7 +47,8 @@ final class JsonRecords {
       if (column == null || value.isNull()) {
         continue;
       }
-      if (!value.isTextual() && !value.isIntegralNumber()) {
+      boolean exact = column == Column.EPOCH ? value.isNumber() : value.isIntegralNumber();
+      if (!value.isTextual() && !exact) {
         records.bad(line, "the " + column + " must be text or a whole number");
         return;
       }

@@ -21,7 +21,8 @@ public enum RowRules {
   private static final Pattern SPREADSHEET_DAMAGE =
       Pattern.compile("\\d([.,]\\d+)?E\\+\\d+|#(N/A|[A-Z/0]+[!?]|#+)|=.*");
 
-  private static final Pattern EPOCH = Pattern.compile("\\d{1,9}");
+  /** A number as a cell's format may show it, but not 1.000, which could be a thousand. */
+  private static final Pattern EPOCH = Pattern.compile("\\d+(\\.00?)?|\\d(\\.\\d+)?[Ee]\\+?\\d+");
 
   private final boolean whole;
   private final String hint;
@@ -58,10 +59,11 @@ public enum RowRules {
 
   private static int epoch(Map<Column, String> cells) {
     String value = PADDING.trimFrom(cells.getOrDefault(Column.EPOCH, ""));
-    if (!value.isEmpty() && !EPOCH.matcher(value).matches()) {
+    double number = EPOCH.matcher(value).matches() ? Double.parseDouble(value) : -1;
+    if (!value.isEmpty() && (number < 0 || number != (int) number)) {
       throw new IllegalArgumentException(
           "the epoch must be a whole number, not '" + Printable.of(value) + "'");
     }
-    return value.isEmpty() ? 0 : Integer.parseInt(value);
+    return value.isEmpty() ? 0 : (int) number;
   }
 }

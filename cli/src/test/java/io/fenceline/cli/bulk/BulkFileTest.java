@@ -78,6 +78,14 @@ class BulkFileTest {
   }
 
   @Test
+  void readsAnEpochInAnyFormatThatIsNotAmbiguous() throws IOException {
+    String text = "patient,app,scope,epoch\na,b,c,\na,b,c,2.0\na,b,c,1.2E+01\n";
+    assertThat(rows(check(text, RowRules.GRANTS))).map(Row::epoch).containsExactly(0, 2, 12);
+    assertThatThrownBy(() -> check(text + "a,b,c,1.000\na,b,c,1.25E+01", RowRules.GRANTS))
+        .hasMessageContaining("2 bad rows");
+  }
+
+  @Test
   void emptyCellsWidenARevokeOnlyWhenAsked() throws IOException {
     String text = "patient,app,scope\n,sleep,\nada,,\n";
     assertThatThrownBy(() -> check(text, RowRules.REVOKES)).hasMessageContaining("2 bad rows");

@@ -19,10 +19,6 @@ final class Keeper implements Runnable {
   private static final long STACK_BYTES = 256 * 1024;
   private static final long UNRENEWED_NANOS = 1_000_000_000;
 
-  /** An experiment: ignore the bell, and wake on a tick that all guards of the host share. */
-  private static final long TICK_NANOS =
-      Long.parseLong(System.getenv().getOrDefault("FENCELINE_TICK_NANOS", "0"));
-
   private final GuardOptions options;
   private final AtomicInteger waiters;
   private final Runnable onWake;
@@ -79,21 +75,34 @@ final class Keeper implements Runnable {
 
   @Override
   public void run() {
+    // A fault on a truncated file is thrown a little after the access, so the handlers do nothing
+    // that could meet another.
+    Attachment faulted = null;
     while (!closed || current != null || !draining.isEmpty()) {
       Attachment attachment = current;
       try {
-        long sleepNanos = draining.isEmpty() ? GuardCore.MAX_SLEEP_NANOS : drain();
-        if (attachment == null) {
-          reattach(sleepNanos);
-        } else {
-          serve(attachment, sleepNanos);
+        if (faulted != null) {
+          retire(faulted, "a file in the host directory was truncated");
+          faulted = null;
         }
+        step(attachment);
       } catch (InternalError truncated) {
-        if (attachment != null) {
-          retire(attachment, "a file in the host directory was truncated");
-          detach(attachment);
-        }
+        faulted = attachment;
+      } catch (OutOfMemoryError e) {
+        // The component may recover, and without this thread it would never hold a lease again.
+        LockSupport.parkNanos(RETRY_NANOS);
       }
+    }
+  }
+
+  private void step(@Nullable Attachment attachment) {
+    long sleepNanos = draining.isEmpty() ? GuardCore.MAX_SLEEP_NANOS : drain();
+    if (attachment == null) {
+      reattach(sleepNanos);
+    } else if (attachment.core.isRetired()) {
+      detach(attachment);
+    } else {
+      serve(attachment, sleepNanos);
     }
   }
 
@@ -108,21 +117,15 @@ final class Keeper implements Runnable {
         retire(attachment, "the agent has dismissed this incarnation");
       }
     }
-    if (attachment.core.isRetired()) {
-      detach(attachment);
-    } else if (TICK_NANOS > 0) {
-      LockSupport.parkNanos(TICK_NANOS - Math.floorMod(System.nanoTime(), TICK_NANOS));
-    } else {
+    if (!attachment.core.isRetired()) {
       attachment.doze.until(rings, now + Math.min(sleepNanos, maxSleepNanos));
     }
   }
 
   private synchronized void detach(Attachment attachment) {
-    if (attachment.equals(current)) {
-      whyDetached = "this component is registering again";
-      current = null;
-      draining.add(attachment);
-    }
+    draining.add(attachment);
+    whyDetached = "this component is registering again";
+    current = null;
   }
 
   private long drain() {

@@ -79,11 +79,15 @@ final class Tenants {
   }
 
   void scan(Feed feed) {
-    byId.values().forEach(tenant -> tenant.scan(table, feed));
+    for (Tenant tenant : byId.values()) {
+      tenant.scan(table, feed);
+      ringWanted |= tenant.hasNewEffectToAbort();
+    }
   }
 
   void scanBlind(long after) {
     byId.values().forEach(tenant -> tenant.scanBlind(table, after));
+    ringWanted = true;
   }
 
   /**
@@ -140,7 +144,7 @@ final class Tenants {
     for (Tenant tenant : byId.values()) {
       ringWanted |= leased && tenant.grantLease(lease, table.position(), now);
       reportable = Math.min(reportable, tenant.reportableThrough(limits));
-      ringWanted |= tenant.hasNewEffectToAbort();
+
       awaiting |= tenant.isAwaited(limits);
     }
     through = Math.max(through, reportable);

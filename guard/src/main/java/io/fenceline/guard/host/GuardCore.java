@@ -72,10 +72,7 @@ public final class GuardCore {
       if (retiredBecause == null) {
         lease.askIfOffered(table.leaseSerial());
       }
-      long sleepNanos = tend();
-      // An effect may begin during the sleep, and nothing wakes the sleeper for its abort.
-      long untilAborts = lease.endNanos() - abortLeadNanos - clock.bootNanos();
-      return untilAborts > 0 ? Math.min(sleepNanos, untilAborts) : sleepNanos;
+      return tend();
     }
   }
 
@@ -84,6 +81,7 @@ public final class GuardCore {
    */
   public synchronized long tend() {
     long now = clock.bootNanos();
+    // An effect may begin during the sleep, and nothing wakes the sleeper for its abort.
     long next = Math.min(now + MAX_SLEEP_NANOS, lease.nextAbortNanos(abortLeadNanos, now));
     for (int i = open.size() - 1; i >= 0; i--) {
       OpenEffect effect = open.get(i);

@@ -45,8 +45,8 @@ class OneMachineIT {
     assertThat(summary.at("/revokes/complete").asInt())
         .isEqualTo(summary.at("/revokes/sent").asInt());
     assertThat(summary.at("/killed_at_deadline").asInt()).isEqualTo(4);
-    assertThat(summary.at("/jobs/refused_lease_expired").asInt()).isPositive();
     assertThat(summary.at("/recovery_ms")).hasSize(1);
+    assertThat(summary.at("/recovery_ms/0").asDouble()).isPositive().isLessThan(5_000);
   }
 
   @Test

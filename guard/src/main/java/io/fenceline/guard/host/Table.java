@@ -31,7 +31,7 @@ public final class Table {
   }
 
   static final List<State> STATES = List.of(State.values());
-  private static final int SCREEN_BATCH = 64;
+  private static final int SCREEN_BATCH = 256;
 
   private final MemorySegment memory;
   private final long generation;
@@ -133,7 +133,10 @@ public final class Table {
     int apps = apps();
     for (int i = 0; i < count; i++) {
       int grant = batch[i].grant();
-      stored[i] = grant < grants ? memory.get(JAVA_INT, offset(grant)) : 0;
+      stored[i] = grant < grants ? grant : -1;
+    }
+    for (int i = 0; i < count; i++) {
+      stored[i] = stored[i] < 0 ? 0 : memory.get(JAVA_INT, offset(stored[i]));
     }
     long cluster = cluster();
     int highest = highestEpoch();
@@ -141,11 +144,17 @@ public final class Table {
       Ticket ticket = batch[i];
       if (ticket.cluster() == cluster && ticket.grant() < grants && ticket.app() < apps) {
         int grantEpoch = Words.decodeCell(stored[i], offset(ticket.grant()), generation);
-        if (sum(grantEpoch, epoch(appCell(ticket.app())), highest) > ticket.stamp()) {
+        int appEpoch = plainEpoch(appCell(ticket.app()));
+        if (sum(grantEpoch, appEpoch, highest) > ticket.stamp()) {
           revoked.set(first + i);
         }
       }
     }
+  }
+
+  /** An old value will do for screening, since it can only leave a revoked ticket in. */
+  private int plainEpoch(int cell) {
+    return Words.decodeCell(memory.get(JAVA_INT, offset(cell)), offset(cell), generation);
   }
 
   private static long sum(int grantEpoch, int appEpoch, int highest) {

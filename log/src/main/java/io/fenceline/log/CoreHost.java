@@ -155,11 +155,13 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
     }
   }
 
-  private void step() {
-    if (setting.state() == Future.State.SUCCESS) {
-      core().step();
-      afterStep.accept(core());
+  private long step() {
+    if (setting.state() != Future.State.SUCCESS) {
+      return Long.MAX_VALUE;
     }
+    core().step();
+    afterStep.accept(core());
+    return core().nanosUntilFeed();
   }
 
   private Core core() {

@@ -10,6 +10,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** The one thread that owns a node's core. An exception from any task stops it for good. */
 final class CoreThread implements Executor, AutoCloseable {
@@ -17,14 +18,16 @@ final class CoreThread implements Executor, AutoCloseable {
   private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
-  private final Runnable step;
+  private final LongSupplier step;
   private final Consumer<Throwable> onFatal;
   private final Thread thread = Thread.ofPlatform().name("log-core").daemon().unstarted(this::run);
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private volatile boolean running = true;
   private long steppedNanos;
+  private long idleNanos;
 
-  CoreThread(Runnable step, Consumer<Throwable> onFatal) {
+  /** The step returns how many nanoseconds it can go without being called again. */
+  CoreThread(LongSupplier step, Consumer<Throwable> onFatal) {
     this.step = step;
     this.onFatal = onFatal;
   }
@@ -90,7 +93,7 @@ final class CoreThread implements Executor, AutoCloseable {
   private void run() {
     try {
       while (running) {
-        Runnable task = tasks.poll(STEP_NANOS, TimeUnit.NANOSECONDS);
+        Runnable task = tasks.poll(idleNanos, TimeUnit.NANOSECONDS);
         for (; task != null && running; task = tasks.poll()) {
           task.run();
           stepIfDue();
@@ -106,7 +109,7 @@ final class CoreThread implements Executor, AutoCloseable {
   }
 
   private void stepNow() {
-    step.run();
+    idleNanos = Math.min(STEP_NANOS, step.getAsLong());
     steppedNanos = System.nanoTime();
   }
 }

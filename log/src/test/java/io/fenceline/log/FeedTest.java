@@ -36,7 +36,7 @@ class FeedTest extends OnOneNode {
     node.revoke(OTHER);
     assertThat(agent.heard).isEmpty();
     agent.writable = true;
-    node.pass(1);
+    node.pass(4);
     assertThat(feeds(agent)).singleElement().extracting(Feed::getThrough).isEqualTo(2L);
   }
 
@@ -46,6 +46,7 @@ class FeedTest extends OnOneNode {
     node.revoke(target("", "diary", ""));
     var agent = subscribe(1, 0, 0);
     node.revoke(LABS);
+    node.pass(4);
     List<TablePart> parts = agent.heard(ToAgent::hasTablePart, ToAgent::getTablePart);
     assertThat(parts)
         .extracting(TablePart::getEpochsList)

@@ -181,6 +181,11 @@ public final class Core {
     }
   }
 
+  /** How soon after a step the next one has a feed to send, even if nothing else happens. */
+  public long nanosUntilFeed() {
+    return ledger.founded() ? agents.feeder().nanosUntilDue(clock.bootNanos()) : Long.MAX_VALUE;
+  }
+
   /** Lets go of agents and callers, who then try again. */
   public void retire(String reason) {
     agents.closeAll();

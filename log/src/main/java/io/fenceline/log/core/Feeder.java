@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Feeder {
   private static final int WHOLE_TABLES_AT_ONCE = 4;
+  private static final int PAGES_PER_ROUND = 3;
   private static final int BUSY_RETRY_MILLIS = 100;
   private static final long STALLED_TRANSFER_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -29,6 +30,12 @@ final class Feeder {
    * that caps this node's messages a second however large the fleet grows.
    */
   private static final long SPACING_PER_SUBSCRIBER_NANOS = 25_000;
+
+  /**
+   * Each round wakes every guard. Spacing rounds here keeps the hosts in step; if each agent spaced
+   * its own, every receipt would wait for whichever host had just begun its pause.
+   */
+  private static final long MIN_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
   private static final class Cursor {
     long position;
@@ -79,8 +86,14 @@ final class Feeder {
     behind = true;
   }
 
+  /** Zero or less if a round is due. */
+  long nanosUntilDue(long nowNanos) {
+    long spacingNanos = Math.max(MIN_SPACING_NANOS, cursors.size() * SPACING_PER_SUBSCRIBER_NANOS);
+    return behind ? lastRoundNanos + spacingNanos - nowNanos : Long.MAX_VALUE;
+  }
+
   void step(long nowNanos) {
-    if (!behind || nowNanos - lastRoundNanos < cursors.size() * SPACING_PER_SUBSCRIBER_NANOS) {
+    if (nanosUntilDue(nowNanos) > 0) {
       return;
     }
     behind = false;
@@ -146,7 +159,7 @@ final class Feeder {
     transfer(link, cursor, transfer, nowNanos);
   }
 
-  /** Sends one page a round, so that a joining host takes little from the serving ones. */
+  /** Sends a few pages a round, so that a joining host takes little from the serving ones. */
   private void transfer(Link link, Cursor cursor, Transfer transfer, long nowNanos) {
     if (!link.writable()) {
       if (nowNanos - transfer.progressNanos > STALLED_TRANSFER_NANOS) {
@@ -158,10 +171,13 @@ final class Feeder {
     transfer.progressNanos = nowNanos;
     Cells cells = ledger.cells();
     int page = cells.nextPage(transfer.nextPage);
-    if (page >= 0 && page * Cells.PAGE_CELLS < cursor.grantCount) {
+    for (int sent = 0; page >= 0 && page * Cells.PAGE_CELLS < cursor.grantCount; sent++) {
+      if (sent == Math.max(1, PAGES_PER_ROUND / transfers)) {
+        transfer.nextPage = page;
+        return;
+      }
       send(link, cursor, cells.part(page, cursor.grantCount));
-      transfer.nextPage = page + 1;
-      return;
+      page = cells.nextPage(page + 1);
     }
     int first = 0;
     do {

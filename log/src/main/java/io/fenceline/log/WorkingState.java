@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import org.rocksdb.NativeLibraryLoader;
 
 /**
  * A node's ledger and history on disk, and their snapshots. None of it outlives the process: each
@@ -52,6 +53,8 @@ final class WorkingState implements AutoCloseable {
       lock.close();
       throw new IOException("another log node is running in " + directory);
     }
+    // Left to itself, RocksDB unpacks under a new name each time, and a killed node leaves that.
+    NativeLibraryLoader.getInstance().loadLibrary(directory.toAbsolutePath().toString());
     ledgerDirectory = directory.resolve(LEDGER);
     history = History.open(directory.resolve(HISTORY), node, onFatal);
     emptyLedgerDirectory();

@@ -52,3 +52,8 @@ store has its own.
 The first long run grew by about 10 MB for each 10 million revokes. With a 4 MB cache it was under 3 MB, and
 with 24 open files still 9 MB: so most of it was the cache filling with index blocks, and I take the rest to be
 open tables. Both had limits, but distant ones. They are now 32 MB and 64 files.
+Growth then levelled off after 70 million revokes; the run was stopped at 110 million.
+
+## How much the busy machine matters
+The same writer did 174,000 to 432,000 revokes a second within one run, as other work came and went. Verifying a
+receipt had a p99 of 42 ms on nine pinned cores, and of 132 ms unpinned at a load average above 200.

@@ -14,10 +14,11 @@ is_new_enough() {
   local release
   [[ -x $1/bin/java && -r $1/release ]] || return 1
   release=$(<"$1/release")
-  [[ $release =~ JAVA_VERSION=\"([0-9]+) ]] && ((BASH_REMATCH[1] >= NEEDED_JAVA))
+  [[ $release =~ JAVA_VERSION=\"(([0-9]+)[0-9.]*) ]] && ((BASH_REMATCH[2] >= NEEDED_JAVA)) || return 1
+  JAVA_RELEASE=${BASH_REMATCH[1]}
 }
 
-# Sets JAVA_HOME to the first JDK that is new enough, or returns 1.
+# Sets JAVA_HOME and JAVA_RELEASE from the first JDK that is new enough, or returns 1.
 find_java() {
   local candidate on_path
   on_path=$(readlink -f "$(command -v java)" || true)

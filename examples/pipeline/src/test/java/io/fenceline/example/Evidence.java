@@ -19,6 +19,9 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Judges a storm from what landed: PostgreSQL's own commit times, and the readers' last bytes. It
@@ -29,7 +32,9 @@ final class Evidence {
   static final String STALE_READS = "VIOLATION data given to a request made after the receipt";
   static final String LATE_BYTES = "VIOLATION last bytes after the bound";
   static final String LOST_JOBS = "VIOLATION valid imports lost";
-  static final List<String> VIOLATIONS = List.of(LATE_COMMITS, STALE_READS, LATE_BYTES, LOST_JOBS);
+  static final String UNANSWERED = "VIOLATION revokes that the client gave up on";
+  static final List<String> VIOLATIONS =
+      List.of(LATE_COMMITS, STALE_READS, LATE_BYTES, LOST_JOBS, UNANSWERED);
 
   /** Keeps the commit time of every row that is replaced or purged. */
   static final String KEEP_COMMIT_TIMES =
@@ -54,10 +59,18 @@ final class Evidence {
 
   private final Map<Integer, CompletableFuture<Revoke>> revokes = new ConcurrentHashMap<>();
   private final Queue<Read> reads = new ConcurrentLinkedQueue<>();
+  private final AtomicLong unanswered = new AtomicLong();
   private final Map<String, Object> figures = new TreeMap<>();
 
-  void revoked(int grant, CompletableFuture<Receipt> complete) {
+  /** A call that times out fails the run. It is repeated once, so that the rest can be judged. */
+  void revoked(int grant, Supplier<CompletableFuture<Receipt>> call) {
     Instant sent = Instant.now();
+    CompletableFuture<Receipt> complete =
+        call.get()
+            .exceptionallyCompose(_ -> {
+              unanswered.incrementAndGet();
+              return call.get();
+            });
     revokes.put(grant, complete.thenApply(receipt -> new Revoke(sent, Instant.now(), receipt)));
   }
 
@@ -69,6 +82,7 @@ final class Evidence {
       throws SQLException {
     VIOLATIONS.forEach(name -> figures.put(name, 0L));
     judgeReceipts();
+    figures.put(UNANSWERED, unanswered.get());
     BitSet stored = judgeCommits(postgres, tickets);
     for (int message = 0; message < messages; message++) {
       countIf(!stored.get(message) && !revokes.containsKey(message % tickets.size()), LOST_JOBS);
@@ -78,17 +92,33 @@ final class Evidence {
   }
 
   private void judgeReceipts() {
-    double[] millis =
+    figures.put("complete receipts", (long) revokes.size());
+    time(
+        "from the call to the answer",
+        revoke -> Duration.between(revoke.sent(), revoke.answered()));
+    time(
+        "from the call to acceptance",
+        revoke -> Duration.between(revoke.sent(), revoke.receipt().accepted().latest()));
+    time(
+        "from acceptance to completion",
+        revoke ->
+            Duration.between(
+                revoke.receipt().accepted().latest(), revoke.receipt().completed().latest()));
+  }
+
+  private void time(String name, Function<Revoke, Duration> span) {
+    long[] millis =
         revokes.values().stream()
             .map(CompletableFuture::join)
-            .mapToDouble(
-                revoke -> Duration.between(revoke.sent(), revoke.answered()).toNanos() / 1e6)
+            .mapToLong(revoke -> span.apply(revoke).toMillis())
             .sorted()
             .toArray();
-    figures.put("complete receipts", (long) millis.length);
-    figures.put("ms to a complete receipt, median", millis[millis.length / 2]);
-    figures.put("ms to a complete receipt, p99", millis[millis.length * 99 / 100]);
-    figures.put("ms to a complete receipt, most", millis[millis.length - 1]);
+    figures.put(
+        "ms " + name + " (median, p99, most)",
+        List.of(
+            millis[millis.length / 2],
+            millis[millis.length * 99 / 100],
+            millis[millis.length - 1]));
   }
 
   /** Returns the messages whose rows are stored. */

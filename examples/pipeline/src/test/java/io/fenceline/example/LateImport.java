@@ -122,7 +122,7 @@ final class LateImport {
     site.startOneOfEach(host);
     Ticket again = cluster.grant("ann", "labs");
 
-    Thread.sleep(Math.max(0, Duration.between(Instant.now(), heldSince.plus(delay)).toMillis()));
+    Thread.sleep(Duration.between(Instant.now(), heldSince.plus(delay)));
     Duration held = Duration.between(heldSince, Instant.now());
     List<String> afterLateImport = deliverHeld();
     site.producer.send(Site.job("imports", again, "new", "ann,labs,2")).get();

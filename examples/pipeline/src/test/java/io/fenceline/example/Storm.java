@@ -172,7 +172,8 @@ final class Storm {
       LockSupport.parkNanos(startNanos + i * REVOKE_GAP_NANOS - System.nanoTime());
       int grant = revokeOrder.get(i);
       var target = Targets.grant(patient(grant), TestCluster.APP, scope(grant));
-      evidence.revoked(grant, cluster.client().revoke(target).complete());
+      String key = "revoke-" + grant;
+      evidence.revoked(grant, () -> cluster.client().revoke(target, key).complete());
       revokesSent = i + 1;
     }
     figures.put(

@@ -1,0 +1,50 @@
+# Making PostgreSQL hold the deadline
+
+## The problem
+Killing a late writer is not enough, since its `COMMIT` may already be in a network. The plan was to set a
+server-side time limit, check, and then commit. Which limit, and is it really enough?
+
+## The trial
+A throwaway client that speaks the wire protocol itself, on PostgreSQL 15.18, with a limit of 300 ms and a
+hold-up of 1 s. The figures are late commits in 10 tries.
+
+| limit | commit held whole | simple message cut in two | extended protocol cut after Parse | backend frozen | slow deferred trigger |
+| --- | --- | --- | --- | --- | --- |
+| `statement_timeout` | 10 | 10 | 0 | 10 | 10 |
+| `idle_in_transaction_session_timeout` | 0 | 0 | **10** | 0 | **10** |
+| both | 0 | 0 | 0 | 0 | 10 |
+| idle limit, constraints immediate | 0 | 0 | 10 | 0 | 0 |
+| deferred trigger that compares `clock_timestamp()` | 0 | 0 | 0 | 0 | 0 |
+
+The obvious answer, the idle limit alone, has two holes. The timer stops at the first whole message, and the
+JDBC driver's `commit()` sends several. And deferred triggers run inside the commit, where not even
+`statement_timeout` applies.
+
+## The choice
+The idle limit, immediate constraints, and `COMMIT` as one simple message, which the table's fourth row shows
+to be safe in every column that still applies. It needs the driver's `BaseStatement`, which is public but not JDBC.
+
+The trigger scored as well, but needs a table and a function in every database, and only works if it fires
+last. Both limits together closed the one cut that was tried; a single message leaves no other cut to think about.
+
+## A third hole, found by reasoning
+A synchronous commit waits for the disk and for standbys with its rows still hidden, and no limit ends that
+wait. So the guarded commit is asynchronous, and a second transaction that writes only to the WAL makes it
+durable after the permit has closed. That costs a round trip, and shows rows a moment before they are durable.
+
+## Do the tests see it?
+Each safeguard was taken out in turn, and `LateCommitIT` (8 tests) run on the result.
+
+| change | tests that failed |
+| --- | --- |
+| the driver's own `commit()` | 1: the commit cut between messages |
+| no immediate constraints, and a synchronous commit | 2: the trigger and the standby |
+| `statement_timeout` for the idle limit | 4: both network cuts, the frozen sender and the dead one |
+
+The first network tests cut inside a message, where the driver's commit is safe too; the cut between messages
+was added for that reason. Another mistake was to stretch the limit for clock rates here as well as in the guard.
+
+## Reads
+Row-level security against a table of epochs in the database was weighed on paper and dropped: a long
+transaction would see old epochs in its snapshot, and the copy would need a lease of its own. Checking in the
+component has neither problem. The price is that a role with `SELECT` sees everything.

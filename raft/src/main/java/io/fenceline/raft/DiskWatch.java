@@ -10,6 +10,8 @@ import java.util.function.Consumer;
 final class DiskWatch {
   private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
+  private static final long LATELY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   interface Write {
     void run() throws IOException;
   }
@@ -17,6 +19,8 @@ final class DiskWatch {
   private final Runnable beforeSync;
   private final Consumer<Throwable> fatal;
   private final ConcurrentMap<Thread, Long> startedNanos = new ConcurrentHashMap<>();
+
+  private volatile long stallEndedNanos = System.nanoTime() - LATELY_NANOS;
 
   DiskWatch(Runnable beforeSync, Consumer<Throwable> fatal) {
     this.beforeSync = beforeSync;
@@ -34,12 +38,19 @@ final class DiskWatch {
       fail(e);
       return false;
     } finally {
+      if (isStalled()) {
+        stallEndedNanos = System.nanoTime();
+      }
       startedNanos.remove(Thread.currentThread());
     }
   }
 
   void fail(Exception cause) {
     fatal.accept(cause);
+  }
+
+  boolean hasStalledLately() {
+    return isStalled() || System.nanoTime() - stallEndedNanos < LATELY_NANOS;
   }
 
   boolean isStalled() {

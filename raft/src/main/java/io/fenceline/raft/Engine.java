@@ -27,19 +27,13 @@ final class Engine {
   /** A follower campaigns, and a leader steps down, after this long without contact. */
   static final int ELECTION_TIMEOUT_MILLIS = 400;
 
-  /**
-   * How often a follower looks at that timeout, give or take the spread. The library's own way is
-   * once per timeout, which can double the wait.
-   */
-  private static final int ELECTION_POLL_MILLIS = 20;
-
-  private static final int ELECTION_SPREAD_MILLIS = 150;
   private static final String GROUP = "fenceline";
 
   // The library has no getters for these. A version without them fails here, at the first start.
   private static final VarHandle LOG_MANAGER = field("logManager", LogManager.class);
   private static final VarHandle BALLOT_BOX = field("ballotBox", BallotBox.class);
   private static final VarHandle ELECTION_TIMER = field("electionTimer", RepeatedTimer.class);
+  private static final VarHandle VOTE_TIMER = field("voteTimer", RepeatedTimer.class);
 
   private final Self self;
   private final Storage storage;
@@ -88,8 +82,22 @@ final class Engine {
     if (!node.init(options)) {
       throw new IOException("the Raft library could not start from " + snapshots.getParent());
     }
-    ((RepeatedTimer) ELECTION_TIMER.get(node)).reset(ELECTION_POLL_MILLIS);
+    refresh();
+  }
+
+  /** Brings {@link #recentMembership} and the election timers up to date. Call it often. */
+  void refresh() {
     membership();
+    LogEnd last = logEnd();
+    ElectionPace pace = ElectionPace.after(term() - last.term());
+    setPeriod((RepeatedTimer) ELECTION_TIMER.get(node), pace.pollMillis());
+    setPeriod((RepeatedTimer) VOTE_TIMER.get(node), pace.voteMillis());
+  }
+
+  private static void setPeriod(RepeatedTimer timer, int millis) {
+    if (timer.getTimeoutMs() != millis) {
+      timer.reset(millis);
+    }
   }
 
   private static NodeOptions settings(Outbound outbound) {
@@ -103,7 +111,7 @@ final class Engine {
     options.setTimerPoolSize(2);
     var raft = options.getRaftOptions();
     raft.setSync(true);
-    raft.setMaxElectionDelayMs(ELECTION_SPREAD_MILLIS);
+    raft.setMaxElectionDelayMs(ElectionPace.SPREAD_MILLIS);
     raft.setMaxByteCountPerRpc(SnapshotSender.CHUNK_BYTES);
     raft.setMaxReplicatorInflightMsgs(32);
     raft.setMaxAppendBufferSize(4 << 20);

@@ -65,7 +65,7 @@ final class Outbound {
         (heartbeat ? control : peers.link(to, Lane.ENTRIES))
             .call(Kind.KIND_APPEND, append.toByteString(), timeoutMillis, reply);
       }
-      case RequestVoteRequest vote -> requestVote(to, vote, timeoutMillis, done);
+      case RequestVoteRequest vote -> requestVote(to, vote, done);
       case TimeoutNowRequest handOver ->
           control.call(
               Kind.KIND_TIMEOUT_NOW,
@@ -90,7 +90,8 @@ final class Outbound {
     }
   }
 
-  private void requestVote(Member to, RequestVoteRequest request, long timeoutMillis, Done done) {
+  private void requestVote(Member to, RequestVoteRequest request, Done done) {
+    long timeoutMillis = ElectionPace.LONGEST_VOTE_MILLIS;
     Caller voter = peers.link(to, Lane.CONTROL).connection();
     if (voter == null || !gate.admits(request)) {
       done.fail("no connection, or the start gate is shut");

@@ -139,15 +139,22 @@ final class Pulses {
         .build();
   }
 
-  /** Why this node should not lead, if there is a reason. */
-  @Nullable String ownTrouble() {
-    if (!gate.isOpen()) {
-      return gate.trouble();
-    }
+  /** Why this node should give up the lead now, if there is a reason. */
+  @Nullable String reasonToResign() {
+    return clockOrDisk(disk.isStalled());
+  }
+
+  /** Why this node should not be given the lead, if there is a reason. */
+  private @Nullable String ownTrouble() {
+    String gateTrouble = gate.trouble();
+    return gateTrouble != null ? gateTrouble : clockOrDisk(disk.hasStalledLately());
+  }
+
+  private @Nullable String clockOrDisk(boolean stalled) {
     return switch (ownRate) {
       case FAST -> "its clock runs too fast against the majority's";
       case SLOW -> "its clock runs too slowly against the majority's";
-      case POSSIBLE -> disk.isStalled() ? "its disk has stalled" : null;
+      case POSSIBLE -> stalled ? "its disk has stalled" : null;
     };
   }
 

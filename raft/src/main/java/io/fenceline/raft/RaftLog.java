@@ -96,7 +96,7 @@ public final class RaftLog implements ReplicatedLog {
     driver = new ReplicaDriver(self.member(), replica, storage.snapshots(), commits, halt);
     proposals = new Proposals(engine.node(), replica);
     compactor = new Compactor(options, engine, driver, sender);
-    succession = new Succession(self.member(), engine, gate, pulses);
+    succession = new Succession(self.member(), engine, pulses);
     changes = new MemberChanges(engine, peers, pulses);
     parts.push(compactor::stop);
     parts.push(() -> engine.stop().get(10, SECONDS));
@@ -125,7 +125,7 @@ public final class RaftLog implements ReplicatedLog {
         "raft-watch",
         WATCH_MILLIS,
         () -> {
-          engine.membership();
+          engine.refresh();
           succession.leaveIfUnfit();
         });
     halt.repeat(

@@ -81,17 +81,20 @@ final class SnapshotFiles {
         (name, sum) -> writer.addFile(name, LocalFileMeta.newBuilder().setChecksum(sum).build()));
   }
 
-  /** Checks that a snapshot has exactly the files that it lists. */
+  /** Checks the files that a snapshot lists, and removes any others. */
   synchronized void verify(Path snapshot) throws IOException {
     SortedMap<String, String> expected = listed(snapshot);
     expected.remove(CONTENTS);
     Files.createDirectories(state(snapshot));
     SortedMap<String, String> found = syncAndChecksum(snapshot);
-    for (String name :
-        Stream.concat(expected.keySet().stream(), found.keySet().stream()).toList()) {
-      if (!expected.getOrDefault(name, "").equals(found.get(name))) {
-        throw new DamageException(snapshot.resolve(name) + " is missing, changed or unexpected");
+    for (Map.Entry<String, String> file : expected.entrySet()) {
+      if (!file.getValue().equals(found.remove(file.getKey()))) {
+        throw new DamageException(snapshot.resolve(file.getKey()) + " is missing or has changed");
       }
+    }
+    // When an install is cancelled, the library leaves the file it was copying to the next one.
+    for (String stray : found.keySet()) {
+      Files.delete(snapshot.resolve(stray));
     }
   }
 

@@ -19,21 +19,20 @@ final class Succession {
 
   private final Member self;
   private final Engine engine;
-  private final Gate gate;
+
   private final Pulses pulses;
   private @Nullable Long outdoneSinceNanos;
 
-  Succession(Member self, Engine engine, Gate gate, Pulses pulses) {
+  Succession(Member self, Engine engine, Pulses pulses) {
     this.self = self;
     this.engine = engine;
-    this.gate = gate;
+
     this.pulses = pulses;
   }
 
   /** One thread calls this, often. */
   void leaveIfUnfit() {
-    // A node that has won an election has reached its floor, so its gate is about to open.
-    String trouble = engine.isLeading() && gate.isOpen() ? pulses.ownTrouble() : null;
+    String trouble = engine.isLeading() ? pulses.reasonToResign() : null;
     List<Member> better = trouble == null ? List.of() : successors();
     long nowNanos = System.nanoTime();
     if (better.isEmpty()) {

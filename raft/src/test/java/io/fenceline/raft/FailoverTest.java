@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -58,6 +59,19 @@ class FailoverTest {
         released.complete(null);
       }
       cluster.assertAgree(cluster.nodes, accepted);
+    }
+  }
+
+  @Test
+  void disksSlowerThanTheElectionTimeoutStillElectALeader() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
+      Node old = cluster.leader();
+      List<Node> others = cluster.others(old);
+      others.forEach(node -> node.beforeSync = () -> LockSupport.parkNanos(500_000_000));
+
+      cluster.isolate(old);
+
+      cluster.assertAgree(others, cluster.commitAmong(others, 1));
     }
   }
 

@@ -46,6 +46,7 @@ class SnapshotTest {
 
                   @Override
                   public void load(Path directory) throws IOException {
+                    assertThat(directory.resolve("2.sst")).doesNotExist();
                     loaded.set(Files.readAllBytes(directory.resolve("1.sst")));
                     super.load(directory);
                   }
@@ -59,8 +60,12 @@ class SnapshotTest {
         node.log.compact().get(20, SECONDS);
       }
       accepted.addAll(cluster.commit(100));
-
+      cluster.isolate(empty);
       empty.start();
+      Path cancelledInstall = empty.directory.resolve("data/snapshots/temp/state");
+      Files.writeString(Files.createDirectories(cancelledInstall).resolve("2.sst"), "half a file");
+
+      cluster.heal();
 
       cluster.assertAgree(cluster.nodes, accepted);
       assertThat(loaded.get()).isEqualTo(big);

@@ -33,6 +33,8 @@ final class Components {
           "-Xss256k",
           "-XX:TieredStopAtLevel=1",
           "-XX:CICompilerCount=1",
+          // At a dozen jobs a second, the usual thresholds are not reached during the warm-up.
+          "-XX:CompileThresholdScaling=0.1",
           "-XX:ReservedCodeCacheSize=16m",
           "-XX:CompressedClassSpaceSize=32m",
           "-XX:+DisableAttachMechanism",

@@ -25,7 +25,8 @@ import java.util.stream.IntStream;
 /** Runs a drill here: this process is the driver, and starts each of the other parts. */
 record OneMachine(Path file, Path out, LeaseTerms lease, TuningOptions tuning) {
   /** The parts have little to do, and optimising them would take cores from the product. */
-  private static final List<String> PART_JVM = List.of("-XX:+UseZGC", "-Xmx1g", "-XX:TieredStopAtLevel=1");
+  private static final List<String> PART_JVM =
+      List.of("-XX:+UseZGC", "-Xmx1g", "-XX:TieredStopAtLevel=1");
 
   private static final int PORTS_PER_PART = Site.Port.values().length;
   private static final int EXIT_SECONDS = 10;

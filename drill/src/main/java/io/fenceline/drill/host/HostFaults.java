@@ -84,7 +84,9 @@ record HostFaults(
   private Runnable pause(List<Place> places, boolean withAgent) {
     List<Runnable> lifts = new ArrayList<>();
     if (withAgent) {
+      agent.hold();
       lifts.add(agent.pause());
+      lifts.add(agent::release);
     }
     for (Place place : places) {
       lifts.add(freeze(place));

@@ -87,7 +87,7 @@ public final class HostPart implements Part {
     Disk disk = new Disk(files.agent(), agent);
     for (Strike strike : strikes.upcoming()) {
       if (skews != null && skewsThisHost(strike)) {
-        skews.add(Skew.of(strike.fault(), stage.kernelNanosAt(strike.atS())));
+        skews.add(Skew.of(strike.fault(), stage.skewStartNanos(strike.atS())));
       } else if (strike.hosts().contains(host)) {
         disk.prepare(stage, strike);
       }

@@ -1,7 +1,6 @@
 package io.fenceline.drill.log;
 
 import io.fenceline.api.ServerConfig;
-import io.fenceline.base.Clock;
 import io.fenceline.checker.IdSet;
 import io.fenceline.checker.Line.Ending;
 import io.fenceline.checker.Recorder;
@@ -39,9 +38,6 @@ public final class LogPart implements Part {
   private static final List<String> NODE_JVM = List.of("-XX:+UseZGC");
 
   private static final Duration PATIENCE = Duration.ofSeconds(1);
-
-  /** A skew starts this long after it is written, so that no reader sees its clock go back. */
-  private static final long SKEW_LEAD_NANOS = 5_000_000;
 
   private final Stage stage;
   private final DriverLink link;
@@ -136,7 +132,7 @@ public final class LogPart implements Part {
         yield node::release;
       }
       case CLOCK_RATE, CLOCK_STEP, SLOW_DISK -> {
-        long fromNanos = Clock.system().bootNanos() + SKEW_LEAD_NANOS;
+        long fromNanos = stage.skewStartNanos(strike.atS());
         Objects.requireNonNull(skews).add(Skew.of(strike.fault(), fromNanos));
         yield () -> {};
       }

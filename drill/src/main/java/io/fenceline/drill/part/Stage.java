@@ -29,6 +29,8 @@ public final class Stage implements AutoCloseable {
     void run() throws IOException;
   }
 
+  private static final double SKEW_LEAD_S = 0.005;
+
   private final Site site;
   private final String name;
   private final Plan plan;
@@ -36,6 +38,7 @@ public final class Stage implements AutoCloseable {
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
   private final ScheduledExecutorService thread = daemon("drill-stage");
   private final ScheduledExecutorService gauges = daemon("drill-gauges");
+  private final long madeNanos = System.nanoTime();
   private volatile long startMicros;
   private volatile long startNanos;
   private volatile boolean finished;
@@ -102,14 +105,22 @@ public final class Stage implements AutoCloseable {
     return (System.nanoTime() - startNanos) / 1e9;
   }
 
+  /** When this part was started, which is after second 0 only if it was started again. */
+  public double madeS() {
+    return (madeNanos - startNanos) / 1e9;
+  }
+
   /** A moment of the run on this machine's real clock. */
   public long microsAt(double second) {
     return startMicros + (long) (second * 1e6);
   }
 
-  /** A moment of the run on this machine's real CLOCK_BOOTTIME. */
-  public long kernelNanosAt(double second) {
-    return Clock.system().bootNanos() + (long) ((second - nowS()) * 1e9);
+  /**
+   * A moment of the run on this machine's real CLOCK_BOOTTIME. It is never less than a little way
+   * ahead, so that no process sees its clock go back when a skew is added for then.
+   */
+  public long skewStartNanos(double second) {
+    return Clock.system().bootNanos() + (long) (Math.max(SKEW_LEAD_S, second - nowS()) * 1e9);
   }
 
   /** Whether second 0 is known. */

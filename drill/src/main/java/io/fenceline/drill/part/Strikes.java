@@ -42,8 +42,7 @@ public final class Strikes implements AutoCloseable {
 
   /** Those that are still to come: a part that is started again leaves out what it has missed. */
   public List<Strike> upcoming() {
-    double nowS = stage.nowS();
-    return concerning.stream().filter(strike -> strike.atS() >= nowS).toList();
+    return concerning.stream().filter(strike -> strike.atS() >= stage.madeS()).toList();
   }
 
   public void schedule(Striker striker) {

@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -44,45 +45,29 @@ public final class BulkRevoke {
     return FencelineClient.await(client.status()).cluster();
   }
 
-  /**
-   * Has every row accepted before it reads any receipt, since only acceptance starts a deadline.
-   */
   public Outcome send(Progress progress) throws IOException {
-    Pipeline.run(
-        file,
-        WINDOW,
-        (batch, rows) -> revoke(batch, rows, progress),
-        (rows, _) -> tally.accepted(rows.size()));
-    Pipeline.run(
-        file,
-        Pipeline.USUAL_WINDOW,
-        (batch, rows) -> sumUp(progress.firstReceipt(batch).orElseThrow(), rows.size()),
-        this::count);
+    Pipeline.run(file, WINDOW, (batch, rows) -> start(batch, rows, progress), this::count);
     return tally.outcome(
         false,
         new Outcome.Receipts(
             ids, fromEarlierRun, lastStale.toString(), mostComponents, mostFenced));
   }
 
-  /** Returns once the batch is accepted. The client holds a request open until it is complete. */
-  private CompletableFuture<Boolean> revoke(int batch, List<Row> rows, Progress progress)
+  private CompletableFuture<Summary> start(int batch, List<Row> rows, Progress progress)
       throws IOException {
-    if (progress.firstReceipt(batch).isPresent()) {
+    OptionalLong earlier = progress.firstReceipt(batch);
+    if (earlier.isPresent()) {
       fromEarlierRun += rows.size();
-      return CompletableFuture.completedFuture(true);
+      return client
+          .completion(earlier.getAsLong(), earlier.getAsLong() + rows.size() - 1)
+          .thenCompose(done -> client.summary(done.first(), done.last()));
     }
     Revocation<Accepted> revocation =
         client.revokeBatch(Lists.transform(rows, Row::target), progress.idempotencyKey(batch));
     Accepted accepted = FencelineClient.await(revocation.accepted());
     progress.accepted(batch, accepted.first());
     fromEarlierRun += accepted.repeated() ? rows.size() : 0;
-    // A receipt that stays open must not keep later rows from being revoked; sumUp waits for it.
-    return revocation.complete().handle((_, failure) -> failure == null);
-  }
-
-  private CompletableFuture<Summary> sumUp(long first, int receipts) {
-    long last = first + receipts - 1;
-    return client.completion(first, last).thenCompose(_ -> client.summary(first, last));
+    return revocation.complete().thenCompose(done -> client.summary(done.first(), done.last()));
   }
 
   private void count(List<Row> rows, Summary summary) throws IOException {

@@ -20,7 +20,6 @@ public final class Tally implements AutoCloseable {
   private final Consumer<Object> notes;
   private final @Nullable CSVPrinter report;
   private final Map<Fate, Long> counts = new EnumMap<>(Fate.class);
-  private long accepted;
   private long done;
   private long named;
   private long lastProgressNanos = System.nanoTime();
@@ -57,20 +56,14 @@ public final class Tally implements AutoCloseable {
       notes.accept("There are more such rows; --report FILE lists every one.");
     }
     if (++done % BulkFile.BATCH_ROWS == 0) {
-      showProgress(done, "accounted for", System.nanoTime());
+      showProgress(System.nanoTime());
     }
   }
 
-  /** More rows are durably revoked, and have yet to be accounted for. */
-  void accepted(int rows) {
-    accepted += rows;
-    showProgress(accepted, "accepted", System.nanoTime());
-  }
-
-  private void showProgress(long rows, String stage, long nowNanos) {
+  private void showProgress(long nowNanos) {
     if (nowNanos - lastProgressNanos >= PROGRESS_EVERY_NANOS) {
       lastProgressNanos = nowNanos;
-      notes.accept("%,d of %,d rows %s (%d%%)".formatted(rows, total, stage, 100 * rows / total));
+      notes.accept("%,d of %,d rows (%d%%)".formatted(done, total, 100 * done / total));
     }
   }
 

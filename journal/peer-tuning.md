@@ -1,0 +1,54 @@
+# Tuning etcd and Valkey before comparing
+
+## The problem
+A comparison is worth only as much as the effort spent on the other side. The first trials had etcd at
+758 ms p99 with 4,000 watchers, 19 ms with 16, and 72,000 batched puts a second. I swept further.
+
+etcd 3.4.16 and Valkey 9.1.0, with clients, on 16 cores of a shared machine. One run each: 5 s of warm-up
+and 8 s measured at 667 revokes a second, with leases on. These runs chose settings, and are too short
+and noisy to quote. GOGC was 400 and GOMAXPROCS 8 unless stated.
+
+| watchers | pack ms | ack ms | other | complete p50 / p99 ms |
+| --- | --- | --- | --- | --- |
+| 4,000 | 0 | 1000 | | overload: no receipt completed, 1,997 leases lost |
+| 4,000 | 50 | 150 | | 1452 / 3135 |
+| 4,000 | 100 | 250 | | 401 / 795 |
+| 4,000 | 100 | 0 | | 1000 / 1747 |
+| 4,000 | 150 | 0 | | 1151 / 1994 |
+| 4,000 | 150 | 0 | GOGC 1600 | 947 / 4245 |
+| 4,000 | 150 | 0 | GOMAXPROCS 4 | 1332 / 1724 |
+| 4,000 | **200** | **0** | | **365 / 652** |
+| 16 | 0 | 0 | | 7.5 / 14.2 |
+| 16 | 0 | 2 | | 7.3 / 14.2 |
+| 16 | **3** | **0** | | **6.1 / 13.5** |
+| 16 | 5 | 0 | | 7.0 / 16.4 |
+| 16 | 3 | 0 | GOMAXPROCS 4 | 8.5 / 18.4 |
+| 16 | 3 | 0 | watching the leader | 6.4 / 18.4 |
+| 16 | 0 | 0 | watching the leader, GOGC 1600 | 8.2 / 18.7 |
+
+Every acknowledgement is a Raft write, and etcd fell behind above about 20,000 of them a second. Below
+that, acknowledging at once beats a timer. I expected watching the leader to save a hop; it was no better.
+
+| etcd puts in a transaction | in flight | puts a second |
+| --- | --- | --- |
+| 100 | 32 | 85,000 (77,000 with GOGC 1600) |
+| 300, GOGC 1600 | 16 | 102,000 |
+| **1,000** | 8 | **174,000** |
+
+That is the surprise. With etcd's limit of 128 operations in a transaction raised, its peak is more than
+twice the earlier figure, and above Fenceline's own target of 150,000. It has no receipts and the kindest
+keys, but it is the figure to compare with. Larger transactions were not tried.
+
+| Valkey I/O threads | connections | keys in an MGET | 2 million jobs |
+| --- | --- | --- | --- |
+| 1 | 4 | 1,000 | 1.70 s |
+| 4 | 8 | 1,000 | 1.41 s |
+| 7 | 32 | 100 | 1.25 s |
+| **7** | **64** | **16** | **0.74 s** |
+
+I had guessed that large batches would win; small ones on many connections did. A single GET took 85 to
+119 µs at the median whatever the setting.
+
+## What went wrong
+The first version printed a p99 of 0 for the overloaded run, since it took percentiles of the receipts
+that had completed. It now gives none unless all did.

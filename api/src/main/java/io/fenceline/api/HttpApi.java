@@ -1,5 +1,6 @@
 package io.fenceline.api;
 
+import io.fenceline.client.Wire;
 import io.fenceline.history.History;
 import io.fenceline.log.Service;
 import io.fenceline.protocol.Addresses;
@@ -29,9 +30,6 @@ final class HttpApi implements AutoCloseable {
   private static final int EVENT_LOOPS = Math.clamp(CORES / 2, 2, 4);
   private static final int STREAM_WINDOW_BYTES = 1 << 20;
   private static final int CONNECTION_WINDOW_BYTES = 2 << 20;
-
-  /** Above the sum of the limits on open requests, so that a probe always finds room. */
-  private static final int MAX_STREAMS = 100_000;
 
   private final Vertx vertx =
       Vertx.vertx(
@@ -125,7 +123,7 @@ final class HttpApi implements AutoCloseable {
         .setUseAlpn(true)
         .setInitialSettings(
             new Http2Settings()
-                .setMaxConcurrentStreams(MAX_STREAMS)
+                .setMaxConcurrentStreams(Wire.MAX_STREAMS)
                 .setInitialWindowSize(STREAM_WINDOW_BYTES))
         .setHttp2ConnectionWindowSize(CONNECTION_WINDOW_BYTES);
   }

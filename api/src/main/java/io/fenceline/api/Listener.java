@@ -2,6 +2,7 @@ package io.fenceline.api;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.fenceline.client.Flushes;
 import io.vertx.core.Future;
 import io.vertx.core.VerticleBase;
 import io.vertx.core.http.HttpConnection;
@@ -50,6 +51,7 @@ final class Listener extends VerticleBase {
     deadlineNanos.put(connection, System.nanoTime() + FIRST_REQUEST_NANOS);
     connection.closeHandler(_ -> deadlineNanos.remove(connection));
     connection.exceptionHandler(_ -> {});
+    Flushes.consolidate(connection);
   }
 
   private void requested(HttpServerRequest request) {

@@ -5,10 +5,13 @@ import static io.fenceline.client.FencelineClient.await;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.Targets;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -62,20 +65,34 @@ class ApiBenchmark {
                 .sendAsync(
                     jdk.request("/v1/public-key").build(), HttpResponse.BodyHandlers.ofString());
     theirs.apply(0).join();
-    Load.run(4_000, Duration.ofSeconds(4), ours);
-    Load.run(4_000, Duration.ofSeconds(4), theirs);
+    Load.run(1_500, RUN, ours);
+
+    Load.run(1_500, RUN, theirs);
     for (int round = 0; round < 3; round++) {
-      System.out.println("overhead, FencelineClient: " + Load.run(STORM_PER_SECOND, RUN, ours));
-      System.out.println("overhead, JDK HttpClient:  " + Load.run(STORM_PER_SECOND, RUN, theirs));
+      report("overhead, FencelineClient", ours);
+      report("overhead, JDK HttpClient", theirs);
     }
+  }
+
+  /** The processor time is that of this process's Java threads, so it leaves compiling out. */
+  private static void report(String what, IntFunction<CompletableFuture<?>> call) {
+    long before = threadNanos();
+    Load load = Load.run(STORM_PER_SECOND, RUN, call);
+    long micros = (threadNanos() - before) / 1_000 / load.nanos().size();
+    System.out.println(what + ": " + load + ", " + micros + " us of processor a call");
+  }
+
+  private static long threadNanos() {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    return Arrays.stream(threads.getAllThreadIds()).map(threads::getThreadCpuTime).sum();
   }
 
   @Test
   void singleRevokes() throws Exception {
     IntFunction<CompletableFuture<?>> revoke =
         i -> client.revoke(Targets.grant("q" + i, "app", "labs")).complete();
-    Load.run(3_000, RUN, revoke);
-    System.out.println("request to complete: " + Load.run(STORM_PER_SECOND, RUN, revoke));
+    Load.run(1_500, RUN, revoke);
+    report("request to complete", revoke);
     AtomicBoolean loading = new AtomicBoolean(true);
     var bulk = CompletableFuture.supplyAsync(() -> pump(loading::get, _ -> grantNew()));
     Load beside = Load.run(STORM_PER_SECOND, RUN, revoke);

@@ -6,6 +6,7 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.fenceline.api.HeldService.Held;
 import io.fenceline.client.FencelineClient;
@@ -20,7 +21,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -107,18 +107,9 @@ class ClientTest {
   @Test
   void tenThousandWaitsAreOpenAtOnce() throws Exception {
     int count = 10_000;
-    FencelineClient client = cluster.client(profile);
-    List<Revocation<Receipt>> revocations = new ArrayList<>();
-    for (int id = 1; id <= count; id++) {
-      revocations.add(client.revoke(Targets.patient("p")));
-    }
-    for (int id = 1; id <= count; id++) {
-      first.service().held.take().answer().complete(accepted(id));
-    }
-    revocations.forEach(revocation -> await(revocation.accepted()));
+    List<Revocation<Receipt>> revocations = acceptMany(cluster.client(profile), count);
     assertThat(revocations).noneMatch(revocation -> revocation.complete().isDone());
 
-    first.applyRevokes(count);
     first.applySeal(count);
 
     assertThat(revocations.stream().map(revocation -> revocation.await().id()).distinct())
@@ -176,6 +167,16 @@ class ClientTest {
   }
 
   @Test
+  void aNodeClosesPromptlyAfterAClientLeavesThousandsOfWaitsOpen() throws Exception {
+    FencelineClient client = FencelineClient.open(profile);
+    acceptMany(client, 10_000);
+
+    client.close();
+
+    assertTimeoutPreemptively(Duration.ofSeconds(20), first.api()::close);
+  }
+
+  @Test
   void closingFailsOpenAndLaterCalls() throws Exception {
     FencelineClient client = FencelineClient.open(profile);
     Revocation<Receipt> open = client.revoke(Targets.patient("p"));
@@ -203,6 +204,18 @@ class ClientTest {
     assertThatThrownBy(cluster.client(misled).revoke(Targets.patient("p"))::await)
         .hasMessageContaining("SSL");
     assertThat(impostor.service().held).isEmpty();
+  }
+
+  private List<Revocation<Receipt>> acceptMany(FencelineClient client, int count)
+      throws InterruptedException {
+    first.applyRevokes(count);
+    List<Revocation<Receipt>> revocations =
+        IntStream.range(0, count).mapToObj(_ -> client.revoke(Targets.patient("p"))).toList();
+    for (int id = 1; id <= count; id++) {
+      first.service().held.take().answer().complete(accepted(id));
+    }
+    revocations.forEach(revocation -> await(revocation.accepted()));
+    return revocations;
   }
 
   private static Answer accepted(long id) {

@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 final class Lane {
   private static final long TICK_MILLIS = 25;
 
+  /** Looking at every open call is too dear for each tick, unless a node has just gone bad. */
+  private static final int TICKS_PER_SWEEP = 8;
+
   /** After sending this many, the loop reads its sockets before it sends more. */
   private static final int BURST = 64;
 
@@ -83,6 +86,8 @@ final class Lane {
   private boolean ticking;
   private boolean pumpDue;
   private long tickNanos;
+  private long ticks;
+  private List<Link> wasStranding = List.of();
 
   /** Makes a lane that connects on {@link #warmUp} or its first call. */
   Lane(Context loop, HttpClientAgent http, Profile profile, Sizing sizing) {
@@ -144,6 +149,17 @@ final class Lane {
     long lateNanos = Math.max(0, nowNanos - tickNanos);
     links.all().forEach(link -> link.tend(nowNanos, lateNanos, !open.isEmpty()));
     links.judge(nowNanos);
+    List<Link> stranding = links.all().stream().filter(links::strands).toList();
+    if (++ticks % TICKS_PER_SWEEP == 0 || !wasStranding.containsAll(stranding)) {
+      sweep(nowNanos);
+    }
+    wasStranding = stranding;
+    pump();
+    tickNanos = nowNanos + MILLISECONDS.toNanos(TICK_MILLIS);
+    loop.owner().setTimer(TICK_MILLIS, _ -> tick());
+  }
+
+  private void sweep(long nowNanos) {
     for (Open entry : open) {
       if (entry.call.finished()) {
         forget(entry);
@@ -153,9 +169,6 @@ final class Lane {
         enqueue(entry);
       }
     }
-    pump();
-    tickNanos = nowNanos + MILLISECONDS.toNanos(TICK_MILLIS);
-    loop.owner().setTimer(TICK_MILLIS, _ -> tick());
   }
 
   private boolean isStranded(Open entry) {
@@ -202,7 +215,7 @@ final class Lane {
       while (budget > 0 && !queue.isEmpty()) {
         if (queue.element().call.finished()) {
           queue.remove();
-        } else if (link != null && link.unanswered() < sizing.window()) {
+        } else if (link != null && link.hasRoom(sizing.window())) {
           send(queue.remove(), link);
           budget--;
         } else {

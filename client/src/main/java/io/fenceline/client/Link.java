@@ -1,5 +1,7 @@
 package io.fenceline.client;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -15,7 +17,7 @@ import java.time.Duration;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A warm HTTP/2 connection to one node, and what that node last said of itself. */
+/** The warm way to one node, and what that node last said of itself. */
 final class Link {
   private static final Exchange PROBE = Exchange.get("/readyz");
   private static final long BUSY_PROBE_NANOS = MILLISECONDS.toNanos(40);
@@ -33,7 +35,7 @@ final class Link {
   private final long silenceNanos;
   private final Runnable changed;
 
-  private @Nullable HttpClientConnection connection;
+  private @Nullable Connections connections;
   private @Nullable Readiness readiness;
   private String trouble = "not connected yet";
   private boolean asking;
@@ -65,15 +67,18 @@ final class Link {
       silentNanos += Math.max(0, nowNanos - tendedNanos - lateNanos);
     }
     tendedNanos = nowNanos;
+    if (connections != null) {
+      connections.tend();
+    }
     long sinceAsked = nowNanos - askedNanos;
-    if (connection == null) {
+    if (connections == null) {
       if (!asking && sinceAsked >= (busy ? REDIAL_NANOS : IDLE_PROBE_NANOS)) {
         dial(nowNanos);
       }
     } else if (silentNanos > HANG_UP_NANOS) {
-      drop(connection, "it does not answer");
+      drop(connections, "it does not answer");
     } else if (!asking && sinceAsked >= (busy ? BUSY_PROBE_NANOS : IDLE_PROBE_NANOS)) {
-      probe(connection, nowNanos);
+      probe(connections, nowNanos);
     }
   }
 
@@ -85,9 +90,9 @@ final class Link {
     return readiness != null && readiness.healthy();
   }
 
-  /** How many requests, waits aside, the node has yet to begin to answer. */
-  int unanswered() {
-    return unanswered;
+  /** Whether it can take a request, with fewer than {@code window} unanswered, waits aside. */
+  boolean hasRoom(int window) {
+    return connections != null && unanswered < window && connections.hasRoom();
   }
 
   boolean leads() {
@@ -112,9 +117,14 @@ final class Link {
 
   /** Sends a request. {@code reader} gets the reply before any of its body has been delivered. */
   <T> Future<T> send(Exchange exchange, Function<HttpClientResponse, Future<T>> reader) {
-    if (connection == null) {
-      return Future.failedFuture(trouble);
-    }
+    int weight = exchange.waits() ? 0 : 1;
+    unanswered += weight;
+    return request(requireNonNull(connections).pick(), exchange)
+        .andThen(_ -> unanswered -= weight)
+        .compose(reader);
+  }
+
+  private Future<HttpClientResponse> request(HttpClientConnection on, Exchange exchange) {
     RequestOptions options =
         new RequestOptions()
             .setMethod(exchange.method())
@@ -123,18 +133,12 @@ final class Link {
             .setURI(exchange.uri())
             .putHeader("authorization", authorization);
     exchange.headers().forEach(options::putHeader);
-    int weight = exchange.waits() ? 0 : 1;
-    unanswered += weight;
     Buffer body = exchange.body();
-    return connection
-        .request(options)
-        .compose(request -> {
-          // Failures reach the reply's future; with no handler they would be logged as well.
-          request.exceptionHandler(_ -> {});
-          return body.length() == 0 ? request.send() : request.send(body);
-        })
-        .andThen(_ -> unanswered -= weight)
-        .compose(head -> reader.apply(heard(head)));
+    return on.request(options)
+        // Failures reach the reply's future; with no handler they would be logged as well.
+        .map(request -> request.exceptionHandler(_ -> {}))
+        .compose(request -> body.length() == 0 ? request.send() : request.send(body))
+        .map(this::heard);
   }
 
   private HttpClientResponse heard(HttpClientResponse response) {
@@ -147,38 +151,52 @@ final class Link {
     return response;
   }
 
+  private Future<HttpClientConnection> connect() {
+    HttpConnectOptions options =
+        new HttpConnectOptions()
+            .setServer(SocketAddress.inetSocketAddress(address.port(), address.host()))
+            .setHost(Wire.SERVER_NAME)
+            .setPort(address.port())
+            .setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
+    // This way a client that is closing fails the future, and throws nothing.
+    return Future.succeededFuture(options)
+        .compose(http::connect)
+        .andThen((opened, failure) -> {
+          if (failure == null) {
+            opened.exceptionHandler(_ -> {});
+            Flushes.consolidate(opened);
+          }
+        });
+  }
+
   private void dial(long nowNanos) {
     asking = true;
     askedNanos = nowNanos;
-    http.connect(
-            new HttpConnectOptions()
-                .setServer(SocketAddress.inetSocketAddress(address.port(), address.host()))
-                .setHost(Wire.SERVER_NAME)
-                .setPort(address.port())
-                .setConnectTimeout(CONNECT_TIMEOUT_MILLIS))
+    connect()
         .onComplete(
-            opened -> {
-              connection = opened;
-              opened.closeHandler(_ -> drop(opened, "it closed the connection"));
-              opened.goAwayHandler(_ -> drop(opened, "it is closing"));
-              opened.exceptionHandler(_ -> {});
+            first -> {
+              Connections opened = new Connections(first, this::connect);
+              connections = opened;
               silentNanos = 0;
+              first.closeHandler(_ -> drop(opened, "it closed the connection"));
+              first.goAwayHandler(_ -> drop(opened, "it is closing"));
               probe(opened, System.nanoTime());
             },
             cause -> {
               asking = false;
-              trouble = cause.getCause() == null ? cause.toString() : cause.getCause().toString();
+              trouble = requireNonNullElse(cause.getCause(), cause).toString();
             });
   }
 
-  private void probe(HttpClientConnection on, long nowNanos) {
+  private void probe(Connections on, long nowNanos) {
     asking = true;
     askedNanos = nowNanos;
-    send(PROBE, HttpClientResponse::body)
+    request(on.first(), PROBE)
+        .compose(HttpClientResponse::body)
         .map(body -> Wire.decode(body.getBytes(), Readiness.class))
         .onComplete(
             answer -> {
-              if (on.equals(connection)) {
+              if (on.equals(connections)) {
                 asking = false;
                 readiness = answer;
                 changed.run();
@@ -187,14 +205,14 @@ final class Link {
             cause -> drop(on, cause.toString()));
   }
 
-  private void drop(HttpClientConnection lost, String why) {
-    if (lost.equals(connection)) {
-      connection = null;
+  private void drop(Connections lost, String why) {
+    if (lost.equals(connections)) {
+      connections = null;
       readiness = null;
       asking = false;
       leads = false;
       trouble = why;
-      var _ = lost.close();
+      lost.close();
       changed.run();
     }
   }

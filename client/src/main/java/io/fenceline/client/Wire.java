@@ -20,6 +20,9 @@ public final class Wire {
   /** Every log node's certificate holds this name, so any address may lead to any node. */
   public static final String SERVER_NAME = "log.fenceline.internal";
 
+  /** The most requests that one HTTP/2 connection may have open. */
+  public static final int MAX_STREAMS = 1_024;
+
   /** The most items in one batch. */
   public static final int MAX_BATCH = 10_000;
 

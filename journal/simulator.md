@@ -1,0 +1,59 @@
+# The simulator
+
+## The problem
+
+The bugs that break a lease protocol need two or three faults to meet within milliseconds. A drill makes
+one such attempt in half a minute, and cannot repeat it. The cores of the log, the agent and the guard
+have no threads or sockets, so one thread can run them all on a made-up clock.
+
+## Choices
+
+**A fake consensus, not a small Raft.** The product relies on one committed order, and on nothing about
+who believes what. So the fake keeps one list, and is as unhelpful as Raft may be: nodes hear late, a
+follower may apply an entry before the leader, a stalled leader keeps leading in its own mind, and a
+successor inherits any prefix. The real library and its start gate are tested apart.
+
+**Effects land as late as they can.** An open effect counts as landing when it is closed, when its
+process dies, or when its receiver's limit ends. Drawing a landing time at random would waste most of
+the runs in which something was wrong.
+
+**Pauses inside the product's code.** A pause between tasks cannot fall between a check and the timer
+being armed. Threads would cost determinism. Instead, at any read of the clock or call to the kernel, a
+process may run the scheduler from inside that call, so the world moves on while it stands still. Such
+pauses nest, and an outer one lasts at least as long as an inner one, which does no harm.
+
+**A few kinds of fault per seed.** Each seed draws one to eight kinds, and one of three levels of harm.
+The mild levels let the judge demand availability too, and not only safety.
+
+## Clean results that meant little
+
+The first version passed 8,000 seeds. Twenty planted bugs then showed what it could not see: three
+survived 3,200 seeds each.
+
+| bug that survived | why | what changed | seeds that failed then |
+| --- | --- | --- | --- |
+| no second check after showing the ticket | needs a pause at one point, and a revoke of that very grant during it | a fault that does both | 4 of 100 |
+| a snapshot loses an epoch | with so few grants, the next revoke repaired the cell before anyone looked | a restart from snapshots and a new host at the end, and a try of every ticket | 17 of 100 |
+| a report counts for members that it does not know | on an ordered link the roster always came before the feed | rosters can be held back | 3 of 100 |
+
+One early alarm was the simulator's own: it blamed a kill at the moment of death, up to 99 ms after the
+timer had fired, and by then the stubborn effect that deserved it had ended.
+
+## Bugs that it found in the product
+
+All three came to light once it read open receipts, damaged files in more ways and abandoned effects.
+
+1. **An open receipt showed everyone as acknowledged** (30 of 100 seeds, with no fault needed). A follower
+   applied a revoke and asked the leader how far it had come. The leader had not applied it, and listed no
+   exceptions. Found by reading the sealer, and then confirmed here. Fixed in 4a4f5b8.
+2. **A healthy worker was killed** (1 of 8,000 seeds). An effect may start 100 ms before it is due to be
+   aborted, but the guard's thread could be asleep for 500 ms, which left 200 ms for an abort that takes
+   300. Fixed in 040bab6.
+3. **An older copy of a slot hid an open effect** (2 of 800 seeds), and the receipt was sealed early.
+   Nothing in the slot had to go backwards for that. Both sides now check a count of the effects shown
+   (4f169dc). The first two tries at the fix checked it too late, after a held revoke had been dropped.
+
+The third cannot be closed entirely. If the guard is frozen, and the running agent has not read the slot
+since the effect began, the older copy is just what a guard frozen a moment earlier would have left. The
+kernel timer still holds the bound then, but the receipt can be early. The simulator injects this fault
+and makes no allowance for it, so a rare seed may fail that way.

@@ -1,0 +1,171 @@
+"""Usage: doctor.py RECORD. Plants one fault at a time in a clean record; each must be caught."""
+
+import json
+import sys
+from collections.abc import Callable
+from pathlib import Path
+
+from judge.effects import seen_complete
+from judge.record import Json, Record, key_of, read
+from judge.verdict import violations
+
+Doctoring = Callable[[Record], object]
+CASES: list[tuple[str, Doctoring]] = []
+
+
+def breaks(promise: str) -> Callable[[Doctoring], None]:
+    return lambda doctoring: CASES.append((promise, doctoring))
+
+
+def pick(record: Record, kind: str, wanted: Callable[[Json], object] = bool) -> Json:
+    matches = [event for event in record.events[kind] if wanted(event)]
+    return matches[len(matches) // 2]
+
+
+def stale_effect(record: Record, at: Callable[[int], int]) -> None:
+    """Adds an effect at a time that depends on the revoke that ended its epoch."""
+    complete = seen_complete(record)
+    for ticket, (key, epoch) in record.tickets.items():
+        for i in complete.keys() & record.covering(key)[epoch : epoch + 1]:
+            effect = pick(record, "effect") | {"ticket": ticket, "at": at(i)}
+            return record.events["effect"].append(effect)
+
+
+def hot_lookup(record: Record) -> Json:
+    return pick(record, "lookup", lambda call: call.get("epoch", 0) > 20)
+
+
+@breaks("deadline")
+def effect_just_past_the_bound(record: Record) -> None:
+    stale_effect(record, lambda i: record.accepted[i] + 4_000_001)
+
+
+@breaks("stopped")
+def effect_just_after_its_receipt(record: Record) -> None:
+    stale_effect(record, lambda i: seen_complete(record)[i] + 1)
+
+
+@breaks("last-stale")
+def effect_after_last_stale(record: Record) -> None:
+    stale_effect(record, lambda i: record.local(record.receipts[i]["last_stale"]) + 101_000)
+
+
+@breaks("durable")
+def lost_revoke(record: Record) -> None:
+    record.events["receipt"].remove(pick(record, "receipt"))
+
+
+@breaks("once")
+def repeat_that_revokes_again(record: Record) -> None:
+    pick(record, "revoke", lambda call: call.get("repeated"))["first"] += 1
+
+
+@breaks("once")
+def revoke_from_nowhere(record: Record) -> None:
+    record.events["receipt"].append(pick(record, "receipt") | {"id": len(record.receipts) + 1})
+
+
+@breaks("epochs")
+def reversed_epoch(record: Record) -> None:
+    pick(record, "receipt")["epoch"] -= 1
+
+
+@breaks("linearizable")
+def stale_lookup(record: Record) -> None:
+    call = hot_lookup(record)
+    ender = record.covering(key_of(call["asked"]))[call["epoch"] - 1]
+    call |= {"epoch": call["epoch"] - 1, "sent": record.accepted[ender] + 1}
+    call["got"] = call["sent"] + 1
+
+
+@breaks("linearizable")
+def lookup_from_the_future(record: Record) -> None:
+    call = hot_lookup(record)
+    call["got"] = record.sent[record.covering(key_of(call["asked"]))[call["epoch"] - 1]] - 1
+    call["sent"] = call["got"] - 1
+
+
+@breaks("linearizable")
+def revokes_out_of_order(record: Record) -> None:
+    call = pick(record, "revoke", lambda each: len(record.attempts[each["key"]]) == 1)
+    call["sent"] = record.accepted[call["last"] + 1] + 1
+    call["got"] = call["sent"] + 1
+
+
+@breaks("grants")
+def old_ticket_granted_again(record: Record) -> None:
+    pick(record, "grant", lambda call: "ticket" in call)["ticket"] = next(iter(record.tickets))
+
+
+@breaks("grants")
+def lost_grant(record: Record) -> None:
+    grant = pick(record, "grant", lambda call: "ticket" in call)
+    lookup = grant | {"is": "lookup", "sent": grant["got"] + 1, "got": grant["got"] + 2}
+    del lookup["ticket"]
+    record.events["lookup"].append(lookup)
+
+
+@breaks("refusals")
+def current_ticket_called_revoked(record: Record) -> None:
+    pick(record, "refusal", lambda each: each["reason"] == "REVOKED")["at"] = record.start["at"]
+
+
+@breaks("recovers")
+def fleet_that_stays_stalled(record: Record) -> None:
+    stalled = pick(record, "effect")["at"]
+    record.events["effect"] = [each for each in record.events["effect"] if each["at"] < stalled]
+
+
+@breaks("stable")
+def receipt_that_changed(record: Record) -> None:
+    pick(record, "seen")["whole"] = "another"
+
+
+@breaks("stable")
+def node_with_another_history(record: Record) -> None:
+    pick(record, "copy")["digest"] = "another"
+
+
+@breaks("times")
+def backdated_request(record: Record) -> None:
+    pick(record, "receipt")["requested"]["latest"] = "2020-01-01T00:00:00.000000Z"
+
+
+@breaks("accounted")
+def component_left_out(record: Record) -> None:
+    name = pick(record, "effect", lambda each: each["direct"])["by"]
+    for effect in record.events["effect"]:
+        if effect["by"] == name:
+            effect["by"] += "-unlisted"
+
+
+@breaks("accounted")
+def complete_with_one_pending(record: Record) -> None:
+    pick(record, "receipt")["counts"]["pending"] = 1
+
+
+@breaks("outcomes")
+def acknowledgement_by_the_dead(record: Record) -> None:
+    death = {"is": "ended", "by": pick(record, "effect")["by"], "at": record.start["at"]}
+    record.events["ended"].insert(0, death)
+
+
+@breaks("proofs")
+def rewritten_past(record: Record) -> None:
+    pick(record, "growth", lambda each: len(each["path"]) > 1)["path"].reverse()
+
+
+def main() -> int:
+    original = json.dumps(read(Path(sys.argv[1])))
+    missed = 0
+    for promise, doctoring in CASES:
+        record = Record(json.loads(original))
+        doctoring(record)
+        doctored = Record(event for events in record.events.values() for event in events)
+        caught = promise in {violation.promise for violation in violations(doctored)}
+        print("caught" if caught else "MISSED", doctoring.__name__)
+        missed += not caught
+    return 1 if missed else 0
+
+
+sys.exit(main())

@@ -1,0 +1,1 @@
+"""Checks a record against the promises in docs/promises.md."""

@@ -1,0 +1,83 @@
+"""No effect outlives its epoch's deadline or receipt, and refusals are true."""
+
+from collections.abc import Iterator
+from itertools import accumulate
+
+from .record import NEVER, Json, Key, Record, Violation
+
+PROMISED_US = 5_000_000
+# How far the recorder's wall clock may be from that of a majority of log nodes.
+WALL_SLACK_US = 100_000
+
+
+class Earliest:
+    """For a ticket, the earliest of some time over all the revokes that make it stale."""
+
+    def __init__(self, record: Record, times: dict[int, int]) -> None:
+        self._record = record
+        self._times = times
+        self._from_epoch: dict[Key, list[int]] = {}
+
+    def of(self, ticket: str) -> int:
+        key, epoch = self._record.tickets[ticket]
+        if key not in self._from_epoch:
+            times = [self._times.get(i, NEVER) for i in reversed(self._record.covering(key))]
+            self._from_epoch[key] = list(accumulate(times, min))[::-1]
+        return self._from_epoch[key][epoch] if epoch < len(self._from_epoch[key]) else NEVER
+
+
+def seen_complete(record: Record) -> dict[int, int]:
+    """When a client first knew each receipt to be complete."""
+    sightings = [(seen["got"], seen["id"]) for seen in record.events["seen"] if seen["whole"]]
+    for each in record.events["range"]:
+        if each["complete"]:
+            sightings += [(each["got"], i) for i in range(each["first"], each["last"] + 1)]
+    return {i: got for got, i in sorted(sightings, reverse=True)}
+
+
+def in_time(record: Record) -> Iterator[Violation]:
+    bound_us = min(PROMISED_US, record.events["status"][0]["bound_millis"] * 1000)
+    last_stale = {
+        i: record.local(receipt["last_stale"]) + WALL_SLACK_US
+        for i, receipt in record.receipts.items()
+    }
+    limits = {
+        "deadline": Earliest(record, {i: at + bound_us for i, at in record.accepted.items()}),
+        "stopped": Earliest(record, seen_complete(record)),
+        "last-stale": Earliest(record, last_stale),
+    }
+    for effect in record.events["effect"]:
+        for promise, limit in limits.items():
+            late_us = effect["at"] - limit.of(effect["ticket"])
+            if late_us > 0:
+                state = record.tickets[effect["ticket"]]
+                yield Violation(promise, f"{effect} on {state} was {late_us} us late")
+
+
+def refusals_true(record: Record) -> Iterator[Violation]:
+    sent = Earliest(record, {i: record.sent.get(i, 0) for i in record.receipts})
+    for refusal in record.events["refusal"]:
+        if refusal["reason"] not in ("REVOKED", "LEASE_EXPIRED"):
+            yield Violation("refusals", f"{refusal} has no stated reason")
+        elif refusal["reason"] == "REVOKED" and sent.of(refusal["ticket"]) > refusal["at"]:
+            yield Violation("refusals", f"{refusal} calls a current ticket revoked")
+
+
+def recovers(record: Record) -> Iterator[Violation]:
+    """Refusing everything is safe, so also demand work from every host once the faults are over."""
+    end = record.start["at"] + record.start["seconds"] * 1e6
+    working = {host_of(effect) for effect in record.events["effect"] if effect["at"] > end}
+    hosts = {host_of(each) for each in record.events["effect"] + record.events["refusal"]}
+    if not working or hosts - working:
+        yield Violation("recovers", f"at the end only {working} of {hosts} did any work")
+
+
+def host_of(event: Json) -> str:
+    return str(event["by"]).rpartition(".")[0]
+
+
+def stale_ages_us(record: Record) -> list[int]:
+    """How long after its revoke's acceptance each effect under an older epoch was."""
+    accepted = Earliest(record, record.accepted)
+    ages = (effect["at"] - accepted.of(effect["ticket"]) for effect in record.events["effect"])
+    return [age for age in ages if age > 0]

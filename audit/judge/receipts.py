@@ -1,0 +1,135 @@
+"""Receipts are complete, true and stable, and their proofs hold."""
+
+import base64
+import hashlib
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Iterator
+
+from .effects import WALL_SLACK_US, seen_complete
+from .record import NEVER, Json, Record, Violation
+
+# A lease outlasts this, so work on both sides of a revoke and so near it means a place on its list.
+NEAR_US = 1_000_000
+
+
+def stable(record: Record) -> Iterator[Violation]:
+    for seen in record.events["seen"] + record.events["full"]:
+        final = record.receipts.get(seen["id"], {})
+        if seen["fixed"] != final.get("fixed") or seen["whole"] not in (None, final.get("whole")):
+            yield Violation("stable", f"receipt {seen['id']} changed")
+    if len({copy["digest"] for copy in record.events["copy"]}) != 1:
+        yield Violation("stable", f"the nodes' histories differ: {record.events['copy']}")
+
+
+def times_true(record: Record) -> Iterator[Violation]:
+    complete = seen_complete(record)
+    for i, receipt in record.receipts.items():
+        sent, accepted = record.sent.get(i, 0), record.accepted.get(i, NEVER)
+        latest = {"requested": accepted, "accepted": accepted, "completed": complete.get(i, NEVER)}
+        for field in latest.keys() & receipt.keys():
+            early, late = (record.local(receipt[field][edge]) for edge in ("earliest", "latest"))
+            if late < sent - WALL_SLACK_US or early > latest[field] + WALL_SLACK_US:
+                detail = f"{early} to {late}, outside {sent} to {latest[field]}"
+                yield Violation("times", f"receipt {i} has '{field}' at {detail}")
+
+
+def outcomes(receipt: Json, members: list[Json]) -> dict[int, str]:
+    expired = {host["table"] for host in receipt["expired_hosts"]}
+    return {
+        member["number"]: receipt["fenced"].get(str(member["number"]))
+        or ("lease_expired" if member["table"] in expired else "acknowledged")
+        for member in members
+    }
+
+
+def accounted(record: Record) -> Iterator[Violation]:
+    registries = {each["version"]: each["components"] for each in record.events["registry"]}
+    fulls = {full["id"]: full["components"] for full in record.events["full"]}
+    witness = Witness(record)
+    for i, receipt in record.receipts.items():
+        members = registries[receipt["registry_version"]]
+        said = outcomes(receipt, members)
+        acknowledged = list(said.values()).count("acknowledged")
+        counts = {"total": len(said), "acknowledged": acknowledged, "pending": 0}
+        if receipt["state"] != "complete":
+            yield Violation("recovers", f"receipt {i} never completed")
+        elif receipt["counts"] != counts | {"fenced": len(said) - acknowledged}:
+            yield Violation("accounted", f"receipt {i} has the counts {receipt['counts']}")
+        elif i in fulls and said != {c["number"]: c.get("cause", c["outcome"]) for c in fulls[i]}:
+            yield Violation("accounted", f"receipt {i} differs in its full form")
+        elif i in record.sent:
+            yield from witness.contradict(i, [(m["name"], said[m["number"]]) for m in members])
+
+
+class Witness:
+    """What the sink knows of each component's life."""
+
+    def __init__(self, record: Record) -> None:
+        self._record = record
+        self._complete = seen_complete(record)
+        self._ended = {end["by"]: end["at"] for end in reversed(record.events["ended"])}
+        self._work: dict[str, list[int]] = defaultdict(list)
+        for effect in record.events["effect"]:
+            if effect["direct"]:
+                self._work[effect["by"]].append(effect["at"])
+        self._by_second: dict[int, set[str]] = defaultdict(set)
+        for name, times in self._work.items():
+            times.sort()
+            for at in times:
+                self._by_second[at // 1_000_000].add(name)
+
+    def contradict(self, i: int, said: list[tuple[str, str]]) -> Iterator[Violation]:
+        sent, accepted = self._record.sent[i], self._record.accepted[i]
+        for name, outcome in said:
+            if outcome == "acknowledged" and self._ended.get(name, NEVER) < sent - NEAR_US // 10:
+                yield Violation("outcomes", f"{name} acknowledged {i} after its death")
+            elif outcome == "exited" and self._worked(name, self._complete.get(i, NEVER), NEVER):
+                yield Violation("outcomes", f"{name} worked after receipt {i} said it had exited")
+        if accepted - sent < NEAR_US:
+            for name in self._by_second[sent // 1_000_000] - {name for name, _ in said}:
+                before = self._worked(name, sent - NEAR_US, sent)
+                if before and self._worked(name, accepted, accepted + NEAR_US):
+                    yield Violation("accounted", f"{name} is missing from receipt {i}")
+
+    def _worked(self, name: str, start: int, end: int) -> bool:
+        times = self._work.get(name, [])
+        return bisect_left(times, start) < bisect_left(times, end)
+
+
+def proved(record: Record) -> Iterator[Violation]:
+    for run in record.events["verified"]:
+        if run["exit"] != (0 if run["genuine"] else 1):
+            yield Violation("proofs", f"the verifier was wrong: {run}")
+    for growth in record.events["growth"]:
+        if not _extends(growth["older"], growth["newer"], growth["path"]):
+            yield Violation("proofs", f"the final log does not extend {growth['older']!r}")
+
+
+def _extends(older: str, newer: str, proof: list[str]) -> bool:
+    """Rebuilds both roots by following the recursive definition in RFC 9162, section 2.1.4.1."""
+    (old_size, old_root), (new_size, new_root) = (
+        (int(note.split("\n")[1]), base64.b64decode(note.split("\n")[2])) for note in (older, newer)
+    )
+    path = [base64.b64decode(each) for each in proof]
+
+    def join(left: bytes, right: bytes) -> bytes:
+        return hashlib.sha256(b"\x01" + left + right).digest()
+
+    def roots(old: int, new: int, whole: bool) -> tuple[bytes, bytes]:
+        if old == new:
+            root = old_root if whole else path.pop()
+            return root, root
+        half, sibling = 1 << (new - 1).bit_length() - 1, path.pop()
+        if old <= half:
+            before, after = roots(old, half, whole)
+            return before, join(after, sibling)
+        before, after = roots(old - half, new - half, False)
+        return join(sibling, before), join(sibling, after)
+
+    if old_size == 0 or old_size > new_size:
+        return old_size == 0
+    try:
+        return roots(old_size, new_size, True) == (old_root, new_root) and not path
+    except IndexError:
+        return False

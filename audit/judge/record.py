@@ -1,0 +1,81 @@
+"""A record, and the order of revokes that its final history claims."""
+
+import json
+from collections import defaultdict
+from collections.abc import Iterable
+from datetime import datetime
+from pathlib import Path
+from typing import Any, NamedTuple
+
+Json = dict[str, Any]
+Key = tuple[str, str, str]
+NEVER = 1 << 62
+
+
+class Violation(NamedTuple):
+    promise: str
+    detail: str
+
+
+def key_of(target: Json) -> Key:
+    return target.get("patient", ""), target.get("app", ""), target.get("scope", "")
+
+
+def read(directory: Path) -> list[Json]:
+    events = []
+    for file in sorted(directory.glob("*.jsonl")):
+        with file.open() as lines:
+            events += [json.loads(line) for line in lines]
+    return events
+
+
+class Record:
+    def __init__(self, events: Iterable[Json]) -> None:
+        self.events: dict[str, list[Json]] = defaultdict(list)
+        for event in events:
+            self.events[event["is"]].append(event)
+        for kind in ("start", "status", "receipt", "verified"):
+            if not self.events[kind]:
+                raise ValueError(f"the record is incomplete: it has no '{kind}' line")
+        self.start = self.events["start"][0]
+        if self.start["format"] != 1:
+            raise ValueError(f"the record has format {self.start['format']}, and not 1")
+        self.receipts = {receipt["id"]: receipt for receipt in self.events["receipt"]}
+        self._ids: dict[Key, list[int]] = defaultdict(list)
+        for receipt_id, receipt in sorted(self.receipts.items()):
+            self._ids[key_of(receipt["target"])].append(receipt_id)
+        self._covering: dict[Key, list[int]] = {}
+        self.attempts: dict[str, list[Json]] = defaultdict(list)
+        for attempt in self.events["revoke"]:
+            self.attempts[attempt["key"]].append(attempt)
+        self.sent: dict[int, int] = {}
+        self.accepted: dict[int, int] = {}
+        self._time_revokes()
+        self.reads = [
+            call for call in self.events["grant"] + self.events["lookup"] if "epoch" in call
+        ]
+        self.tickets = {
+            call["ticket"]: (key_of(call["asked"]), call["epoch"])
+            for call in self.reads
+            if "ticket" in call
+        }
+
+    def _time_revokes(self) -> None:
+        """Each was accepted between its first attempt and its first answer."""
+        for attempts in self.attempts.values():
+            for answer in (attempt for attempt in attempts if attempt["status"] == 200):
+                for i in range(answer["first"], answer["last"] + 1):
+                    self.sent[i] = min(attempt["sent"] for attempt in attempts)
+                    self.accepted[i] = min(self.accepted.get(i, NEVER), answer["got"])
+
+    def covering(self, key: Key) -> list[int]:
+        """The revokes that cover a target, in order. The one at index e ends its epoch e."""
+        if key not in self._covering:
+            wider = {key, (key[0], "", ""), ("", key[1], "")}
+            self._covering[key] = sorted(i for each in wider for i in self._ids.get(each, []))
+        return self._covering[key]
+
+    def local(self, time: str) -> int:
+        """A receipt's time on the recorder's monotonic clock."""
+        wall = round(datetime.fromisoformat(time).timestamp() * 1e6)
+        return int(wall - self.start["wall"] + self.start["at"])

@@ -1,0 +1,54 @@
+"""Runs every check, and counts what the record held, so that an empty pass shows as one."""
+
+from collections import Counter
+
+from . import effects, epochs, receipts
+from .record import Json, Record, Violation
+
+CHECKS = (
+    epochs.stored_once,
+    epochs.counted,
+    epochs.linearizable,
+    epochs.granted,
+    effects.in_time,
+    effects.refusals_true,
+    effects.recovers,
+    receipts.stable,
+    receipts.times_true,
+    receipts.accounted,
+    receipts.proved,
+)
+
+
+def violations(record: Record) -> list[Violation]:
+    return [violation for check in CHECKS for violation in check(record)]
+
+
+def coverage(record: Record) -> Json:
+    events, ages = record.events, effects.stale_ages_us(record)
+    causes = Counter(c for receipt in events["receipt"] for c in set(receipt["fenced"].values()))
+    causes["expired host"] = sum(bool(receipt["expired_hosts"]) for receipt in events["receipt"])
+    answers = sorted(record.accepted.values())
+    return {
+        "revokes": len(record.receipts),
+        "calls by status": {
+            kind: Counter(call["status"] for call in events[kind])
+            for kind in ("revoke", "grant", "lookup")
+        },
+        "replayed revokes": sum(bool(call.get("repeated")) for call in events["revoke"]),
+        "gaps in acceptance over 1 s, as start and length": [
+            (round((a - record.start["at"]) / 1e6), round((b - a) / 1e6, 1))
+            for a, b in zip(answers, answers[1:])
+            if b - a > 1e6
+        ],
+        "terms": events["status"][0]["term"],
+        "receipts seen complete by a caller": len(effects.seen_complete(record)),
+        "receipts by cause": causes,
+        "receipts verified": events["verified"][0]["files"],
+        "checkpoints": len(events["growth"]),
+        "processes": len({effect["by"] for effect in events["effect"]}),
+        "effects": len(events["effect"]),
+        "effects after acceptance": len(ages),
+        "latest of those, ms": max(ages, default=0) // 1000,
+        "refusals": Counter(refusal["reason"] for refusal in events["refusal"]),
+    }

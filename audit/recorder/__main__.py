@@ -1,0 +1,67 @@
+"""Records one run against a new cluster, whose faults must have ended when the load does."""
+
+import argparse
+import asyncio
+import multiprocessing
+import threading
+import time
+from pathlib import Path
+
+from . import load
+from .collect import collect
+from .sink import Sink
+from .tape import Tape, now_us
+
+PROCESSES = 3
+
+
+def arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="recorder", description=__doc__)
+    parser.add_argument("--cluster", type=Path, required=True, help="made by 'fenceline init'")
+    parser.add_argument("--launcher", type=Path, required=True, help="bin/fenceline")
+    parser.add_argument("--out", type=Path, required=True, help="a new directory for the record")
+    parser.add_argument("--sink-host", default="127.0.0.1", help="where components reach it")
+    parser.add_argument("--sink-port", type=int, default=7500)
+    parser.add_argument("--rate", type=float, default=667, help="revoke requests a second")
+    parser.add_argument("--seconds", type=float, default=240)
+    parser.add_argument("--seed", required=True)
+    return parser.parse_args()
+
+
+def main() -> None:
+    args = arguments()
+    args.out.mkdir()
+    profile = args.cluster / "client.json"
+    tickets: multiprocessing.SimpleQueue[str] = multiprocessing.SimpleQueue()
+    share = (args.rate / PROCESSES, args.seconds, tickets.put)
+    loads = [
+        multiprocessing.Process(
+            target=load.run, args=(profile, args.out, f"{args.seed}.{i}", *share)
+        )
+        for i in range(PROCESSES)
+    ]
+    for process in loads:
+        process.start()
+
+    tape = Tape(args.out, "sink")
+    tape.write("start", format=1, at=now_us(), wall=time.time_ns() // 1000, seconds=args.seconds)
+    sink = Sink(tape, args.seed)
+
+    def pass_tickets_on() -> None:
+        while True:
+            sink.offer(tickets.get())
+
+    def await_load() -> None:
+        for process in loads:
+            process.join()
+            if process.exitcode:
+                raise SystemExit("a load process failed, so the record is incomplete")
+        time.sleep(5)  # The last revokes' deadlines pass while the sink still watches.
+
+    threading.Thread(target=pass_tickets_on, daemon=True).start()
+    asyncio.run(sink.serve(args.sink_host, args.sink_port, await_load))
+    tape.close()
+    collect(profile, args.launcher, args.out)
+
+
+main()

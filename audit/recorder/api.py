@@ -1,0 +1,71 @@
+"""Calls to chosen log nodes. Nothing is retried here, so the record shows every attempt."""
+
+import http.client
+import json
+import random
+import ssl
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from .tape import Json
+
+# A node that has stopped answering gets no more calls than this, so that the others stay loaded.
+MOST_CALLS_TO_A_NODE = 40
+
+
+class NoAnswer(Exception):
+    """The call may or may not have taken effect."""
+
+
+class Api:
+    def __init__(self, profile: Path) -> None:
+        config = json.loads(profile.read_text())
+        self.nodes: list[str] = config["nodes"]
+        self._tls = ssl.create_default_context(cafile=profile.parent / config["authority"])
+        self._token = (profile.parent / config["token_file"]).read_text().strip()
+        self._idle: dict[str, list[http.client.HTTPSConnection]] = {n: [] for n in self.nodes}
+        self._busy: dict[str, set[object]] = {n: set() for n in self.nodes}
+
+    def any_node(self, rng: random.Random) -> str:
+        free = [n for n in self.nodes if len(self._busy[n]) < MOST_CALLS_TO_A_NODE]
+        return rng.choice(free or self.nodes)
+
+    @contextmanager
+    def open(
+        self, node: str, path: str, body: Json | None, headers: dict[str, str], timeout_s: float
+    ) -> Iterator[http.client.HTTPResponse]:
+        try:
+            connection = self._idle[node].pop()
+        except IndexError:
+            connection = http.client.HTTPSConnection(node, context=self._tls)
+        connection.timeout = timeout_s
+        self._busy[node].add(connection)
+        try:
+            if connection.sock:
+                connection.sock.settimeout(timeout_s)
+            headers = headers | {
+                "Authorization": f"Bearer {self._token}",
+                "Content-Type": "application/json",
+            }
+            data = None if body is None else json.dumps(body).encode()
+            connection.request("GET" if data is None else "POST", path, data, headers)
+            response = connection.getresponse()
+            yield response
+            response.read()
+            self._idle[node].append(connection)
+        except (OSError, http.client.HTTPException, json.JSONDecodeError) as failure:
+            connection.close()
+            raise NoAnswer(repr(failure)) from failure
+        finally:
+            self._busy[node].discard(connection)
+
+    def call(
+        self, node: str, path: str, body: Json | None = None, timeout_s: float = 3
+    ) -> tuple[int, Json]:
+        """The status and the reply. The status is 0 if there was no answer."""
+        try:
+            with self.open(node, path, body, {}, timeout_s) as response:
+                return response.status, json.loads(response.read())
+        except NoAnswer as failure:
+            return 0, {"detail": str(failure)}

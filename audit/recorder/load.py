@@ -1,0 +1,142 @@
+"""One process's share of the storm: an open loop of revokes, grants and lookups on hot keys."""
+
+import json
+import random
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+from .api import Api, NoAnswer
+from .tape import Json, Tape, now_us, receipt_digests
+
+PATIENTS = 3000
+APPS = 5
+THREADS = 250
+WAITERS = 30
+GIVE_UP_AFTER_END_US = 60_000_000
+
+
+class Load:
+    def __init__(self, api: Api, tape: Tape, name: str, offer: Callable[[str], None]) -> None:
+        self._api = api
+        self._tape = tape
+        self._name = name
+        self._offer = offer
+        self._rng = random.Random(name)
+        self._waiters = threading.Semaphore(WAITERS)
+        self._give_up_us = 0
+
+    def run(self, revokes_per_s: float, seconds: float) -> None:
+        start_us = now_us()
+        self._give_up_us = start_us + int(seconds * 1e6) + GIVE_UP_AFTER_END_US
+        calls: list[Future[None]] = []
+        with ThreadPoolExecutor(THREADS) as pool:
+            for turn in range(int(revokes_per_s * seconds)):
+                time.sleep(max(0, start_us + turn * 1e6 / revokes_per_s - now_us()) / 1e6)
+                calls.append(pool.submit(self._revoke, f"{self._name}/{turn}", self._targets()))
+                other = (self._grant, self._look_up, self._grant)[turn % 3]
+                calls.append(pool.submit(other, self._any_grant()))
+                if turn % 200 == 0:
+                    calls.append(pool.submit(self._checkpoint))
+        for call in calls:
+            call.result()
+
+    def _any_grant(self) -> Json:
+        """A seventh of all calls name the first patient."""
+        patient = int(PATIENTS * self._rng.random() ** 4)
+        return {"patient": f"p{patient}", "app": f"a{self._rng.randrange(APPS)}", "scope": "labs"}
+
+    def _targets(self) -> list[Json]:
+        grant, draw = self._any_grant(), self._rng.random()
+        if draw < 0.001:
+            return [{"app": grant["app"]}]
+        if draw < 0.03:
+            return [{"patient": grant["patient"]}]
+        if draw < 0.04:
+            return [grant, self._any_grant(), {"patient": self._any_grant()["patient"]}]
+        return [grant]
+
+    def _revoke(self, key: str, targets: list[Json]) -> None:
+        """Repeats the request until it is accepted, and now and then once more."""
+        repeat = self._rng.random() < 0.03
+        while now_us() < self._give_up_us:
+            if not self._attempt(key, targets):
+                time.sleep(0.1)
+            elif repeat:
+                repeat = False
+            else:
+                return
+
+    def _attempt(self, key: str, targets: list[Json]) -> bool:
+        single = len(targets) == 1
+        path = "/v1/revokes?wait=60ms" if single else "/v1/revokes/batch?wait=60ms"
+        body = targets[0] if single else {"targets": targets}
+        headers = {"Idempotency-Key": key, "Accept": "application/jsonl"}
+        node = self._api.any_node(self._rng)
+        event: Json = {"key": key, "targets": targets, "sent": now_us(), "status": 0}
+        complete = False
+        with suppress(NoAnswer), self._api.open(node, path, body, headers, 2) as response:
+            reply = json.loads(response.readline())
+            event |= {"got": now_us(), "status": response.status}
+            if response.status == 200:
+                event |= reply
+                outcome = json.loads(response.readline())
+                complete = self._saw(outcome) if single else self._saw_range(outcome)
+        self._tape.write("revoke", node=node, **event)
+        if event["status"] == 200 and not complete:
+            self._await(event["first"])
+        return bool(event["status"] == 200)
+
+    def _await(self, receipt_id: int) -> None:
+        """Some callers stay, to learn the moment at which a slow receipt completes."""
+        if self._waiters.acquire(blocking=False):
+            node = self._api.any_node(self._rng)
+            status, reply = self._api.call(node, f"/v1/receipts/{receipt_id}?wait=6s", None, 7)
+            self._waiters.release()
+            if status == 200:
+                self._saw(reply)
+            elif status == 404:
+                self._tape.write("missing", id=receipt_id, node=node, got=now_us())
+
+    def _saw(self, receipt: Json) -> bool:
+        self._tape.write("seen", got=now_us(), **receipt_digests(receipt))
+        return bool(receipt["state"] == "complete")
+
+    def _saw_range(self, completion: Json) -> bool:
+        self._tape.write("range", got=now_us(), **completion)
+        return bool(completion["complete"])
+
+    def _grant(self, grant: Json) -> None:
+        status, reply = self._ask("grant", "/v1/grants", grant | {"epoch": 0})
+        if status == 409 and "epoch" in reply:
+            self._ask("grant", "/v1/grants", grant | {"epoch": reply["epoch"]})
+
+    def _look_up(self, grant: Json) -> None:
+        self._ask("lookup", "/v1/lookups", grant)
+
+    def _ask(self, kind: str, path: str, body: Json) -> tuple[int, Json]:
+        node, sent = self._api.any_node(self._rng), now_us()
+        status, reply = self._api.call(node, path, body, 2)
+        state = {key: reply[key] for key in ("epoch", "ticket") if key in reply}
+        self._tape.write(
+            kind, node=node, asked=body, sent=sent, got=now_us(), status=status, **state
+        )
+        if "ticket" in reply:
+            self._offer(reply["ticket"])
+        return status, reply
+
+    def _checkpoint(self) -> None:
+        status, reply = self._api.call(self._api.any_node(self._rng), "/v1/checkpoint")
+        if status == 200:
+            self._tape.write("checkpoint", note=reply["checkpoint"])
+
+
+def run(
+    profile: Path, out: Path, name: str, rate: float, seconds: float, offer: Callable[[str], None]
+) -> None:
+    tape = Tape(out, f"load-{name}")
+    Load(Api(profile), tape, name, offer).run(rate, seconds)
+    tape.close()

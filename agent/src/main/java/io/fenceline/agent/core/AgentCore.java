@@ -213,7 +213,7 @@ public final class AgentCore {
       linkTrouble = "";
     }
     if (lease.leftNanos(now) > 0) {
-      tenants.offerLeases(renewed);
+      tenants.offerLeases(renewed, now);
     }
     tenants.ringIfDue(now);
     tenants.poll();

@@ -58,7 +58,6 @@ final class Holds {
   }
 
   private final Map<Integer, Hold> byEntry = new HashMap<>();
-  private boolean news;
 
   /** Call after the table has taken the feed, and before anything is reported about it. */
   void scan(AgentSlot slot, Table table, long leaseAskedNanos, Feed feed)
@@ -84,7 +83,7 @@ final class Holds {
         if (hold == null || !hold.entry.equals(entry)) {
           hold = new Hold(entry, leaseAskedNanos);
           byEntry.put(i, hold);
-          news = true;
+          slot.poke();
         }
         action.accept(hold);
       }
@@ -104,13 +103,6 @@ final class Holds {
         }
       }
     }
-  }
-
-  /** Whether a hold has begun since the last call. */
-  boolean takeNews() {
-    boolean taken = news;
-    news = false;
-    return taken;
   }
 
   /** Forgets the effects that have ended. */

@@ -133,7 +133,8 @@ final class Tenant {
     boolean spoke = nowAcknowledged > acknowledged || nowAsked > asked;
     acknowledged = nowAcknowledged;
     asked = nowAsked;
-    if (acknowledged >= round.position() && asked >= round.leaseSerial()) {
+    // The latest offer of a lease is not owed an answer yet, since guards stagger theirs.
+    if (acknowledged >= round.position() && asked >= round.leaseSerial() - 1) {
       silentSinceNanos = NEVER;
     } else if (spoke || silentSinceNanos == NEVER) {
       silentSinceNanos = nowNanos;
@@ -177,11 +178,6 @@ final class Tenant {
     leaseEndNanos = nowNanos + leftNanos;
     found.slot().answer(asked, position, leftNanos);
     return wasShort;
-  }
-
-  /** True once for each time that a scan has found one of its open tickets stale. */
-  boolean hasNewEffectToAbort() {
-    return holds.takeNews();
   }
 
   /** Whether its answer to a round is worth waiting for. */

@@ -9,6 +9,7 @@ import io.fenceline.agent.core.Tenant.Limits;
 import io.fenceline.agent.core.Tenant.Round;
 import io.fenceline.base.Clock;
 import io.fenceline.guard.host.DamagedFileException;
+import io.fenceline.guard.host.Doze;
 import io.fenceline.guard.host.TableWriter;
 import io.fenceline.protocol.pb.Amend;
 import io.fenceline.protocol.pb.Departure;
@@ -27,6 +28,7 @@ import java.util.OptionalInt;
 final class Tenants {
   private static final long MIN_POLL_NANOS = 100_000;
   private static final long MAX_POLL_NANOS = MILLIS;
+  private static final long ASK_POLL_NANOS = 4 * MILLIS;
   private static final int MAX_ENROLMENTS = 64;
 
   private final TableWriter table;
@@ -40,6 +42,7 @@ final class Tenants {
 
   private Round round = new Round(0, 0, LONG_AGO);
   private boolean ringWanted;
+  private long offeredNanos = LONG_AGO;
   private long ringAllowedNanos = LONG_AGO;
   private Limits limits = new Limits(LONG_AGO, LONG_AGO);
   private long through;
@@ -79,10 +82,7 @@ final class Tenants {
   }
 
   void scan(Feed feed) {
-    for (Tenant tenant : byId.values()) {
-      tenant.scan(table, feed);
-      ringWanted |= tenant.hasNewEffectToAbort();
-    }
+    byId.values().forEach(tenant -> tenant.scan(table, feed));
   }
 
   void scanBlind(long after) {
@@ -93,12 +93,19 @@ final class Tenants {
   /**
    * Has the guards ask for a lease, if the agent's own is new or some guard has become fit for one.
    */
-  void offerLeases(boolean renewed) throws DamagedFileException {
-    boolean offer = renewed;
+  void offerLeases(boolean renewed, long nowNanos) throws DamagedFileException {
+    boolean newcomer = false;
     for (Tenant tenant : byId.values()) {
-      offer |= tenant.offerLease(table.position(), table.leaseSerial() + 1);
+      newcomer |= tenant.offerLease(table.position(), table.leaseSerial() + 1);
     }
-    if (offer) {
+    if (renewed || newcomer) {
+      // Guards may take their time over a routine offer, if they have had it for the last one.
+      long sinceLast = nowNanos - offeredNanos;
+      ringWanted |=
+          newcomer
+              || sinceLast < 2 * Doze.STAGGER_NANOS
+              || sinceLast > lease.terms().leaseNanos() / 7;
+      offeredNanos = nowNanos;
       table.raiseLeaseSerial();
     }
   }
@@ -110,7 +117,7 @@ final class Tenants {
   /** Starts a round if one is due. Guards that still owe an answer to the last do not delay it. */
   void ringIfDue(long nowNanos) {
     if (nowNanos >= nextRingNanos()) {
-      boolean full = ringWanted || table.leaseSerial() > round.leaseSerial();
+      boolean full = ringWanted;
       ringWanted = false;
       round = new Round(table.position(), table.leaseSerial(), nowNanos);
       if (full) {
@@ -213,6 +220,9 @@ final class Tenants {
    */
   long nextDueNanos(long nowNanos) {
     long pause = Math.clamp((nowNanos - round.startNanos()) / 4, MIN_POLL_NANOS, MAX_POLL_NANOS);
-    return Math.min(nextRingNanos(), awaiting ? nowNanos + pause : NEVER);
+    // The time that a request for a lease lies unanswered comes off the guard's lease.
+    boolean asking = nowNanos - offeredNanos < Doze.STAGGER_NANOS + ASK_POLL_NANOS;
+    long poll = awaiting ? nowNanos + pause : asking ? nowNanos + ASK_POLL_NANOS : NEVER;
+    return Math.min(nextRingNanos(), poll);
   }
 }

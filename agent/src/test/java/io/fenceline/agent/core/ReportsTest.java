@@ -7,6 +7,7 @@ import static io.fenceline.agent.FakeLog.Outcome.LEASE_EXPIRED;
 import static io.fenceline.agent.FakeLog.Outcome.PENDING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.agent.Pace;
 import io.fenceline.guard.Permit;
 import io.fenceline.protocol.pb.TablePart;
 import io.fenceline.protocol.pb.ToAgent;
@@ -44,7 +45,8 @@ class ReportsTest extends OnMemoryHost {
       last = log.revoke(1);
       run(1);
     }
-    assertThat(rings - before).isBetween(99, 101);
+    int rounds = (int) (400 / Pace.DEFAULT.roundSpacing().toMillis());
+    assertThat(rings - before).isBetween(rounds - 1, rounds + 1);
     run(6);
     assertThat(component.outcome(last)).isEqualTo(ACKNOWLEDGED);
   }

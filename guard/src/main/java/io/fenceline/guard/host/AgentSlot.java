@@ -107,6 +107,11 @@ public final class AgentSlot {
     Words.write(memory, SlotLayout.ANSWER_MICROS, Words.hash(id, serial), leftNanos / 1_000);
   }
 
+  /** Has the guard look at its open effects when it is next woken. */
+  public void poke() {
+    Words.put(memory, SlotLayout.POKES, Words.get(memory, SlotLayout.POKES) + 1);
+  }
+
   private long read(long offset, long max) throws DamagedFileException {
     long value = Words.read(memory, offset, id, max);
     if (value < 0) {

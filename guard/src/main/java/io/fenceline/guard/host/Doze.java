@@ -7,9 +7,15 @@ import java.util.concurrent.atomic.AtomicInteger;
 /**
  * A guard's sleep, during which it only acknowledges. Hundreds of processes take turns on each core
  * in a storm, so each wake-up starts with cold caches and costs about as much as the pages that it
- * touches. This path therefore takes no lock, reads no clock and goes through no other object.
+ * touches. This path therefore takes no lock and goes through hardly any object.
  */
 public final class Doze {
+  /**
+   * A guard takes up the offer of a new lease at its own moment within this time. Asking costs ten
+   * times an acknowledgement, and a host that asked all at once would hold up a round of receipts.
+   */
+  public static final long STAGGER_NANOS = 64_000_000;
+
   private static final int FUTEX_WAIT_BITSET = 9;
   private static final int ANY_BIT = -1;
 
@@ -24,6 +30,9 @@ public final class Doze {
   private final long slotId;
   private final AtomicInteger waiters;
   private long rings;
+  private long pokes;
+  private long offer;
+  private long deadlineNanoTime;
 
   /**
    * The one thread that dozes must also be the one that unmaps the table and the slot.
@@ -44,13 +53,14 @@ public final class Doze {
   }
 
   /**
-   * Answers nudges until the bell rings in full or the time is up. It may return early.
+   * Answers nudges until the bell rings in full, the slot is poked, a lease is to be asked for or
+   * the time is up. It may return early.
    *
    * @param seenRings what {@link Bell#rings} gave before the guard last looked at everything
    * @param nanoTime on the scale of {@link System#nanoTime}, which is the futex's
    */
   public void until(long seenRings, long nanoTime) {
-    Words.putTimespec(deadline, 0, nanoTime);
+    endBy(nanoTime);
     rings = seenRings;
     while (answerNudge()) {
       // All the work is in a method of its own, which is compiled long before a loop would be.
@@ -59,19 +69,26 @@ public final class Doze {
 
   private boolean answerNudge() {
     long bell = table + TableLayout.BELL;
-    if (Linux.FUTEX.call(bell, FUTEX_WAIT_BITSET, rings & 0xffffffffL, deadlineAddress, 0, ANY_BIT)
-        != 0) {
-      return false;
-    }
     long before = rings;
-    rings = (long) Words.LONG.getVolatile(ALL, bell);
-    if (Bell.fullRings(rings) != Bell.fullRings(before) || waiters.get() > 0) {
+    Linux.FUTEX.call(bell, FUTEX_WAIT_BITSET, before & 0xffffffffL, deadlineAddress, 0, ANY_BIT);
+    rings = read(bell);
+    long pokesBefore = pokes;
+    pokes = read(slot + SlotLayout.POKES);
+    if (rings == before
+        || Bell.fullRings(rings) != Bell.fullRings(before)
+        || pokes != pokesBefore
+        || waiters.get() > 0) {
       return false;
     }
-    long word = (long) Words.LONG.getVolatile(ALL, table + TableLayout.POSITION);
+    long offerBefore = offer;
+    offer = read(table + TableLayout.LEASE_SERIAL);
+    if (offer != offerBefore) {
+      endBy(Math.min(deadlineNanoTime, System.nanoTime() + Math.floorMod(slotId, STAGGER_NANOS)));
+    }
+    long word = read(table + TableLayout.POSITION);
     long position = Words.decode(word, TableLayout.POSITION, generation, Words.MAX_VALUE);
     long offset = SlotLayout.ACKNOWLEDGED;
-    long stored = (long) Words.LONG.getVolatile(ALL, slot + offset);
+    long stored = read(slot + offset);
     long recorded = Words.decode(stored, offset, slotId, Words.MAX_VALUE);
     // Damage and lost races are left to the full path.
     return recorded >= 0
@@ -79,5 +96,14 @@ public final class Doze {
         && (boolean)
             Words.LONG.compareAndSet(
                 ALL, slot + offset, stored, Words.encode(position, offset, slotId));
+  }
+
+  private void endBy(long nanoTime) {
+    deadlineNanoTime = nanoTime;
+    Words.putTimespec(deadline, 0, nanoTime);
+  }
+
+  private static long read(long address) {
+    return (long) Words.LONG.getVolatile(ALL, address);
   }
 }

@@ -35,6 +35,9 @@ public final class SlotLayout {
   static final long ANSWER_POSITION = 128;
   static final long ANSWER_MICROS = 136;
 
+  /** A plain count. Any change has this guard alone look at everything on its next wake-up. */
+  static final long POKES = 144;
+
   static final long NO_SUSPECT = 1L << 32;
 
   /** Name, kind, owner and enforcement, each after one byte of length. */

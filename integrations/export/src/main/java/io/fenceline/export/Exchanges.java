@@ -50,7 +50,9 @@ final class Exchanges extends SimpleChannelInboundHandler<FullHttpRequest> {
     boolean keepAlive = valid && HttpUtil.isKeepAlive(message);
     unanswered.add(() -> {
       answer(request, valid ? handler : Exchanges::rejectMalformed);
-      context.executor().execute(keepAlive ? this::answerNext : socket::close);
+      if (socket.isOpen()) {
+        context.executor().execute(keepAlive ? this::answerNext : socket::close);
+      }
     });
     if (unanswered.size() == 1) {
       Thread.startVirtualThread(unanswered.element());

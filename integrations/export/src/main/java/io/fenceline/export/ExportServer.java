@@ -38,6 +38,9 @@ public final class ExportServer implements AutoCloseable {
   /** A reader that takes nothing, or asks nothing, for this long is cut off. */
   private static final int PATIENCE_SECONDS = 60;
 
+  /** After the sockets have closed, handlers still have a word to say to the event loops. */
+  private static final int QUIET_MILLIS = 50;
+
   private final EventLoopGroup loops;
   private final Channel listener;
 
@@ -74,7 +77,9 @@ public final class ExportServer implements AutoCloseable {
   /** Stops listening, and resets the exports in progress. */
   @Override
   public void close() {
-    loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
+    loops
+        .shutdownGracefully(QUIET_MILLIS, 20 * QUIET_MILLIS, TimeUnit.MILLISECONDS)
+        .awaitUninterruptibly();
   }
 
   private static ExportServer start(

@@ -90,7 +90,7 @@ final class GuardedSocket {
   /** Closes the connection at once. Starting at the pipeline's head skips TLS's goodbye. */
   void reset() {
     var first = channel.pipeline().firstContext();
-    if (first != null) {
+    if (first != null && channel.isOpen()) {
       first.close().addListener(_ -> release());
     }
   }

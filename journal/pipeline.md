@@ -1,0 +1,39 @@
+# The integrations' shape, and what the storm found
+
+## Who checks
+The obvious design has authors call `guard.run` around each library call. That is wrong for a database, where the
+server must hold the deadline, and for a socket, where the effect outlives the call, and nothing would tell them.
+So data travels as `Ticketed<T>` and each destination checks in its own way. The example pipeline has no check in it.
+
+A batch shares one permit, and is repeated without the rows that a revoke hit. Otherwise one patient's revoke would
+fail 499 other jobs.
+
+## Purging without a cursor
+Following the log's revokes by position would touch only the affected rows. It was weighed on paper and dropped: it
+needs an API token and patient identifiers in every component, and a durable cursor. A sweep needs only the guard,
+and downtime is no special case. It costs a scan of the store, which will matter at a billion rows. A write permitted
+just before a revoke can commit behind a sweep's snapshot, so the purger sweeps again once the bound has passed.
+
+## The 5% aim
+It was missed for jobs that do next to nothing: Kafka hands over a record in 1 to 2 µs, and parsing, screening and
+showing its ticket costs about as much. The cost is the price of a frozen worker's batch being visible to the
+agent, so it stayed. The first benchmark used long rounds, whose rates varied fivefold on a busy machine; short
+alternating pairs still vary too much to settle 5% for the exports.
+
+## Five storms
+All were 2 million messages on a machine that was busy with other work.
+
+| run | result | cause |
+| --- | --- | --- |
+| 1 | The client gave up on revokes, and nothing was judged | A cut-off host leaves thousands of calls open. A change of leader then resent them all at once, blocking the client's loop for 6 s. The client now paces them. |
+| 2 | The same, at a load average of 240 | Not isolated. The run now counts such a call as a failure and judges the rest. |
+| 3 | No violation, but a median of 2.2 s to the receipt | The run could not say where the time went, so the receipts' own times were added. |
+| 4 | No violation; median 16.9 s at the caller, but 50 ms from acceptance to completion | The delay was between client and API, where HTTP/2 does work for every open stream on a connection. |
+| 5 | No violation; median 73 ms | Connections are now limited to 1,024 streams. |
+
+A busy machine was the tempting explanation each time, and twice it hid a real fault that only a silent host and a
+steady rate together bring out.
+
+## A fair control
+A pipeline with no defence at all would bring deleted data back trivially. The control in the late-import run has
+deletion markers, and is first shown to reject the import while they exist.

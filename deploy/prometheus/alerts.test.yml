@@ -1,0 +1,36 @@
+# Run with: promtool test rules alerts.test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 5s
+tests:
+  - name: only the leader's view raises an alarm
+    interval: 5s
+    input_series:
+      - { series: 'fenceline_node_leads{instance="n1"}', values: 1x20 }
+      - { series: 'fenceline_node_leads{instance="n2"}', values: 0x20 }
+      - { series: 'fenceline_receipts_oldest_open_seconds{instance="n1"}', values: 0 4.5 9 }
+      - { series: 'fenceline_receipts_oldest_open_seconds{instance="n2"}', values: 60x2 }
+      - { series: 'fenceline_hosts_near_expiry{instance="n1"}', values: 0 0 2 0x5 }
+      - { series: 'fenceline_hosts_near_expiry{instance="n2"}', values: 16x8 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 5s, exp_samples: [] }
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 10s
+        exp_samples:
+          - { labels: '{alertname="FencelineReceiptOverdue", instance="n1"}', value: 1 }
+          - { labels: '{alertname="FencelineLeasesNearExpiry", instance="n1"}', value: 1 }
+  - name: a new kill, a drifting clock and a lost leader each raise one
+    interval: 5s
+    input_series:
+      - { series: 'fenceline_node_leads{instance="n1"}', values: 1x10 0x10 }
+      - { series: 'fenceline_hosts_deadline_kills{instance="n1"}', values: 3 3 4x18 }
+      - { series: 'fenceline_hosts_in_trouble{instance="n1"}', values: 0 0 1x18 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 5s, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 45s
+        exp_samples:
+          - { labels: '{alertname="FencelineKillAtDeadline"}', value: 1 }
+          - { labels: '{alertname="FencelineHostClockOrTable"}', value: 1 }
+      - expr: count(ALERTS{alertname="FencelineNoLeader", alertstate="firing"})
+        eval_time: 70s
+        exp_samples: [{ labels: "{}", value: 1 }]

@@ -12,7 +12,7 @@ import java.util.random.RandomGenerator;
 final class Redial {
   private static final long MILLIS = 1_000_000;
 
-  /** A node speaks at least every 250 ms. */
+  /** Even a quiet node speaks every 800 ms. */
   private static final long SILENT_NANOS = 1_500 * MILLIS;
 
   private static final long CUT_OFF_GAP_NANOS = 300 * MILLIS;

@@ -19,6 +19,7 @@ final class Nodes {
   /** A node speaks at least every 250 ms. */
   private static final long SILENT_NANOS = 450 * MILLIS;
 
+  private static final long QUIET_SILENT_NANOS = 1_050 * MILLIS;
   private static final long LAG_NANOS = 300 * MILLIS;
   private static final long STALL_NANOS = 2_000 * MILLIS;
   private static final long FIRST_PATIENCE_NANOS = 1_000 * MILLIS;
@@ -50,7 +51,8 @@ final class Nodes {
     }
 
     boolean inTouch(long nowNanos) {
-      return introduced && state.getInTouch() && nowNanos - heardNanos < SILENT_NANOS;
+      long silentNanos = state.getQuiet() ? QUIET_SILENT_NANOS : SILENT_NANOS;
+      return introduced && state.getInTouch() && nowNanos - heardNanos < silentNanos;
     }
   }
 

@@ -25,11 +25,20 @@ final class Agents {
   private static final int LINK_VERSION = 1;
   private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  /**
+   * In a large fleet, heartbeats to agents that another node feeds would be most of the traffic.
+   */
+  private static final int QUIET_ABOVE = 500;
+
+  private static final long QUIET_HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
+
   private static final class Session {
     final Link link;
     final TableKey table;
     final int incarnation;
     long announcedNanos;
+    boolean subscribed;
+    boolean toldQuiet;
 
     Session(Link link, Hello hello, long nowNanos) {
       this.link = link;
@@ -64,6 +73,7 @@ final class Agents {
     switch (message.getKindCase()) {
       case SUBSCRIBE -> {
         subscribed.put(session.table, session);
+        session.subscribed = true;
         feeder.subscribe(link, message.getSubscribe());
         sendRoster(session.table);
       }
@@ -105,11 +115,16 @@ final class Agents {
    */
   void announce(NodeState state, boolean changed, LongPredicate preferred, long nowNanos) {
     for (Session session : sessions.values()) {
-      if ((changed || nowNanos - session.announcedNanos >= HEARTBEAT_NANOS)
+      boolean quiet = sessions.size() > QUIET_ABOVE && !session.subscribed;
+      long intervalNanos = quiet && session.toldQuiet ? QUIET_HEARTBEAT_NANOS : HEARTBEAT_NANOS;
+      if ((changed || nowNanos - session.announcedNanos >= intervalNanos)
           && session.link.writable()) {
         session.announcedNanos = nowNanos;
+        session.toldQuiet = quiet;
         NodeState.Builder own =
-            state.toBuilder().setPreferred(preferred.test(session.table.generation()));
+            state.toBuilder()
+                .setQuiet(quiet)
+                .setPreferred(preferred.test(session.table.generation()));
         session.link.send(ToAgent.newBuilder().setNodeState(own).build());
       }
     }
@@ -160,6 +175,7 @@ final class Agents {
 
   private void unsubscribe(Session session) {
     subscribed.remove(session.table, session);
+    session.subscribed = false;
     feeder.unsubscribe(session.link);
   }
 

@@ -29,7 +29,7 @@ final class Feeder {
    * A round costs a message to and from every subscriber, so rounds are spaced by their number:
    * that caps this node's messages a second however large the fleet grows.
    */
-  private static final long SPACING_PER_SUBSCRIBER_NANOS = 25_000;
+  private static final long SPACING_PER_SUBSCRIBER_NANOS = 70_000;
 
   /**
    * Each round wakes every guard. Spacing rounds here keeps the hosts in step; if each agent spaced

@@ -113,7 +113,9 @@ final class Engine {
     raft.setSync(true);
     raft.setMaxElectionDelayMs(ElectionPace.SPREAD_MILLIS);
     raft.setMaxByteCountPerRpc(SnapshotSender.CHUNK_BYTES);
-    raft.setMaxReplicatorInflightMsgs(32);
+    // The leader fills this window for a lagging follower under a lock that heartbeats also need.
+    raft.setMaxReplicatorInflightMsgs(8);
+    raft.setMaxEntriesSize(256);
     raft.setMaxAppendBufferSize(4 << 20);
     raft.setApplyBatch(256);
     // Above what a leader leaves uncommitted, so a follower always has room for the next leader.

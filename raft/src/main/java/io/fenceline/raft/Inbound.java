@@ -31,7 +31,8 @@ record Inbound(
     CommitNotices commits,
     SnapshotSender snapshots,
     Replica replica,
-    Executor workers)
+    Executor workers,
+    Executor fileReader)
     implements PeerServer.Handler {
   private static final Logger LOG = LoggerFactory.getLogger(Inbound.class);
 
@@ -62,7 +63,8 @@ record Inbound(
           offload(call, later -> raft.handleInstallSnapshot(request, later));
         }
       }
-      case KIND_GET_FILE -> offload(call, later -> snapshots.read(GetFileRequest.parseFrom(body)));
+      case KIND_GET_FILE ->
+          offload(fileReader, call, later -> snapshots.read(GetFileRequest.parseFrom(body)));
       default -> call.refuse("frames of kind " + call.frame().getKindValue() + " are not calls");
     }
   }
@@ -105,8 +107,12 @@ record Inbound(
 
   /** For work that may wait on a lock or a disk. */
   private void offload(Call call, Work work) {
+    offload(workers, call, work);
+  }
+
+  private static void offload(Executor executor, Call call, Work work) {
     try {
-      workers.execute(() -> run(call, work));
+      executor.execute(() -> run(call, work));
     } catch (RejectedExecutionException e) {
       call.refuse("the node is busy or closing");
     }

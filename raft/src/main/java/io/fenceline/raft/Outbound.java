@@ -5,7 +5,6 @@ import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
@@ -27,6 +26,7 @@ final class Outbound {
   private final Gate gate;
   private final Canvass canvass;
   private final SnapshotSender snapshots;
+  private final SnapshotFetcher fetcher = new SnapshotFetcher();
   private final Supplier<Membership> membership;
 
   Outbound(
@@ -78,16 +78,16 @@ final class Outbound {
               install.toByteString(),
               timeoutMillis,
               snapshots.offer(install, done.with(InstallSnapshotResponse.parser())));
-      case GetFileRequest file ->
-          peers
-              .link(to, Lane.FILES)
-              .call(
-                  Kind.KIND_GET_FILE,
-                  file.toByteString(),
-                  timeoutMillis,
-                  done.with(GetFileResponse.parser()));
+      case GetFileRequest file -> fetchChunk(to, file, timeoutMillis, done);
       default -> done.fail("nodes do not send " + request.getClass().getSimpleName());
     }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Both outcomes go to the library.
+  private void fetchChunk(Member from, GetFileRequest request, long timeoutMillis, Done done) {
+    fetcher
+        .fetch(peers.link(from, Lane.FILES), request, timeoutMillis)
+        .whenComplete(done::complete);
   }
 
   private void requestVote(Member to, RequestVoteRequest request, Done done) {

@@ -11,8 +11,11 @@ import java.io.IOException;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Executor;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -103,18 +106,23 @@ public final class RaftLog implements ReplicatedLog {
     Outbound outbound = new Outbound(self.member(), peers, gate, sender, engine::membership);
     engine.start(driver, outbound, directory.snapshots());
 
-    ThreadPoolExecutor workers = workers();
-    parts.push(workers::shutdown);
+    Executor workers = pool("raft-worker", MAX_WORKERS, new SynchronousQueue<>());
+    // One thread, since a file is checked as its chunks are read, in order.
+    Executor fileReader = pool("raft-files", 1, new ArrayBlockingQueue<>(MAX_WORKERS));
     Inbound inbound =
-        new Inbound(engine.node(), gate, gatekeeper, pulses, commits, sender, replica, workers);
+        new Inbound(
+            engine.node(), gate, gatekeeper, pulses, commits, sender, replica, workers, fileReader);
     parts.push(new PeerServer(options, self.member(), inbound));
     halt.onFailure(this::failed);
     startJobs(gatekeeper, storage.log());
   }
 
-  private static ThreadPoolExecutor workers() {
-    var threads = new DefaultThreadFactory("raft-worker", true);
-    return new ThreadPoolExecutor(1, MAX_WORKERS, 60, SECONDS, new SynchronousQueue<>(), threads);
+  private Executor pool(String name, int maxThreads, BlockingQueue<Runnable> queue) {
+    var pool =
+        new ThreadPoolExecutor(
+            1, maxThreads, 60, SECONDS, queue, new DefaultThreadFactory(name, true));
+    parts.push(pool::shutdown);
+    return pool;
   }
 
   private void startJobs(Gatekeeper gatekeeper, LogStore store) {

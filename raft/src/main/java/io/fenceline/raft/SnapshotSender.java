@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * as it goes, so damage stops the node that has it and does not spread.
  */
 final class SnapshotSender {
-  static final int CHUNK_BYTES = 4 << 20;
+  static final int CHUNK_BYTES = 1 << 20;
 
   private final Path snapshots;
   private final Consumer<Throwable> fatal;

@@ -24,7 +24,7 @@ class SnapshotTest {
 
   @Test
   void anEmptyNodeIsSentASnapshotOfSeveralChunks() throws Exception {
-    byte[] big = new byte[2 * SnapshotSender.CHUNK_BYTES];
+    byte[] big = new byte[12 * SnapshotSender.CHUNK_BYTES];
     new Random(1).nextBytes(big);
     Path table = Files.write(root.resolve("table"), big);
     AtomicReference<byte[]> loaded = new AtomicReference<>();

@@ -1,25 +1,39 @@
 package io.fenceline.raft;
 
 /**
- * How eagerly a node campaigns, given how many terms have passed without a leader. A split vote
- * should be retried at once, but on slow disks every vote needs more time than that.
+ * When a node campaigns. Nodes take turns by rank, so that votes seldom split. A split vote is
+ * retried at once, but each further failure doubles the waits, since slow disks need more time.
  *
- * @param pollMillis how often a follower checks whether the leader has been silent too long. The
- *     library's own way is once per timeout, which can double the wait.
+ * @param pollMillis how often a follower checks for the leader's silence, and asks for pre-votes
  * @param voteMillis how long a candidate waits for votes
  */
 record ElectionPace(int pollMillis, int voteMillis) {
   /** The library adds up to this much, at random, to both. */
-  static final int SPREAD_MILLIS = 150;
+  static final int SPREAD_MILLIS = 10;
 
   static final int LONGEST_VOTE_MILLIS = 3_840;
+  static final int NOT_YET_MILLIS = 60_000;
 
   private static final int QUICK_POLL_MILLIS = 20;
   private static final int QUICK_VOTE_MILLIS = 120;
 
-  static ElectionPace after(long termsWithoutLeader) {
+  /** Long enough for one node's request for votes to arrive before the next node's turn. */
+  private static final int TURN_MILLIS = 80;
+
+  /** The part of a turn that goes into the poll, which keeps nodes apart once all are due. */
+  private static final int POLL_TURN_MILLIS = 25;
+
+  /**
+   * @param rank 0 for the node that goes first
+   * @param silentMillis since the node last heard a leader, or voted
+   */
+  static ElectionPace of(int rank, long termsWithoutLeader, long silentMillis) {
     int doublings = Math.clamp(termsWithoutLeader - 1, 0, 10);
     int voteMillis = Math.min(QUICK_VOTE_MILLIS << doublings, LONGEST_VOTE_MILLIS);
-    return new ElectionPace(doublings < 2 ? QUICK_POLL_MILLIS : voteMillis, voteMillis);
+    int pollMillis = QUICK_POLL_MILLIS + rank * POLL_TURN_MILLIS;
+    int turnMillis = Math.max(Engine.ELECTION_TIMEOUT_MILLIS, voteMillis) + rank * TURN_MILLIS;
+    return new ElectionPace(
+        silentMillis + pollMillis >= turnMillis ? pollMillis : NOT_YET_MILLIS,
+        voteMillis + rank * TURN_MILLIS);
   }
 }

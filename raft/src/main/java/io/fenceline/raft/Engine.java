@@ -13,7 +13,6 @@ import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.storage.LogManager;
-import com.alipay.sofa.jraft.util.RepeatedTimer;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -29,11 +28,8 @@ final class Engine {
 
   private static final String GROUP = "fenceline";
 
-  // The library has no getters for these. A version without them fails here, at the first start.
   private static final VarHandle LOG_MANAGER = field("logManager", LogManager.class);
   private static final VarHandle BALLOT_BOX = field("ballotBox", BallotBox.class);
-  private static final VarHandle ELECTION_TIMER = field("electionTimer", RepeatedTimer.class);
-  private static final VarHandle VOTE_TIMER = field("voteTimer", RepeatedTimer.class);
 
   private final Self self;
   private final Storage storage;
@@ -82,22 +78,7 @@ final class Engine {
     if (!node.init(options)) {
       throw new IOException("the Raft library could not start from " + snapshots.getParent());
     }
-    refresh();
-  }
-
-  /** Brings {@link #recentMembership} and the election timers up to date. Call it often. */
-  void refresh() {
     membership();
-    LogEnd last = logEnd();
-    ElectionPace pace = ElectionPace.after(term() - last.term());
-    setPeriod((RepeatedTimer) ELECTION_TIMER.get(node), pace.pollMillis());
-    setPeriod((RepeatedTimer) VOTE_TIMER.get(node), pace.voteMillis());
-  }
-
-  private static void setPeriod(RepeatedTimer timer, int millis) {
-    if (timer.getTimeoutMs() != millis) {
-      timer.reset(millis);
-    }
   }
 
   private static NodeOptions settings(Outbound outbound) {
@@ -216,7 +197,8 @@ final class Engine {
     return configuration.listPeers().stream().map(Member::of).collect(toUnmodifiableSet());
   }
 
-  private static VarHandle field(String name, Class<?> type) {
+  /** A field with no getter. A version of the library without it fails at the first start. */
+  static VarHandle field(String name, Class<?> type) {
     try {
       return MethodHandles.privateLookupIn(NodeImpl.class, MethodHandles.lookup())
           .findVarHandle(NodeImpl.class, name, type);

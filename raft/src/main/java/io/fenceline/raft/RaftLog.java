@@ -128,12 +128,14 @@ public final class RaftLog implements ReplicatedLog {
   private void startJobs(Gatekeeper gatekeeper, LogStore store) {
     halt.spawn("raft-gate", gatekeeper::openGate);
     halt.repeat("raft-pulse", Pulses.PERIOD_MILLIS, pulses::askNext);
+    ElectionTimers timers = new ElectionTimers(self.member(), engine, peers);
+    halt.repeat("raft-timers", ElectionTimers.PERIOD_MILLIS, () -> timers.adjust(driver.leader()));
     halt.repeat("raft-compactor", WATCH_MILLIS, compactor::poll);
     halt.repeat(
         "raft-watch",
         WATCH_MILLIS,
         () -> {
-          engine.refresh();
+          engine.membership();
           succession.leaveIfUnfit();
         });
     halt.repeat(

@@ -1,0 +1,70 @@
+package io.fenceline.raft;
+
+import com.alipay.sofa.jraft.util.RepeatedTimer;
+import com.alipay.sofa.jraft.util.Utils;
+import java.lang.invoke.VarHandle;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sets the library's timers to the {@link ElectionPace}. Left alone it looks at the leader's
+ * silence once per timeout, which can double the wait. None of this bears on safety.
+ */
+final class ElectionTimers {
+  static final int PERIOD_MILLIS = 10;
+
+  /** Three heartbeats. A leader this silent, whose connection has closed too, has died. */
+  private static final int DEAD_MILLIS = 120;
+
+  private static final VarHandle POLL = Engine.field("electionTimer", RepeatedTimer.class);
+  private static final VarHandle VOTE = Engine.field("voteTimer", RepeatedTimer.class);
+  private static final VarHandle LAST_HEARD = Engine.field("lastLeaderTimestamp", long.class);
+
+  private final Member self;
+  private final Engine engine;
+  private final Peers peers;
+  private @Nullable Member lastLeader;
+
+  ElectionTimers(Member self, Engine engine, Peers peers) {
+    this.self = self;
+    this.engine = engine;
+    this.peers = peers;
+  }
+
+  /** One thread calls this every period. */
+  void adjust(@Nullable Member leader) {
+    long heardMillis = (long) LAST_HEARD.getVolatile(engine.node());
+    long nowMillis = Utils.monotonicMs();
+    long silentMillis = nowMillis - heardMillis;
+    if (leader != null) {
+      lastLeader = leader;
+      if (silentMillis >= DEAD_MILLIS
+          && silentMillis < Engine.ELECTION_TIMEOUT_MILLIS
+          && !leader.equals(self)
+          && !peers.isConnected(leader)) {
+        LAST_HEARD.compareAndSet(
+            engine.node(), heardMillis, nowMillis - Engine.ELECTION_TIMEOUT_MILLIS);
+      }
+    }
+    LogEnd last = engine.logEnd();
+    ElectionPace pace = ElectionPace.of(rank(), engine.term() - last.term(), silentMillis);
+    setPeriod(POLL, pace.pollMillis());
+    setPeriod(VOTE, pace.voteMillis());
+  }
+
+  /** By name, with the leader that has just been lost at the end. */
+  private int rank() {
+    int rank = 0;
+    for (Member other : engine.recentMembership().all()) {
+      boolean ahead = self.equals(lastLeader) || other.name().compareTo(self.name()) < 0;
+      rank += ahead && !other.equals(lastLeader) ? 1 : 0;
+    }
+    return rank;
+  }
+
+  private void setPeriod(VarHandle field, int millis) {
+    RepeatedTimer timer = (RepeatedTimer) field.get(engine.node());
+    if (timer.getTimeoutMs() != millis) {
+      timer.reset(millis);
+    }
+  }
+}

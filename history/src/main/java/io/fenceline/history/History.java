@@ -94,6 +94,14 @@ public final class History implements AutoCloseable {
     return writer.save(directory);
   }
 
+  /**
+   * Like {@link #save}, but with no trace of a later event, so that other events may follow it.
+   * Appends queue up meanwhile.
+   */
+  public CompletableFuture<Void> saveExactly(Path directory) {
+    return writer.saveExactly(directory);
+  }
+
   /** Replaces the state with one that {@link #save} wrote. On failure, nothing has changed. */
   public void load(Path directory) throws IOException {
     try {

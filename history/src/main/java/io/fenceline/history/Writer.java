@@ -84,6 +84,13 @@ final class Writer {
         .thenComposeAsync(_ -> checkpoint(marked.resultNow(), snapshot), saver);
   }
 
+  CompletableFuture<Void> saveExactly(Path snapshot) {
+    return submit(() -> {
+      vital(store::markSavePoint);
+      store.checkpoint(snapshot);
+    });
+  }
+
   CompletableFuture<Void> load(Path snapshot) {
     return submit(() -> {
       Store old = store;

@@ -94,19 +94,33 @@ final class WorkingState implements AutoCloseable {
                 },
                 saver)
             .thenCompose(_ -> history.save(directory.resolve(HISTORY)));
-    saving = CompletableFuture.allOf(saving, saved.exceptionally(_ -> null));
-    return saved;
+    return track(saved);
   }
 
-  /** Saves into a new directory that stays, and returns it. */
+  /**
+   * Saves into a new directory that stays, and returns it. A restore replays no log over the parts,
+   * so each is taken as of this call.
+   */
   CompletableFuture<Path> backUp() {
     try {
       String name = "at-" + ledger.position() + "-";
       Path backup = Files.createTempDirectory(Files.createDirectories(backups), name);
-      return save(backup).thenApplyAsync(_ -> Backups.seal(backup));
+      RocksStore rows = store;
+      Cells cells = ledger.cells().freeze();
+      CompletableFuture<Void> parts =
+          CompletableFuture.allOf(
+              writes.between(() -> rows.checkpoint(backup.resolve(LEDGER))),
+              CompletableFuture.runAsync(() -> write(cells, backup.resolve(CELLS)), saver),
+              history.saveExactly(backup.resolve(HISTORY)));
+      return track(parts).thenApplyAsync(_ -> Backups.seal(backup));
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }
+  }
+
+  private CompletableFuture<Void> track(CompletableFuture<Void> saved) {
+    saving = CompletableFuture.allOf(saving, saved.exceptionally(_ -> null));
+    return saved;
   }
 
   void load(Path snapshot) throws IOException {

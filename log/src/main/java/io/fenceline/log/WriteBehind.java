@@ -38,6 +38,13 @@ final class WriteBehind implements Store, AutoCloseable {
     return written;
   }
 
+  /** Runs a task after every write so far and before any later one. Its failure is its own. */
+  CompletableFuture<Void> between(Runnable task) {
+    CompletableFuture<Void> done = written.thenRunAsync(task, writer);
+    written = written.thenCompose(_ -> done.exceptionally(_ -> null));
+    return done;
+  }
+
   @Override
   public List<byte @Nullable []> get(List<byte[]> keys) {
     // The order matters: a row leaves the map only after the store has it.

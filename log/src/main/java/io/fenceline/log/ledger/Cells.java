@@ -5,6 +5,7 @@ import io.fenceline.protocol.pb.TablePart;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /**
@@ -20,10 +21,24 @@ public final class Cells {
   private final AtomicReferenceArray<int[]> pages =
       new AtomicReferenceArray<>(Math.ceilDiv(Limits.GRANTS + Limits.BATCH_ITEMS, PAGE_CELLS));
 
+  /** The pages that a frozen copy has too, and that are therefore copied before they change. */
+  private final BitSet shared = new BitSet();
+
+  /** The cells as of now, whatever is raised later. Only the thread that raises them may call. */
+  public Cells freeze() {
+    Cells frozen = new Cells();
+    for (int page = nextPage(0); page >= 0; page = nextPage(page + 1)) {
+      frozen.pages.set(page, pages.get(page));
+      shared.set(page);
+    }
+    return frozen;
+  }
+
   void raise(int grant, int epoch) {
     int[] page = pages.get(grant / PAGE_CELLS);
-    if (page == null) {
-      page = new int[PAGE_CELLS];
+    if (page == null || shared.get(grant / PAGE_CELLS)) {
+      page = page == null ? new int[PAGE_CELLS] : page.clone();
+      shared.clear(grant / PAGE_CELLS);
       pages.set(grant / PAGE_CELLS, page);
     }
     page[grant % PAGE_CELLS] = Math.max(page[grant % PAGE_CELLS], epoch);

@@ -1,0 +1,77 @@
+package io.fenceline.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.log.ledger.Ledger;
+import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.LogEntry;
+import io.fenceline.protocol.pb.Target;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+/** No log is replayed over a restored backup, so all of its parts must be of one moment. */
+class BackupTest extends OnOneNode {
+  private static final int BEFORE = 10;
+
+  private long index;
+
+  @Test
+  void aBackupTakenUnderLoadHoldsExactlyWhatCameBeforeIt() throws Exception {
+    Path copy = directory.resolve("restored");
+    Backups.restore(backUpWhileRevoking(), copy);
+    try (WorkingState restored = open(copy)) {
+      Ledger ledger = restored.ledger();
+      assertThat(restored.history().position()).isEqualTo(ledger.position());
+      assertThat(ledger.position()).isEqualTo(BEFORE);
+      assertThat(ledger.cells().part(0, 2).getEpochsList()).containsExactly(BEFORE, 0);
+
+      LogEntry.Builder refound = founding().toBuilder();
+      refound
+          .getFoundBuilder()
+          .setCluster(7)
+          .setRestoredCluster(ledger.cluster())
+          .setRestoredEvent(ledger.event());
+      apply(restored, refound.build());
+      Answer answer = apply(restored, revoking(OTHER));
+      restored.history().held(answer.getEvent()).get(1, TimeUnit.MINUTES);
+      assertThat(restored.history().compact(answer.getFirstPosition()))
+          .hasValueSatisfying(receipt -> assertThat(receipt.target().patient()).isEqualTo("p2"));
+    }
+  }
+
+  private Path backUpWhileRevoking() throws IOException {
+    List<LogEntry> later = List.of(revoking(LABS), revoking(NOTES));
+    try (WorkingState state = open(directory.resolve("lost"))) {
+      apply(state, founding());
+      for (int i = 0; i < BEFORE; i++) {
+        apply(state, later.getFirst());
+      }
+      CompletableFuture<Path> backup = state.backUp();
+      do {
+        later.forEach(entry -> apply(state, entry));
+      } while (!backup.isDone());
+      return backup.join();
+    }
+  }
+
+  private Answer apply(WorkingState state, LogEntry entry) {
+    return state.ledger().apply(++index, entry);
+  }
+
+  private LogEntry founding() throws IOException {
+    return LogEntry.parseFrom(node.entries.getFirst().data().duplicate());
+  }
+
+  private LogEntry revoking(Target target) throws IOException {
+    node.offer(OneNode.revoking("", target)).cancel(false);
+    return LogEntry.parseFrom(node.entries.getLast().data().duplicate());
+  }
+
+  private static WorkingState open(Path directory) throws IOException {
+    return new WorkingState(directory, "n1", Throwable::printStackTrace);
+  }
+}

@@ -50,6 +50,7 @@ final class TableFile implements AutoCloseable {
               : TableWriter.adopt(file.memory(), file::allocate, binding);
       if (!fresh) {
         verify();
+        scrubAll();
       }
     } catch (IOException e) {
       file.close();
@@ -81,6 +82,16 @@ final class TableFile implements AutoCloseable {
       return table;
     } catch (IOException e) {
       table.close();
+      throw e;
+    }
+  }
+
+  /** Nobody watched the cells while no agent ran, so check them before the first new lease. */
+  private void scrubAll() throws DamagedFileException {
+    try {
+      writer.scrub(Integer.MAX_VALUE);
+    } catch (DamagedFileException e) {
+      writer.setState(Table.State.RETIRED);
       throw e;
     }
   }

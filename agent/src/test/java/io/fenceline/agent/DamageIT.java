@@ -88,6 +88,26 @@ class DamageIT extends OnLiveHost {
   }
 
   @Test
+  void cellPutBackWhileNoAgentRanGetsNoNewLease() throws Exception {
+    Worker worker = host.worker("w").leased();
+    int cell = (int) TableLayout.bytesFor(REVOKED);
+    byte[] oldCell = Arrays.copyOfRange(Files.readAllBytes(table()), cell, cell + 4);
+    Ticket stale = log.ticket(REVOKED);
+    awaitOutcome(log.component("w"), log.revoke(REVOKED), FakeLog.Outcome.ACKNOWLEDGED);
+    long generation = host.agent().status().generation();
+    host.agent().close();
+    write(table(), cell, oldCell);
+    host.startAgent();
+
+    assertThat(host.agent().status().generation()).isNotEqualTo(generation);
+    await()
+        .until(() -> {
+          assertThat(worker.ask("run " + stale)).isIn("REVOKED", "LEASE_EXPIRED");
+          return worker.ask("run " + log.ticket(VALID)).equals("ok");
+        });
+  }
+
+  @Test
   void tableOfAnotherFormatVersionIsRefusedByNameAndKept() throws Exception {
     host.agent().close();
     write(table(), 4, new byte[] {2});

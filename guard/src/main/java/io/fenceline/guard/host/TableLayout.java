@@ -29,6 +29,9 @@ public final class TableLayout {
   static final long APPS = 104;
   static final long HIGHEST_EPOCH = 112;
 
+  /** What the cells added up to at the position. The next agent checks that none has gone back. */
+  static final long SUM_OF_CELLS = 120;
+
   /** Two pairs of digest and check, used in turn, so that a crash leaves the position's own. */
   static final long DIGESTS = 128;
 

@@ -19,8 +19,6 @@ public final class TableWriter {
     void allocate(long offset, long bytes) throws IOException;
   }
 
-  private static final long UNKNOWN = -1;
-
   private final MemorySegment memory;
   private final Storage storage;
   private final Table table;
@@ -38,9 +36,12 @@ public final class TableWriter {
   private Table.State state = Table.State.SERVING;
 
   // A page that was put back from an older copy holds sound cells, but changes their sum.
-  private long sumOfCells = UNKNOWN;
+  private long sumOfCells;
   private long sumScrubbed;
   private int nextToScrub;
+
+  /** Until a pass ends: the last agent may have died between raising a cell and noting the sum. */
+  private boolean sumMayBeLow = true;
 
   private TableWriter(MemorySegment memory, Storage storage) throws IOException {
     this.memory = memory;
@@ -53,10 +54,13 @@ public final class TableWriter {
     apps = table.apps();
     highestEpoch = table.highestEpoch();
     hasCluster = table.hasCluster();
+    sumOfCells = table.word(TableLayout.SUM_OF_CELLS, Words.MAX_VALUE);
     long starts = table.word(TableLayout.INCARNATION, Integer.MAX_VALUE - 1);
     digestOffset =
         holdsDigest(TableLayout.DIGESTS) ? TableLayout.DIGESTS : other(TableLayout.DIGESTS);
-    require((position | leaseSerial | grants | apps | highestEpoch | starts) >= 0, "its header");
+    require(
+        (position | leaseSerial | grants | apps | highestEpoch | sumOfCells | starts) >= 0,
+        "its header");
     require(holdsDigest(digestOffset), "its digest");
     require(hasCluster || (position == 0 && grants == 0), "its cluster's id");
     if (table.state() == Table.State.RETIRED) {
@@ -80,16 +84,23 @@ public final class TableWriter {
     Words.put(memory, TableLayout.GENERATION, generation);
     Words.put(memory, TableLayout.BINDING, Words.hash(generation, binding));
     long[] zeroes = {
-      TableLayout.GENERATION_CHECK, TableLayout.INCARNATION, TableLayout.POSITION,
-      TableLayout.LEASE_SERIAL, TableLayout.STATE, TableLayout.GRANTS,
-      TableLayout.APPS, TableLayout.HIGHEST_EPOCH, TableLayout.DIGESTS + 8
+      TableLayout.GENERATION_CHECK,
+      TableLayout.INCARNATION,
+      TableLayout.POSITION,
+      TableLayout.LEASE_SERIAL,
+      TableLayout.STATE,
+      TableLayout.GRANTS,
+      TableLayout.APPS,
+      TableLayout.HIGHEST_EPOCH,
+      TableLayout.SUM_OF_CELLS,
+      TableLayout.DIGESTS + 8
     };
     for (long offset : zeroes) {
       Words.write(memory, offset, generation, 0);
     }
     TableLayout.FORMAT.write(memory);
     TableWriter writer = new TableWriter(memory, storage);
-    writer.sumOfCells = 0;
+    writer.sumMayBeLow = false;
     return writer;
   }
 
@@ -190,7 +201,7 @@ public final class TableWriter {
       write(TableLayout.HIGHEST_EPOCH, epoch);
     }
     Words.INT.setRelease(memory, offset(cell), Words.encodeCell(epoch, offset(cell), salt));
-    sumOfCells += sumOfCells == UNKNOWN ? 0 : epoch - old;
+    sumOfCells += epoch - old;
     sumScrubbed += cell < nextToScrub ? epoch - old : 0;
   }
 
@@ -202,6 +213,7 @@ public final class TableWriter {
     digestOffset = other(digestOffset);
     Words.put(memory, digestOffset, digest);
     Words.write(memory, digestOffset + 8, salt ^ digest, position);
+    write(TableLayout.SUM_OF_CELLS, sumOfCells);
     write(TableLayout.POSITION, position);
     // Pairs with the fence in GuardSlot.show: one side always sees the other's write.
     VarHandle.fullFence();
@@ -237,7 +249,10 @@ public final class TableWriter {
       sumScrubbed += soundEpoch(nextToScrub);
     }
     if (nextToScrub == grants) {
-      require(sumOfCells == UNKNOWN || sumOfCells == sumScrubbed, "the sum of its cells");
+      require(
+          sumMayBeLow ? sumScrubbed >= sumOfCells : sumScrubbed == sumOfCells,
+          "the sum of its cells");
+      sumMayBeLow = false;
       sumOfCells = sumScrubbed;
       sumScrubbed = 0;
       nextToScrub = -apps;

@@ -120,6 +120,24 @@ class TableTest {
   }
 
   @Test
+  void nextAgentFindsACellPutBackWhileNoneRan() throws IOException {
+    int old = stored(5);
+    host.revoke(5);
+    store(5, old);
+    TableWriter next = TableWriter.adopt(memory, ANY_SIZE, 1);
+    assertThatThrownBy(() -> next.scrub(2 * GRANTS)).hasMessageContaining("sum");
+  }
+
+  @Test
+  void nextAgentAcceptsACellRaisedJustBeforeACrash() throws IOException {
+    host.writer.raise(5, 1_000);
+    TableWriter next = TableWriter.adopt(memory, ANY_SIZE, 1);
+    next.scrub(2 * GRANTS);
+    next.scrub(2 * GRANTS);
+    assertThat(next.table().epoch(5)).isEqualTo(1_000);
+  }
+
+  @Test
   void adoptionKeepsThePositionsOwnDigestAfterACrashMidway() throws IOException {
     long position = host.writer.position();
     long digest = host.writer.digest();
@@ -141,7 +159,7 @@ class TableTest {
 
   @Test
   void tableWithAnyHeaderFieldDamagedIsNotAdopted() {
-    for (long offset = 0; offset <= TableLayout.HIGHEST_EPOCH; offset += 8) {
+    for (long offset = 0; offset <= TableLayout.SUM_OF_CELLS; offset += 8) {
       long sound = memory.get(JAVA_LONG, offset);
       if (sound != 0) {
         memory.set(JAVA_LONG, offset, sound ^ 4);

@@ -35,4 +35,4 @@ that freezes, so the sidecar has none. Its proxy checks after the service has an
 response names. Checking the request's ticket first would have let a new grant read data of the old epoch.
 
 The first proxy waited for each 16 KB write before reading on, and passed 58 MB/s of a Node service's 228 MB/s.
-It now gathers what has arrived and writes ahead by up to 512 KB.
+It now gathers what has arrived and writes ahead by up to 512 KB, and passes about four fifths.

@@ -31,8 +31,8 @@ All were 2 million messages on a machine that was busy with other work.
 | 4 | No violation; median 16.9 s at the caller, but 50 ms from acceptance to completion | The delay was between client and API, where HTTP/2 does work for every open stream on a connection. |
 | 5 | No violation; median 73 ms | Connections are now limited to 1,024 streams. |
 
-A busy machine was the tempting explanation each time, and twice it hid a real fault that only a silent host and a
-steady rate together bring out.
+A busy machine was the tempting explanation each time, and twice there was a real fault behind it. The cause of
+run 4 is inferred from the change that ended it, and from one run after that change.
 
 ## A fair control
 A pipeline with no defence at all would bring deleted data back trivially. The control in the late-import run has

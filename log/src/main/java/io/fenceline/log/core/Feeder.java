@@ -10,7 +10,10 @@ import io.fenceline.protocol.pb.TablePart;
 import io.fenceline.protocol.pb.ToAgent;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -26,16 +29,16 @@ final class Feeder {
   private static final long STALLED_TRANSFER_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /**
-   * A round costs a message to and from every subscriber, so rounds are spaced by their number:
-   * that caps this node's messages a second however large the fleet grows.
+   * A larger fleet is served in turns. That caps this node's messages a second, and spares the
+   * network a burst of a thousand packets, some of which it would drop.
    */
-  private static final long SPACING_PER_SUBSCRIBER_NANOS = 70_000;
+  static final int SUBSCRIBERS_PER_ROUND = 64;
 
   /**
    * Each round wakes every guard. Spacing rounds here keeps the hosts in step; if each agent spaced
    * its own, every receipt would wait for whichever host had just begun its pause.
    */
-  private static final long MIN_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+  private static final long SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
   private static final class Cursor {
     long position;
@@ -54,9 +57,9 @@ final class Feeder {
 
   private final Ledger ledger;
   private final BiConsumer<Link, String> otherHistory;
-  private final Map<Link, Cursor> cursors = new LinkedHashMap<>();
-  private int transfers;
-  private boolean behind;
+  private final SequencedMap<Link, Cursor> cursors = new LinkedHashMap<>();
+  private final Set<Link> transferring = new LinkedHashSet<>();
+  private int turnsOwed;
   private long lastRoundNanos;
 
   Feeder(Ledger ledger, BiConsumer<Link, String> otherHistory, long nowNanos) {
@@ -71,39 +74,45 @@ final class Feeder {
     cursor.position = subscribe.getPosition();
     cursor.digest = subscribe.getDigest();
     cursor.wantsWholeTable = subscribe.getWholeTable();
-    cursors.put(link, cursor);
-    behind = true;
+    cursors.putLast(link, cursor);
+    ledgerChanged();
   }
 
   void unsubscribe(Link link) {
-    Cursor cursor = cursors.remove(link);
-    if (cursor != null && cursor.transfer != null) {
-      transfers--;
-    }
+    cursors.remove(link);
+    transferring.remove(link);
   }
 
   void ledgerChanged() {
-    behind = true;
+    turnsOwed = cursors.size();
   }
 
   /** Zero or less if a round is due. */
   long nanosUntilDue(long nowNanos) {
-    long spacingNanos = Math.max(MIN_SPACING_NANOS, cursors.size() * SPACING_PER_SUBSCRIBER_NANOS);
-    return behind ? lastRoundNanos + spacingNanos - nowNanos : Long.MAX_VALUE;
+    boolean idle = turnsOwed == 0 && transferring.isEmpty();
+    return idle ? Long.MAX_VALUE : lastRoundNanos + SPACING_NANOS - nowNanos;
   }
 
   void step(long nowNanos) {
     if (nanosUntilDue(nowNanos) > 0) {
       return;
     }
-    behind = false;
     lastRoundNanos = nowNanos;
+    Set<Link> served = new LinkedHashSet<>(transferring);
+    for (int turns = Math.min(SUBSCRIBERS_PER_ROUND, cursors.size()); turns > 0; turns--) {
+      Map.Entry<Link, Cursor> next = cursors.pollFirstEntry();
+      cursors.putLast(next.getKey(), next.getValue());
+      served.add(next.getKey());
+    }
+    turnsOwed = Math.max(0, turnsOwed - SUBSCRIBERS_PER_ROUND);
     Map<Long, ToAgent> built = new HashMap<>();
-    for (Link link : cursors.keySet().toArray(Link[]::new)) {
+    for (Link link : served) {
       Cursor cursor = cursors.get(link);
       if (cursor != null && cursor.position <= ledger.position()) {
         serve(link, cursor, built, nowNanos);
-        behind |= cursor.transfer != null || !current(cursor);
+        if (!current(cursor)) {
+          ledgerChanged();
+        }
       }
     }
   }
@@ -141,13 +150,13 @@ final class Feeder {
   }
 
   private void admit(Link link, Cursor cursor, long nowNanos) {
-    if (transfers >= WHOLE_TABLES_AT_ONCE) {
+    if (transferring.size() >= WHOLE_TABLES_AT_ONCE) {
       unsubscribe(link);
       Busy.Builder busy = Busy.newBuilder().setRetryMillis(BUSY_RETRY_MILLIS);
       link.send(ToAgent.newBuilder().setBusy(busy).build());
       return;
     }
-    transfers++;
+    transferring.add(link);
     cursor.wantsWholeTable = false;
     cursor.position = ledger.position();
     cursor.digest = ledger.recent().digest();
@@ -172,7 +181,7 @@ final class Feeder {
     Cells cells = ledger.cells();
     int page = cells.nextPage(transfer.nextPage);
     for (int sent = 0; page >= 0 && page * Cells.PAGE_CELLS < cursor.grantCount; sent++) {
-      if (sent == Math.max(1, PAGES_PER_ROUND / transfers)) {
+      if (sent == Math.max(1, PAGES_PER_ROUND / transferring.size())) {
         transfer.nextPage = page;
         return;
       }
@@ -189,7 +198,7 @@ final class Feeder {
       send(link, cursor, part.setLast(end == cursor.appCount));
     } while (first < cursor.appCount);
     cursor.transfer = null;
-    transfers--;
+    transferring.remove(link);
   }
 
   private static void send(Link link, Cursor cursor, TablePart.Builder part) {

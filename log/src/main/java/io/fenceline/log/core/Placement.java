@@ -9,7 +9,7 @@ import java.util.function.LongPredicate;
 /** Which node an agent should take its feed from. It is advice: any node serves any agent. */
 final class Placement {
   /** Up to here the leader feeds everyone, which saves a hop each way. */
-  private static final int TABLES_FED_BY_LEADER = 128;
+  private static final int TABLES_FED_BY_LEADER = Feeder.SUBSCRIBERS_PER_ROUND;
 
   private Placement() {}
 

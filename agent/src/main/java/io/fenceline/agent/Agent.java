@@ -50,12 +50,33 @@ public final class Agent implements AutoCloseable {
    * @throws IOException if another agent has the directory, or its table has another format version
    */
   public static Agent start(AgentOptions options) throws IOException {
+    return new Agent(options).begin();
+  }
+
+  /**
+   * Like {@link #start}, but if another agent has the directory, gets ready and waits for it to
+   * stop. The host's guards are then unserved for far less time than a process needs to start.
+   *
+   * @param onReady runs if it has to wait, once a majority of the log's nodes have admitted it
+   */
+  public static Agent takeOver(AgentOptions options, Runnable onReady)
+      throws IOException, InterruptedException {
     Agent agent = new Agent(options);
-    Future<Boolean> started = agent.loop.submit(agent::incarnate).awaitUninterruptibly();
-    if (started.isSuccess()) {
-      return agent;
+    try {
+      new Standby(options, agent.tls, agent.loop).awaitVacancy(onReady);
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      agent.close();
+      throw e;
     }
-    agent.close();
+    return agent.begin();
+  }
+
+  private Agent begin() throws IOException {
+    Future<Boolean> started = loop.submit(this::incarnate).awaitUninterruptibly();
+    if (started.isSuccess()) {
+      return this;
+    }
+    close();
     throw started.cause() instanceof IOException cause ? cause : new IOException(started.cause());
   }
 

@@ -27,6 +27,7 @@ final class Incarnation implements Links.Listener, AutoCloseable {
   private final SlotFiles slots;
   private final Links links;
   private final AgentCore core;
+  private final TroubleLog troubles;
 
   private @Nullable Future<?> timer;
   private long timerNanos;
@@ -40,6 +41,7 @@ final class Incarnation implements Links.Listener, AutoCloseable {
     this.loop = loop;
     this.onFailure = onFailure;
     directory = new HostDirectory(options.directory());
+    troubles = new TroubleLog(options.directory());
     lock = lock(directory);
     try {
       SlotFiles.createDirectory(directory);
@@ -83,6 +85,7 @@ final class Incarnation implements Links.Listener, AutoCloseable {
       if (now - verifiedNanos >= VERIFY_NANOS) {
         verifiedNanos = now;
         table.verify();
+        troubles.note(status());
         if (Files.notExists(directory.slots())) {
           SlotFiles.createDirectory(directory);
         }

@@ -22,6 +22,11 @@ final class AgentCommand extends Action {
   @Option(names = "--check", description = "Check the file and the credential, and start nothing.")
   boolean check;
 
+  @Option(
+      names = "--standby",
+      description = "If an agent is running, get ready, and take over as soon as it stops.")
+  boolean standby;
+
   @Override
   Exit run() throws IOException, InterruptedException {
     AgentOptions options = AgentConfig.read(file).options();
@@ -29,7 +34,10 @@ final class AgentCommand extends Action {
       print(Map.of("valid", true), () -> file + " is valid.");
       return Exit.DONE;
     }
-    Agent agent = Agent.start(options);
+    Agent agent =
+        standby
+            ? Agent.takeOver(options, () -> note("Ready to take over: stop the running agent."))
+            : Agent.start(options);
     Foreground.stopAtExit(agent::close);
     String host = options.credential().name();
     print(

@@ -1,0 +1,93 @@
+package io.fenceline.agent;
+
+import io.fenceline.agent.core.AgentCore;
+import io.fenceline.guard.host.HostDirectory;
+import io.fenceline.guard.host.SharedFile;
+import io.fenceline.protocol.pb.FromAgent;
+import io.fenceline.protocol.pb.Hello;
+import io.fenceline.protocol.pb.ToAgent;
+import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.BitSet;
+
+/**
+ * Waits for the directory's agent to stop. Meanwhile it greets the log's nodes, which loads the
+ * code for TLS and tries the credential and addresses. It never joins or subscribes, so the log
+ * records nothing of it, and it touches neither the table nor the slots.
+ */
+final class Standby implements Links.Listener {
+  private static final long POLL_MILLIS = 5;
+
+  private final AgentOptions options;
+  private final EventLoop loop;
+
+  // The loop's thread owns these.
+  private final Links links;
+  private final TroubleLog troubles;
+  private final BitSet answered = new BitSet();
+
+  Standby(AgentOptions options, SslContext tls, EventLoop loop) {
+    this.options = options;
+    this.loop = loop;
+    links = new Links(options.logs(), tls, loop, this);
+    troubles = new TroubleLog(options.directory());
+  }
+
+  /**
+   * Returns once no agent holds the directory.
+   *
+   * @param onReady runs once on this thread, if a majority of the nodes answer before then
+   */
+  void awaitVacancy(Runnable onReady) throws IOException, InterruptedException {
+    HostDirectory directory = new HostDirectory(options.directory());
+    if (Files.notExists(directory.lock())) {
+      return;
+    }
+    try (SharedFile lock = SharedFile.open(directory.lock(), 1, true)) {
+      boolean ready = false;
+      while (!lock.tryLock()) {
+        if (!ready && loop.submit(this::rehearse).sync().getNow()) {
+          ready = true;
+          onReady.run();
+        }
+        Thread.sleep(POLL_MILLIS);
+      }
+    } finally {
+      loop.execute(links::close);
+    }
+  }
+
+  private boolean rehearse() {
+    if (answered.cardinality() > options.logs().size() / 2) {
+      links.close();
+      return true;
+    }
+    links.tend();
+    return false;
+  }
+
+  @Override
+  public FromAgent hello() {
+    Hello.Builder hello = Hello.newBuilder().setVersion(AgentCore.LINK_VERSION).setIncarnation(1);
+    return FromAgent.newBuilder().setHello(hello).build();
+  }
+
+  @Override
+  public void received(int node, ToAgent message) {
+    if (message.hasRefusal()) {
+      troubles.warn("its standby is refused: " + message.getRefusal().getReason());
+    } else if (message.hasNodeState()) {
+      answered.set(node);
+    }
+  }
+
+  @Override
+  public void receivedAll() {}
+
+  @Override
+  public void disconnected(int node) {
+    troubles.warn("its standby has no link to " + links.lastFailure());
+  }
+}

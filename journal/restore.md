@@ -18,3 +18,20 @@ the backup is worth is the receipts and their Merkle log, which carry on unbroke
 
 The backup seeds each node outside Raft, so a node without it would silently diverge. The founding entry
 names the backup, and a node that holds anything else stops.
+
+## A backup is not a snapshot
+A backup began as a Raft snapshot in a directory that stays. A snapshot copies the rows, the cells and the
+history one after another while entries go on being applied, and replaying the log evens them out. No log
+follows a backup. Every test took its backup on an idle node, and passed.
+
+The first one taken under load (`RestoreIT`) restored to a history that was ahead of its ledger. The history
+skips events whose numbers it already holds, so it dropped the new cluster's first events without a word, and
+the first revoke after the restore never got a receipt. Cells that were ahead would also have refused fresh
+tickets.
+
+Trimming the history back at restore was rejected: its store may hold records beyond its head, which is
+harmless only while the same events are replayed. So a backup now takes all three parts as of one entry.
+
+## What a restore does bring back
+Withdrawals are replicated state, so a token or host credential that was withdrawn after the backup works
+again. `restore` and the manual tell the operator to withdraw them again before opening the ports.

@@ -102,7 +102,7 @@ record ReceiptEndpoints(Receipts receipts, Signer signer, Executor workers) {
     int mostFenced = 0;
     Instant lastStale = Instant.EPOCH;
     for (long id = first; id <= last; id++) {
-      Receipt receipt = receipts.history().compact(id).orElseThrow();
+      Receipt receipt = receipts.read(id);
       checkReader(reader, receipt);
       if (!receipt.known()) {
         unknown.add(id);

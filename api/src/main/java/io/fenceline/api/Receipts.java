@@ -59,7 +59,14 @@ record Receipts(Submitter log, History history, Executor workers) {
 
   /** The compact form of a receipt that exists, as this node has it. */
   Future<Receipt> compact(Call call, long id) {
-    return call.offload(workers, () -> history.compact(id).orElseThrow());
+    return call.offload(workers, () -> read(id));
+  }
+
+  /** Blocks. A restore leaves a gap in the ids, so one that {@link #exists} may still be absent. */
+  Receipt read(long id) {
+    return history
+        .compact(id)
+        .orElseThrow(() -> NOT_FOUND.because("there is no receipt " + id + " since a restore"));
   }
 
   /** A receipt that is pending here, as the leader sees it: complete, or with every component. */

@@ -35,7 +35,12 @@ final class RestoreCommand extends Action {
     print(
         Map.of("restored", config.name()),
         () ->
-            "Restored %s. Once every node is restored and running, grant again from your record of consent."
+            """
+            Restored %s. Once every node is restored and running:
+            1. Withdraw again each token and credential that was withdrawn after the backup.
+            2. On each host, stop the agent, remove its table and start it.
+            3. Grant again from your record of consent.
+            """
                 .formatted(config.name()));
     return Exit.DONE;
   }

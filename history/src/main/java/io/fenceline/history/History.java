@@ -116,6 +116,11 @@ public final class History implements AutoCloseable {
     archives = List.copyOf(directories);
   }
 
+  /** Has a round of archiving run now, and not only when it is next due. */
+  public void archiveSoon() {
+    archiveThread.execute(() -> archiveRound(-1));
+  }
+
   /** What kept the last round of archiving from its work, if anything. */
   public List<String> archiveTrouble() {
     return archiveTrouble;
@@ -224,6 +229,7 @@ public final class History implements AutoCloseable {
               (era, digest) -> {
                 writer.drop(store, era.number(), digest).join();
                 store.reclaim(era.number());
+                LOG.info("{} is now in the archive alone", era.segmentName());
               });
     } finally {
       store.release();

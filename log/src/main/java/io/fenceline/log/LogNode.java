@@ -22,7 +22,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -49,6 +48,7 @@ public final class LogNode implements Service, AutoCloseable {
   private final Gauges gauges = new Gauges();
   private final AtomicBoolean stopped = new AtomicBoolean();
   private long lastChoresNanos = System.nanoTime();
+  private String archiveSetting = "";
 
   /** Starts a node. It answers once its start gate has opened and it knows a leader. */
   public static LogNode start(LogOptions options) throws IOException {
@@ -212,19 +212,23 @@ public final class LogNode implements Service, AutoCloseable {
 
   /** Runs on the core's thread. */
   private void chores(Core core) {
+    followArchiveSetting();
     if (System.nanoTime() - lastChoresNanos < CHORES_NANOS) {
       return;
     }
     lastChoresNanos = System.nanoTime();
     gauges.update(core.ownStatus(), core.oldestOpenNanos());
     agents.dropWithdrawn();
-    List<Path> archives =
-        Splitter.on(',')
-            .omitEmptyStrings()
-            .trimResults()
-            .splitToStream(settings().getOrDefault(ARCHIVE, ""))
-            .map(Path::of)
-            .toList();
-    history().archiveTo(archives);
+  }
+
+  /** After every step, since a snapshot that was just loaded may lack the archived eras. */
+  private void followArchiveSetting() {
+    String setting = settings().getOrDefault(ARCHIVE, "");
+    if (!setting.equals(archiveSetting)) {
+      archiveSetting = setting;
+      Splitter commas = Splitter.on(',').omitEmptyStrings().trimResults();
+      history().archiveTo(commas.splitToStream(setting).map(Path::of).toList());
+      history().archiveSoon();
+    }
   }
 }

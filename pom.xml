@@ -36,6 +36,7 @@
     <module>examples/pipeline</module>
     <module>cli</module>
     <module>dist</module>
+    <module>acceptance</module>
     <module>bench</module>
   </modules>
   <properties>

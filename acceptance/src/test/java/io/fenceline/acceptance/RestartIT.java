@@ -1,0 +1,81 @@
+package io.fenceline.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.receipt.Receipt;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RestartIT extends OnSite {
+  @Test
+  void aRollingRestartWithNewSigningKeysRefusesNoValidJob() throws Exception {
+    Traffic traffic = trafficOn("h1", "h2");
+    site.ok("receipt export 1 --out old.json");
+    site.ok("checkpoint kept.json");
+    List<String> oldKeys = signingKeys();
+    site.ok("key rotate");
+
+    for (String node : FOUNDERS) {
+      site.stop(List.of(node));
+      traffic.awaitProgress();
+      site.startNodes(List.of(node));
+    }
+    for (String host : List.of("h1", "h2")) {
+      site.handOver(host);
+      traffic.awaitProgress();
+    }
+
+    List<Receipt> receipts = traffic.finish();
+    assertThat(receipts).allMatch(r -> r.counts().total() == 2 && r.expiredHosts().isEmpty());
+    assertServed(receipts, FOUNDERS);
+    assertThat(signingKeys()).doesNotContainAnyElementsOf(oldKeys);
+    site.ok("receipt export 1 --out new.json");
+    site.ok("verify old.json new.json");
+    site.ok("checkpoint kept.json");
+
+    // Withdrawing the old keys disowns what they signed, and nothing else.
+    List<String> lines = Files.readAllLines(site.file(".fenceline/receipt.pub"));
+    oldKeys.forEach(key -> lines.add("withdrawn " + key));
+    Files.write(site.file("strict.pub"), lines);
+    assertThat(site.run(1, "verify old.json --key strict.pub")).contains("withdrawn");
+    site.ok("verify new.json --key strict.pub");
+  }
+
+  @Test
+  void receiptsOutliveALeadersCrashCompactionAndAFullCrash() throws Exception {
+    Traffic traffic = trafficOn("h1");
+    String away = Site.leader(client);
+    site.kill(List.of(away));
+    traffic.awaitProgress();
+    for (String node : FOUNDERS) {
+      if (!node.equals(away)) {
+        site.ok("node compact " + node);
+      }
+    }
+
+    // What it missed is now in snapshots alone.
+    site.startNodes(List.of(away));
+    assertThat(site.process(away).output()).contains("loading", "snapshot_");
+    List<Receipt> receipts = traffic.finish();
+    assertServed(receipts, List.of(away));
+
+    site.kill(FOUNDERS);
+    site.startNodes(FOUNDERS);
+    assertServed(receipts, FOUNDERS);
+    assertThat(site.ok("revoke --patient steady").get("id").asLong())
+        .isEqualTo(receipts.size() + 1);
+  }
+
+  /** The key that each node signs with now, which is the second line of its endorsement. */
+  private List<String> signingKeys() throws Exception {
+    List<String> keys = new ArrayList<>();
+    for (String node : FOUNDERS) {
+      try (var only = site.client(List.of(node))) {
+        keys.add(only.checkpoint().get().endorsement().lines().toList().get(1));
+      }
+    }
+    return keys;
+  }
+}

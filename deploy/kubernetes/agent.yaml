@@ -1,0 +1,52 @@
+# One agent on each machine. docs/deployment.md explains the users and the mounts.
+apiVersion: apps/v1
+kind: DaemonSet
+metadata:
+  name: fenceline-agent
+spec:
+  selector:
+    matchLabels: { app: fenceline-agent }
+  # The new pod gets ready beside the old one, and takes over when that stops.
+  minReadySeconds: 15
+  updateStrategy:
+    type: RollingUpdate
+    rollingUpdate: { maxSurge: 1, maxUnavailable: 0 }
+  template:
+    metadata:
+      labels: { app: fenceline-agent }
+    spec:
+      priorityClassName: system-node-critical
+      automountServiceAccountToken: false
+      initContainers:
+        # The kubelet makes the directory for root, and open to all.
+        - name: directory
+          image: fenceline:0.1.0
+          command: [install, -d, -o, "7400", -g, "7401", -m, "750", /run/fenceline]
+          securityContext:
+            runAsUser: 0
+            capabilities: { drop: [ALL], add: [CHOWN, FOWNER] }
+          volumeMounts:
+            - { name: shared, mountPath: /run/fenceline }
+      containers:
+        - name: agent
+          image: fenceline:0.1.0
+          command: [tini, --, /opt/fenceline/bin/fenceline]
+          args: [agent, --standby, --config, /etc/fenceline/agent/agent.json]
+          securityContext:
+            runAsUser: 7400
+            runAsGroup: 7400
+            allowPrivilegeEscalation: false
+            capabilities: { drop: [ALL] }
+          # No CPU limit, since throttling would delay every receipt. The table's pages count as
+          # this container's memory: 4 bytes a grant.
+          resources:
+            requests: { cpu: 500m, memory: 1Gi }
+          volumeMounts:
+            - { name: shared, mountPath: /run/fenceline }
+            - { name: credential, mountPath: /etc/fenceline/agent, readOnly: true }
+      volumes:
+        - name: shared
+          hostPath: { path: /run/fenceline, type: DirectoryOrCreate }
+        # Each machine has a credential of its own, so that none can report for another.
+        - name: credential
+          hostPath: { path: /etc/fenceline/agent, type: Directory }

@@ -1,0 +1,41 @@
+# A pattern for components. Their image needs tini.
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: importer
+spec:
+  replicas: 3
+  selector:
+    matchLabels: { app: importer }
+  template:
+    metadata:
+      labels: { app: importer }
+    spec:
+      securityContext:
+        # Lets it read the table and add a slot. It must never be in the agent's group, 7400.
+        supplementalGroups: [7401]
+      # Replicas share a user, and so could write each other's slots on one machine.
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: { app: importer }
+      containers:
+        - name: importer
+          image: importer:1
+          # The kernel does not deliver the guard's kill timer to PID 1, so an init goes first.
+          command: [tini, --]
+          args: [/opt/importer/run, /run/fenceline]
+          securityContext:
+            # Another number for each Deployment.
+            runAsUser: 7501
+            runAsGroup: 7501
+            allowPrivilegeEscalation: false
+            capabilities: { drop: [ALL] }
+          volumeMounts:
+            # The directory, never single files: the agent replaces the table by renaming.
+            - { name: shared, mountPath: /run/fenceline }
+      volumes:
+        - name: shared
+          hostPath: { path: /run/fenceline, type: Directory }

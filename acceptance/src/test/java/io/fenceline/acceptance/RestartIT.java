@@ -16,6 +16,8 @@ class RestartIT extends OnSite {
     site.ok("checkpoint kept.json");
     List<String> oldKeys = signingKeys();
     site.ok("key rotate");
+    site.ok("log --check --config " + Site.nodeFile("n1"));
+    site.ok("agent --check --config " + Site.agentFile("h1"));
 
     for (String node : FOUNDERS) {
       site.stop(List.of(node));
@@ -64,8 +66,12 @@ class RestartIT extends OnSite {
     site.kill(FOUNDERS);
     site.startNodes(FOUNDERS);
     assertServed(receipts, FOUNDERS);
-    assertThat(site.ok("revoke --patient steady").get("id").asLong())
-        .isEqualTo(receipts.size() + 1);
+    int next = receipts.size() + 1;
+    assertThat(site.ok("revoke --patient steady --no-wait").toString()).contains(":" + next);
+    assertThat(site.ok("receipt wait " + next).get("state").asText()).isEqualTo("complete");
+    assertThat(site.run(0, "receipt show --full 1")).contains("on-h1");
+    site.ok("receipt export 1 --html --out page.html");
+    assertThat(site.file("page.html")).content().contains("<html", "on-h1");
   }
 
   /** The key that each node signs with now, which is the second line of its endorsement. */

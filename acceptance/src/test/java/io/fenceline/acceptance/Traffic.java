@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
+import io.fenceline.client.Targets;
 import io.fenceline.guard.Guard;
 import io.fenceline.receipt.Receipt;
+import io.fenceline.receipt.Target;
 import io.fenceline.testkit.Wait;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +33,9 @@ final class Traffic implements AutoCloseable {
   private final AtomicLong patients = new AtomicLong();
   private volatile boolean stopping;
 
+  /** Zero, unless the cluster has been restored. */
+  private final int firstEpoch;
+
   interface Step {
     void run() throws Exception;
   }
@@ -38,7 +43,9 @@ final class Traffic implements AutoCloseable {
   Traffic(FencelineClient client, List<Guard> guards) throws Exception {
     this.client = client;
     this.guards = guards;
-    Ticket valid = Ticket.parse(client.grant(Grant.of("steady", "traffic", "labs")).get());
+    Target steady = Targets.grant("steady", "traffic", "labs");
+    firstEpoch = client.lookUp(steady).get().epoch();
+    Ticket valid = Ticket.parse(client.grant(new Grant(steady, firstEpoch)).get());
     for (Guard guard : guards) {
       repeat(1, () -> assertThat(job(guard, valid)).as("a valid job").isEqualTo("RAN"));
     }
@@ -63,9 +70,9 @@ final class Traffic implements AutoCloseable {
   }
 
   private void grantAndRevoke() throws Exception {
-    Grant grant = Grant.of("patient-" + patients.incrementAndGet(), "traffic", "labs");
-    Ticket ticket = Ticket.parse(client.grant(grant).get());
-    Receipt receipt = client.revoke(grant.target()).await();
+    Target target = Targets.grant("patient-" + patients.incrementAndGet(), "traffic", "labs");
+    Ticket ticket = Ticket.parse(client.grant(new Grant(target, firstEpoch)).get());
+    Receipt receipt = client.revoke(target).await();
     for (Guard guard : guards) {
       assertThat(job(guard, ticket)).as("a job after receipt %d", receipt.id()).isNotEqualTo("RAN");
     }

@@ -1,0 +1,52 @@
+package io.fenceline.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.client.Search;
+import io.fenceline.client.Targets;
+import io.fenceline.receipt.Receipt;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ArchiveIT extends OnSite {
+  /** An era ends after four million leaves, or at a restore, which is quicker to arrange. */
+  @Test
+  void archivedHistoryIsStillServed() throws Exception {
+    Recovery recovery = new Recovery(site);
+    List<Receipt> oldest = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      grant("old-" + i);
+      oldest.add(client.revoke(Targets.patient("old-" + i)).await());
+    }
+    recovery.restore(recovery.backUp());
+    recovery.restore(recovery.backUp());
+    Traffic traffic = trafficOn("h1");
+    Path first = Files.createDirectory(site.file("archive-a"));
+    Path second = Files.createDirectory(site.file("archive-b"));
+
+    site.ok("archive --set " + first + "," + second);
+    for (String node : FOUNDERS) {
+      site.process(node).awaitOutput("is now in the archive alone");
+    }
+    traffic.finish();
+    assertServed(oldest, FOUNDERS);
+    assertThat(client.search(Search.of(Targets.patient("old-3"))).get().receipts())
+        .containsExactly(oldest.get(3));
+
+    // A node that starts empty needs one sound copy.
+    site.kill(List.of("n1"));
+    Files.move(site.data("n1"), site.file("lost"));
+    client.compact("n2").get();
+    client.compact("n3").get();
+    try (Stream<Path> files = Files.list(first)) {
+      Path segment = files.filter(file -> file.toString().endsWith(".seg")).findAny().orElseThrow();
+      Files.writeString(segment, "damaged");
+    }
+    site.startNodes(List.of("n1"));
+    assertServed(oldest, List.of("n1"));
+  }
+}

@@ -45,3 +45,9 @@ and passed. After the client's fix in f652624 the same workload completed all 15
 
 That run also showed the drill's warm-up to be wrong: it was 5 s by the clock, in which that machine managed
 about 400 revokes. It now counts revokes, and takes up to four times as long to reach the count.
+
+The first `box-storm` run, on a 125 GB machine that it shared with other work, ran that machine out of memory:
+the kernel killed two log nodes, each of whose heaps had grown to 8.5 GB. All 40,020 receipts
+completed, but the run was void for another reason: a part that had delivered its records and left, while slower
+ones were still stopping, was taken for a crash. On one machine the nodes' heaps are now limited, and only a
+part's failure status voids a run.

@@ -26,7 +26,10 @@ import java.util.stream.IntStream;
 record OneMachine(Path file, Path out, LeaseTerms lease, TuningOptions tuning) {
   /** The parts have little to do, and optimising them would take cores from the product. */
   private static final List<String> PART_JVM =
-      List.of("-XX:+UseZGC", "-Xmx1g", "-XX:TieredStopAtLevel=1");
+      List.of("-XX:+UseZGC", "-Xmx1g", "-XX:SoftMaxHeapSize=256m", "-XX:TieredStopAtLevel=1");
+
+  /** Left alone, each node's heap grows as if it had the machine to itself. */
+  private static final List<String> LOG_JVM = List.of("-Xmx4g", "-XX:SoftMaxHeapSize=2g");
 
   private static final int PORTS_PER_PART = Site.Port.values().length;
   private static final int EXIT_SECONDS = 10;
@@ -97,10 +100,17 @@ record OneMachine(Path file, Path out, LeaseTerms lease, TuningOptions tuning) {
     arguments.add("--logs=" + site.logs().stream().map(Address::toString).collect(joining(",")));
     arguments.addAll(List.of("--secrets", site.secrets().files().directory()));
     arguments.addAll(List.of("--data", site.data(), "--out", out));
+    LOG_JVM.forEach(option -> arguments.add("--log-jvm=" + option));
     arguments.addAll(tuning.asArguments());
     Process part =
         Jvm.of(PART_JVM, DrillCommand.class, output).command(arguments.toArray()).start();
-    var unused = part.onExit().thenRun(() -> driver.fail("a part has ended early; see " + output));
+    var unused =
+        part.onExit()
+            .thenRun(() -> {
+              if (part.exitValue() != 0) {
+                driver.fail("a part has ended with status " + part.exitValue() + "; see " + output);
+              }
+            });
     return part;
   }
 

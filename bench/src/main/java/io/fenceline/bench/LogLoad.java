@@ -32,7 +32,11 @@ final class LogLoad {
         series.addNull();
         continue;
       }
-      Predicate<String> messages = line -> line.startsWith("fenceline_agent_messages_total");
+      // Clock answers are asked for by the log, at a rate that no fleet changes.
+      Predicate<String> messages =
+          line ->
+              line.startsWith("fenceline_agent_messages_total")
+                  && !line.contains("\"clock_answer\"");
       Predicate<String> reports = messages.and(line -> line.contains("\"report\""));
       Predicate<String> cpu = line -> line.startsWith("process_cpu_time_ns_total");
       series

@@ -2,11 +2,14 @@ package io.fenceline.log;
 
 import com.google.common.base.Splitter;
 import com.google.common.io.Closer;
+import io.fenceline.base.Clock;
 import io.fenceline.history.History;
 import io.fenceline.log.core.Core;
+import io.fenceline.log.core.Witnesses;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Call;
 import io.fenceline.protocol.pb.ClusterStatus;
+import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.NodeStatus;
 import io.fenceline.protocol.pb.Progress;
 import io.fenceline.protocol.pb.Rejection;
@@ -40,6 +43,8 @@ public final class LogNode implements Service, AutoCloseable {
 
   private final String name;
   private final MeterRegistry meters;
+  private final Clock clock;
+  private final Witnesses witnesses = new Witnesses();
   private final WorkingState state;
   private final CoreHost host;
   private final ReplicatedLog log;
@@ -73,8 +78,11 @@ public final class LogNode implements Service, AutoCloseable {
     RaftOptions raft = options.raft().withdrawn(this::withdrawn).onFatal(onFatal).build();
     name = raft.name();
     meters = options.meters();
+    clock = raft.clock();
     state = new WorkingState(options.directory(), name, onFatal);
     parts.register(state::close);
+    parts.register(
+        WitnessFile.keep(options.directory().resolve("witnesses"), witnesses, clock)::close);
     host = new CoreHost(state, this::chores, onFatal);
     parts.register(host::close);
     log = RaftLog.start(raft, host);
@@ -87,7 +95,15 @@ public final class LogNode implements Service, AutoCloseable {
         .register(meters);
     host.start(
         new Core.Setting(
-            name, log, raft.clock(), new SecureRandom(), options.terms(), meters, host.thread()));
+            name,
+            log,
+            clock,
+            witnesses,
+            this::now,
+            new SecureRandom(),
+            options.terms(),
+            meters,
+            host.thread()));
   }
 
   public History history() {
@@ -109,7 +125,7 @@ public final class LogNode implements Service, AutoCloseable {
     }
     Request.Builder stamped = request.toBuilder();
     if (request.hasRevoke()) {
-      stamped.getRevokeBuilder().setRequested(log.now());
+      stamped.getRevokeBuilder().setRequested(now());
     }
     return call(Call.newBuilder().setRequest(stamped))
         .thenApply(reply ->
@@ -180,6 +196,10 @@ public final class LogNode implements Service, AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private Moment now() {
+    return witnesses.check(log.now(), clock.bootNanos());
   }
 
   private CompletableFuture<Reply> call(Call.Builder builder) {

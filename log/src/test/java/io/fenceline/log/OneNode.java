@@ -5,6 +5,7 @@ import io.fenceline.base.Clock;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.log.core.Core;
 import io.fenceline.log.core.Link;
+import io.fenceline.log.core.Witnesses;
 import io.fenceline.log.ledger.Cells;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.protocol.pb.Answer;
@@ -43,6 +44,7 @@ final class OneNode implements ReplicatedLog, Clock {
   private final RocksStore store;
   private final WriteBehind writes;
   final Ledger ledger;
+  final Witnesses witnesses = new Witnesses();
   final Core core;
   private int applied;
   private long nanos;
@@ -56,7 +58,16 @@ final class OneNode implements ReplicatedLog, Clock {
     var random = new SplittableRandom(directory.getFileName().toString().hashCode());
     core =
         new Core(
-            new Core.Setting("n1", this, this, random, LeaseTerms.DEFAULT, meters, Runnable::run),
+            new Core.Setting(
+                "n1",
+                this,
+                this,
+                witnesses,
+                this::now,
+                random,
+                LeaseTerms.DEFAULT,
+                meters,
+                Runnable::run),
             ledger);
   }
 

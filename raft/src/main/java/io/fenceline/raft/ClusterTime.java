@@ -7,8 +7,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 
-/** Works out the time from the nodes' wall clocks. It reads no clock itself. */
-final class ClusterTime {
+/** Works out the time from the wall clocks of nodes and hosts. It reads no clock itself. */
+public final class ClusterTime {
   /** Clocks this close count as agreeing. */
   static final long AGREEMENT_MICROS = 2_000;
 
@@ -16,6 +16,9 @@ final class ClusterTime {
   static final long CLOCK_ERROR_MICROS = 100;
 
   private static final long FRESH_NANOS = 1_000_000_000;
+
+  /** A host's reading that is wider than this would agree with too much to confirm anything. */
+  private static final long SHARP_MICROS = 250_000;
 
   /**
    * One node's wall clock, watched for steps against its boot clock, which never steps.
@@ -29,10 +32,10 @@ final class ClusterTime {
     }
   }
 
-  /** What another node's clock said at some moment between two readings of our boot clock. */
-  record Reading(long askedNanos, long answeredNanos, Interval said) {
-    /** Where the time is by now if that node was right, at any allowed rate of our own clock. */
-    Interval at(long nowNanos) {
+  /** What another machine's clock said at some moment between two readings of our boot clock. */
+  public record Reading(long askedNanos, long answeredNanos, Interval said) {
+    /** Where the time is by now if that clock was right, at any allowed rate of our own clock. */
+    public Interval at(long nowNanos) {
       double leastMicros = Math.max(0, nowNanos - answeredNanos) / FASTEST_RATE / 1_000;
       double mostMicros = Math.max(0, nowNanos - askedNanos) / SLOWEST_RATE / 1_000;
       return new Interval(
@@ -59,10 +62,32 @@ final class ClusterTime {
   }
 
   /**
+   * Checks the nodes' time against hosts, since nodes whose clocks go wrong together cannot tell.
+   * If most hosts confirm it, the rest are ignored. Otherwise nobody knows whom to believe, and the
+   * result covers them all. Either way it holds the true time if the nodes' time does, or if most
+   * of the hosts were right.
+   */
+  public static Interval witnessed(Interval nodes, List<Interval> hosts) {
+    List<Interval> sharp = new ArrayList<>();
+    Interval everyone = nodes;
+    for (Interval clock : hosts) {
+      everyone = everyone.span(withClockError(clock.earliestMicros(), clock.latestMicros()));
+      if (clock.latestMicros() - clock.earliestMicros() <= SHARP_MICROS) {
+        sharp.add(clock);
+      }
+    }
+    if (largestAgreement(sharp) <= hosts.size() / 2) {
+      return everyone;
+    }
+    Interval most = agree(sharp, hosts.size());
+    return most.gapMicros(nodes) <= AGREEMENT_MICROS ? most.span(nodes) : everyone;
+  }
+
+  /**
    * An interval that holds the true time if a majority of the clocks are right. If no majority
    * agrees, it holds the true time if any one clock is right.
    *
-   * @param clocks what each node that has been heard from allows the time to be
+   * @param clocks what each machine that has been heard from allows the time to be
    */
   private static Interval agree(List<Interval> clocks, int members) {
     long[] earliest = clocks.stream().mapToLong(Interval::earliestMicros).sorted().toArray();
@@ -72,9 +97,11 @@ final class ClusterTime {
     // The unheard nodes may all be among the right ones.
     int unheard = members - clocks.size();
     int right = largestAgreement(clocks) >= majority ? Math.max(1, majority - unheard) : 1;
-    return new Interval(
-        earliest[right - 1] - CLOCK_ERROR_MICROS,
-        latest[clocks.size() - right] + CLOCK_ERROR_MICROS);
+    return withClockError(earliest[right - 1], latest[clocks.size() - right]);
+  }
+
+  private static Interval withClockError(long earliestMicros, long latestMicros) {
+    return new Interval(earliestMicros - CLOCK_ERROR_MICROS, latestMicros + CLOCK_ERROR_MICROS);
   }
 
   private static int largestAgreement(Collection<Interval> clocks) {

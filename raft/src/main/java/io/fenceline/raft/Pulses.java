@@ -133,10 +133,7 @@ final class Pulses {
     Interval own = anchor.read(nowNanos, clock.wallMicros());
     Interval time =
         ClusterTime.now(nowNanos, own, readings, engine.recentMembership().current().size());
-    return Moment.newBuilder()
-        .setEarliestMicros(time.earliestMicros())
-        .setLatestMicros(time.latestMicros())
-        .build();
+    return time.toMoment();
   }
 
   /** Why this node should give up the lead now, if there is a reason. */

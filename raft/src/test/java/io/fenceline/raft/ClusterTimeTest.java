@@ -69,6 +69,44 @@ class ClusterTimeTest {
   }
 
   @Test
+  void witnessedTimeIsTrueIfTheNodesOrMostHostsAreRight() {
+    Random random = new Random(2);
+    for (int trial = 0; trial < 50_000; trial++) {
+      int count = random.nextInt(1, 6);
+      boolean nodesRight = random.nextBoolean();
+      int rightHosts = random.nextInt(nodesRight ? 0 : count / 2 + 1, count + 1);
+      // The wrong clocks all tell the same lie, which is the hardest case.
+      long lie = random.nextLong(-HOUR_MICROS, HOUR_MICROS) >> random.nextInt(24);
+      List<Interval> hosts = new ArrayList<>();
+      for (int i = 0; i < count; i++) {
+        hosts.add(around(i < rightHosts ? 0 : lie, random));
+      }
+
+      Interval time = ClusterTime.witnessed(around(nodesRight ? 0 : lie, random), hosts);
+
+      assertThat(time.earliestMicros()).as("trial %d", trial).isNotPositive();
+      assertThat(time.latestMicros()).as("trial %d", trial).isNotNegative();
+    }
+  }
+
+  @Test
+  void aWildHostIsIgnoredOnlyWhileMostHostsConfirmTheNodes() {
+    List<Interval> hosts = List.of(at(0), at(0), at(HOUR_MICROS));
+
+    assertThat(ClusterTime.witnessed(at(0), hosts)).isEqualTo(new Interval(-100, 100));
+    assertThat(ClusterTime.witnessed(at(-9_000), hosts))
+        .isEqualTo(new Interval(-9_000, HOUR_MICROS + 100));
+    assertThat(ClusterTime.witnessed(at(7), List.of())).isEqualTo(at(7));
+  }
+
+  @Test
+  void anOldReadingConfirmsNothing() {
+    List<Interval> hosts = List.of(at(300_000), at(600_000), new Interval(-900_000, 900_000));
+
+    assertThat(ClusterTime.witnessed(at(500_000), hosts).earliestMicros()).isNegative();
+  }
+
+  @Test
   void aStepWidensAClockUntilItIsUndone() {
     assertThat(new Machine(1, -HOUR_MICROS).read(5)).isEqualTo(new Interval(5 - HOUR_MICROS, 5));
     assertThat(new Machine(1, 0).read(5)).isEqualTo(new Interval(5, 5));
@@ -99,6 +137,15 @@ class ClusterTimeTest {
         .isEqualTo(Verdict.POSSIBLE);
     assertThat(RateWatch.judge(List.of(Verdict.FAST, Verdict.FAST), 5)).isEqualTo(Verdict.POSSIBLE);
     assertThat(RateWatch.judge(List.of(Verdict.FAST, Verdict.FAST), 3)).isEqualTo(Verdict.FAST);
+  }
+
+  private static Interval at(long micros) {
+    return new Interval(micros, micros);
+  }
+
+  private static Interval around(long micros, Random random) {
+    long reach = 1 + (3_000_000L >> random.nextInt(20));
+    return new Interval(micros - random.nextLong(reach), micros + random.nextLong(reach));
   }
 
   private static Interval withOthersAt(long ownMicros, long... otherMicros) {

@@ -4,6 +4,7 @@ import static io.fenceline.sim.Timeline.MILLIS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.fenceline.log.core.Core;
+import io.fenceline.log.core.Witnesses;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.PeerMessage;
@@ -163,10 +164,19 @@ final class NodeRun implements ReplicatedLog {
     ledger = new Ledger(rows, Node.copy(snapshot.cells()), world.receipts::add, world.retention);
     var meters = new CompositeMeterRegistry();
     var random = time.random.split();
+    // Hosts are asked the time, but receipts get the exact one, so that no width hides a bad seal.
     core =
         new Core(
             new Core.Setting(
-                node.toString(), this, program, random, world.terms, meters, program::run),
+                node.toString(),
+                this,
+                program,
+                new Witnesses(),
+                this::now,
+                random,
+                world.terms,
+                meters,
+                program::run),
             ledger);
   }
 

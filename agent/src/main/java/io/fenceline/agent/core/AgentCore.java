@@ -11,6 +11,7 @@ import io.fenceline.guard.host.DamagedFileException;
 import io.fenceline.guard.host.Table;
 import io.fenceline.guard.host.TableWriter;
 import io.fenceline.protocol.pb.Amend;
+import io.fenceline.protocol.pb.ClockAnswer;
 import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.Hello;
@@ -90,6 +91,12 @@ public final class AgentCore {
   }
 
   public void received(int node, ToAgent message) throws IOException {
+    if (message.hasClockQuestion()) {
+      ClockAnswer.Builder answer = ClockAnswer.newBuilder().setQuestion(message.getClockQuestion());
+      answer.setWallMicros(clock.wallMicros());
+      outbox.send(node, FromAgent.newBuilder().setClockAnswer(answer).build());
+      return;
+    }
     long now = clock.bootNanos();
     nodes.heard(node, now);
     try {

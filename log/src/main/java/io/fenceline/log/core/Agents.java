@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -50,18 +51,25 @@ final class Agents {
 
   private final Ledger ledger;
   private final Consumer<AgentMessage> toLeader;
+  private final ClockPoll clocks;
   private final Feeder feeder;
   private final Map<Link, Session> sessions = new LinkedHashMap<>();
   private final Map<TableKey, Session> subscribed = new HashMap<>();
 
-  Agents(Ledger ledger, Consumer<AgentMessage> toLeader, long nowNanos) {
+  Agents(Ledger ledger, Consumer<AgentMessage> toLeader, ClockPoll clocks, long nowNanos) {
     this.ledger = ledger;
+    this.clocks = clocks;
     this.toLeader = toLeader;
     this.feeder = new Feeder(ledger, (link, reason) -> refuse(link, reason, true), nowNanos);
   }
 
   Feeder feeder() {
     return feeder;
+  }
+
+  /** The links that have said Hello. */
+  Set<Link> links() {
+    return sessions.keySet();
   }
 
   void received(Link link, FromAgent message, long nowNanos) {
@@ -79,6 +87,7 @@ final class Agents {
       }
       case UNSUBSCRIBE -> unsubscribe(session);
       case JOIN, AMEND, RENEW, REPORT -> forward(session, message);
+      case CLOCK_ANSWER -> clocks.answered(link.host(), message.getClockAnswer(), nowNanos);
       case HELLO, KIND_NOT_SET -> refuse(link, "that message has no place here", false);
     }
   }

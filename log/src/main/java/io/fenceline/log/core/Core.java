@@ -14,6 +14,7 @@ import io.fenceline.protocol.pb.Founded;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.Lease;
 import io.fenceline.protocol.pb.LogEntry;
+import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.NodeState;
 import io.fenceline.protocol.pb.PeerMessage;
 import io.fenceline.protocol.pb.Rejection;
@@ -29,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,7 @@ public final class Core {
   /**
    * What a core runs in.
    *
+   * @param time what receipts say that the time is
    * @param terms used only if this node founds the cluster
    * @param thread runs a task on the core's thread
    */
@@ -51,6 +54,8 @@ public final class Core {
       String node,
       ReplicatedLog log,
       Clock clock,
+      Witnesses witnesses,
+      Supplier<Moment> time,
       RandomGenerator random,
       LeaseTerms terms,
       MeterRegistry meters,
@@ -61,6 +66,7 @@ public final class Core {
   private final Clock clock;
   private final Ledger ledger;
   private final Fleet fleet;
+  private final ClockPoll clocks;
   private final Agents agents;
   private final Calls calls;
   private final Stages stages;
@@ -79,10 +85,11 @@ public final class Core {
     this.ledger = ledger;
     long nowNanos = clock.bootNanos();
     fleet = new Fleet(ledger, nowNanos);
-    agents = new Agents(ledger, this::toLeader, nowNanos);
+    clockId = setting.random().nextLong();
+    clocks = new ClockPoll(setting.witnesses(), clockId, setting.random(), this::toPeers, nowNanos);
+    agents = new Agents(ledger, this::toLeader, clocks, nowNanos);
     calls = new Calls(setting.random().nextLong());
     stages = new Stages(clock, setting.meters());
-    clockId = setting.random().nextLong();
     lastChoresNanos = nowNanos;
   }
 
@@ -103,7 +110,7 @@ public final class Core {
   }
 
   public void leading(long term) {
-    leader = new Leader(term, log, ledger, fleet, stages, clock.bootNanos());
+    leader = new Leader(term, log, setting.time(), ledger, fleet, stages, clock.bootNanos());
     if (!ledger.founded()) {
       byte[] secret = new byte[32];
       setting.random().nextBytes(secret);
@@ -127,6 +134,13 @@ public final class Core {
     message.getFromAgentsList().forEach(this::fromAgent);
     if (message.hasReply()) {
       calls.complete(message.getReply().getId(), message.getReply());
+    }
+    if (message.hasClockQuestion()) {
+      var testimony = clocks.answer(message.getClockQuestion(), clock.bootNanos());
+      send(node, PeerMessage.newBuilder().setTestimony(testimony));
+    }
+    if (message.hasTestimony()) {
+      clocks.answered(message.getTestimony(), clock.bootNanos());
     }
     if (message.hasCall()) {
       long id = message.getCall().getId();
@@ -174,6 +188,7 @@ public final class Core {
       leader.step(nowNanos);
     }
     forward();
+    clocks.step(agents.links(), nowNanos);
     if (nowNanos - lastChoresNanos >= CHORES_NANOS) {
       lastChoresNanos = nowNanos;
       calls.expire(nowNanos);
@@ -351,6 +366,14 @@ public final class Core {
               .build();
       var preferred = Placement.on(setting.node(), knownLeader, log.nodes(), fleet.all().size());
       agents.announce(state, changed, preferred, nowNanos);
+    }
+  }
+
+  private void toPeers(PeerMessage.Builder message) {
+    for (ReplicatedLog.NodeView node : log.nodes()) {
+      if (!node.name().equals(setting.node())) {
+        send(node.name(), message);
+      }
     }
   }
 

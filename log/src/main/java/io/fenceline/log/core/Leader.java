@@ -8,6 +8,7 @@ import io.fenceline.protocol.pb.AgentMessage;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Founded;
 import io.fenceline.protocol.pb.LogEntry;
+import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.OrderedRequest;
 import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Renew;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +59,7 @@ final class Leader {
 
   private final long term;
   private final ReplicatedLog log;
+  private final Supplier<Moment> time;
   private final Ledger ledger;
   private final Fleet fleet;
   private final Sealer sealer;
@@ -70,9 +73,17 @@ final class Leader {
   private long lastRenewalsNanos;
   private long lastEvictionNanos;
 
-  Leader(long term, ReplicatedLog log, Ledger ledger, Fleet fleet, Stages stages, long nowNanos) {
+  Leader(
+      long term,
+      ReplicatedLog log,
+      Supplier<Moment> time,
+      Ledger ledger,
+      Fleet fleet,
+      Stages stages,
+      long nowNanos) {
     this.term = term;
     this.log = log;
+    this.time = time;
     this.ledger = ledger;
     this.fleet = fleet;
     this.sealer = new Sealer(ledger, fleet);
@@ -106,7 +117,7 @@ final class Leader {
     Runnable committed = stages.startCommit(request);
     propose(
         LogEntry.newBuilder()
-            .setRequest(OrderedRequest.newBuilder().setRequest(request).setOrdered(log.now())),
+            .setRequest(OrderedRequest.newBuilder().setRequest(request).setOrdered(time.get())),
         answer -> {
           weightInFlight -= weight;
           if (answer == null) {
@@ -167,7 +178,7 @@ final class Leader {
     Runnable committed = stages.startSeal(seals);
     // The time is read after the facts, so they were all true by then.
     propose(
-        LogEntry.newBuilder().setSeals(Sealed.newBuilder().addAllSeals(seals).setAt(log.now())),
+        LogEntry.newBuilder().setSeals(Sealed.newBuilder().addAllSeals(seals).setAt(time.get())),
         answer -> {
           sealing.removeAll(ranges);
           if (answer != null) {

@@ -1,0 +1,88 @@
+package io.fenceline.log;
+
+import io.fenceline.base.Clock;
+import io.fenceline.log.core.Witnesses;
+import io.fenceline.log.ledger.Ledger;
+import io.fenceline.protocol.pb.SavedTestimony;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries the hosts' clock readings over a restart, since nodes that restart together can elect a
+ * leader before any host has found them. It is of use only within one boot, so it is never synced.
+ */
+final class WitnessFile implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(WitnessFile.class);
+  private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
+  private static final long PERIOD_MILLIS = 1_000;
+
+  private final Path file;
+  private final String bootId;
+  private final Witnesses witnesses;
+  private final Clock clock;
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("log-witnesses").daemon().factory());
+
+  WitnessFile(Path file, String bootId, Witnesses witnesses, Clock clock) {
+    this.file = file;
+    this.bootId = bootId;
+    this.witnesses = witnesses;
+    this.clock = clock;
+  }
+
+  /** Loads what the last start left, and saves from then on. */
+  static WitnessFile keep(Path file, Witnesses witnesses, Clock clock) throws IOException {
+    WitnessFile kept = new WitnessFile(file, Files.readString(BOOT_ID).strip(), witnesses, clock);
+    kept.load();
+    var _ =
+        kept.thread.scheduleWithFixedDelay(
+            kept::save, PERIOD_MILLIS, PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+    return kept;
+  }
+
+  void load() {
+    try {
+      SavedTestimony saved = SavedTestimony.parseFrom(Files.readAllBytes(file));
+      Ledger.checkVersion("the file", saved.getVersion());
+      if (saved.getBootId().equals(bootId) && saved.getBootNanos() <= clock.bootNanos()) {
+        witnesses.add(saved.getWitnessesList(), saved.getBootNanos(), saved.getBootNanos());
+      }
+    } catch (NoSuchFileException _) {
+      // This is the first start.
+    } catch (IOException | IllegalStateException e) {
+      LOG.warn("starting without the hosts' clock readings in {}: {}", file, e.getMessage());
+    }
+  }
+
+  void save() {
+    long nowNanos = clock.bootNanos();
+    SavedTestimony saved =
+        SavedTestimony.newBuilder()
+            .setVersion(Ledger.FORMAT_VERSION)
+            .setBootId(bootId)
+            .setBootNanos(nowNanos)
+            .addAllWitnesses(witnesses.testify(nowNanos))
+            .build();
+    try {
+      Path next =
+          Files.write(file.resolveSibling(file.getFileName() + ".new"), saved.toByteArray());
+      Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      LOG.debug("cannot save the hosts' clock readings in {}", file, e);
+    }
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+  }
+}

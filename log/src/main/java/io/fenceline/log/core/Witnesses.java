@@ -1,0 +1,91 @@
+package io.fenceline.log.core;
+
+import static java.util.Comparator.comparingLong;
+
+import io.fenceline.protocol.pb.Moment;
+import io.fenceline.protocol.pb.Witness;
+import io.fenceline.raft.ClusterTime;
+import io.fenceline.raft.ClusterTime.Reading;
+import io.fenceline.raft.Interval;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * The clocks of the few hosts that were read last, by this node or another. It outlives a {@link
+ * Core}. One thread adds to it, and any may read. Times are on this node's boot clock.
+ */
+public final class Witnesses {
+  private static final int MAX_HOSTS = 5;
+
+  /** A reading widens by a fifth of its age, so this caps what silent hosts cost a receipt. */
+  private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** Linux keeps the time as signed nanoseconds since 1970. */
+  private static final long LAST_MICROS = Long.MAX_VALUE / 1_000;
+
+  /** The host was asked at {@code askedNanos}, which is before a second-hand reading began. */
+  private record Heard(String host, long askedNanos, Reading reading) {
+    boolean counts(long nowNanos) {
+      return nowNanos - askedNanos < MAX_AGE_NANOS;
+    }
+  }
+
+  private volatile List<Heard> latest = List.of();
+
+  /** The time to print in a receipt, given the time on which the log nodes agreed just now. */
+  public Moment check(Moment nodes, long nowNanos) {
+    List<Interval> hosts = current(nowNanos).map(heard -> heard.reading().at(nowNanos)).toList();
+    return ClusterTime.witnessed(Interval.of(nodes), hosts).toMoment();
+  }
+
+  /** What is known at {@code nowNanos}, for another node or a later start to {@link #add}. */
+  public List<Witness> testify(long nowNanos) {
+    return current(nowNanos)
+        .filter(heard -> heard.reading().answeredNanos() <= nowNanos)
+        .map(heard ->
+            Witness.newBuilder()
+                .setHost(heard.host())
+                .setTime(heard.reading().at(nowNanos).toMoment())
+                .setAgeNanos(Math.max(0, nowNanos - heard.askedNanos()))
+                .build())
+        .toList();
+  }
+
+  /** Takes in what held at some moment between two readings of the boot clock. */
+  public void add(List<Witness> witnesses, long fromNanos, long toNanos) {
+    Stream<Heard> added =
+        witnesses.stream()
+            .filter(witness -> fromNanos <= toNanos && isPossible(witness))
+            .map(witness ->
+                new Heard(
+                    witness.getHost(),
+                    fromNanos - witness.getAgeNanos(),
+                    new Reading(fromNanos, toNanos, Interval.of(witness.getTime()))));
+    Set<String> hosts = new HashSet<>();
+    latest =
+        Stream.concat(latest.stream(), added)
+            .sorted(comparingLong(Heard::askedNanos).reversed())
+            .filter(heard -> hosts.add(heard.host()))
+            .limit(MAX_HOSTS)
+            .toList();
+  }
+
+  boolean isEmpty(long nowNanos) {
+    return current(nowNanos).findAny().isEmpty();
+  }
+
+  private Stream<Heard> current(long nowNanos) {
+    return latest.stream().filter(heard -> heard.counts(nowNanos));
+  }
+
+  private static boolean isPossible(Witness witness) {
+    Moment time = witness.getTime();
+    return witness.getAgeNanos() >= 0
+        && time.getEarliestMicros() >= 0
+        && time.getEarliestMicros() <= time.getLatestMicros()
+        && time.getLatestMicros() <= LAST_MICROS;
+  }
+}

@@ -1,0 +1,163 @@
+package io.fenceline.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.log.core.Witnesses;
+import io.fenceline.log.ledger.Cells;
+import io.fenceline.protocol.pb.ClockAnswer;
+import io.fenceline.protocol.pb.ClockQuestion;
+import io.fenceline.protocol.pb.FromAgent;
+import io.fenceline.protocol.pb.Hello;
+import io.fenceline.protocol.pb.PeerMessage;
+import io.fenceline.protocol.pb.Testimony;
+import io.fenceline.protocol.pb.ToAgent;
+import io.fenceline.protocol.pb.Witness;
+import io.fenceline.raft.Interval;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The node here never has a leader: hosts are asked the time whatever its state. */
+class WitnessesTest {
+  private static final long START_MICROS = 1_800_000_000_000_000L;
+  private static final long HOUR_MICROS = 3_600_000_000L;
+
+  private @TempDir Path directory;
+  private OneNode node;
+
+  @BeforeEach
+  void start() throws IOException {
+    node = new OneNode(directory.resolve("store"), new Cells());
+  }
+
+  @Test
+  void aFleetOfAnySizeIsAskedAHundredTimesASecondAndKeepsTheTimeNarrow() {
+    List<OneNode.Agent> hosts = connect(200);
+
+    assertThat(answer(hosts, 1_000)).isEqualTo(100);
+    Interval time = printed(node.witnesses, 0);
+    assertThat(time.latestMicros() - time.earliestMicros()).isLessThan(15_000);
+  }
+
+  @Test
+  void hostsExposeWrongNodesUntilTheyHaveBeenSilentForThirtySeconds() {
+    answer(connect(3), 100);
+    assertTrueDespiteWrongNodes(node.witnesses);
+
+    node.pass(29_000);
+    assertTrueDespiteWrongNodes(node.witnesses);
+
+    node.pass(1_000);
+    assertThat(printed(node.witnesses, HOUR_MICROS).earliestMicros()).isGreaterThan(trueMicros());
+  }
+
+  @Test
+  void aReadingThatIsPassedOnStaysTrueAndGetsNoYounger() {
+    answer(connect(1), 100);
+    node.pass(20_000);
+    Witnesses other = new Witnesses();
+    long askedNanos = node.bootNanos();
+    node.pass(400);
+    List<Witness> testimony = node.witnesses.testify(node.bootNanos());
+    node.pass(3_000);
+    other.add(testimony, askedNanos, node.bootNanos());
+
+    assertTrueDespiteWrongNodes(other);
+    node.pass(7_000);
+    assertThat(other.testify(node.bootNanos())).isEmpty();
+  }
+
+  @Test
+  void takesAnotherNodesTestimonyOnlyInAnswerToItsOwnQuestion() {
+    OneNode.Agent host = connect(1).getFirst();
+    node.pass(50);
+    ClockQuestion asked = questions(host).getLast();
+
+    testify(asked.toBuilder().setClockId(asked.getClockId() + 1).build(), trueMicros());
+    testify(asked.toBuilder().setAskedNanos(Long.MAX_VALUE).build(), trueMicros());
+    testify(asked, Long.MAX_VALUE);
+    assertThat(node.witnesses.testify(node.bootNanos())).isEmpty();
+
+    testify(asked, trueMicros());
+    assertTrueDespiteWrongNodes(node.witnesses);
+  }
+
+  @Test
+  void readingsOutliveARestartButNotARebootOrDamage() throws IOException {
+    answer(connect(3), 100);
+    Path file = directory.resolve("witnesses");
+    try (WitnessFile before = new WitnessFile(file, "boot", node.witnesses, node)) {
+      before.save();
+    }
+    node.pass(7_000);
+
+    assertTrueDespiteWrongNodes(loaded(file, "boot"));
+    assertThat(loaded(file, "next boot").testify(node.bootNanos())).isEmpty();
+    Files.writeString(file, "not what was saved");
+    assertThat(loaded(file, "boot").testify(node.bootNanos())).isEmpty();
+  }
+
+  private Witnesses loaded(Path file, String bootId) {
+    Witnesses witnesses = new Witnesses();
+    try (WitnessFile after = new WitnessFile(file, bootId, witnesses, node)) {
+      after.load();
+    }
+    return witnesses;
+  }
+
+  private void testify(ClockQuestion question, long micros) {
+    var witness =
+        Witness.newBuilder().setHost("far").setTime(new Interval(micros, micros).toMoment());
+    var testimony = Testimony.newBuilder().setQuestion(question).addWitnesses(witness);
+    node.core.received("n2", PeerMessage.newBuilder().setTestimony(testimony).build());
+  }
+
+  private List<OneNode.Agent> connect(int count) {
+    var hello = FromAgent.newBuilder().setHello(Hello.newBuilder().setVersion(1).setIncarnation(1));
+    var hosts = IntStream.range(0, count).mapToObj(i -> node.new Agent("host-" + i)).toList();
+    hosts.forEach(host -> node.core.received(host, hello.build()));
+    return hosts;
+  }
+
+  /** Lets time pass while the hosts tell the truth, and returns how often they were asked. */
+  private int answer(List<OneNode.Agent> hosts, int millis) {
+    int asked = 0;
+    for (int i = 0; i < millis; i++) {
+      node.pass(1);
+      for (OneNode.Agent host : hosts) {
+        for (ClockQuestion question : questions(host)) {
+          asked++;
+          var answer = ClockAnswer.newBuilder().setQuestion(question).setWallMicros(trueMicros());
+          node.core.received(host, FromAgent.newBuilder().setClockAnswer(answer).build());
+        }
+        host.heard.clear();
+      }
+    }
+    return asked;
+  }
+
+  private static List<ClockQuestion> questions(OneNode.Agent host) {
+    return host.heard(ToAgent::hasClockQuestion, ToAgent::getClockQuestion);
+  }
+
+  private void assertTrueDespiteWrongNodes(Witnesses witnesses) {
+    for (long errorMicros : List.of(-HOUR_MICROS, -100_000L, 100_000L, HOUR_MICROS)) {
+      Interval time = printed(witnesses, errorMicros);
+      assertThat(trueMicros()).isBetween(time.earliestMicros(), time.latestMicros());
+    }
+  }
+
+  private Interval printed(Witnesses witnesses, long nodesErrorMicros) {
+    long micros = trueMicros() + nodesErrorMicros;
+    return Interval.of(witnesses.check(new Interval(micros, micros).toMoment(), node.bootNanos()));
+  }
+
+  private long trueMicros() {
+    return START_MICROS + node.bootNanos() / 1_000;
+  }
+}

@@ -109,10 +109,14 @@ final class Client {
     new Attempts(Call.newBuilder().setRequest(request).build(), then).next();
   }
 
-  /** The tries of one request. An earlier one may still take effect after a later one. */
+  /**
+   * The tries of one request, each on the next node. An earlier one may still take effect after a
+   * later one.
+   */
   private final class Attempts {
     private final Call call;
     private final Consumer<Answer> then;
+    private final int firstNode = time.random.nextInt(world.consensus.nodes.size());
     private int tries;
     private boolean answered;
 
@@ -124,7 +128,9 @@ final class Client {
     void next() {
       int attempt = ++tries;
       time.after(SECONDS, () -> retry(attempt));
-      time.pick(world.consensus.nodes)
+      List<Node> nodes = world.consensus.nodes;
+      nodes
+          .get((firstNode + attempt) % nodes.size())
           .run()
           .input(core ->
               core.call(

@@ -49,7 +49,7 @@ public final class Tls {
   private static SslContext build(SslContextBuilder builder, Credential credential) {
     try {
       return builder
-          .sslProvider(SslProvider.JDK)
+          .sslProvider(SslProvider.OPENSSL)
           .trustManager(credential.authority())
           .protocols("TLSv1.3")
           .ciphers(List.of("TLS_AES_128_GCM_SHA256"))

@@ -81,7 +81,7 @@ class FramingTest {
     Credential trusting =
         new Credential(authority.certificate(), foreign.certificate(), foreign.key());
     assertThatThrownBy(() -> call(authority.issueNode("n1", List.of()), trusting))
-        .hasMessageContaining("SSLHandshakeException");
+        .hasMessageContaining("CERTIFICATE_REQUIRED");
   }
 
   @ParameterizedTest

@@ -47,6 +47,14 @@ final class Leader {
   private static final int ENTRY_WEIGHT = 10;
 
   private static final long RENEWAL_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /**
+   * With a whole fleet cut off, each revoke could be sealed at once, and each seal would list every
+   * table. So large seals are spaced, and cover many revokes.
+   */
+  private static final long SEAL_SPACING_PER_EXCEPTION_NANOS = 10_000;
+
+  private static final long MAX_SEAL_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
   private static final long ALLOWED_LAG_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long EVICTION_SPACING_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -72,6 +80,7 @@ final class Leader {
   private int weightInFlight;
   private long lastRenewalsNanos;
   private long lastEvictionNanos;
+  private long nextSealNanos;
 
   Leader(
       long term,
@@ -90,6 +99,7 @@ final class Leader {
     this.stages = stages;
     this.lastRenewalsNanos = nowNanos - RENEWAL_SPACING_NANOS;
     this.lastEvictionNanos = nowNanos;
+    this.nextSealNanos = nowNanos;
   }
 
   Sealer sealer() {
@@ -167,6 +177,9 @@ final class Leader {
   }
 
   private void seal(long nowNanos) {
+    if (nowNanos - nextSealNanos < 0) {
+      return;
+    }
     RangeSet<Long> candidates = ledger.open();
     candidates.removeAll(sealing);
     List<Seal> seals = candidates.isEmpty() ? List.of() : sealer.seal(candidates, nowNanos);
@@ -175,6 +188,10 @@ final class Leader {
     }
     var ranges = seals.stream().map(s -> Ledger.positions(s.getFirst(), s.getLast())).toList();
     sealing.addAll(ranges);
+    Seal last = seals.getLast();
+    int exceptions = last.getFencedCount() + last.getExpiredTablesCount();
+    nextSealNanos =
+        nowNanos + Math.min(exceptions * SEAL_SPACING_PER_EXCEPTION_NANOS, MAX_SEAL_SPACING_NANOS);
     Runnable committed = stages.startSeal(seals);
     // The time is read after the facts, so they were all true by then.
     propose(

@@ -80,8 +80,9 @@ class FramingTest {
     Credential foreign = Authority.create().issueHost("h1");
     Credential trusting =
         new Credential(authority.certificate(), foreign.certificate(), foreign.key());
+    // Either end may be the first to say so.
     assertThatThrownBy(() -> call(authority.issueNode("n1", List.of()), trusting))
-        .hasMessageContaining("CERTIFICATE_REQUIRED");
+        .hasMessageFindingMatch("CERTIFICATE_REQUIRED|PEER_DID_NOT_RETURN_A_CERTIFICATE");
   }
 
   @ParameterizedTest

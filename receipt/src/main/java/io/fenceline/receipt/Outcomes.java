@@ -2,12 +2,14 @@ package io.fenceline.receipt;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Derives each component's outcome from the exceptions, for the log and the verifier alike.
@@ -45,7 +47,7 @@ public record Outcomes(
     return roster.members().stream().map(this::component).toList();
   }
 
-  /** Costs time in proportion to the exceptions, unless a whole table is one. */
+  /** Costs time in proportion to the exceptions, and to the tables if one of them has expired. */
   public Summary summary() {
     List<Component> named = new ArrayList<>();
     fenced.forEach((number, cause) ->
@@ -81,16 +83,19 @@ public record Outcomes(
     if (expiredTables.isEmpty()) {
       return List.of();
     }
-    Map<Integer, ExpiredHost> hosts = new TreeMap<>();
-    roster.forEach(member -> {
-      if (expiresWithTable(member)) {
-        hosts.merge(
-            member.table(),
-            new ExpiredHost(member.host(), member.table(), 1),
-            (sum, _) -> new ExpiredHost(sum.host(), sum.table(), sum.components() + 1));
+    Map<Integer, Integer> named = new HashMap<>();
+    Stream.concat(fenced.keySet().stream(), pending.stream())
+        .distinct()
+        .flatMap(number -> roster.find(number).stream())
+        .forEach(member -> named.merge(member.table(), 1, Integer::sum));
+    List<ExpiredHost> hosts = new ArrayList<>();
+    for (ExpiredHost whole : roster.tables()) {
+      int rest = whole.components() - named.getOrDefault(whole.table(), 0);
+      if (rest > 0 && expiredTables.contains(whole.table())) {
+        hosts.add(new ExpiredHost(whole.host(), whole.table(), rest));
       }
-    });
-    return hosts.values();
+    }
+    return hosts;
   }
 
   private int awaited() {

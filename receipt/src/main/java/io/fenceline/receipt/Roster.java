@@ -9,8 +9,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The registry at one version. Immutable. Members are spread over buckets, so that a change copies
@@ -35,6 +37,7 @@ public final class Roster {
 
   private final List<Bucket> buckets;
   private final int size;
+  private volatile @Nullable List<ExpiredHost> tables;
 
   private Roster(List<Bucket> buckets, int size) {
     this.buckets = buckets;
@@ -71,6 +74,22 @@ public final class Roster {
 
   void forEach(Consumer<Member> action) {
     buckets.forEach(bucket -> bucket.members.values().forEach(action));
+  }
+
+  /** Each table as a receipt would show it if all of it had expired, in order of number. */
+  List<ExpiredHost> tables() {
+    List<ExpiredHost> known = tables;
+    if (known == null) {
+      Map<Integer, ExpiredHost> sums = new TreeMap<>();
+      forEach(member ->
+          sums.merge(
+              member.table(),
+              new ExpiredHost(member.host(), member.table(), 1),
+              (sum, _) -> new ExpiredHost(sum.host(), sum.table(), sum.components() + 1)));
+      known = List.copyOf(sums.values());
+      tables = known;
+    }
+    return known;
   }
 
   /** Commits to every member. */

@@ -15,12 +15,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
 public final class Server implements AutoCloseable {
   private final LogNode node;
   private final HttpApi api;
+  private final Thread rehearsal;
   private final CompletableFuture<Void> stopped;
   private final AtomicBoolean closed = new AtomicBoolean();
 
-  private Server(LogNode node, HttpApi api, CompletableFuture<Void> stopped) {
+  private Server(LogNode node, HttpApi api, Thread rehearsal, CompletableFuture<Void> stopped) {
     this.node = node;
     this.api = api;
+    this.rehearsal = rehearsal;
     this.stopped = stopped;
   }
 
@@ -61,7 +63,8 @@ public final class Server implements AutoCloseable {
                 meters,
                 stopped::completeExceptionally));
     try {
-      return new Server(node, HttpApi.start(config, keys, node, node.history(), meters), stopped);
+      HttpApi api = HttpApi.start(config, keys, node, node.history(), meters);
+      return new Server(node, api, Rehearsal.start(config, keys.tokens()), stopped);
     } catch (IOException | RuntimeException e) {
       node.close();
       throw e;
@@ -85,6 +88,7 @@ public final class Server implements AutoCloseable {
   public void close() {
     if (!closed.getAndSet(true)) {
       try (node) {
+        rehearsal.interrupt();
         api.close();
       } finally {
         stopped.complete(null);

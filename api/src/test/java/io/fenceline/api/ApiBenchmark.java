@@ -32,7 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ApiBenchmark {
   private static final int STORM_PER_SECOND = 667;
   private static final int BATCH = 10_000;
-  private static final Duration RUN = Duration.ofSeconds(10);
+  private static final Duration RUN = Duration.ofSeconds(Integer.getInteger("seconds", 10));
   private static final AtomicInteger BATCHES = new AtomicInteger();
 
   private static Cluster cluster;

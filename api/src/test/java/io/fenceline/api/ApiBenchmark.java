@@ -1,5 +1,7 @@
 package io.fenceline.api;
 
+import java.util.Objects;
+import org.awaitility.Awaitility;
 import static io.fenceline.client.FencelineClient.await;
 
 import io.fenceline.client.FencelineClient;
@@ -57,7 +59,8 @@ class ApiBenchmark {
   /** The node answers this from memory, so the time is the client's, TLS's and the dispatcher's. */
   @Test
   void overhead() throws Exception {
-    Http jdk = Http.to(cluster.files, await(client.status()).leader(), HttpClient.Version.HTTP_2);
+    String leader = Awaitility.await().until(() -> await(client.status()).leader(), Objects::nonNull);
+Http jdk = Http.to(cluster.files, leader, HttpClient.Version.HTTP_2);
     IntFunction<CompletableFuture<?>> ours = _ -> client.publicKey();
     IntFunction<CompletableFuture<?>> theirs =
         _ ->

@@ -96,6 +96,8 @@ final class HttpApi implements AutoCloseable {
 
   @Override
   public void close() {
+    // The listeners go first, or a connection could be accepted onto a loop that has stopped.
+    List.copyOf(vertx.deploymentIDs()).forEach(id -> vertx.undeploy(id).await());
     vertx.close().await();
     pools.forEach(ExecutorService::close);
   }

@@ -1,7 +1,5 @@
 package io.fenceline.api;
 
-import java.util.Objects;
-import org.awaitility.Awaitility;
 import static io.fenceline.client.FencelineClient.await;
 
 import io.fenceline.client.FencelineClient;
@@ -15,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -22,6 +21,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -59,8 +59,9 @@ class ApiBenchmark {
   /** The node answers this from memory, so the time is the client's, TLS's and the dispatcher's. */
   @Test
   void overhead() throws Exception {
-    String leader = Awaitility.await().until(() -> await(client.status()).leader(), Objects::nonNull);
-Http jdk = Http.to(cluster.files, leader, HttpClient.Version.HTTP_2);
+    String leader =
+        Awaitility.await().until(() -> await(client.status()).leader(), Objects::nonNull);
+    Http jdk = Http.to(cluster.files, leader, HttpClient.Version.HTTP_2);
     IntFunction<CompletableFuture<?>> ours = _ -> client.publicKey();
     IntFunction<CompletableFuture<?>> theirs =
         _ ->

@@ -1,0 +1,63 @@
+# Hosts as witnesses to the time
+
+## The problem
+
+The first design took a receipt's times from the log nodes alone: the interval on which a majority of
+their clocks agreed. Its unit test let only a minority drift, so it passed. Random fault mixes did not.
+Seeds 9024, 9028, 9029, 9030, 9031, 9036, 9122, 9135 and 9235 gave between 71 and 4,782 false receipts each.
+
+Nodes that go wrong together agree perfectly. Ten seconds at rate 1.1 leaves them all a second ahead
+for good, and they printed that with a width of milliseconds. Steps were meant to be caught by
+comparing the wall clock with the boot clock, but a node that restarts under a step takes the stepped
+clock for its baseline.
+
+Three of the seeds also showed late effects (108, 142 and 15) and resurrected reads, which looked like
+a broken deadline. The checker holds effects to the printed last stale moment too, and that was too
+early. In the 20 examples that each run kept, the latest came 27 ms after acceptance, and no run had an
+effect after the client saw its receipt complete. The rest could not be examined, as the histories
+were not kept. With true times, all three seeds show none.
+
+## Options
+
+Only the last was built. The others fell to argument, not to measurement.
+
+| option | why not |
+| --- | --- |
+| Allow for 10% drift since the node started | True, and useless: the interval grows by hours a day. |
+| Keep the step baseline across restarts | Does nothing for drift, which most of the seeds had. |
+| Read the kernel's NTP error estimate | It repeats what the time daemon believes, and a slewing daemon is the fault in question. |
+| Five fixed hosts, replaced when silent | Needs seats and timeouts, and every node would pick the first five to connect. |
+| **Ask all hosts in random order, and keep the last five answers** | |
+
+A node asks one host every 10 ms, so the cost is the same for any fleet, and a silent host simply
+drops out of the last five. A stamp reads one volatile list, and waits for nothing.
+
+## What the details are for
+
+- **Disagreement covers every clock.** The first sketch always took the log nodes' interval together
+  with the hosts' majority. But drift is permanent, so two of three hosts can be wrong as well. Once the
+  two majorities differ, one of them is wrong, and the interval covers everyone. The price: with the log
+  nodes a second off and one host a day off, receipts are a day wide.
+- **A wide reading confirms nothing.** An old reading overlaps every wrong clock, and would lend it a majority.
+- **Readings are passed on, and saved.** A node can reach the leader before any host has found it, and
+  nodes that restart together have nobody to ask. A second-hand reading keeps its age, so passing it
+  back and forth does not keep it alive.
+- **Readings end after 30 s.** Otherwise a cluster whose hosts were shut down would print ever wider times.
+- **The simulator still stamps the exact time.** It runs the questions and answers, but a wide interval
+  would hide a seal that came too early.
+
+## Results
+
+All nine seeds held, with the checker unchanged. The first runs of 9024 and 9028 were void, since one
+fault could not be applied; they showed no violation, and each held on its second run.
+
+On three local nodes and one agent, with the machine's load at two to three times its cores, the 24
+times in 8 receipts were 2.2 to 17.7 ms wide, with a median of 5.9 ms. The cost to latency was not measured.
+
+## What remains
+
+No design can know the time if every clock is wrong the same way. The generator can draw that: of seeds
+0 to 9,999, 109 have clock faults that can reach most log nodes and all three hosts. They give false
+times only if the faults land on three different hosts and all err to the same side. Another 739 have
+two host faults, which mislead this design only while both hosts and the log nodes are wrong by nearly
+the same amount. The generator was left as it is.

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Grants and their epochs. A grant's epoch is the number of revokes that have covered it: its own,
@@ -23,6 +24,8 @@ import java.util.Map;
  * ever deleted, which is why a late request or a late import always has an epoch to lose to.
  */
 final class Grants {
+  private static final int PARALLEL_ABOVE = 256;
+
   private final Rows rows;
   private final HeadRow.Builder head;
   private final Apps apps;
@@ -50,7 +53,7 @@ final class Grants {
     for (GrantItem item : items) {
       states.add(grant(patient(patients, item.getTarget()), item.getTarget(), item.getEpoch()));
     }
-    patients.values().forEach(patient -> patient.writeIfChanged(rows));
+    write(patients);
     return states;
   }
 
@@ -88,7 +91,7 @@ final class Grants {
       recent.endRevoke(acceptedMicros);
       items.add(item.build());
     }
-    patients.values().forEach(patient -> patient.writeIfChanged(rows));
+    write(patients);
     return items;
   }
 
@@ -193,14 +196,20 @@ final class Grants {
       }
     }
     var stored = rows.get(patients.values().stream().map(patient -> patient.key).toList());
-    int i = 0;
-    for (Patient patient : patients.values()) {
-      byte[] row = stored.get(i++);
-      if (row != null) {
-        patient.read(row);
-      }
-    }
+    List<Patient> ordered = List.copyOf(patients.values());
+    indexes(ordered).forEach(i -> ordered.get(i).read(stored.get(i)));
     return patients;
+  }
+
+  private void write(Map<String, Patient> patients) {
+    List<Patient> changed = patients.values().stream().filter(Patient::changed).toList();
+    indexes(changed).mapToObj(i -> changed.get(i).row()).toList().forEach(rows::add);
+  }
+
+  /** Decoding and encoding rows is most of a large request's work, and needs no order. */
+  private static IntStream indexes(List<Patient> patients) {
+    IntStream indexes = IntStream.range(0, patients.size());
+    return patients.size() > PARALLEL_ABOVE ? indexes.parallel() : indexes;
   }
 
   private static Patient patient(Map<String, Patient> patients, Target target) {

@@ -1,8 +1,8 @@
 package io.fenceline.log.ledger;
 
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.fenceline.protocol.pb.HeadRow;
 import io.fenceline.protocol.pb.KeyRow;
@@ -77,12 +77,11 @@ final class IdempotencyKeys {
   }
 
   private static long fingerprint(RevokeRequest request) {
-    Hasher hasher = Hashing.murmur3_128().newHasher();
+    StringBuilder text = new StringBuilder();
     for (Target target : request.getTargetsList()) {
-      hasher.putUnencodedChars(target.getPatient()).putChar('\0');
-      hasher.putUnencodedChars(target.getApp()).putChar('\0');
-      hasher.putUnencodedChars(target.getScope()).putChar('\0');
+      text.append(target.getPatient()).append('\0').append(target.getApp()).append('\0');
+      text.append(target.getScope()).append('\0');
     }
-    return hasher.hash().asLong();
+    return Hashing.murmur3_128().hashBytes(text.toString().getBytes(UTF_16LE)).asLong();
   }
 }

@@ -4,6 +4,7 @@ import io.fenceline.protocol.pb.GrantRow;
 import io.fenceline.protocol.pb.PatientRow;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One patient's row while a request works on it. */
 final class Patient {
@@ -16,16 +17,21 @@ final class Patient {
     this.key = key;
   }
 
-  void read(byte[] stored) {
-    PatientRow row = Rows.parse(PatientRow.parser(), stored);
-    revokes = row.getRevokes();
-    grants.addAll(row.getGrantsList());
+  void read(byte @Nullable [] stored) {
+    if (stored != null) {
+      PatientRow row = Rows.parse(PatientRow.parser(), stored);
+      revokes = row.getRevokes();
+      grants.addAll(row.getGrantsList());
+    }
   }
 
-  void writeIfChanged(Rows rows) {
-    if (changed) {
-      rows.put(key, PatientRow.newBuilder().setRevokes(revokes).addAllGrants(grants).build());
-    }
+  boolean changed() {
+    return changed;
+  }
+
+  Store.Put row() {
+    PatientRow row = PatientRow.newBuilder().setRevokes(revokes).addAllGrants(grants).build();
+    return new Store.Put(key, row.toByteArray());
   }
 
   int revokes() {

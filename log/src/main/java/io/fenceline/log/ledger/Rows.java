@@ -55,7 +55,11 @@ final class Rows {
   }
 
   void put(byte[] key, MessageLite row) {
-    changes.add(new Store.Put(key, row.toByteArray()));
+    add(new Store.Put(key, row.toByteArray()));
+  }
+
+  void add(Store.Put put) {
+    changes.add(put);
   }
 
   void delete(byte[] key) {

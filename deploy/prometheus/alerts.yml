@@ -1,5 +1,5 @@
 # Alert rules for one cluster, whose log nodes are scraped as the job "fenceline".
-# docs/monitoring.md says what to do about each.
+# docs/operations.md says what to do about each.
 groups:
   - name: fenceline
     rules:

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.io.Closer;
 import io.fenceline.agent.Agent;
 import io.fenceline.agent.AgentOptions;
+import io.fenceline.base.FreePorts;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.FencelineClient;
@@ -17,8 +18,6 @@ import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.protocol.Addresses;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,19 +25,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
 /** Real log nodes, agents and guards on loopback, in this JVM. */
 final class Cluster implements AutoCloseable {
   static final Duration START = Duration.ofSeconds(60);
-
-  /**
-   * Below the ephemeral range, so that no outgoing connection takes a port before its node does.
-   */
-  private static final AtomicInteger PORT =
-      new AtomicInteger(ThreadLocalRandom.current().nextInt(10_000, 30_000));
 
   final ClusterFiles files;
   final Map<String, Server> servers = new LinkedHashMap<>();
@@ -67,14 +58,7 @@ final class Cluster implements AutoCloseable {
   }
 
   static String freeAddress() {
-    while (true) {
-      try (var free =
-          new ServerSocket(PORT.incrementAndGet(), 1, InetAddress.getLoopbackAddress())) {
-        return "127.0.0.1:" + free.getLocalPort();
-      } catch (IOException _) {
-        // Taken; try the next.
-      }
-    }
+    return "127.0.0.1:" + FreePorts.one();
   }
 
   Server start(ServerConfig config) throws IOException {

@@ -1,6 +1,7 @@
 package io.fenceline.bench;
 
 import com.google.common.net.HostAndPort;
+import io.fenceline.base.FreePorts;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,10 +14,10 @@ final class EtcdCluster implements AutoCloseable {
   EtcdCluster(EtcdProgram program, int size) throws IOException {
     List<HostAndPort> peers = new ArrayList<>();
     for (int i = 0; i < size; i++) {
-      peers.add(HostAndPort.fromParts("127.0.0.1", Ports.free()));
+      peers.add(HostAndPort.fromParts("127.0.0.1", FreePorts.one()));
     }
     for (int i = 0; i < size; i++) {
-      HostAndPort clients = HostAndPort.fromParts("127.0.0.1", Ports.free());
+      HostAndPort clients = HostAndPort.fromParts("127.0.0.1", FreePorts.one());
       members.add(program.start(i, peers, clients));
       endpoints.add(clients.toString());
     }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.primitives.Ints;
+import io.fenceline.base.FreePorts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -53,7 +54,7 @@ final class ValkeyLookups implements Callable<Integer> {
     if (endpoint != null) {
       return measure(HostAndPort.from(endpoint));
     }
-    int port = Ports.free();
+    int port = FreePorts.one();
     List<String> command = new ArrayList<>(List.of(program, "--bind", "127.0.0.1", "--save", ""));
     command.addAll(List.of("--port", "" + port, "--io-threads", "" + ioThreads));
     try (Program _ = new Program(command, Map.of(), Path.of("/var/tmp"))) {

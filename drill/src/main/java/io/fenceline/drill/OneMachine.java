@@ -2,6 +2,7 @@ package io.fenceline.drill;
 
 import static java.util.stream.Collectors.joining;
 
+import io.fenceline.base.FreePorts;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.client.Address;
 import io.fenceline.drill.driver.Driver;
@@ -11,14 +12,11 @@ import io.fenceline.drill.part.Secrets;
 import io.fenceline.drill.part.Site;
 import io.fenceline.drill.workload.Workload;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
@@ -79,15 +77,9 @@ record OneMachine(Path file, Path out, LeaseTerms lease, TuningOptions tuning) {
     Disk.deleteOrSay(data);
   }
 
-  /** Loopback addresses with free ports behind each, below those that the kernel hands out. */
+  /** Loopback addresses with free ports behind each. */
   static List<Address> freeAddresses(int count) {
-    int ports = count * PORTS_PER_PART;
-    int first =
-        ThreadLocalRandom.current()
-            .ints(100, 10_000, 32_000)
-            .filter(port -> IntStream.range(port, port + ports).allMatch(OneMachine::isFree))
-            .findFirst()
-            .orElseThrow(() -> new IllegalStateException("found no free loopback ports"));
+    int first = FreePorts.inARow(count * PORTS_PER_PART);
     return IntStream.range(0, count)
         .mapToObj(i -> new Address("127.0.0.1", first + i * PORTS_PER_PART))
         .toList();
@@ -112,13 +104,5 @@ record OneMachine(Path file, Path out, LeaseTerms lease, TuningOptions tuning) {
               }
             });
     return part;
-  }
-
-  private static boolean isFree(int port) {
-    try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return socket.isBound();
-    } catch (IOException taken) {
-      return false;
-    }
   }
 }

@@ -3,6 +3,7 @@ package io.fenceline.raft;
 import static io.fenceline.raft.TestCluster.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fenceline.base.FreePorts;
 import io.fenceline.protocol.Authority;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,7 +22,7 @@ final class ProcessCluster implements AutoCloseable {
     for (int i = 1; i <= size; i++) {
       Path home = root.resolve("n" + i);
       authority.issueNode("n" + i, List.of()).save(home.resolve("tls"));
-      members.add("n" + i + "=127.0.0.1:" + TestCluster.freePort());
+      members.add("n" + i + "=127.0.0.1:" + FreePorts.one());
       nodes.add(new Node(home));
     }
   }

@@ -4,12 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.base.FreePorts;
 import io.fenceline.protocol.Authority;
 import io.fenceline.protocol.Credential;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,7 +23,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -34,10 +32,6 @@ import org.awaitility.core.ConditionFactory;
 
 /** Real nodes in this process, with real disks and TLS, and a {@link Wire} between each pair. */
 final class TestCluster implements AutoCloseable {
-  /** Below the ports that the kernel gives to outgoing connections. */
-  private static final AtomicInteger NEXT_PORT =
-      new AtomicInteger(ThreadLocalRandom.current().nextInt(10_000, 30_000));
-
   final Authority authority = Authority.create();
   final List<Node> nodes = new CopyOnWriteArrayList<>();
   final Set<String> withdrawn = ConcurrentHashMap.newKeySet();
@@ -61,17 +55,6 @@ final class TestCluster implements AutoCloseable {
         .atMost(Duration.ofSeconds(30))
         .pollDelay(Duration.ZERO)
         .pollInterval(Duration.ofMillis(5));
-  }
-
-  static int freePort() {
-    while (true) {
-      int port = NEXT_PORT.incrementAndGet();
-      try (ServerSocket unused = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-        return port;
-      } catch (IOException e) {
-        // Taken; try the next.
-      }
-    }
   }
 
   TestCluster start() throws IOException {
@@ -180,7 +163,7 @@ final class TestCluster implements AutoCloseable {
 
   final class Node {
     final String name;
-    final int port = freePort();
+    final int port = FreePorts.one();
     final Credential credential;
     final Path directory;
     final boolean joining;

@@ -3,6 +3,7 @@ package io.fenceline.testkit;
 import io.fenceline.api.ClusterFiles;
 import io.fenceline.api.Server;
 import io.fenceline.api.ServerConfig;
+import io.fenceline.base.FreePorts;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.FencelineClient;
@@ -31,11 +32,11 @@ public final class TestCluster implements AutoCloseable {
     this.directory = directory;
     List<ClusterFiles.Node> founders = new ArrayList<>();
     for (int i = 1; i <= nodes; i++) {
-      agentPorts.add(Ports.free());
+      agentPorts.add(FreePorts.one());
       String agent = "127.0.0.1:" + agentPorts.getLast();
       founders.add(
           new ClusterFiles.Node(
-              "n" + i, "127.0.0.1:" + Ports.free(), agent, "127.0.0.1:" + Ports.free()));
+              "n" + i, "127.0.0.1:" + FreePorts.one(), agent, "127.0.0.1:" + FreePorts.one()));
     }
     files = ClusterFiles.create(directory.resolve("cluster"), founders, LeaseTerms.DEFAULT);
     client = FencelineClient.open(files.profile());

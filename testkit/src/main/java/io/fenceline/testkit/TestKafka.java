@@ -1,5 +1,6 @@
 package io.fenceline.testkit;
 
+import io.fenceline.base.FreePorts;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
@@ -36,8 +37,8 @@ public final class TestKafka implements AutoCloseable {
   /** Formats a new directory and starts the broker in it. */
   public TestKafka(Path directory) throws Exception {
     this.directory = Files.createDirectories(directory);
-    port = Ports.free();
-    Files.writeString(config(), CONFIG.formatted(port, Ports.free(), directory.resolve("data")));
+    port = FreePorts.one();
+    Files.writeString(config(), CONFIG.formatted(port, FreePorts.one(), directory.resolve("data")));
     var format = List.of("format", "-t", "fenceline-test-kafka-A", "-c", config());
     try (Child tool =
         Child.java(directory.resolve("format.log"), "kafka.tools.StorageTool", format.toArray())) {

@@ -1,5 +1,6 @@
 package io.fenceline.testkit;
 
+import io.fenceline.base.FreePorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,7 +29,7 @@ public final class TestPostgres implements AutoCloseable {
   public TestPostgres() throws Exception {
     directory = Files.createTempDirectory("fenceline-postgres");
     Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxrwxrwx"));
-    port = Ports.free();
+    port = FreePorts.one();
     try (Child initdb = run("initdb", "-D", "data", "-A", "trust", "-U", "postgres", "-N")) {
       initdb.finish();
     }

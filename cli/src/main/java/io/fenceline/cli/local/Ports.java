@@ -2,11 +2,9 @@ package io.fenceline.cli.local;
 
 import com.google.common.net.HostAndPort;
 import io.fenceline.api.ClusterFiles;
+import io.fenceline.base.FreePorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /** A log node takes three ports in a row, and nodes on one machine are ten apart. */
@@ -25,7 +23,7 @@ public final class Ports {
 
   /** Nodes n1, n2 and so on. A first port of 0 picks free ones. */
   static List<ClusterFiles.Node> onLoopback(int nodes, int firstPort) throws IOException {
-    int first = firstPort == 0 ? anyFree(nodes) : firstPort;
+    int first = firstPort == 0 ? FreePorts.inARow(nodes * STRIDE) : firstPort;
     if (!areFree(nodes, first)) {
       throw new IOException(
           "some port from %d to %d is in use; choose others with --port, or --port 0 for any"
@@ -36,28 +34,9 @@ public final class Ports {
         .toList();
   }
 
-  /**
-   * Stays below the kernel's range for outgoing connections, which could take a port at any time.
-   */
-  private static int anyFree(int nodes) {
-    return ThreadLocalRandom.current()
-        .ints(100, 10_000, 32_000)
-        .filter(first -> areFree(nodes, first))
-        .findFirst()
-        .orElse(USUAL);
-  }
-
   private static boolean areFree(int nodes, int first) {
     return IntStream.range(0, nodes * PER_NODE)
-        .allMatch(i -> isFree(first + i / PER_NODE * STRIDE + i % PER_NODE));
-  }
-
-  private static boolean isFree(int port) {
-    try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return true;
-    } catch (IOException _) {
-      return false;
-    }
+        .allMatch(i -> FreePorts.isFree(first + i / PER_NODE * STRIDE + i % PER_NODE));
   }
 
   private static String address(String host, int port) {

@@ -3,10 +3,10 @@ package io.fenceline.example;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fenceline.base.FreePorts;
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Tickets;
 import io.fenceline.testkit.Child;
-import io.fenceline.testkit.Ports;
 import io.fenceline.testkit.TestHost;
 import io.fenceline.testkit.TestKafka;
 import io.fenceline.testkit.TestPostgres;
@@ -40,8 +40,8 @@ final class Site implements AutoCloseable {
   final Admin admin;
   final KafkaProducer<String, String> producer;
   final Map<String, Child> workers = new LinkedHashMap<>();
-  final int cachePort = Ports.free();
-  final int exportPort = Ports.free();
+  final int cachePort = FreePorts.one();
+  final int exportPort = FreePorts.one();
 
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();

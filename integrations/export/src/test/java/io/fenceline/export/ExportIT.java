@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.base.FreePorts;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.Grant;
 import io.fenceline.data.Ticketed;
@@ -11,7 +12,6 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.testkit.Child;
-import io.fenceline.testkit.Ports;
 import io.fenceline.testkit.SlowReader;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestHost;
@@ -96,7 +96,7 @@ class ExportIT {
 
   @Test
   void aFrozenExporterLeavesNothingToDrain(@TempDir Path logs) throws Exception {
-    int port = Ports.free();
+    int port = FreePorts.one();
     try (Child child =
         Child.java(logs.resolve("log"), Exporter.class.getName(), host.directory(), port)) {
       child.awaitOutput("serving");

@@ -3,13 +3,13 @@ package io.fenceline.sidecar;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.fenceline.base.FreePorts;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.Targets;
 import io.fenceline.protocol.Credential;
 import io.fenceline.receipt.Component;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.testkit.Child;
-import io.fenceline.testkit.Ports;
 import io.fenceline.testkit.SlowReader;
 import io.fenceline.testkit.TestCluster;
 import io.netty.handler.ssl.JdkSslContext;
@@ -47,9 +47,9 @@ class SidecarIT {
   static void start() throws Exception {
     cluster = new TestCluster(directory, 1);
     host = cluster.addHost("host").directory();
-    servicePort = Ports.free();
-    proxyPort = Ports.free();
-    apiPort = Ports.free();
+    servicePort = FreePorts.one();
+    proxyPort = FreePorts.one();
+    apiPort = FreePorts.one();
     String script = System.getProperty("fenceline.home") + "/examples/node/service.mjs";
     service =
         Child.start(
@@ -112,7 +112,7 @@ class SidecarIT {
         SslContextBuilder.forClient()
             .sslProvider(SslProvider.JDK)
             .trustManager(certificate.toFile());
-    int port = Ports.free();
+    int port = FreePorts.one();
     store("hal", 30_000_000);
     try (Child secure =
             startSidecar(

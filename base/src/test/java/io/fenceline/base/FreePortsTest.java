@@ -1,0 +1,26 @@
+package io.fenceline.base;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class FreePortsTest {
+  @Test
+  void givesNoPortTwice() {
+    assertThat(IntStream.generate(FreePorts::one).limit(20)).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void passesOverAPortInUse() throws IOException {
+    int first = FreePorts.inARow(3);
+    try (var taken = new ServerSocket(first + 2, 1, InetAddress.getLoopbackAddress())) {
+      assertThat(FreePorts.isFree(taken.getLocalPort())).isFalse();
+      int second = FreePorts.inARow(3);
+      assertThat(IntStream.range(second, second + 3)).allMatch(FreePorts::isFree);
+    }
+  }
+}

@@ -104,7 +104,7 @@ public final class Driver implements AutoCloseable {
     await(
         CompletableFuture.runAsync(() -> traffic.warmUp(warmUpS)),
         CLIENT_PATIENCE.plusSeconds((long) (WarmUp.MOST_OVERRUN * warmUpS)),
-        () -> "the warm-up's revokes are not all complete");
+        () -> "still warming up");
     return status;
   }
 

@@ -30,6 +30,7 @@ final class Traffic implements AutoCloseable {
   private final JobQueue queue;
   private final Routes routes;
   private final Strikes strikes;
+  private final Leaders leaders;
   private final FencelineClient client;
   private final Granter granter;
   private final Revoker revoker;
@@ -41,6 +42,7 @@ final class Traffic implements AutoCloseable {
     this.queue = queue;
     routes = new Routes(stage);
     strikes = new Strikes(stage, strike -> Routes.touches(strike, Port.API));
+    leaders = new Leaders(stage, parts);
     List<Address> nodes =
         IntStream.range(0, stage.workload().logNodes())
             .mapToObj(node -> routes.to(node, Port.API, Place.CLIENT))
@@ -57,6 +59,7 @@ final class Traffic implements AutoCloseable {
 
   /** On the stage's thread, once it knows second 0. */
   void begin() {
+    leaders.schedule();
     strikes.schedule(this::strike);
     stage.at(-0.1, this::tick);
     stage.gauge(() -> stage.run(this::recordDepth));
@@ -80,7 +83,7 @@ final class Traffic implements AutoCloseable {
   @Override
   public void close() {
     giveUp();
-    strikes.close();
+    leaders.close();
     routes.close();
   }
 

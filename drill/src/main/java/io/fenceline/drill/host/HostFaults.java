@@ -14,6 +14,7 @@ import io.fenceline.drill.workload.Fault.Target;
 import io.fenceline.drill.workload.Strike;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Applies a host's share of each strike. */
 record HostFaults(
@@ -98,19 +99,43 @@ record HostFaults(
     return () -> lifts.forEach(Runnable::run);
   }
 
+  /** A victim that begins no effect before the run ends is frozen wherever it is. */
   private void freezeInEffect(Strike strike, Place place) {
+    AtomicBoolean frozen = new AtomicBoolean();
+    awaitEffect(
+        place,
+        () -> {
+          frozen.set(true);
+          freezeFor(strike, place, stage.name());
+        });
+    stage.at(
+        stage.lastCallS(strike.atS()),
+        () -> {
+          if (!frozen.get()) {
+            stage.say(
+                "fault " + strike.number() + " found no effect, and pauses its victim outside one");
+            freezeFor(strike, place, stage.name() + " outside an effect");
+          }
+        });
+  }
+
+  private void awaitEffect(Place place, Runnable inEffect) {
     hub.freezeNextEffect(
         place.index,
         number ->
             stage.run(() -> {
               if (place.number() == number) {
-                long beganAt = Recorder.now();
-                Runnable lift = freeze(place);
-                strikes.applied(strike, beganAt, stage.name(), IdSet.of(number), lift);
+                inEffect.run();
               } else {
-                freezeInEffect(strike, place);
+                awaitEffect(place, inEffect);
               }
             }));
+  }
+
+  private void freezeFor(Strike strike, Place place, String victims) {
+    long beganAt = Recorder.now();
+    IdSet numbers = place.number() < 0 ? IdSet.EMPTY : IdSet.of(place.number());
+    strikes.applied(strike, beganAt, victims, numbers, freeze(place));
   }
 
   private Runnable freeze(Place place) {

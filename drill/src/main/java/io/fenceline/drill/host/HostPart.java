@@ -105,7 +105,6 @@ public final class HostPart implements Part {
     List<Supervised> all = Stream.concat(processes(), Stream.of(agent)).toList();
     all.forEach(process -> process.kill(Ending.STOPPED));
     all.forEach(Supervised::awaitEnd);
-    strikes.close();
     routes.close();
   }
 

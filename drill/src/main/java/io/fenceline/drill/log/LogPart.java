@@ -96,7 +96,6 @@ public final class LogPart implements Part {
     node.kill(Ending.STOPPED);
     node.awaitEnd();
     client.close();
-    strikes.close();
     routes.close();
   }
 

@@ -194,6 +194,8 @@ public final class DriverLink {
       switch (message.getKindCase()) {
         case PONG -> measure(message.getPong());
         case START_MICROS -> announcedMicros = message.getStartMicros();
+        case LEADER ->
+            stage.leaderAt(message.getLeader().getAtS()).complete(message.getLeader().getNode());
         case OVER -> over.complete(null);
         case CLOSED -> {
           over.complete(null);

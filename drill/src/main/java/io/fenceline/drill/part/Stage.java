@@ -14,7 +14,9 @@ import java.nio.file.Path;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 
@@ -38,6 +40,7 @@ public final class Stage implements AutoCloseable {
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
   private final ScheduledExecutorService thread = daemon("drill-stage");
   private final ScheduledExecutorService gauges = daemon("drill-gauges");
+  private final Map<Double, CompletableFuture<Integer>> leaders = new ConcurrentHashMap<>();
   private final long madeNanos = System.nanoTime();
   private volatile long startMicros;
   private volatile long startNanos;
@@ -121,6 +124,17 @@ public final class Stage implements AutoCloseable {
    */
   public long skewStartNanos(double second) {
     return Clock.system().bootNanos() + (long) (Math.max(SKEW_LEAD_S, second - nowS()) * 1e9);
+  }
+
+  /** The driver's word on which log node led at a second of the run. Any thread may ask. */
+  public CompletableFuture<Integer> leaderAt(double second) {
+    return leaders.computeIfAbsent(second, _ -> new CompletableFuture<>());
+  }
+
+  /** When a fault that is due at that second stops waiting for a leader, or for an effect. */
+  public double lastCallS(double second) {
+    double endS = workload().durationS();
+    return Math.max(endS - 1, (second + endS) / 2);
   }
 
   /** Whether second 0 is known. */

@@ -3,10 +3,12 @@ package io.fenceline.checker;
 import io.fenceline.checker.Line.FaultApplied;
 import io.fenceline.checker.Line.FaultLifted;
 import io.fenceline.checker.Line.FaultPlanned;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -40,6 +42,9 @@ final class Faults {
     }
   }
 
+  /** What one machine does of one fault. */
+  private record Share(int fault, String machine) {}
+
   final int planned;
   final List<Fault> applied;
   final List<FaultPlanned> missed = new ArrayList<>();
@@ -47,11 +52,14 @@ final class Faults {
   Faults(History history) {
     Map<Integer, FaultPlanned> plans = new TreeMap<>();
     history.all(FaultPlanned.class).forEach(plan -> plans.put(plan.line().fault(), plan.line()));
-    Map<Integer, Long> lifts = new HashMap<>();
+    Map<Integer, Long> firstLifts = new HashMap<>();
+    Map<Share, Queue<Long>> lifts = new HashMap<>();
     for (var lift : history.all(FaultLifted.class)) {
-      lifts.putIfAbsent(lift.line().fault(), lift.at().micros());
+      firstLifts.putIfAbsent(lift.line().fault(), lift.at().micros());
+      Share share = new Share(lift.line().fault(), lift.at().machine());
+      lifts.computeIfAbsent(share, _ -> new ArrayDeque<>()).add(lift.at().micros());
     }
-    Map<Integer, Fault> faults = new TreeMap<>();
+    Map<Integer, List<Fault>> faults = new TreeMap<>();
     for (var timed : history.all(FaultApplied.class)) {
       FaultApplied line = timed.line();
       FaultPlanned plan = plans.get(line.fault());
@@ -60,12 +68,20 @@ final class Faults {
       }
       long inForce = timed.at().micros();
       long began = inForce + line.beganAt() - line.at();
-      long lifted = lifts.getOrDefault(line.fault(), Fleet.NEVER);
+      // Each victim of a pause_in_effect is frozen at a moment of its own, and for equally long.
+      boolean inTurn = plan.kind().equals("pause_in_effect");
+      Share share = new Share(line.fault(), timed.at().machine());
+      Long lift =
+          inTurn
+              ? lifts.getOrDefault(share, new ArrayDeque<>()).poll()
+              : firstLifts.get(line.fault());
+      long lifted = lift == null ? Fleet.NEVER : lift;
       Fault part = new Fault(plan.kind(), plan.target(), began, inForce, lifted, line.components());
-      faults.merge(line.fault(), part, Fault::merge);
+      List<Fault> parts = faults.computeIfAbsent(line.fault(), _ -> new ArrayList<>());
+      parts.add(inTurn || parts.isEmpty() ? part : parts.removeLast().merge(part));
     }
     planned = plans.size();
-    applied = List.copyOf(faults.values());
+    applied = faults.values().stream().flatMap(List::stream).toList();
     plans.values().stream().filter(plan -> !faults.containsKey(plan.fault())).forEach(missed::add);
   }
 }

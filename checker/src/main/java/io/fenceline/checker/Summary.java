@@ -39,7 +39,9 @@ record Summary(History history, Fleet fleet, Faults faults, Latency latency, Ser
     json.put("round_trip_ms", history.run.roundTripMillis());
     json.put("component_processes", fleet.leasedAt(history.start.micros()));
     json.put("component_starts", fleet.workers().count());
-    json.putObject("faults").put("planned", faults.planned).put("applied", faults.applied.size());
+    json.putObject("faults")
+        .put("planned", faults.planned)
+        .put("applied", faults.planned - faults.missed.size());
     revokes(json.putObject("revokes").put("sent", latency.measured.size()), receipts);
     jobs(json.putObject("jobs"), work);
     json.putObject("probe")

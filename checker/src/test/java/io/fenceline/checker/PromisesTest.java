@@ -130,6 +130,14 @@ class PromisesTest {
             FALSE,
             s -> s.fault("pause", "component", 9_000, 11_000, 0)),
         tale("a cut-off one does", FALSE, s -> s.fault("split", "host", 9_000, 11_000, 0)),
+        tale(
+            "one frozen after its fault's first victim does",
+            FALSE,
+            s ->
+                s.fault("pause_in_effect", "component", 2_000, 4_000, 1)
+                    .add(
+                        new Line.FaultApplied(at(9_000), at(9_000), 0, "host-0", IdSet.of(0)),
+                        new Line.FaultLifted(at(11_000), 0))),
         tale("a dead one does", FALSE, s -> s.add(new ComponentEnded(at(9_000), 0, Ending.KILLED))),
         tale("one that woke in time does", HELD, s -> s.fault("pause", "host", 9_000, 10_010, 0)),
         tale("one with a hung sink does", HELD, s -> s.fault("pause", "sink", 9_000, 11_000, 0)),

@@ -1,0 +1,57 @@
+# The Raft library, and the parts of it that we replaced
+
+## The choice
+
+A trial before this code compared three libraries on three JVMs over loopback. Its figures:
+
+| | Ratis 3.3.0 | SOFAJRaft 1.4.1 | MicroRaft 0.9 |
+| --- | --- | --- | --- |
+| p50 / p99 at 1,000 entries a second | 3.2 / 5.0 ms | 1.5 / 2.5 ms | 1.1 / 2.6 ms, on a minimal store |
+| failover after SIGKILL | 609 to 978 ms | 417 to 714 ms | 2 to 3 s at its real timer settings |
+| a follower with an old disk | stuck | repaired | stuck |
+| a voter with an old disk | entries lost | entries lost | entries lost |
+
+We took SOFAJRaft and did not repeat the trial. The last row is why there is a
+[start gate](start-gate.md). Elections, replication, joint consensus and snapshot installs are the
+library's. Reading its source before using it led us to plug in our own parts around them.
+
+| part | why the library's would not do |
+| --- | --- |
+| Transport | Bolt brings Hessian, binds every interface and serves admin calls. See [log-transport.md](log-transport.md) |
+| Vote file | It has no checksum, so a flipped bit is a different term |
+| Log store | It logs a failure's cause and returns false. It leaves RocksDB to drop all that follows a damaged record, silently. `reset` writes an entry of term 0. Ours is a thin layer on the same RocksDB |
+| Entry checksum | Its CRC-64 runs in Java, and again whenever a stored entry's term is looked up. We store a CRC-32C with each entry instead, and TLS covers the wire. This was decided by reading, not measured |
+| Snapshot checksums | It has a field for them and verifies nothing |
+| Snapshot timer | It knows only time, and would drop the entries that an installing follower needs next |
+
+Five private fields are reached by reflection: the log manager, the ballot box, two timers and the time
+of the last heartbeat. A fork was the alternative. The version is pinned, and one without those fields
+fails at its first start.
+
+## Surprises
+
+- It installs a handler for SIGUSR2, which the JVM uses for profiling, and writes files into the working
+  directory on each signal. There is no switch. `NoSignalHandler` makes the installation fail.
+- Its generated protobuf code predates a fix for slow parsing of unknown fields, and the runtime warns of
+  that. Only authenticated log nodes reach those parsers, so we silence the warning.
+- Its timers tick every millisecond, which cost an idle leader 6.7% of a core. They now tick every 10 ms.
+- A cancelled install leaves its half-copied file to the next install. Our first check would have called
+  that damage. Unlisted files are now removed.
+
+## Damage
+
+Any damage sets the whole directory aside and makes the node an empty disk, which the gate already
+handles. Repairing only the damaged part would be quicker, but is a second recovery path to get right.
+
+Two traps followed. If every node finds damage, all start empty and would found a new cluster; a
+`repairing` marker that outlives restarts prevents that. And unchanged snapshot files are not read again,
+so a leader could send a rotten one for ever; the sender now checks as it sends, and stops itself.
+
+RocksDB is told to forgive a cut-off last record and nothing else. A file system that showed garbage at
+the end of a file after a power cut would therefore look damaged. If that happened on a majority, the
+result is a refusal, which we prefer to a silent loss.
+
+A full disk was tried on a 48 MiB tmpfs. The leader stopped with "No space left on device", the others
+went on, and it caught up without repair once there was room. CI only injects the error. Nothing here
+cuts real power: `CrashIT` kills every process, and another test shows that nothing commits before a
+majority's syncs return.

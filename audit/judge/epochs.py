@@ -53,7 +53,8 @@ def linearizable(record: Record) -> Iterator[Violation]:
         sent_by.append(max(sent_by[-1], record.sent.get(i, 0)))
     moments = [(call["sent"], False, n) for n, call in enumerate(calls)]
     moments += [(call["got"], True, n) for n, call in enumerate(calls)]
-    floor, places = 0, {}
+    floor = 0
+    places: dict[int, int] = {}
     for _, is_answer, n in sorted(moments):
         call = calls[n]
         if is_answer:
@@ -89,7 +90,7 @@ def granted(record: Record) -> Iterator[Violation]:
     asked: dict[tuple[Key, int], int] = defaultdict(lambda: NEVER)
     for call in record.events["grant"]:
         expected = call["asked"]["epoch"]
-        if "epoch" in call and not (call["epoch"] == expected) == ("ticket" in call):
+        if "epoch" in call and (call["epoch"] == expected) != ("ticket" in call):
             yield Violation("grants", f"{call} ignored the epoch that it named")
         if call["status"] != 409:
             state = key_of(call["asked"]), expected

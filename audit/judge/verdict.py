@@ -1,6 +1,7 @@
 """Runs every check, and counts what the record held, so that an empty pass shows as one."""
 
 from collections import Counter
+from itertools import pairwise
 
 from . import effects, epochs, receipts
 from .record import Json, Record, Violation
@@ -38,7 +39,7 @@ def coverage(record: Record) -> Json:
         "replayed revokes": sum(bool(call.get("repeated")) for call in events["revoke"]),
         "gaps in acceptance over 1 s, as start and length": [
             (round((a - record.start["at"]) / 1e6), round((b - a) / 1e6, 1))
-            for a, b in zip(answers, answers[1:])
+            for a, b in pairwise(answers)
             if b - a > 1e6
         ],
         "terms": events["status"][0]["term"],

@@ -83,7 +83,7 @@ def _prove_checkpoints(api: Api, out: Path, tape: Tape) -> None:
                 older = json.loads(line)["note"]
                 sizes = [note.split("\n")[1] for note in (older, newest)]
                 path = "/v1/consistency?from={}&to={}".format(*sizes)
-                status, proof = api.call(api.nodes[0], path, None, 30)
+                _, proof = api.call(api.nodes[0], path, None, 30)
                 tape.write("growth", older=older, newer=newest, path=proof.get("path", []))
 
 
@@ -98,5 +98,6 @@ def _verify(api: Api, ids: list[int], launcher: Path, key: Path, out: Path, tape
     forged = out / "forged.json"
     forged.write_text(json.dumps(full | {"epoch": full["epoch"] + 1}))
     for genuine, files in ((True, sorted(folder.iterdir())), (False, [forged])):
-        result = subprocess.run([launcher, "verify", "--key", key, *files], capture_output=True)
+        command = [str(word) for word in (launcher, "verify", "--key", key, *files)]
+        result = subprocess.run(command, capture_output=True, check=False)
         tape.write("verified", genuine=genuine, files=len(files), exit=result.returncode)

@@ -15,7 +15,6 @@ import io.fenceline.protocol.pb.Progress;
 import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Reply;
 import io.fenceline.protocol.pb.Request;
-import io.fenceline.protocol.pb.SyncRequest;
 import io.fenceline.raft.RaftLog;
 import io.fenceline.raft.RaftOptions;
 import io.fenceline.raft.ReplicatedLog;
@@ -51,6 +50,7 @@ public final class LogNode implements Service, AutoCloseable {
   private final AgentServer agents;
   private final Closer parts;
   private final Gauges gauges = new Gauges();
+  private final CatchUp catchUp = new CatchUp();
   private final AtomicBoolean stopped = new AtomicBoolean();
   private long lastChoresNanos = System.nanoTime();
   private String archiveSetting = "";
@@ -156,7 +156,7 @@ public final class LogNode implements Service, AutoCloseable {
 
   @Override
   public boolean inTouch() {
-    return !stopped.get() && log.leader().isPresent();
+    return !stopped.get() && log.leader().isPresent() && catchUp.isDone();
   }
 
   @Override
@@ -171,8 +171,7 @@ public final class LogNode implements Service, AutoCloseable {
 
   @Override
   public CompletableFuture<Path> backUp() {
-    Request sync = Request.newBuilder().setSync(SyncRequest.getDefaultInstance()).build();
-    return call(Call.newBuilder().setRequest(sync))
+    return call(CatchUp.SYNC.toBuilder())
         .thenCompose(reply -> history().held(succeeded(reply).getAnswer().getEvent()))
         .thenComposeAsync(_ -> state.backUp(), host.thread());
   }
@@ -233,6 +232,7 @@ public final class LogNode implements Service, AutoCloseable {
   /** Runs on the core's thread. */
   private void chores(Core core) {
     followArchiveSetting();
+    catchUp.step(core, state.ledger(), log.leader().isPresent(), clock.bootNanos());
     if (System.nanoTime() - lastChoresNanos < CHORES_NANOS) {
       return;
     }

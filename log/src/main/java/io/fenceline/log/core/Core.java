@@ -129,6 +129,11 @@ public final class Core {
     leader = null;
   }
 
+  /** If so, it has applied all that earlier leaders committed. */
+  public boolean leads() {
+    return leader != null;
+  }
+
   /** A message from another log node. */
   public void received(String node, PeerMessage message) {
     message.getFromAgentsList().forEach(this::fromAgent);

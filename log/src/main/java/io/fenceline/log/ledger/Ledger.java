@@ -139,7 +139,7 @@ public final class Ledger {
       case KIND_NOT_SET -> throw new IllegalStateException("a log entry is of an unknown kind");
     }
     commit(index);
-    return answer.setEvent(head.getEvent()).build();
+    return answer.setEvent(head.getEvent()).setIndex(index).build();
   }
 
   public boolean founded() {

@@ -32,6 +32,7 @@ def coverage(record: Record) -> Json:
     answers = sorted(record.accepted.values())
     return {
         "revokes": len(record.receipts),
+        "revokes a second": round(len(answers) * 1e6 / max(1, answers[-1] - answers[0])),
         "calls by status": {
             kind: Counter(call["status"] for call in events[kind])
             for kind in ("revoke", "grant", "lookup")

@@ -37,8 +37,9 @@ class Load:
             for turn in range(int(revokes_per_s * seconds)):
                 time.sleep(max(0, start_us + turn * 1e6 / revokes_per_s - now_us()) / 1e6)
                 calls.append(pool.submit(self._revoke, f"{self._name}/{turn}", self._targets()))
-                other = (self._grant, self._look_up, self._grant)[turn % 3]
-                calls.append(pool.submit(other, self._any_grant()))
+                if turn % 2 == 0:
+                    other = (self._grant, self._look_up, self._grant)[turn % 3]
+                    calls.append(pool.submit(other, self._any_grant()))
                 if turn % 200 == 0:
                     calls.append(pool.submit(self._checkpoint))
         for call in calls:

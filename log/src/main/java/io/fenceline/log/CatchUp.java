@@ -37,7 +37,7 @@ final class CatchUp {
 
   /** The core's thread calls this after each step. */
   void step(Core core, Ledger ledger, boolean hasLeader, long nowNanos) {
-    if (done && nowNanos - ledNanos > CUT_OFF_NANOS) {
+    if (nowNanos - ledNanos > CUT_OFF_NANOS) {
       done = false;
       marker = NO_MARKER;
     }

@@ -94,7 +94,9 @@ def revokes_out_of_order(record: Record) -> None:
 
 @breaks("grants")
 def old_ticket_granted_again(record: Record) -> None:
-    pick(record, "grant", lambda call: "ticket" in call)["ticket"] = next(iter(record.tickets))
+    old = next(iter(record.tickets))
+    grant = pick(record, "grant", lambda call: call.get("ticket", old) != old)
+    record.events["grant"].append(grant | {"ticket": old})
 
 
 @breaks("grants")

@@ -48,3 +48,6 @@ That exposed a collapse. The agent first rang as it applied each feed, if the sp
 ring took longer than the spacing, it always had passed, so each queued feed paid for a ring of its own and
 the queue grew: p50 150 to 255 ms and p99 1 to 1.9 s at a spacing of 2 ms. The agent now applies everything
 that has arrived before it rings, and leaves a quarter of the spacing free after a ring (6057339).
+
+The figures above are from before the guard's loop was cut down and the log began to space the rounds.
+[receipt-latency.md](receipt-latency.md) carries on from here.

@@ -90,8 +90,8 @@ final class Redial {
       }
     }
     started = true;
-    // The naive recovery: every node that is not up is dialled again as soon as it is due.
-    for (int i = 0; i < phases.length; i++) {
+    if (nowNanos - dialledNanos
+        >= jitter * (any(Phase.UP) ? SERVED_GAP_NANOS : CUT_OFF_GAP_NANOS)) {
       dialNext(nowNanos);
     }
   }

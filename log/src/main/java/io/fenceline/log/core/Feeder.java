@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * cursor, and is sent more when its link has room.
  */
 final class Feeder {
-  private static final int WHOLE_TABLES_AT_ONCE = Integer.MAX_VALUE;
+  private static final int WHOLE_TABLES_AT_ONCE = 4;
   private static final int PAGES_PER_ROUND = 3;
   private static final int BUSY_RETRY_MILLIS = 100;
   private static final long STALLED_TRANSFER_NANOS = TimeUnit.SECONDS.toNanos(3);

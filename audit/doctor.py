@@ -114,7 +114,7 @@ def current_ticket_called_revoked(record: Record) -> None:
 
 @breaks("recovers")
 def fleet_that_stays_stalled(record: Record) -> None:
-    stalled = pick(record, "effect")["at"]
+    stalled = record.start["at"] + record.start["seconds"] * 1e6
     record.events["effect"] = [each for each in record.events["effect"] if each["at"] < stalled]
 
 

@@ -26,6 +26,10 @@ keys at once, where a general search would take each key apart and miss app and 
 For a real leak, I wrote ten-second-old cells over one running host's table, which the assumptions rule
 out (38bb8d6, 40 s). The judge found three effects up to 0.38 s after their receipts, all on that host.
 
+`audit/check` was in `bin/test` for a few minutes. On a machine with a load above 100 it was not
+reliable: one planted fault was placed too late to count, which is fixed, and with three copies at once,
+two had one *recovers* finding each. I did not keep those two records; the third showed everything stalled for 47 s.
+
 ## The runs
 Five log nodes, four hosts with six component processes each, and the recorder, each on a virtual
 machine of its own with 4 cores. 667 revoke requests a second were offered, to every node.

@@ -13,7 +13,7 @@ nothing in it says which.
 | **New cluster id, and every grant ended** | The operator must grant again from the system that records consent |
 
 The last is the only one that cannot let revoked data be read. Epochs jump by 10 million, so a grant request
-delayed from before the disaster loses, and receipt ids jump by 10^12, so that no id means two things. What
+delayed from before the disaster loses, and receipt ids jump by 10^12 or more, so that no id means two things. What
 the backup is worth is the receipts and their Merkle log, which carry on unbroken up to the backup.
 
 The backup seeds each node outside Raft, so a node without it would silently diverge. The founding entry
@@ -32,6 +32,22 @@ tickets.
 Trimming the history back at restore was rejected: its store may hold records beyond its head, which is
 harmless only while the same events are replayed. So a backup now takes all three parts as of one entry.
 
-## What a restore does bring back
-Withdrawals are replicated state, so a token or host credential that was withdrawn after the backup works
-again. `restore` and the manual tell the operator to withdraw them again before opening the ports.
+## Withdrawals
+Withdrawals are replicated state, so at first a token or credential that was withdrawn after the backup worked
+again, and the manual told the operator to withdraw it once more. That relied on a list kept outside the cluster.
+
+| option, weighed on paper | flaw |
+| --- | --- |
+| The backup records a fingerprint of the keys, and `restore` refuses a node that still has them | Restore once under new keys, withdraw a token, and restore the same backup again: the keys differ from the backup's, and the token is back |
+| The operator runs `init` for a new cluster | The same, and auditors need a second public key |
+| **`restore` makes the new keys itself** | It runs in the cluster's directory, and holds a copy of the backup for each node there |
+
+The receipt key stays, since it lets nobody in. A fingerprint is still used, the other way round: restored data
+names the keys that were made for it, so that copying `data` without `keys` stops the node.
+
+## The gap in the ids
+A fixed jump gave two restores of one backup the same receipt ids, so a caller that held an id from the first
+would have been told about another revoke. The jump now adds up to 10^14, taken from the random cluster id. Two
+restores with 10^8 revokes each overlap with a chance of 2 in a million, and ids stay exact in a JSON double for at
+least 89 restores in a row. `/v1/completion` called the skipped ids complete, since none of them is open. It now
+reads both ends of the range, and requires one cluster.

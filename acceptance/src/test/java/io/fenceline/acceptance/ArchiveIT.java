@@ -24,6 +24,7 @@ class ArchiveIT extends OnSite {
     }
     recovery.restore(recovery.backUp());
     recovery.restore(recovery.backUp());
+    openClient();
     Traffic traffic = trafficOn("h1");
     Path first = Files.createDirectory(site.file("archive-a"));
     Path second = Files.createDirectory(site.file("archive-b"));

@@ -45,6 +45,11 @@ abstract class OnSite {
       throws Exception {
     site = new Site(directory, tmpfs);
     site.found(FOUNDERS);
+    openClient();
+  }
+
+  /** A restore ends the token of the client before. */
+  void openClient() throws IOException {
     client = site.own(site.client(List.of("n1", "n2", "n3", "n4", "n5")));
   }
 

@@ -2,10 +2,8 @@ package io.fenceline.acceptance;
 
 import static io.fenceline.acceptance.OnSite.FOUNDERS;
 
-import io.fenceline.testkit.Child;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 
 /** The steps of a backup and of a restore. */
@@ -20,16 +18,17 @@ record Recovery(Site site) {
 
   /** Loses every node, and founds the cluster again from the backup. */
   void restore(Path backup) throws Exception {
-    site.kill(FOUNDERS);
-    List<Child> restoring = new ArrayList<>();
-    for (String node : FOUNDERS) {
-      Files.move(site.data(node), backup.resolveSibling("lost-" + node));
-      restoring.add(
-          site.fenceline("restore", "restore " + backup + " --config " + Site.nodeFile(node)));
-    }
-    for (Child child : restoring) {
-      child.finish();
-    }
+    prepare(backup);
     site.startNodes(FOUNDERS);
+  }
+
+  /** The same, up to where the nodes would start. */
+  void prepare(Path backup) throws Exception {
+    site.kill(FOUNDERS);
+    Path lost = Files.createTempDirectory(site.file(""), "lost");
+    for (String node : FOUNDERS) {
+      Files.move(site.data(node), lost.resolve(node));
+    }
+    site.ok("restore " + backup);
   }
 }

@@ -3,17 +3,24 @@ package io.fenceline.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.api.ClusterFiles;
+import io.fenceline.api.Role;
+import io.fenceline.api.Token;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
 import io.fenceline.client.Targets;
 import io.fenceline.guard.Guard;
+import io.fenceline.protocol.Credential;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Target;
+import io.fenceline.testkit.Child;
 import io.fenceline.testkit.Wait;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SignatureException;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class RestoreIT extends OnSite {
@@ -34,6 +41,7 @@ class RestoreIT extends OnSite {
     site.ok("checkpoint after.json");
 
     new Recovery(site).restore(backup);
+    openClient();
     assertServed(backedUp, FOUNDERS);
     site.ok("verify lost.json");
     site.ok("checkpoint before.json");
@@ -42,6 +50,8 @@ class RestoreIT extends OnSite {
     GrantState state = client.lookUp(ADA).get();
     assertThat(state.ticket()).isNull();
 
+    site.stop(List.of("h1"));
+    site.addHost("h1");
     site.process("h1").awaitOutput("To move the host, stop its agent and remove the table");
     Wait.until("the lease to end", Site.PATIENCE, () -> !job(guard, neverRevoked).equals("RAN"));
     assertThat(job(guard, revokedLater)).isEqualTo("REVOKED");
@@ -61,5 +71,44 @@ class RestoreIT extends OnSite {
     assertServed(List.of(next), FOUNDERS);
     assertThat(site.run(1, "receipt show " + lost.id())).contains("no receipt " + lost.id());
     assertThat(job(guard, fresh)).isEqualTo("REVOKED");
+    assertThat(client.completion(next.id(), next.id()).get().complete()).isTrue();
+    assertThatThrownBy(() -> client.completion(lost.id(), lost.id()).get())
+        .hasMessageContaining("no receipt");
+    assertThatThrownBy(() -> client.completion(1, next.id()).get())
+        .hasMessageContaining("skipped ids");
+  }
+
+  @Test
+  void noRestoreBringsBackWhatWasWithdrawn() throws Exception {
+    Recovery recovery = new Recovery(site);
+    Path backup = recovery.backUp();
+    recovery.restore(backup);
+    openClient();
+    long firstId = client.revoke(ADA).await().id();
+    site.ok("credential issue stolen --shared " + site.shared("stolen"));
+    Credential stolen = Credential.load(site.file(".fenceline/hosts/stolen"));
+    site.ok("credential withdraw " + stolen.id());
+    Token token = ClusterFiles.open(site.file(".fenceline")).issueToken("desk", Set.of(Role.ADMIN));
+    site.ok("token withdraw " + token.id());
+    Path tokenKey = site.file(".fenceline/nodes/n1/keys/token.key");
+    String formerKey = Files.readString(tokenKey);
+
+    recovery.prepare(backup);
+    String newKey = Files.readString(tokenKey);
+    Files.writeString(tokenKey, formerKey);
+    Child mixed = site.fenceline("mixed", "log --config " + Site.nodeFile("n1"));
+    mixed.awaitOutput("was restored with other keys");
+    Files.writeString(tokenKey, newKey);
+    site.startNodes(FOUNDERS);
+    openClient();
+    assertThat(client.revoke(ADA).await().id()).isNotEqualTo(firstId);
+
+    Files.writeString(site.file(".fenceline/admin.token"), token.text());
+    assertThat(site.run(1, "revoke --patient ada")).contains("belongs to another cluster");
+    for (String node : FOUNDERS) {
+      Credential trusting = Credential.load(site.file(Site.nodeFile(node)).resolveSibling("keys"));
+      assertThatThrownBy(() -> stolen.certificate().verify(trusting.authority().getPublicKey()))
+          .isInstanceOf(SignatureException.class);
+    }
   }
 }

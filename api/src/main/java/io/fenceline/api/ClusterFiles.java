@@ -1,6 +1,7 @@
 package io.fenceline.api;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -40,6 +41,7 @@ import java.util.stream.Stream;
  */
 public record ClusterFiles(Path directory) {
   private static final String CONFIG_FILE = "node.json";
+  private static final String HOSTS = "hosts";
   private static final String ADMIN_TOKEN_FILE = "admin.token";
 
   /** A log node's name and its three addresses as {@code host:port}, on which it also listens. */
@@ -64,8 +66,7 @@ public record ClusterFiles(Path directory) {
     for (ServerConfig config : configs) {
       files.writeNode(config);
     }
-    Token admin = files.issueToken("admin", EnumSet.allOf(Role.class));
-    writeSecret(directory.resolve(ADMIN_TOKEN_FILE), admin.text() + "\n");
+    files.writeAdminToken();
     files.writeProfile(founders.stream().map(Node::api).toList());
     return files;
   }
@@ -122,7 +123,7 @@ public record ClusterFiles(Path directory) {
 
   /** Where {@link #issueHost} puts a host's credential, for {@link Credential#load}. */
   public Path hostDirectory(String host) {
-    return directory.resolve("hosts").resolve(Identity.checkName(host));
+    return directory.resolve(HOSTS).resolve(Identity.checkName(host));
   }
 
   /** Issues and saves a host's credential. One that is there already is never replaced. */
@@ -167,6 +168,32 @@ public record ClusterFiles(Path directory) {
     }
   }
 
+  /**
+   * Replaces the authority and the token key, which ends every credential and token, and makes the
+   * nodes that have files here the founders. The receipt key stays.
+   *
+   * @return a new directory with what was replaced, including the hosts' directories
+   */
+  Path refound() throws IOException {
+    List<ServerConfig> configs = configs();
+    Path replaced = Files.createTempDirectory(directory, "replaced-");
+    for (String file :
+        List.of(Authority.CERTIFICATE_FILE, Authority.KEY_FILE, NodeKeys.TOKEN_KEY_FILE)) {
+      Files.copy(secret(file), replaced.resolve(file));
+    }
+    if (Files.exists(directory.resolve(HOSTS))) {
+      Files.move(directory.resolve(HOSTS), replaced.resolve(HOSTS));
+    }
+    writeAccessKeys();
+    Map<String, String> members = new LinkedHashMap<>();
+    configs.forEach(config -> members.put(config.name(), config.peerAddress()));
+    for (ServerConfig config : configs) {
+      writeNode(config.asFounder(members));
+    }
+    writeAdminToken();
+    return replaced;
+  }
+
   private Path nodeDirectory(String node) {
     return directory.resolve("nodes").resolve(Identity.checkName(node));
   }
@@ -200,12 +227,21 @@ public record ClusterFiles(Path directory) {
       throw new FileAlreadyExistsException(
           directory.toString(), null, "it holds a cluster already");
     }
-    Authority.create().save(secret(""));
-    Files.copy(secret(Authority.CERTIFICATE_FILE), authorityFile());
-    writeSecret(secret(NodeKeys.TOKEN_KEY_FILE), Tokens.newKey());
+    writeAccessKeys();
     SigningKey key = SigningKey.generate("fenceline");
     writeSecret(secret("receipt.key"), key.secretText());
     Files.writeString(publicKeyFile(), key.publicKey() + "\n");
+  }
+
+  private void writeAccessKeys() throws IOException {
+    Authority.create().save(secret(""));
+    Files.copy(secret(Authority.CERTIFICATE_FILE), authorityFile(), REPLACE_EXISTING);
+    writeSecret(secret(NodeKeys.TOKEN_KEY_FILE), Tokens.newKey());
+  }
+
+  private void writeAdminToken() throws IOException {
+    Token admin = issueToken("admin", EnumSet.allOf(Role.class));
+    writeSecret(directory.resolve(ADMIN_TOKEN_FILE), admin.text() + "\n");
   }
 
   private void writeNode(ServerConfig config) throws IOException {

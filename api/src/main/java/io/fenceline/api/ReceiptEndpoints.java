@@ -77,7 +77,7 @@ record ReceiptEndpoints(Receipts receipts, Signer signer, Executor workers) {
     long last = call.parameters().number("last", first, Long.MAX_VALUE);
     int waitMillis = call.parameters().waitMillis();
     return receipts
-        .exists(call, last)
+        .allExist(call, first, last)
         .compose(_ -> receipts.complete(call, first, last, waitMillis))
         .compose(complete ->
             complete

@@ -69,6 +69,18 @@ record Receipts(Submitter log, History history, Executor workers) {
         .orElseThrow(() -> NOT_FOUND.because("there is no receipt " + id + " since a restore"));
   }
 
+  /** Completes if the cluster has every receipt from first to last. */
+  Future<Void> allExist(Call call, long first, long last) {
+    return exists(call, last)
+        .compose(
+            _ -> call.offload(workers, () -> read(first).cluster().equals(read(last).cluster())))
+        .compose(unbroken ->
+            unbroken
+                ? Future.succeededFuture()
+                : Future.failedFuture(
+                    NOT_FOUND.because("a restore skipped ids between " + first + " and " + last)));
+  }
+
   /** A receipt that is pending here, as the leader sees it: complete, or with every component. */
   Future<Receipt> current(Call call, long id) {
     return call.await(log.service().progress(id))

@@ -44,6 +44,7 @@ public final class Server implements AutoCloseable {
           "%s holds the keys of %s, not of %s"
               .formatted(config.keys(), keys.credential().name(), config.name()));
     }
+    Restore.checkKeys(config);
     RaftOptions.Builder raft =
         RaftOptions.builder(config.data().resolve("raft"), config.members(), keys.credential())
             .bindAddress(config.peerListen())

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -126,6 +127,16 @@ public record ServerConfig(
   public ServerConfig withListen(String peerListen, String agentListen, String apiListen) {
     return new ServerConfig(
         name, data, keys, peerListen, agentListen, apiListen, members, routes, joining, lease);
+  }
+
+  /** Where the other members reach this node. */
+  String peerAddress() {
+    return Objects.requireNonNull(members.get(name));
+  }
+
+  ServerConfig asFounder(Map<String, String> founders) {
+    return new ServerConfig(
+        name, data, keys, peerListen, agentListen, apiListen, founders, routes, false, lease);
   }
 
   private static void checkAddress(String key, String address) {

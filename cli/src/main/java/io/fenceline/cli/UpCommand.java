@@ -37,6 +37,9 @@ final class UpCommand extends Action {
   @Override
   Exit run() throws IOException, InterruptedException {
     LocalCluster cluster = Files.exists(directory.layout().profileFile()) ? reopen() : create();
+    if (!Files.exists(cluster.files().hostDirectory(HOST))) {
+      cluster.addHost(HOST);
+    }
     Status status = cluster.start();
     Started started =
         new Started(
@@ -67,9 +70,7 @@ final class UpCommand extends Action {
     if (nodes != 3 && nodes != 5) {
       throw new IllegalArgumentException("--nodes must be 3 or 5");
     }
-    LocalCluster cluster = LocalCluster.create(directory.path, nodes, firstPort);
-    cluster.addHost(HOST);
-    return cluster;
+    return LocalCluster.create(directory.path, nodes, firstPort);
   }
 
   private LocalCluster reopen() throws IOException {

@@ -81,8 +81,8 @@ class OperationsIT {
     for (String node : List.of("n1", "n2", "n3")) {
       String home = ".fenceline/nodes/" + node;
       Files.move(shell.file(home + "/data"), shell.file("lost-" + node));
-      shell.ok("restore backup --config " + home + "/node.json");
     }
+    shell.ok("restore backup");
     // An agent refuses a log with another history, until its table is cleared as by a reboot.
     shell.run(List.of("rm", "-r", "" + shell.file(".fenceline/run/local").toRealPath())).expect(0);
     shell.ok("up");

@@ -19,6 +19,14 @@ public final class Backups {
 
   private Backups() {}
 
+  /** Refuses a backup that is unfinished or damaged. */
+  public static void check(Path backup) throws IOException {
+    if (!Files.exists(backup.resolve(SUMS))) {
+      throw new IOException(backup + " is not a finished backup: it has no " + SUMS);
+    }
+    checkSums(backup, Files.readAllLines(backup.resolve(SUMS)));
+  }
+
   /**
    * Checks a backup and makes it the starting state of a node that has never run.
    *
@@ -28,11 +36,7 @@ public final class Backups {
     if (Files.exists(directory)) {
       throw new IOException(directory + " exists: a backup is restored only into a new node");
     }
-    if (!Files.exists(backup.resolve(SUMS))) {
-      throw new IOException(backup + " is not a finished backup: it has no " + SUMS);
-    }
-    List<String> expected = Files.readAllLines(backup.resolve(SUMS));
-    checkSums(backup, expected);
+    check(backup);
     Path staged = Files.createTempDirectory(Files.createDirectories(parent(directory)), RESTORED);
     Path copy = staged.resolve(RESTORED);
     for (Path file : files(backup)) {
@@ -40,7 +44,7 @@ public final class Backups {
       MoreFiles.createParentDirectories(target);
       Files.copy(file, target);
     }
-    checkSums(copy, expected);
+    checkSums(copy, Files.readAllLines(backup.resolve(SUMS)));
     sync(staged);
     Files.move(staged, directory);
     syncOne(parent(directory));

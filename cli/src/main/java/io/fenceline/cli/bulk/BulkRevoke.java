@@ -40,7 +40,7 @@ public final class BulkRevoke {
     this.tally = tally;
   }
 
-  /** Tells clusters apart in a progress file, even one that was restored with the same keys. */
+  /** Tells clusters apart in a progress file, including a restored one from its original. */
   public String clusterName() {
     return FencelineClient.await(client.status()).cluster();
   }

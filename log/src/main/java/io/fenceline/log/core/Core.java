@@ -1,5 +1,6 @@
 package io.fenceline.log.core;
 
+import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.fenceline.base.Clock;
@@ -339,7 +340,8 @@ public final class Core {
                 reply.accept(
                     failure == null
                         ? Reply.newBuilder().setDone(true).build()
-                        : Calls.unavailable(String.valueOf(failure.getMessage()))),
+                        : Calls.unavailable(
+                            String.valueOf(Throwables.getRootCause(failure).getMessage()))),
             setting.thread());
   }
 

@@ -57,6 +57,9 @@ public final class Ledger {
 
   private static final long POSITIONS_SKIPPED_BY_RESTORE = 1_000_000_000_000L;
 
+  /** A further, random jump keeps two restores of one backup from sharing receipt ids. */
+  private static final long POSITIONS_SPREAD_BY_RESTORE = 100_000_000_000_000L;
+
   private final Rows rows;
   private final HeadRow.Builder head = HeadRow.newBuilder().setVersion(FORMAT_VERSION);
   private final Consumer<Event> history;
@@ -212,7 +215,9 @@ public final class Ledger {
               + " the same one on every node of a restored cluster, and none on any other");
     }
     if (head.getRestoring()) {
-      recent.skip(POSITIONS_SKIPPED_BY_RESTORE);
+      recent.skip(
+          POSITIONS_SKIPPED_BY_RESTORE
+              + Math.floorMod(founded.getCluster(), POSITIONS_SPREAD_BY_RESTORE));
       head.setPosition(recent.position()).setRestoring(false);
       head.setEpochFloor(head.getEpochFloor() + EPOCHS_SKIPPED_BY_RESTORE);
     }

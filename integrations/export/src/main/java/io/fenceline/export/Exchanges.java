@@ -13,6 +13,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
+import java.util.concurrent.RejectedExecutionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,8 +51,12 @@ final class Exchanges extends SimpleChannelInboundHandler<FullHttpRequest> {
     boolean keepAlive = valid && HttpUtil.isKeepAlive(message);
     unanswered.add(() -> {
       answer(request, valid ? handler : Exchanges::rejectMalformed);
-      if (socket.isOpen()) {
-        context.executor().execute(keepAlive ? this::answerNext : socket::close);
+      try {
+        if (socket.isOpen()) {
+          context.executor().execute(keepAlive ? this::answerNext : socket::close);
+        }
+      } catch (RejectedExecutionException stopped) {
+        LOG.debug("the server stopped, which closes its connections", stopped);
       }
     });
     if (unanswered.size() == 1) {

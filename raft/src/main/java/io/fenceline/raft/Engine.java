@@ -86,7 +86,8 @@ final class Engine {
     options.setElectionTimeoutMs(ELECTION_TIMEOUT_MILLIS);
     options.setLeaderLeaseTimeRatio(100);
     options.setSnapshotIntervalSecs(0); // The Compactor decides when.
-    options.setFilterBeforeCopyRemote(true); // Files that a follower has already are not sent.
+    // Resuming throws on files from another leader's snapshot, and then no install ever works.
+    options.setFilterBeforeCopyRemote(false);
     options.setRpcInstallSnapshotTimeout(3_600_000); // A broken link ends it sooner.
     options.setRpcProcessorThreadPoolSize(12);
     options.setTimerPoolSize(2);

@@ -32,7 +32,8 @@ record Inbound(
     SnapshotSender snapshots,
     Replica replica,
     Executor workers,
-    Executor fileReader)
+    Executor fileReader,
+    Halt halt)
     implements PeerServer.Handler {
   private static final Logger LOG = LoggerFactory.getLogger(Inbound.class);
 
@@ -60,7 +61,7 @@ record Inbound(
       case KIND_INSTALL_SNAPSHOT -> {
         InstallSnapshotRequest request = InstallSnapshotRequest.parseFrom(body);
         if (admit(call, request.getServerId(), gate.isLearned())) {
-          offload(call, later -> raft.handleInstallSnapshot(request, later));
+          offload(call, later -> install(request, later));
         }
       }
       case KIND_GET_FILE ->
@@ -80,6 +81,16 @@ record Inbound(
       // Entries must keep their order, and the library only queues them for its disk thread.
       run(call, work);
       commits.retry();
+    }
+  }
+
+  /** After an exception the library counts the install as running for good, and takes no entry. */
+  private @Nullable Message install(InstallSnapshotRequest request, RpcRequestClosure later) {
+    try {
+      return raft.handleInstallSnapshot(request, later);
+    } catch (RuntimeException e) {
+      halt.fail(new IllegalStateException("cannot install a snapshot: " + e, e));
+      throw e;
     }
   }
 

@@ -111,7 +111,16 @@ public final class RaftLog implements ReplicatedLog {
     Executor fileReader = pool("raft-files", 1, new ArrayBlockingQueue<>(MAX_WORKERS));
     Inbound inbound =
         new Inbound(
-            engine.node(), gate, gatekeeper, pulses, commits, sender, replica, workers, fileReader);
+            engine.node(),
+            gate,
+            gatekeeper,
+            pulses,
+            commits,
+            sender,
+            replica,
+            workers,
+            fileReader,
+            halt);
     parts.push(new PeerServer(options, self.member(), inbound));
     halt.onFailure(this::failed);
     startJobs(gatekeeper, storage.log());

@@ -4,6 +4,9 @@ import static io.fenceline.raft.TestCluster.await;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.entity.LocalFileMetaOutter.LocalFileMeta;
+import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
 import io.fenceline.raft.TestCluster.Node;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -73,6 +76,31 @@ class SnapshotTest {
       empty.start();
       cluster.assertAgree(cluster.nodes, accepted);
       assertThat(empty.directory.resolve("damaged-1")).doesNotExist();
+    }
+  }
+
+  @Test
+  void anInstallThatAnotherLeaderLeftUnfinishedHindersNoLaterOne() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 0)) {
+      Node empty = cluster.start().others(cluster.leader()).getFirst();
+      empty.stop();
+      empty.wipeDisk();
+      List<String> accepted = cluster.commit(100);
+      for (Node node : cluster.running()) {
+        node.log.compact().get(20, SECONDS);
+      }
+      cluster.isolate(empty);
+      empty.start();
+      Path unfinished = Files.createDirectories(empty.directory.resolve("data/snapshots/temp"));
+      var copied = new LocalSnapshotMetaTable(new com.alipay.sofa.jraft.option.RaftOptions());
+      for (String name : List.of("7.sst", "8.sst")) {
+        Files.createFile(unfinished.resolve(name));
+        copied.addFile(name, LocalFileMeta.newBuilder().setChecksum("0:00000000").build());
+      }
+      copied.saveToFile(unfinished.resolve(Snapshot.JRAFT_SNAPSHOT_META_FILE).toString());
+      cluster.heal();
+
+      cluster.assertAgree(cluster.nodes, accepted);
     }
   }
 

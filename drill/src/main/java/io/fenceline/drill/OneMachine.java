@@ -22,12 +22,17 @@ import java.util.stream.IntStream;
 
 /** Runs a drill here: this process is the driver, and starts each of the other parts. */
 record OneMachine(Path file, Path out, LeaseTerms lease, TuningOptions tuning) {
+  private static final String QUICK_COMPILER = "-XX:TieredStopAtLevel=1";
+
   /** The parts have little to do, and optimising them would take cores from the product. */
   private static final List<String> PART_JVM =
-      List.of("-XX:+UseZGC", "-Xmx1g", "-XX:SoftMaxHeapSize=256m", "-XX:TieredStopAtLevel=1");
+      List.of("-XX:+UseZGC", "-Xmx1g", "-XX:SoftMaxHeapSize=256m", QUICK_COMPILER);
 
   /** Left alone, each node's heap grows as if it had the machine to itself. */
   private static final List<String> LOG_JVM = List.of("-Xmx4g", "-XX:SoftMaxHeapSize=2g");
+
+  /** With fewer, the nodes' optimising compilers starve the nodes for longer than a run lasts. */
+  private static final int CORES_TO_OPTIMISE_A_NODE = 4;
 
   private static final int PORTS_PER_PART = Site.Port.values().length;
   private static final int EXIT_SECONDS = 10;
@@ -93,6 +98,10 @@ record OneMachine(Path file, Path out, LeaseTerms lease, TuningOptions tuning) {
     arguments.addAll(List.of("--secrets", site.secrets().files().directory()));
     arguments.addAll(List.of("--data", site.data(), "--out", out));
     LOG_JVM.forEach(option -> arguments.add("--log-jvm=" + option));
+    int cores = Runtime.getRuntime().availableProcessors();
+    if (cores < CORES_TO_OPTIMISE_A_NODE * site.workload().logNodes()) {
+      arguments.addAll(List.of("--log-jvm=" + QUICK_COMPILER, "--agent-jvm=" + QUICK_COMPILER));
+    }
     arguments.addAll(tuning.asArguments());
     Process part =
         Jvm.of(PART_JVM, DrillCommand.class, output).command(arguments.toArray()).start();

@@ -39,12 +39,14 @@ machine of its own with 4 cores. 667 revoke requests a second were offered, to e
 | 1 | 13c64b7 | 135,996 | 211,555 | 519,594 | 3.44 s | 0 |
 | 2 | fcb0e4e | 149,703 | 232,947 | 488,052 | 3.44 s | 0 |
 | 3 | c2b7f78 | 148,132 | 212,335 | 500,920 | 3.42 s | 0 |
+| 4 | e99d6e2 | 136,040 | 103,291 | 471,907 | 3.43 s | 0 |
 
 | run | faults |
 | --- | --- |
 | 1 | Power lost on all log nodes, twice; leader killed, paused and clock-stepped; a node rolled back, another emptied; slow disks; agents killed and paused; components killed and paused; a host frozen, delayed, clock-stepped and powered off |
 | 2 | Power lost on all log nodes while compacting on slow disks, and again with one rolled back and one emptied; leader rolled back, emptied and often paused; all log nodes paused, then on a bad network; two clocks stepped; a whole table put back; all agents killed; all hosts frozen |
 | 3 | Thirteen splits: minorities with their hosts, one-way in each direction, a bridge, three ways, all hosts cut off; a node rolled back as it changed sides; power lost on all log nodes, each alone |
+| 4 | All log nodes' clocks stepped back, and all killed meanwhile; all hosts' clocks stepped; backups under load; all agents killed three times; components paused in bursts; two very slow disks; a host 2.5 s late; a one-way split; power lost on all hosts; leader emptied |
 
 In each run about 600 full receipts were verified offline, and about 650 checkpoints were checked
 against the last. After all log nodes lost power, revokes were accepted again in 10 to 12 s, of which
@@ -54,13 +56,15 @@ The recorder was too slow in runs 1 to 3, and did not work off an outage's backl
 over a load of 220 s. It now sends half as many grants and lookups.
 
 ## Faults found
-The runs found none. All three came from reading, and the first two were then shown by a failing test.
+The runs found no violation. These three came from reading, and the first two were then shown by a failing test.
 
 | fault | fix | test |
 | --- | --- | --- |
 | A backup under load copied the rows, cells and history at three moments. Replay evens that out for a snapshot, but a restore has none: the history came back 52 revokes ahead, and would skip the new cluster's first events | All three are taken as of one entry | `BackupTest` |
 | A restarted follower served as soon as it heard from the leader, and until it had replayed the log it accepted withdrawn tokens | It first applies a marker that it has put in the log | `WithdrawalTest` |
 | An old cell, put back while no agent ran, was never noticed | The header holds the cells' sum, and an agent checks it before its first lease | `DamageIT`, `TableTest` |
+
+Run 4 also showed agents asking "was it restored from a backup?" of nodes that were only replaying. They now name both causes.
 
 My first fix for withdrawals also made followers catch up after every election. On a machine with a load
 of 50 to 127, `FailoverIT` then failed two runs of three, with stalls of 1.3 to 2.6 s against 0.9 to

@@ -17,7 +17,7 @@ final class BadMessage extends Exception {
 
   static BadMessage rewound(long logPosition, long tablePosition) {
     return new BadMessage(
-        "its log ends at revoke %d, and this host has seen %d; was it restored from a backup?"
+        "its log ends at revoke %d, and this host has seen %d: it is still catching up, or was restored from a backup"
             .formatted(logPosition, tablePosition),
         true);
   }

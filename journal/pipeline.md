@@ -34,6 +34,11 @@ All were 2 million messages on a machine that was busy with other work.
 A busy machine was the tempting explanation each time, and twice there was a real fault behind it. The cause of
 run 4 is inferred from the change that ended it, and from one run after that change.
 
+A build from about the time of that change also failed on a quiet 8-core machine: a revoke sent 36 s in was not accepted
+within 30 s, while all three nodes said they were healthy. That fits run 4, but it has not been reproduced. On 9 cores of the busy
+machine, the commit before the change passed once (median 87 ms), and two later builds passed (58 and 42 ms). So the old code
+does not always collapse, and passing runs are weak evidence that the limit on streams is the cure.
+
 ## A fair control
 A pipeline with no defence at all would bring deleted data back trivially. The control in the late-import run has
 deletion markers, and is first shown to reject the import while they exist.

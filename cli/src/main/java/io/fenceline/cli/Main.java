@@ -65,6 +65,9 @@ public final class Main {
       // Short commands say what they have to say themselves, and start sooner without a logger.
       System.setProperty("slf4j.provider", "org.slf4j.helpers.NOP_FallbackServiceProvider");
       System.setProperty("slf4j.internal.verbosity", "ERROR");
+      System.setProperty(
+          "vertx.logger-delegate-factory-class-name",
+          "io.vertx.core.logging.SLF4JLogDelegateFactory");
     }
     PrintWriter out = new PrintWriter(System.out, true, UTF_8);
     System.exit(run(out, new PrintWriter(System.err, true, UTF_8), args));

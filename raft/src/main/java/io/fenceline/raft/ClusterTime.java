@@ -17,7 +17,7 @@ public final class ClusterTime {
 
   private static final long FRESH_NANOS = 1_000_000_000;
 
-  /** A host's reading that is wider than this would agree with too much to confirm anything. */
+  /** An interval that is wider than this would agree with too much to confirm anything. */
   private static final long SHARP_MICROS = 250_000;
 
   /**
@@ -72,11 +72,11 @@ public final class ClusterTime {
     Interval everyone = nodes;
     for (Interval clock : hosts) {
       everyone = everyone.span(withClockError(clock.earliestMicros(), clock.latestMicros()));
-      if (clock.latestMicros() - clock.earliestMicros() <= SHARP_MICROS) {
+      if (isSharp(clock)) {
         sharp.add(clock);
       }
     }
-    if (largestAgreement(sharp) <= hosts.size() / 2) {
+    if (!isSharp(nodes) || largestAgreement(sharp) <= hosts.size() / 2) {
       return everyone;
     }
     Interval most = agree(sharp, hosts.size());
@@ -98,6 +98,10 @@ public final class ClusterTime {
     int unheard = members - clocks.size();
     int right = largestAgreement(clocks) >= majority ? Math.max(1, majority - unheard) : 1;
     return withClockError(earliest[right - 1], latest[clocks.size() - right]);
+  }
+
+  private static boolean isSharp(Interval time) {
+    return time.latestMicros() - time.earliestMicros() <= SHARP_MICROS;
   }
 
   private static Interval withClockError(long earliestMicros, long latestMicros) {

@@ -132,6 +132,18 @@ class ClusterTimeTest {
   }
 
   @Test
+  void nodesThatDisagreeLendNoWeightToWrongHostsBetweenThem() {
+    long trueMicros = 10_000_000;
+    Interval nodes = new Interval(trueMicros - 1_050_000, trueMicros - 150_000);
+    Interval slow = new Interval(trueMicros - 410_000, trueMicros - 400_000);
+    Interval right = new Interval(trueMicros, trueMicros);
+
+    Interval time = ClusterTime.witnessed(nodes, List.of(right, slow, slow));
+
+    assertThat(trueMicros).isBetween(time.earliestMicros(), time.latestMicros());
+  }
+
+  @Test
   void oneWildClockIsNotBlamedOnTheOthers() {
     assertThat(RateWatch.judge(List.of(Verdict.SLOW, Verdict.POSSIBLE), 3))
         .isEqualTo(Verdict.POSSIBLE);

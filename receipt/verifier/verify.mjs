@@ -7,6 +7,7 @@ import { readFileSync } from 'node:fs';
 
 const CAUSES = ['barred', 'exited', 'released', 'lease_expired'];
 const LIST_LIMIT = 256;
+const HOST_LIMIT = 32;
 
 /** @param {unknown} holds @param {string} reason */
 function check(holds, reason) {
@@ -209,7 +210,7 @@ function checkOutcomes(r, seal) {
   const byTable = [...hosts.values()].sort((a, b) => a.table - b.table);
   same(r.counts, counts, 'counts');
   same(r.fenced, fenced.slice(0, LIST_LIMIT), 'fenced');
-  same(r.expired_hosts, byTable.slice(0, LIST_LIMIT), 'expired_hosts');
+  same(r.expired_hosts, byTable.slice(0, HOST_LIMIT), 'expired_hosts');
 }
 
 /** @param {Buffer} bytes @param {Trust} trust @returns {string} what was proven */

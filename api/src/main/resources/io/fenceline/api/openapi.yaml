@@ -677,7 +677,7 @@ components:
           type: array
           items: { $ref: "#/components/schemas/Component" }
         expired_hosts:
-          description: The hosts fenced as a whole, up to 256.
+          description: The hosts fenced as a whole, up to 32.
           type: array
           items:
             type: object

@@ -57,8 +57,8 @@ public record Outcomes(
     int awaited = awaited();
     return new Summary(
         new Counts(roster.size(), roster.size() - stopped - awaited, stopped, awaited),
-        limited(named),
-        limited(hosts));
+        limited(named, Receipt.LIST_LIMIT),
+        limited(hosts, Receipt.HOST_LIMIT));
   }
 
   private Component component(Member member) {
@@ -105,7 +105,7 @@ public record Outcomes(
     return (int) components().stream().filter(c -> c.outcome() == Outcome.PENDING).count();
   }
 
-  private static <T> List<T> limited(Collection<T> all) {
-    return List.copyOf(all.stream().limit(Receipt.LIST_LIMIT).toList());
+  private static <T> List<T> limited(Collection<T> all, int limit) {
+    return List.copyOf(all.stream().limit(limit).toList());
   }
 }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastStale the latest moment at which stale work could have run
  * @param completed absent while the receipt is pending
  * @param fenced the components fenced one by one, up to {@link #LIST_LIMIT}
- * @param expiredHosts the hosts fenced as a whole, up to {@link #LIST_LIMIT}
+ * @param expiredHosts the hosts fenced as a whole, up to {@link #HOST_LIMIT}
  * @param components every component of the registry version, in order of number
  */
 @Json
@@ -48,6 +48,9 @@ public record Receipt(
 
   /** Keeps the compact form small when thousands are fenced. The counts are always whole. */
   public static final int LIST_LIMIT = 256;
+
+  /** Lower, since a cut-off completes thousands of receipts at once that all name every host. */
+  public static final int HOST_LIMIT = 32;
 
   /** A receipt is complete once a seal has accounted for every component. */
   public enum State {

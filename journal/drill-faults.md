@@ -9,12 +9,11 @@ root or a setting in the product.
 ## Every part derives the schedule
 
 `Plan` turns the workload and its seed into strikes with their victims, the same on every machine. The driver
-announces only second 0. One machine runs the same parts as many do, so CI covers the code that a large run uses.
+announces only second 0 and who leads. One machine runs the same parts as many do, so CI covers the code that a large run uses.
 
 Only `leader` and `follower` depend on the run. If each part asked at the moment of the fault, a slow one could
-ask after the kill, learn of the new leader and kill that too. So all ask 0.3 s early, and none acts within
-0.2 s of its answer. Parts can still disagree if an election falls between their questions; the history's
-`FaultApplied` lines then show whom each one hit.
+ask after the kill, learn of the new leader and kill that too. At first all asked 0.3 s early. They still
+disagreed during elections, [often enough to void runs](fault-mixes.md), so now the driver alone asks.
 
 ## Splits
 

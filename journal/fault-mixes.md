@@ -1,0 +1,68 @@
+# Random fault mixes
+
+Each mix is `drill generate --seed S`, run whole on one eight-core virtual machine that did nothing else.
+The machines differed by several times in speed. No seed, workload or limit was changed after a failure.
+
+## Every batch
+
+| commit | seeds | held | broken | void |
+| --- | --- | --- | --- | --- |
+| before 7a74250 | 66 fresh: 9022-9043, 9122-9143, 9222-9243 | exact counts not kept | [false times](host-witnesses.md) in at least nine; incomplete receipts in 9037 and 9141 | about a fifth by ports; faults not applied in four |
+| 1f15bc0, before a rebase | 35 earlier seeds, most of which had failed | 33 | 1: 9037 | 1: 9236 |
+| 16c53fb | 9236 twelve times, with the Raft library's log on | 12 | 0 | 0 |
+| 16c53fb | 9037 six times with the optimising compiler | 5 | 1 | 0 |
+| 16c53fb | 9037 six times without it | 6 | 0 | 0 |
+| e659359 | 9236 and 9037, six times each | 12 | 0 | 0 |
+| e659359 | 45 fresh, from 710001 to 710047; the batch was then ended for the next fix | 44 | 1: 710011 | 0 |
+@@ROWS@@
+
+## What they found in the product
+
+**A follower could be stuck for good (9236).** Three of five nodes came back together and needed a snapshot.
+The leader was paused a second later. The next leader's heartbeats flowed for 90 s, and nothing was ever committed.
+The guesses were a dead connection, a hole in the new leader's log, and the library's retry of an install; all
+were wrong. Twelve reruns all held, but two had a `ConcurrentModificationException` in the library's log, which is
+normally off. JRaft 1.4.1 throws it when it resumes an install whose leftover files the new snapshot lacks. It
+then counts that install as running, and refuses all others. One such follower only costs redundancy, and so
+the run holds. That all three were stuck this way in the failed run is inferred, since its log was off.
+
+Resuming is now off (5d6588c). It had been on so that a follower would reuse its own files, and the same log
+showed that this failed for every file in a subdirectory. Any other exception from an install stops the node.
+The new case in `SnapshotTest` times out without the change.
+
+**Two wrong hosts outvoted the only right clock (710011).** The two running log nodes were about 1.05 s and 0.15 s
+slow, so their interval was wide. Two hosts were both about 0.4 s slow for a moment, fell within it, and so
+confirmed it. 124 receipts had times up to about 0.15 s early. The documented condition did not cover that case,
+but the truth was there to be had. A wide interval of the nodes is now confirmed by nobody (98d533a).
+
+**Closing an HTTP/2 connection took quadratic time** (9037, first batch), and blocked a node for 6 s.
+
+## What they found in the drill
+
+- **Ports.** Six copies of one search assumed that outgoing connections start at port 32768. On these machines they
+  start at 16384. `FreePorts` reads the range.
+- **Faults not applied.** The guess was that no leader could be found. The records showed more: each part asked
+  for itself, and during an election the answers differed, so a fault hit two nodes or none. Two could
+  have meant losing more disks than the workload says. The driver now asks, and tells all.
+- **No effect to freeze in,** when the log stays down to the end. The victim is now paused in the last second.
+- **The checker** merged the victims of one `pause_in_effect`, though each freezes at its own time. It now takes each alone.
+
+## Too few cores (9037)
+
+This seed restarts all five nodes, and failed on the slowest machines with revokes still open 30 s after the end.
+The log was working through them at a few hundred a second, with a load of 30 to 60 on eight cores. The nodes'
+compilers alone took three cores, and a restart took up to 26 s.
+
+| log nodes and agents | median receipt in seconds 1 to 3, before any fault on the log | held |
+| --- | --- | --- |
+| both compilers, six machines | 34 to 2,864 ms | 5 of 6 |
+| the quick compiler alone, six others | 11 to 215 ms | 6 of 6 |
+
+One machine with fewer than four cores a node now uses the quick compiler (e659359). That makes the test's
+conditions easier, so a batch with both compilers is listed too. The product was not changed: on a machine
+that overloaded it stays safe, and is slow to recover.
+
+## What a mix can still break
+
+The generator keeps to the assumptions of the deadline: legal clock rates, and a minority of disks lost. It can
+make every clock wrong in the same direction, and a receipt's times [cannot then be true](host-witnesses.md#what-remains).

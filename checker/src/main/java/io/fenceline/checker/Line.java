@@ -59,6 +59,8 @@ public sealed interface Line {
    *
    * @param registered how many components it says that its registry version has
    * @param acknowledged how many of them it says have acknowledged
+   * @param repeats fenced entries that the sets hide: a component that outlived its host's table is
+   *     listed under both tables, perhaps with one cause
    */
   record Completed(
       long at,
@@ -72,7 +74,8 @@ public sealed interface Line {
       IdSet barred,
       IdSet exited,
       IdSet released,
-      IdSet leaseExpired)
+      IdSet leaseExpired,
+      int repeats)
       implements Line {}
 
   /**

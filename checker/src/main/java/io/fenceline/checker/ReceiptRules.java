@@ -146,9 +146,10 @@ final class ReceiptRules {
             + receipt.exited().size()
             + receipt.released().size()
             + receipt.leaseExpired().size();
-    if (accounted != receipt.registered()) {
-      return Optional.of("accounts for %d of %d".formatted(accounted, receipt.registered()));
-    } else if (sizeOfVersion.getOrDefault(receipt.registryVersion(), 0) != accounted) {
+    int entries = accounted + receipt.repeats();
+    if (entries != receipt.registered()) {
+      return Optional.of("accounts for %d of %d".formatted(entries, receipt.registered()));
+    } else if (sizeOfVersion.getOrDefault(receipt.registryVersion(), 0) != entries) {
       return Optional.of("differs in size from another receipt of its registry version");
     }
     int[] owed = presence.registered.throughout(early(revoke.due), late(revoke.accepted));

@@ -116,7 +116,8 @@ class PromisesTest {
             NONE,
             IdSet.of(0),
             NONE,
-            NONE);
+            NONE,
+            0);
     return Stream.of(
         tale("no receipt", "incomplete_receipts", s -> s.without(Completed.class)),
         tale("one left pending", FALSE, s -> s.instead(receipt(0, 10_000, 10_020, 3, 2, NONE))),

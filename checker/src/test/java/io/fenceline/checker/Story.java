@@ -66,7 +66,8 @@ final class Story {
         barred,
         NONE,
         NONE,
-        NONE);
+        NONE,
+        0);
   }
 
   /** An effect on grant 7 that had been open for 30 ms. */

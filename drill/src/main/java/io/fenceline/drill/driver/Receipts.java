@@ -10,13 +10,14 @@ import io.fenceline.receipt.Outcome;
 import io.fenceline.receipt.Receipt;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Turns receipts into lines of the history. */
 final class Receipts {
   /** The components that a receipt shows as fenced, by cause. */
-  record Fenced(IdSet barred, IdSet exited, IdSet released, IdSet leaseExpired) {
-    static final Fenced NONE = new Fenced(IdSet.EMPTY, IdSet.EMPTY, IdSet.EMPTY, IdSet.EMPTY);
+  record Fenced(IdSet barred, IdSet exited, IdSet released, IdSet leaseExpired, int repeats) {
+    static final Fenced NONE = new Fenced(IdSet.EMPTY, IdSet.EMPTY, IdSet.EMPTY, IdSet.EMPTY, 0);
 
     static Fenced among(List<Component> components) {
       return components.isEmpty()
@@ -25,7 +26,17 @@ final class Receipts {
               numbers(components, c -> c.cause() == Cause.BARRED),
               numbers(components, c -> c.cause() == Cause.EXITED),
               numbers(components, c -> c.cause() == Cause.RELEASED),
-              numbers(components, c -> c.cause() == Cause.LEASE_EXPIRED));
+              numbers(components, c -> c.cause() == Cause.LEASE_EXPIRED),
+              repeats(components));
+    }
+
+    private static int repeats(List<Component> components) {
+      List<String> fenced =
+          components.stream()
+              .filter(c -> c.cause() != null)
+              .map(c -> c.name() + " " + c.cause())
+              .toList();
+      return fenced.size() - Set.copyOf(fenced).size();
     }
   }
 
@@ -44,7 +55,8 @@ final class Receipts {
         fenced.barred(),
         fenced.exited(),
         fenced.released(),
-        fenced.leaseExpired());
+        fenced.leaseExpired(),
+        fenced.repeats());
   }
 
   static Line inFull(long at, Request request, Receipt receipt, String problem) {

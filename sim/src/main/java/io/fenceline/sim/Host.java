@@ -28,7 +28,8 @@ final class Host {
   /** One guard's slot. The kernel holds a lock on it while its owner lives. */
   record SlotFile(long id, MemorySegment memory, Program owner) {
     SlotFile(long id, Program owner) {
-      this(id, zeroed(SlotLayout.FIRST_BYTES), owner);
+      // A real slot grows when a guard has more tickets open than its first part holds.
+      this(id, zeroed(8 * SlotLayout.FIRST_BYTES), owner);
     }
   }
 

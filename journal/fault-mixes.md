@@ -14,7 +14,8 @@ The machines differed by several times in speed. No seed, workload or limit was 
 | 16c53fb | 9037 six times without it | 6 | 0 | 0 |
 | e659359 | 9236 and 9037, six times each | 12 | 0 | 0 |
 | e659359 | 45 fresh, from 710001 to 710047; the batch was then ended for the next fix | 44 | 1: 710011 | 0 |
-@@ROWS@@
+| 98d533a | 710011 three times, 9236 and 9037 | 5 | 0 | 0 |
+| 98d533a | 55 fresh: 820001-820055 | 53 | 2: 820019, 820044 | 0 |
 
 ## What they found in the product
 
@@ -46,6 +47,9 @@ but the truth was there to be had. A wide interval of the nodes is now confirmed
   have meant losing more disks than the workload says. The driver now asks, and tells all.
 - **No effect to freeze in,** when the log stays down to the end. The victim is now paused in the last second.
 - **The checker** merged the victims of one `pause_in_effect`, though each freezes at its own time. It now takes each alone.
+- **One component, listed twice (820019).** An agent lost its disk, so its nine components stood in the registry under two
+  tables, and a split then let both leases expire. The history kept sets of components, and the checker found 27 of
+  36. The history now counts the repeats (bb6b8e2).
 
 ## Too few cores (9037)
 
@@ -66,3 +70,8 @@ that overloaded it stays safe, and is slow to recover.
 
 The generator keeps to the assumptions of the deadline: legal clock rates, and a minority of disks lost. It can
 make every clock wrong in the same direction, and a receipt's times [cannot then be true](host-witnesses.md#what-remains).
+
+820044 did so, and stands as broken. All five nodes ran at rate 0.9 for 5.5 s, and all three hosts for 3.8 s, so no
+clock was left less than 0.38 s slow. The checker found 626 receipts with false times, and 13 effects after the printed
+last stale moment. The ten that it gave as examples landed within 1.5 s of their revoke's sending, and no effect came
+after a client saw its receipt complete. The generator and the checker were left as they are.

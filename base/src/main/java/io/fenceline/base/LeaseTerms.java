@@ -10,7 +10,7 @@ public record LeaseTerms(int leaseMillis) {
   public static final double SLOWEST_RATE = 0.9;
 
   public static final double FASTEST_RATE = 1.1;
-  public static final int MIN_LEASE_MILLIS = 1_000;
+  public static final int MIN_LEASE_MILLIS = 2_000;
 
   /** The longest lease with which a silent host is still shown as fenced within 5 s. */
   public static final int MAX_LEASE_MILLIS = 3_500;
@@ -23,7 +23,7 @@ public record LeaseTerms(int leaseMillis) {
   public LeaseTerms {
     if (leaseMillis < MIN_LEASE_MILLIS || leaseMillis > MAX_LEASE_MILLIS) {
       throw new IllegalArgumentException(
-          "a lease of %d ms is outside %d to %d ms: a longer one breaks the 5 s promise, and a shorter one does not outlast an election"
+          "a lease of %d ms is outside %d to %d ms: a longer one breaks the 5 s promise, and a shorter one does not outlast an election and an abort"
               .formatted(leaseMillis, MIN_LEASE_MILLIS, MAX_LEASE_MILLIS));
     }
   }

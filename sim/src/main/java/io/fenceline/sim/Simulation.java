@@ -37,7 +37,10 @@ final class Simulation {
             time.chance(0.8) ? 3 : 5,
             time.random.nextInt(1, 4),
             time.random.nextInt(1, 4),
-            usual ? LeaseTerms.DEFAULT : new LeaseTerms(time.random.nextInt(1_000, 3_500)),
+            usual
+                ? LeaseTerms.DEFAULT
+                : new LeaseTerms(
+                    time.random.nextInt(LeaseTerms.MIN_LEASE_MILLIS, LeaseTerms.MAX_LEASE_MILLIS)),
             time.pick(List.of(4, 16, 1_024)),
             time.pick(List.of(1_500 * MILLIS, 60 * SECONDS)));
     time.trace(() -> shape + ", harm " + harm);

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -33,7 +34,8 @@ final class MemoryHost implements Clock, KillTimer {
   MemoryHost() throws IOException {
     writer.setCluster(CLUSTER);
     writer.grow(GRANTS, 2);
-    GuardOptions options = GuardOptions.of(Path.of(""), "name", "kind", "owner");
+    GuardOptions options =
+        GuardOptions.of(Path.of(""), "name", "kind", "owner").withAbortLead(Duration.ofMillis(600));
     GuardSlot own = new GuardSlot(slotMemory, ANY_SIZE, 9, table.generation(), 1, options);
     guard = new GuardCore(table, own, this, this, options.abortLead(), Runnable::run);
     slot = new AgentSlot(slotMemory, 9, table.generation(), 1);

@@ -23,7 +23,7 @@ public record GuardOptions(
     Enforcement enforcement,
     Duration abortLead,
     Clock clock) {
-  public static final Duration DEFAULT_ABORT_LEAD = Duration.ofMillis(1_000);
+  public static final Duration DEFAULT_ABORT_LEAD = Duration.ofSeconds(1);
 
   public GuardOptions {
     Texts.check("the component's name", name);

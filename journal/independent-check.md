@@ -40,20 +40,24 @@ machine of its own with 4 cores. 667 revoke requests a second were offered, to e
 | 2 | fcb0e4e | 149,703 | 232,947 | 488,052 | 3.44 s | 0 |
 | 3 | c2b7f78 | 148,132 | 212,335 | 500,920 | 3.42 s | 0 |
 | 4 | e99d6e2 | 136,040 | 103,291 | 471,907 | 3.43 s | 0 |
+| 5 | 1d2d2f1 | 163,348 | 125,060 | 344,204 | 3.42 s | 0 |
 
 | run | faults |
 | --- | --- |
 | 1 | Power lost on all log nodes, twice; leader killed, paused and clock-stepped; a node rolled back, another emptied; slow disks; agents killed and paused; components killed and paused; a host frozen, delayed, clock-stepped and powered off |
 | 2 | Power lost on all log nodes while compacting on slow disks, and again with one rolled back and one emptied; leader rolled back, emptied and often paused; all log nodes paused, then on a bad network; two clocks stepped; a whole table put back; all agents killed; all hosts frozen |
-| 3 | Thirteen splits: minorities with their hosts, one-way in each direction, a bridge, three ways, all hosts cut off; a node rolled back as it changed sides; power lost on all log nodes, each alone |
+| 3 | Twelve splits: minorities with their hosts, one-way in each direction, a bridge, three ways, all hosts cut off; a node rolled back as it changed sides; power lost on all log nodes, each alone |
 | 4 | All log nodes' clocks stepped back, and all killed meanwhile; all hosts' clocks stepped; backups under load; all agents killed three times; components paused in bursts; two very slow disks; a host 2.5 s late; a one-way split; power lost on all hosts; leader emptied |
+| 5 | Power lost on all log nodes on slow disks, with one then rolled back, and later on all log nodes and hosts together; four splits, two of them one-way; leader paused, rolled back and killed; a node emptied; three nodes' clocks and a host's stepped; agents and components killed and paused; a host frozen, another delayed; a whole table put back |
 
-In each run about 600 full receipts were verified offline, and about 650 checkpoints were checked
-against the last. After all log nodes lost power, revokes were accepted again in 10 to 12 s, of which
+In each run about 600 full receipts were verified offline, and 630 to 760 checkpoints were checked
+against the last. After all log nodes lost power, revokes were accepted again in 9 to 12 s, of which
 the machines were down for 1 to 3 s.
 
 The recorder was too slow in runs 1 to 3, and did not work off an outage's backlog: run 3 took 283 s
-over a load of 220 s. It now sends half as many grants and lookups.
+over a load of 220 s. It now sends half as many grants and lookups. Run 4 then averaged 681 revokes a
+second, but run 5 only 557, with 790 to 1,000 while it caught up. Its effects were slower too, which points at
+the recorder's machine; I did not establish that.
 
 ## Faults found
 The runs found no violation. These three came from reading, and the first two were then shown by a failing test.

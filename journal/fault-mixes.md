@@ -16,6 +16,8 @@ The machines differed by several times in speed. No seed, workload or limit was 
 | e659359 | 45 fresh, from 710001 to 710047; the batch was then ended for the next fix | 44 | 1: 710011 | 0 |
 | 98d533a | 710011 three times, 9236 and 9037 | 5 | 0 | 0 |
 | 98d533a | 55 fresh: 820001-820055 | 53 | 2: 820019, 820044 | 0 |
+| 98d533a | 24 fresh, with both compilers: 930001-930024 | 24 | 0 | 0 |
+| bb6b8e2 | 820019 twelve times | 12 | 0 | 0 |
 
 ## What they found in the product
 
@@ -75,3 +77,14 @@ make every clock wrong in the same direction, and a receipt's times [cannot then
 clock was left less than 0.38 s slow. The checker found 626 receipts with false times, and 13 effects after the printed
 last stale moment. The ten that it gave as examples landed within 1.5 s of their revoke's sending, and no effect came
 after a client saw its receipt complete. The generator and the checker were left as they are.
+
+## The simulator, on the same machines
+
+| commit | seeds | failed |
+| --- | --- | --- |
+| 16c53fb | 0 to 100,007 | none |
+| 98d533a | 100,008 to 200,015 | 142902 |
+| 2f3d38f | the same again | none |
+
+In 142902 a guard had more than 128 tickets open. A real slot then grows, but the simulator's did not, and the
+guard wrote past its end. The fake is now larger; the product was not changed.

@@ -41,6 +41,7 @@ machine of its own with 4 cores. 667 revoke requests a second were offered, to e
 | 3 | c2b7f78 | 148,132 | 212,335 | 500,920 | 3.42 s | 0 |
 | 4 | e99d6e2 | 136,040 | 103,291 | 471,907 | 3.43 s | 0 |
 | 5 | 1d2d2f1 | 163,348 | 125,060 | 344,204 | 3.42 s | 0 |
+| 6 | 2109fa9 | 88,447 | 67,450 | 308,117 | 3.42 s | 0 |
 
 | run | faults |
 | --- | --- |
@@ -49,8 +50,9 @@ machine of its own with 4 cores. 667 revoke requests a second were offered, to e
 | 3 | Twelve splits: minorities with their hosts, one-way in each direction, a bridge, three ways, all hosts cut off; a node rolled back as it changed sides; power lost on all log nodes, each alone |
 | 4 | All log nodes' clocks stepped back, and all killed meanwhile; all hosts' clocks stepped; backups under load; all agents killed three times; components paused in bursts; two very slow disks; a host 2.5 s late; a one-way split; power lost on all hosts; leader emptied |
 | 5 | Power lost on all log nodes on slow disks, with one then rolled back, and later on all log nodes and hosts together; four splits, two of them one-way; leader paused, rolled back and killed; a node emptied; three nodes' clocks and a host's stepped; agents and components killed and paused; a host frozen, another delayed; a whole table put back |
+| 6 | A short run at 682 revokes a second, with no splits: power lost on all log nodes; leader paused, rolled back and killed; agents paused and killed; components paused and killed; a host clock-stepped, and its files removed |
 
-In each run about 600 full receipts were verified offline, and 630 to 760 checkpoints were checked
+In each run about 600 full receipts were verified offline, and 420 to 760 checkpoints were checked
 against the last. After all log nodes lost power, revokes were accepted again in 9 to 12 s, of which
 the machines were down for 1 to 3 s.
 

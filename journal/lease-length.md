@@ -25,3 +25,6 @@ cause is that first use of the abort path, cold in every process, took more than
 
 The lead is now 1 s. It costs 400 ms of ride-through, which leaves about 2 s. Leases under 2 s, which would
 have no room for an effect, are refused.
+
+With it, the same faults at 4,000 processes killed only the 120 workers that had been frozen inside effects. That is one
+run, on other machines and with 3 million grants, so it supports the guess and does not prove it.

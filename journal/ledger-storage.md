@@ -33,3 +33,7 @@ The ledger alone, 30 million grants, 8 cores of a shared Xeon, one run each, ent
 A profile of the first column put half of the thread's samples in `RocksDB.write`, so the second was
 expected to double both. It nearly did for grants. Revokes of random patients gained little; the likely
 cause is reads that miss the block cache, which a profile made mostly of grants would hide.
+
+On three 8-core machines the whole path carried 140,000 to 171,000 revokes a second, with the apply thread 70 to 80% busy.
+Decoding and encoding rows in parallel came after that, and its effect was not measured by itself. A bulk load is held back
+by admission instead: two batches of 10,000 fit in flight, and the leader's thread was 39% busy.

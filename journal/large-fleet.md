@@ -21,11 +21,12 @@ machine would remove, so they may well earn their place at this size.
 | JDK TLS, a seal whenever one is possible | 6.2 s | later | Every revoke got a seal of its own that listed 4,000 tables. Accepts took 931 ms at the median, and 6,889 of 80,040 receipts did not reach the client in time |
 | BoringSSL (58952e4), large seals spaced (98d6522) | 3.5 s | 4.3 s | Every receipt arrived. Accepts took 66 ms at the median but 5.7 s at p99 |
 | the same, and receipts no longer sum every component | 2.2 s | 3.5 s | Accepts 32 ms at the median, 4.3 s at p99 |
-| naive: every node is dialled at once, and table transfers are not admitted (1f5e293, removed in 9a5733c); a 20 s cut-off | 3.8 s | 4.1 s | It was built before the next change to receipts but ran with it: accepts 7 ms at the median, 305 ms at p99 |
+| naive: every node is dialled at once, and table transfers are not admitted (1f5e293, removed in 9a5733c); a 20 s cut-off | 3.8 s | 4.1 s | Accepts 7 ms at the median, 305 ms at p99; its jars for the agent and log were naive, and the rest had the 32-host receipts |
 
 No run had an election. The first row was a surprise: a fleet that is wholly cut off was expected to be the log's
 easiest load. The 5.7 s was put down to each receipt summing 40,000 components. That guess was mostly wrong: it was 4.3 s once de6076a had removed the sum.
-The cause was size. Some 2,900 receipts complete together, and each named 256 hosts; they now name 32.
+The likelier cause is size. Some 2,900 receipts complete together, and each named 256 hosts; they now name 32, which cut the
+slowest accept on one machine from 779 to 285 ms. The 60 s cut-off was not run again after that.
 The naive recovery was slower but did not collapse, and no agent needed a whole table, so admission went untested here.
 During the return all five nodes are near 5.5 cores, so CPU is what keeps it above the 1 s that 16 agents manage.
 

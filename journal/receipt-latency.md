@@ -18,6 +18,19 @@ end-to-end column cannot rank the steps. The host-level measures can.
 | the log spaces rounds, not each agent (c9cc9ec) | | 18.5 / 34.8 |
 | guards stagger their lease requests, and only the guard that must abort is poked (7404fa8) | A round with lease requests took 4 to 15 ms, 4 times a second on each host; one without, 1.6 to 4.4 ms. Afterwards there were none of the first kind | 19.8 / 66.8, and 25.8 / 43.1 |
 
+## Did it help?
+The finished code's full runs (p99 57 to 69 ms) were *slower* than that first one, so the first run's commit was run
+again, back to back with the finished code on the same 22 machines: one 40 s run each, old first.
+
+| | complete, p50 / p99 | accepted, p50 | cores in use under backlog |
+| --- | --- | --- | --- |
+| 5f39d86, which had given 18.2 / 51.9 two hours before | 93.6 / 381 ms | 7.9 ms | 95 to 117 |
+| 1644495 | 28.6 / 50.2 ms | 7.8 ms | 57 to 62 |
+
+The machines had slowed, and the old code saturated them. Each commit ran its own drill, whose components' warm-up had
+also improved, so not all of the gain is the product's. The 50 ms target has not been shown on any machines.
+The grace was compared only on one host (waking-guards.md), not at this size.
+
 ## Wrong guesses
 - **That cutting the wake-up's CPU by two thirds would cut the latency.** It did not show. It also moved
   the lease path off the hot loop, so that path ran cold and interpreted, and a host's four lease rounds a

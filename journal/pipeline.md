@@ -39,6 +39,9 @@ within 30 s, while all three nodes said they were healthy. That fits run 4, but 
 machine, the commit before the change passed once (median 87 ms), and two later builds passed (58 and 42 ms). So the old code
 does not always collapse, and passing runs are weak evidence that the limit on streams is the cure.
 
+It was not. With the limit in place, a second run on an 8-core VM failed too: accepts took 9.2 s at the median, and the client
+gave up on 4,845 revokes. No deadline was broken. Too little CPU for the log is the suspect, and the cause has not been found.
+
 ## A fair control
 A pipeline with no defence at all would bring deleted data back trivially. The control in the late-import run has
 deletion markers, and is first shown to reject the import while they exist.

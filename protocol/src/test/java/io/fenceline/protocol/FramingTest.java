@@ -3,6 +3,7 @@ package io.fenceline.protocol;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.InstanceOfAssertFactories.THROWABLE;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
@@ -22,6 +23,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import javax.net.ssl.SSLHandshakeException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -69,20 +72,35 @@ class FramingTest {
   void aNodeLearnsWhichHostIsCalling() throws Exception {
     Credential host = authority.issueHost("h1");
 
-    assertThat(call(authority.issueNode("n1", List.of()), host))
-        .isEqualTo(new Identity(Credential.Role.HOST, "h1", host.id()));
+    Call call = call(authority.issueNode("n1", List.of()), host);
+
+    assertThat(call.server().heard)
+        .containsExactly(new Identity(Credential.Role.HOST, "h1", host.id()));
   }
 
   @Test
-  void aHostCannotServeAndAnotherClustersCredentialCannotCall() {
-    assertThatThrownBy(() -> call(authority.issueHost("h1"), authority.issueHost("h2")))
-        .hasMessageContaining("SSLHandshakeException");
+  void aHostCannotServe() throws Exception {
+    Call call = call(authority.issueHost("h1"), authority.issueHost("h2"));
+
+    assertThat(call.client().errors)
+        .first(THROWABLE)
+        .hasCauseInstanceOf(SSLHandshakeException.class)
+        .hasStackTraceContaining("Extended key usage does not permit use for TLS server");
+    assertThat(call.server().heard).isEmpty();
+  }
+
+  @Test
+  void anotherClustersCredentialCannotCall() throws Exception {
     Credential foreign = Authority.create().issueHost("h1");
     Credential trusting =
         new Credential(authority.certificate(), foreign.certificate(), foreign.key());
-    // Either end may be the first to say so.
-    assertThatThrownBy(() -> call(authority.issueNode("n1", List.of()), trusting))
-        .hasMessageFindingMatch("CERTIFICATE_REQUIRED|PEER_DID_NOT_RETURN_A_CERTIFICATE");
+
+    Call call = call(authority.issueNode("n1", List.of()), trusting);
+
+    assertThat(call.server().errors)
+        .first(THROWABLE)
+        .hasMessageContaining("PEER_DID_NOT_RETURN_A_CERTIFICATE");
+    assertThat(call.server().heard).isEmpty();
   }
 
   @ParameterizedTest
@@ -97,45 +115,56 @@ class FramingTest {
     assertThat(Addresses.format(Addresses.parse(text))).isEqualTo(text);
   }
 
-  /** Sends one message, and returns whom the server heard it from. */
-  private static Identity call(Credential server, Credential client) throws Exception {
-    CompletableFuture<Identity> heard = new CompletableFuture<>();
+  /** Sends one message, and returns what each end saw by the time that both had closed. */
+  private static Call call(Credential server, Credential client) throws Exception {
+    Call call = new Call(new End(), new End());
     EventLoopGroup threads = Framing.threads("test", 2);
     try {
       Channel listener =
           Framing.server(threads)
-              .childHandler(pipeline(Tls.server(server), heard))
+              .childHandler(call.server().behind(Tls.server(server)))
               .bind(Addresses.resolve("127.0.0.1:0"))
               .sync()
               .channel();
       Framing.client(threads)
-          .handler(pipeline(Tls.client(client), heard))
+          .handler(call.client().behind(Tls.client(client)))
           .connect(listener.localAddress())
           .sync()
           .channel()
           .writeAndFlush(BytesValue.of(ByteString.copyFromUtf8("hello")));
-      return heard.get(20, SECONDS);
+      CompletableFuture.allOf(call.server().closed, call.client().closed).get(20, SECONDS);
+      return call;
     } finally {
       threads.shutdownGracefully(0, 1, SECONDS);
     }
   }
 
-  private static ChannelHandler pipeline(SslContext tls, CompletableFuture<Identity> heard) {
-    return Framing.pipeline(
-        tls,
-        BytesValue.getDefaultInstance(),
-        100,
-        () ->
-            new SimpleChannelInboundHandler<BytesValue>() {
-              @Override
-              protected void channelRead0(ChannelHandlerContext context, BytesValue message) {
-                heard.complete(Tls.peer(context.channel()));
-              }
+  private record Call(End server, End client) {}
 
-              @Override
-              public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-                heard.completeExceptionally(cause);
-              }
-            });
+  /** One end of a connection. It hangs up once it has heard a message. */
+  private static final class End extends SimpleChannelInboundHandler<BytesValue> {
+    final List<Identity> heard = new CopyOnWriteArrayList<>();
+    final List<Throwable> errors = new CopyOnWriteArrayList<>();
+    final CompletableFuture<Void> closed = new CompletableFuture<>();
+
+    ChannelHandler behind(SslContext tls) {
+      return Framing.pipeline(tls, BytesValue.getDefaultInstance(), 100, () -> this);
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, BytesValue message) {
+      heard.add(Tls.peer(context.channel()));
+      context.close();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      errors.add(cause);
+    }
+
+    @Override
+    public void channelUnregistered(ChannelHandlerContext context) {
+      closed.complete(null);
+    }
   }
 }

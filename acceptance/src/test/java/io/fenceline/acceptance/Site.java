@@ -34,7 +34,7 @@ final class Site {
   private final Path directory;
   private final Path tmpfs;
   private final String network = "127.%d.%d.".formatted(randomOctet(), randomOctet());
-  private final int port = FreePorts.one();
+  private final int port = FreePorts.inARow(3);
   private final Map<String, Child> running = new HashMap<>();
   private final Deque<AutoCloseable> owned = new ArrayDeque<>();
   private int started;

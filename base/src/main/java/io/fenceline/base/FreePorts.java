@@ -3,10 +3,13 @@ package io.fenceline.base;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.BindException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Scanner;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -14,14 +17,17 @@ import java.util.stream.IntStream;
 /**
  * Finds loopback ports for servers that must know theirs before they start. It keeps out of the
  * kernel's range for outgoing connections, which could take a port whenever its server is down.
+ *
+ * <p>It holds the UDP port of the same number until this JVM ends. That is a lock which other
+ * searches respect, in any process, and which does not hinder the TCP server.
  */
 public final class FreePorts {
   private static final Path OUTGOING_RANGE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
   private static final int LOWEST = 10_000;
   private static final int END = 65_536;
 
-  /** Where the next search starts, so that this JVM is not given a port twice. */
-  private static int next = ThreadLocalRandom.current().nextInt(LOWEST, END);
+  /** Keeps the sockets from being collected, which would close them. */
+  private static final List<DatagramSocket> CLAIMS = new ArrayList<>();
 
   private FreePorts() {}
 
@@ -40,17 +46,32 @@ public final class FreePorts {
       throw new UncheckedIOException("cannot read " + OUTGOING_RANGE, e);
     }
     boolean leavesRoom = low - LOWEST >= count || END - 1 - high >= count;
-    // A random restart, or every search that began inside the range would end at the same port.
-    IntStream restarts = ThreadLocalRandom.current().ints(END, LOWEST, END);
-    int first =
-        IntStream.concat(IntStream.range(next, next + 100), restarts)
-            .filter(port -> port + count <= END)
-            .filter(port -> port + count <= low || port > high || !leavesRoom)
-            .filter(port -> IntStream.range(port, port + count).allMatch(FreePorts::isFree))
-            .findFirst()
-            .orElseThrow(() -> new IllegalStateException("found no free loopback ports"));
-    next = first + count;
-    return first;
+    return ThreadLocalRandom.current()
+        .ints(END, LOWEST, END - count + 1)
+        .filter(port -> port + count <= low || port > high || !leavesRoom)
+        .filter(port -> claim(port, count))
+        .findFirst()
+        .orElseThrow(() -> new IllegalStateException("found no free loopback ports"));
+  }
+
+  /** Claims all of these ports or none: none if one is in use, or has been given out before. */
+  static synchronized boolean claim(int first, int count) {
+    List<DatagramSocket> claims = new ArrayList<>();
+    try {
+      for (int port = first; port < first + count; port++) {
+        claims.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+      }
+      if (IntStream.range(first, first + count).allMatch(FreePorts::isFree)) {
+        CLAIMS.addAll(claims);
+        return true;
+      }
+    } catch (BindException _) {
+      // Another search has it.
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot claim the ports from " + first, e);
+    }
+    claims.forEach(DatagramSocket::close);
+    return false;
   }
 
   public static boolean isFree(int port) {

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class FreePortsTest {
   @Test
   void givesNoPortTwice() {
-    assertThat(IntStream.generate(FreePorts::one).limit(20)).doesNotHaveDuplicates();
+    assertThat(IntStream.generate(FreePorts::one).limit(500)).doesNotHaveDuplicates();
   }
 
   @Test
@@ -21,6 +21,23 @@ class FreePortsTest {
       assertThat(FreePorts.isFree(taken.getLocalPort())).isFalse();
       int second = FreePorts.inARow(3);
       assertThat(IntStream.range(second, second + 3)).allMatch(FreePorts::isFree);
+    }
+  }
+
+  @Test
+  void aPortWhoseServerIsDownIsStillClaimed() {
+    int first = FreePorts.inARow(3);
+    System.gc();
+
+    assertThat(IntStream.range(first, first + 3))
+        .allMatch(FreePorts::isFree)
+        .noneMatch(port -> FreePorts.claim(port, 1));
+  }
+
+  @Test
+  void claimsNoPortThatAServerListensOn() throws IOException {
+    try (var taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      assertThat(FreePorts.claim(taken.getLocalPort(), 1)).isFalse();
     }
   }
 }

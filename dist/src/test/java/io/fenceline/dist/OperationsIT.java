@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.fenceline.base.FreePorts;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,7 +24,8 @@ class OperationsIT {
   @BeforeEach
   void up(@TempDir Path directory) throws Exception {
     shell = Shell.in(directory);
-    cluster = shell.ok("up --port 0 --json").json();
+    // Claimed here, so that no other test takes a port while its node is down or yet to join.
+    cluster = shell.ok("up --json --port " + FreePorts.inARow(30)).json();
     shell.ok("grant " + GRANT);
   }
 

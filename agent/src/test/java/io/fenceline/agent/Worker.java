@@ -52,9 +52,11 @@ public final class Worker implements AutoCloseable {
     return this;
   }
 
+  /** After STOP it waits until every thread has stopped, which takes a while on a busy machine. */
   public void signal(String name) throws IOException, InterruptedException {
-    if (new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid()).start().waitFor()
-        != 0) {
+    String script =
+        "kill -$0 $1 && while [ $0 = STOP ] && grep -qs '^State:.[RSD]' /proc/$1/task/*/status; do :; done";
+    if (new ProcessBuilder("sh", "-c", script, name, "" + process.pid()).start().waitFor() != 0) {
       throw new AssertionError("cannot send " + name);
     }
   }

@@ -79,9 +79,11 @@ public final class Child implements AutoCloseable {
     return process;
   }
 
-  /** Sends a signal by its name, such as STOP or CONT. */
+  /** Sends a signal by its name. After STOP it waits until every thread has stopped. */
   public void signal(String name) throws IOException, InterruptedException {
-    new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid()).start().waitFor();
+    String script =
+        "kill -$0 $1; while [ $0 = STOP ] && grep -qs '^State:.[RSD]' /proc/$1/task/*/status; do :; done";
+    new ProcessBuilder("sh", "-c", script, name, "" + process.pid()).start().waitFor();
   }
 
   @Override

@@ -192,6 +192,11 @@ final class SlotFiles implements Slots, AutoCloseable {
     }
 
     @Override
+    public void callStandin() {
+      slot.callStandin();
+    }
+
+    @Override
     public void remove() {
       delete(path);
       open.remove(path);

@@ -192,11 +192,6 @@ final class SlotFiles implements Slots, AutoCloseable {
     }
 
     @Override
-    public void callStandin() {
-      slot.callStandin();
-    }
-
-    @Override
     public void remove() {
       delete(path);
       open.remove(path);

@@ -9,7 +9,6 @@ import io.fenceline.guard.host.HostDirectory;
 import io.fenceline.guard.host.KernelTimer;
 import io.fenceline.guard.host.SharedFile;
 import io.fenceline.guard.host.SlotLayout;
-import io.fenceline.guard.host.Standin;
 import io.fenceline.guard.host.Table;
 import io.fenceline.guard.host.TableLayout;
 import java.io.DataInputStream;
@@ -40,7 +39,6 @@ final class Attachment implements AutoCloseable {
   private final SharedFile slotFile;
   private final Path slotPath;
   private final KernelTimer timer;
-  private final Standin standin;
 
   private Attachment(
       GuardOptions options, HostDirectory directory, SharedFile tableFile, AtomicInteger waiters)
@@ -75,7 +73,6 @@ final class Attachment implements AutoCloseable {
       core = new GuardCore(table, slot, timer, options.clock(), options.abortLead(), HOOKS);
       doze = new Doze(tableFile.memory(), table.generation(), slotFile.memory(), id, waiters);
       Files.move(draft, slotPath, StandardCopyOption.ATOMIC_MOVE);
-      standin = new Standin(table, slot, slotFile.memory());
     } catch (IOException | InternalError e) {
       slotFile.close();
       Files.deleteIfExists(draft);
@@ -109,7 +106,6 @@ final class Attachment implements AutoCloseable {
   /** Only once the core is drained. The slot's file stays for the agent to read and remove. */
   @Override
   public void close() {
-    standin.close();
     timer.close();
     slotFile.close();
     tableFile.close();

@@ -30,9 +30,6 @@ public interface Slots {
     /** True only if the guard's process will never run again. */
     boolean hasExited();
 
-    /** Wakes the guard's second thread. */
-    default void callStandin() {}
-
     /** Removes the slot for good. A guard that still lives registers again with a new one. */
     void remove();
   }

@@ -43,7 +43,6 @@ final class Tenant {
 
   private boolean anyOpen = true;
   private long silentSinceNanos = NEVER;
-  private long calledNanos = LONG_AGO;
   private long exitCheckedNanos = LONG_AGO;
 
   /** Every lease that it may hold comes from one that the agent asked for by this time. */
@@ -139,16 +138,6 @@ final class Tenant {
       silentSinceNanos = NEVER;
     } else if (spoke || silentSinceNanos == NEVER) {
       silentSinceNanos = nowNanos;
-    }
-  }
-
-  /** Calls the second thread of a guard that is a millisecond late, at most once a millisecond. */
-  void callStandinIfLate(Limits limits, long nowNanos) {
-    if (found != null
-        && isAwaited(limits)
-        && nowNanos - Math.max(silentSinceNanos, calledNanos) > MILLIS) {
-      calledNanos = nowNanos;
-      found.callStandin();
     }
   }
 

@@ -151,7 +151,7 @@ final class Tenants {
     for (Tenant tenant : byId.values()) {
       ringWanted |= leased && tenant.grantLease(lease, table.position(), now);
       reportable = Math.min(reportable, tenant.reportableThrough(limits));
-      tenant.callStandinIfLate(limits, now);
+
       awaiting |= tenant.isAwaited(limits);
     }
     through = Math.max(through, reportable);

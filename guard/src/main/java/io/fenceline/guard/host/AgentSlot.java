@@ -112,11 +112,6 @@ public final class AgentSlot {
     Words.put(memory, SlotLayout.POKES, Words.get(memory, SlotLayout.POKES) + 1);
   }
 
-  /** Wakes the guard's second thread. */
-  public void callStandin() {
-    Standin.call(memory);
-  }
-
   private long read(long offset, long max) throws DamagedFileException {
     long value = Words.read(memory, offset, id, max);
     if (value < 0) {

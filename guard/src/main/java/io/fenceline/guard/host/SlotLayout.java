@@ -38,9 +38,6 @@ public final class SlotLayout {
   /** A plain count. Any change has this guard alone look at everything on its next wake-up. */
   static final long POKES = 144;
 
-  /** Stays zero. Only its address is used, as a futex. */
-  static final long STANDIN_BELL = 152;
-
   static final long NO_SUSPECT = 1L << 32;
 
   /** Name, kind, owner and enforcement, each after one byte of length. */

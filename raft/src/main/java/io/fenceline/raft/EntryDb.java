@@ -42,6 +42,7 @@ final class EntryDb implements AutoCloseable {
   /** Without {@code mayBeNew}, a directory that holds no database is damaged. */
   EntryDb(Path directory, boolean mayBeNew) throws IOException {
     this.directory = directory;
+    TornWrite.drop(directory);
     options = options().setCreateIfMissing(mayBeNew);
     try {
       db = RocksDB.open(options, directory.toString());

@@ -3,6 +3,7 @@ package io.fenceline.raft;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
+import io.fenceline.protocol.Addresses;
 import io.fenceline.protocol.Framing;
 import io.fenceline.raft.pb.Frame;
 import io.fenceline.raft.pb.Kind;
@@ -61,7 +62,8 @@ final class Link {
     if (caller != null) {
       caller.call(kind, body, timeoutMillis, reply);
     } else {
-      ForkJoinPool.commonPool().execute(() -> reply.fail("no connection to " + address));
+      ForkJoinPool.commonPool()
+          .execute(() -> reply.fail("no connection to " + Addresses.format(address)));
     }
   }
 

@@ -60,6 +60,11 @@ public final class TestKafka implements AutoCloseable {
     broker = launch();
   }
 
+  /** Sends the broker a signal by its name, such as STOP or CONT. */
+  public void signal(String name) throws IOException, InterruptedException {
+    broker.signal(name);
+  }
+
   @Override
   public void close() {
     broker.close();

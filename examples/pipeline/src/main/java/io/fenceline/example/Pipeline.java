@@ -23,7 +23,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -99,8 +98,8 @@ public final class Pipeline {
 
   private void importer() throws Exception {
     var text = new StringSerializer();
-    var plain = new KafkaProducer<>(Map.of("bootstrap.servers", kafka), text, text);
-    try (var changes = new GuardedProducer<>(guard, plain);
+    try (var changes =
+            new GuardedProducer<>(guard, Map.of("bootstrap.servers", kafka), text, text);
         var _ = Purger.start(guard, observations::purge)) {
       consume(
           "imports",

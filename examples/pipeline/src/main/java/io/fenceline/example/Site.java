@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.fenceline.base.FreePorts;
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Tickets;
+import io.fenceline.kafka.GuardedProducer;
 import io.fenceline.testkit.Child;
 import io.fenceline.testkit.TestHost;
 import io.fenceline.testkit.TestKafka;
@@ -63,7 +64,7 @@ final class Site implements AutoCloseable {
     admin = Admin.create(config);
     producer = new KafkaProducer<>(config, new StringSerializer(), new StringSerializer());
     createTopic("imports");
-    createTopic("changes");
+    createTopic("changes", GuardedProducer.TOPIC_CONFIG);
   }
 
   /** An import, as the system upstream of the pipeline would queue it. */
@@ -74,7 +75,15 @@ final class Site implements AutoCloseable {
   }
 
   void createTopic(String name) throws ExecutionException, InterruptedException {
-    admin.createTopics(List.of(new NewTopic(name, partitions, (short) 1))).all().get();
+    createTopic(name, Map.of());
+  }
+
+  private void createTopic(String name, Map<String, String> config)
+      throws ExecutionException, InterruptedException {
+    admin
+        .createTopics(List.of(new NewTopic(name, partitions, (short) 1).configs(config)))
+        .all()
+        .get();
   }
 
   /** Starts a worker, in place of any earlier one of that name. */

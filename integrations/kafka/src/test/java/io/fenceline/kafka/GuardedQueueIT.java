@@ -19,18 +19,25 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.MemberDescription;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.Serializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
@@ -63,12 +70,13 @@ class GuardedQueueIT {
     Map<String, Object> config = Map.of("bootstrap.servers", kafka.address());
     admin = Admin.create(config);
     plain = new KafkaProducer<>(config, new StringSerializer(), new StringSerializer());
-    producer = new GuardedProducer<>(guard, plain);
+    producer = new GuardedProducer<>(guard, config, new StringSerializer(), new StringSerializer());
   }
 
   @AfterAll
   static void stop() throws Exception {
     producer.close();
+    plain.close();
     admin.close();
     kafka.close();
     cluster.close();
@@ -76,7 +84,11 @@ class GuardedQueueIT {
 
   @BeforeEach
   void createTopic() throws Exception {
-    admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1))).all().get();
+    admin
+        .createTopics(
+            List.of(new NewTopic(topic, 1, (short) 1).configs(GuardedProducer.TOPIC_CONFIG)))
+        .all()
+        .get();
   }
 
   @ParameterizedTest
@@ -85,11 +97,11 @@ class GuardedQueueIT {
     Ticket kept = cluster.grant("kept", topic);
     Ticket dead = cluster.grant("dead", topic);
     producer.sendAll(List.of(job(kept, "a"), job(dead, "b")));
-    producer.delete(topic, "key").get();
-    producer.send(job(kept, "c")).get();
+    producer.delete(topic, "key");
+    producer.send(job(kept, "c"));
     cluster.revoke("dead", topic);
     assertThat(producer.sendAll(List.of(job(dead, "d"))).stream()).containsExactly(0);
-    assertThatThrownBy(() -> producer.send(job(dead, "e")).get()).hasMessageStartingWith("revoked");
+    assertThatThrownBy(() -> producer.send(job(dead, "e"))).hasMessageStartingWith("revoked");
 
     try (var consumer = consumer(guard)) {
       pollUntil(consumer, guard, batch, () -> events.size() >= 4);
@@ -121,7 +133,7 @@ class GuardedQueueIT {
     Guard alone = host.guard("consumer");
     Ticket ticket = cluster.grant("split", topic);
     List<String> values = IntStream.range(0, 2_000).mapToObj(Integer::toString).toList();
-    producer.send(job(ticket, values.getFirst())).get();
+    producer.send(job(ticket, values.getFirst()));
     try (var consumer = consumer(alone)) {
       pollUntil(consumer, alone, batch, () -> events.size() == 1);
       List<String> members = members();
@@ -163,7 +175,7 @@ class GuardedQueueIT {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aRecordWithoutTicketsStopsTheConsumerJustBeforeIt(boolean batch) throws Exception {
-    producer.send(job(cluster.grant("good", topic), "a")).get();
+    producer.send(job(cluster.grant("good", topic), "a"));
     plain.send(new ProducerRecord<>(topic, "bare")).get();
     try (var consumer = consumer(guard)) {
       assertThatThrownBy(() -> pollUntil(consumer, guard, batch, () -> false))
@@ -178,12 +190,63 @@ class GuardedQueueIT {
     var foreign = new ProducerRecord<String, String>(topic, "foreign");
     foreign.headers().add(Tickets.HEADER, new Ticket(1, 0, 0, 0).toString().getBytes(US_ASCII));
     plain.send(foreign).get();
-    producer.send(job(cluster.grant("own", topic), "a")).get();
+    producer.send(job(cluster.grant("own", topic), "a"));
     passOver = true;
     try (var consumer = consumer(guard)) {
       pollUntil(consumer, guard, true, () -> events.size() >= 2);
     }
     assertThat(events).containsExactly("0 its ticket is from another cluster", "a");
+  }
+
+  /**
+   * The hold-up comes after the check: the job waits in the producer, or in the broker's socket.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSendThatIsHeldUpIsNotStoredAfterTheReceipt(boolean stallBroker) throws Exception {
+    var jobs =
+        List.of(job(cluster.grant("late", topic), "a"), job(cluster.grant("valid", topic), "b"));
+    var checked = new CompletableFuture<Boolean>();
+    var resume = new CompletableFuture<Boolean>();
+    Serializer<String> holding =
+        (_, value) -> {
+          if (value != null && checked.complete(true)) {
+            resume.join();
+          }
+          return value == null ? null : value.getBytes(US_ASCII);
+        };
+    var config = Map.of("bootstrap.servers", kafka.address());
+    try (var threads = Executors.newSingleThreadExecutor();
+        var held = new GuardedProducer<>(guard, config, new StringSerializer(), holding)) {
+      Future<BitSet> leftOut = threads.submit(() -> held.sendAll(jobs));
+      try {
+        checked.get(1, TimeUnit.MINUTES);
+        if (stallBroker) {
+          kafka.signal("STOP");
+          resume.complete(true);
+        }
+        cluster.revoke("late", topic);
+      } finally {
+        resume.complete(true);
+        kafka.signal("CONT");
+      }
+      assertThat(leftOut.get().stream()).containsExactly(0);
+    }
+    assertThat(storedValues()).containsOnly("b");
+  }
+
+  @Test
+  void aSendThatNoDeadlineWouldHoldIsRefused() throws Exception {
+    Ticket ticket = cluster.grant("unsafe", topic);
+    String loose = topic + "-loose";
+    admin.createTopics(List.of(new NewTopic(loose, 1, (short) 1))).all().get();
+    assertThatThrownBy(() -> producer.send(Ticketed.of(ticket, new ProducerRecord<>(loose, "a"))))
+        .hasMessageContaining("--add-config message.timestamp.before.max.ms=1000");
+
+    var dated = new ProducerRecord<>(topic, null, Long.MAX_VALUE, "key", "a");
+    assertThatThrownBy(() -> producer.send(Ticketed.of(ticket, dated)))
+        .hasMessageContaining("timestamp holds its deadline");
+    assertThat(storedValues()).isEmpty();
   }
 
   @Test
@@ -244,6 +307,23 @@ class GuardedQueueIT {
 
   private Ticketed<ProducerRecord<String, String>> job(Ticket ticket, String value) {
     return Ticketed.of(ticket, new ProducerRecord<>(topic, value));
+  }
+
+  /** What a reader without a guard finds in the topic. */
+  private List<String> storedValues() {
+    var strings = new StringDeserializer();
+    var partition = new TopicPartition(topic, 0);
+    List<String> values = new ArrayList<>();
+    try (var reader =
+        new KafkaConsumer<>(Map.of("bootstrap.servers", kafka.address()), strings, strings)) {
+      reader.assign(List.of(partition));
+      reader.seek(partition, 0);
+      long end = reader.endOffsets(List.of(partition)).get(partition);
+      while (reader.position(partition) < end) {
+        reader.poll(TICK).forEach(record -> values.add(record.value()));
+      }
+    }
+    return values;
   }
 
   private List<String> members() throws Exception {

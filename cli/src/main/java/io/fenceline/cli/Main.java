@@ -55,7 +55,7 @@ public final class Main {
 
       New here? Run 'fenceline demo'.
       Exit status: 0 done; 1 refused, or failed a check; 2 bad input; 3 no answer, so the outcome is
-      unknown; 4 done, but some targets were unknown or in another epoch.\
+      unknown; 4 done, but some targets need a second look.\
       """;
 
   private Main() {}

@@ -4,6 +4,7 @@ import io.fenceline.cli.bulk.BulkFile;
 import io.fenceline.cli.bulk.BulkRevoke;
 import io.fenceline.cli.bulk.Progress;
 import io.fenceline.cli.bulk.RowRules;
+import io.fenceline.cli.bulk.Standing;
 import io.fenceline.cli.bulk.Tally;
 import io.fenceline.client.Accepted;
 import io.fenceline.client.FencelineClient;
@@ -13,6 +14,7 @@ import io.fenceline.receipt.ReceiptText;
 import io.fenceline.receipt.Target;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -43,14 +45,14 @@ final class RevokeCommand extends TargetAction {
   @Option(
       names = "--again",
       order = 25,
-      description = "Revoke every row anew, even those that an earlier run has revoked.")
+      description = "Do not resume an unfinished run: revoke every row anew.")
   boolean again;
 
   @Option(
       names = "--progress",
       paramLabel = "FILE",
       order = 26,
-      description = "Where a run notes what it has done. Default: beside the file.")
+      description = "Where an unfinished run notes what it has done. Default: beside the file.")
   @Nullable Path progressFile;
 
   @Override
@@ -60,7 +62,8 @@ final class RevokeCommand extends TargetAction {
       Revocation<Receipt> revocation =
           key == null ? client.revoke(target) : client.revoke(target, key);
       Accepted accepted = FencelineClient.await(revocation.accepted());
-      if (key != null && accepted.repeated()) {
+      boolean repeated = key != null && accepted.repeated();
+      if (repeated) {
         note("This key had been used, so nothing more was revoked. Here is the first receipt.");
       }
       Receipt receipt =
@@ -69,8 +72,16 @@ final class RevokeCommand extends TargetAction {
       if (!receipt.known()) {
         note("This matches nothing that was ever granted: check the spelling.");
       }
-      return receipt.known() ? Exit.DONE : Exit.LOOK_AGAIN;
+      boolean grantedAgain = repeated && isGranted(client, target);
+      if (grantedAgain) {
+        note("It has been GRANTED AGAIN since. To revoke it now, give another key or none.");
+      }
+      return receipt.known() && !grantedAgain ? Exit.DONE : Exit.LOOK_AGAIN;
     }
+  }
+
+  private static boolean isGranted(FencelineClient client, Target target) {
+    return FencelineClient.await(Standing.of(client, List.of(target))).contains(Standing.GRANTED);
   }
 
   @Override
@@ -84,7 +95,9 @@ final class RevokeCommand extends TargetAction {
         return finish(revokes.rehearse());
       }
       try (Progress progress = Progress.open(notes, rows, revokes.clusterName(), again)) {
-        return finish(revokes.send(progress));
+        Exit exit = finish(revokes.send(progress));
+        progress.finish();
+        return exit;
       }
     }
   }

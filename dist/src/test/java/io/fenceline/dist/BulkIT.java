@@ -3,7 +3,6 @@ package io.fenceline.dist;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.Targets;
@@ -37,7 +36,7 @@ class BulkIT {
   }
 
   @Test
-  void aKilledRunResumesAndNoRepeatRevokesTwice() throws Exception {
+  void aKilledRunResumesWithNoRowRevokedTwice() throws Exception {
     int rows = 100_000;
     Stream<String> lines = IntStream.range(0, rows).mapToObj(i -> "p" + i + ",big,labs");
     Files.write(
@@ -55,18 +54,32 @@ class BulkIT {
     Target regranted = Targets.grant("p0", "big", "labs");
     String ticket = FencelineClient.await(client.grant(new Grant(regranted, 1)));
 
-    JsonNode resumed = shell.ok("revoke --file big.csv --json").json();
-    assertThat(resumed.at("/results/revoked").asInt()).isEqualTo(rows);
-    assertThat(resumed.at("/receipts/from_earlier_run").asInt()).isPositive();
-
-    Files.delete(shell.file("big.csv.progress"));
-    assertThat(shell.ok("revoke --file big.csv").out()).contains("100,000 rows had been accepted");
+    var resumed = shell.fenceline("revoke --file big.csv --json").expect(4);
+    assertThat(resumed.err()).contains("line 2: granted again since receipt " + (start + 1));
+    assertThat(resumed.json().at("/results/revoked").asInt()).isEqualTo(rows - 1);
+    assertThat(resumed.json().at("/receipts/from_earlier_run").asInt()).isPositive();
     assertThat(position()).isEqualTo(start + rows);
     assertThat(FencelineClient.await(client.lookUp(regranted)).ticket()).isEqualTo(ticket);
 
-    shell.ok("revoke --file big.csv --again");
+    shell.ok("revoke --file big.csv");
     assertThat(position()).isEqualTo(start + 2L * rows);
     assertThat(FencelineClient.await(client.lookUp(regranted)).ticket()).isNull();
+  }
+
+  @Test
+  void aRepeatNeverSucceedsWhileItsTargetIsGranted() throws Exception {
+    Target target = Targets.grant("eve", "twice", "labs");
+    write("twice.csv", "patient,app,scope\neve,twice,labs\n");
+    for (int epoch = 0; epoch < 2; epoch++) {
+      FencelineClient.await(client.grant(new Grant(target, epoch)));
+      shell.ok("revoke --file twice.csv");
+      assertThat(FencelineClient.await(client.lookUp(target)).ticket()).isNull();
+    }
+
+    client.revoke(target, "case-1").await();
+    FencelineClient.await(client.grant(new Grant(target, 3)));
+    String repeat = "revoke --patient eve --app twice --scope labs --key case-1";
+    assertThat(shell.fenceline(repeat).expect(4).err()).contains("GRANTED AGAIN");
   }
 
   @Test

@@ -43,10 +43,7 @@ public record Outcome(
       return fromEarlierRun == 0
           ? text
           : text
-              + """
-              %,d rows had been accepted before, and were NOT revoked again. If any may have been \
-              granted anew since, run it with --again.
-              """
+              + "%,d rows had been accepted before the run was interrupted, and keep those receipts.\n"
                   .formatted(fromEarlierRun);
     }
   }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -20,11 +21,11 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Which batches of a file have been accepted, and as which receipts. It names no patient.
+ * An unfinished run: which batches of a file have been accepted, and as which receipts. It names no
+ * patient.
  *
- * <p>Two things keep a batch from acting twice. Its idempotency key comes from the file's rows, so
- * the log knows it even if this file is lost or a crash came before its line. And this file still
- * knows it once the log has forgotten the key.
+ * <p>A batch's idempotency key holds the run's id, so the log knows the batch even if a crash came
+ * before its line here. Without this file there is no run to resume, and every row is revoked anew.
  */
 public final class Progress implements AutoCloseable {
   private static final String MAGIC = "fenceline-progress ";
@@ -37,7 +38,8 @@ public final class Progress implements AutoCloseable {
   private final FileChannel channel;
   private final String rows;
   private final Map<Integer, Long> firstReceipts = new HashMap<>();
-  private String run = "first";
+  private String run = UUID.randomUUID().toString();
+  private boolean resumed;
 
   private Progress(Path path, FileChannel channel, String rows) {
     this.path = path;
@@ -48,7 +50,7 @@ public final class Progress implements AutoCloseable {
   /**
    * Resumes the run that the file records, or begins one.
    *
-   * @param again begin a new run, whose keys the log has not seen
+   * @param again give up any unfinished run
    */
   public static Progress open(Path path, BulkFile file, String cluster, boolean again)
       throws IOException {
@@ -79,7 +81,6 @@ public final class Progress implements AutoCloseable {
     // A last line without its end was cut short by a crash.
     String whole = again ? "" : text.substring(0, text.lastIndexOf('\n') + 1);
     if (whole.isEmpty()) {
-      run = again ? UUID.randomUUID().toString() : run;
       channel.truncate(0);
       append(MAGIC + "1 cluster=" + cluster + " rows=" + rows + " run=" + run);
     } else {
@@ -95,12 +96,13 @@ public final class Progress implements AutoCloseable {
     }
     if (!header.group(1).equals(cluster) || !header.group(2).equals(rows)) {
       throw new IllegalArgumentException(
-          ("%s records a run %s, so nothing was sent. Add --again to revoke every row now,"
+          ("%s records an unfinished run %s, so nothing was sent. Add --again to revoke every row now,"
                   + " or put the new rows in a file of their own")
               .formatted(
                   path, header.group(1).equals(cluster) ? "of other rows" : "on another cluster"));
     }
     run = header.group(3);
+    resumed = true;
     for (String line : lines.subList(1, lines.size())) {
       Matcher batch = BATCH.matcher(line);
       if (!batch.matches()) {
@@ -108,6 +110,17 @@ public final class Progress implements AutoCloseable {
       }
       firstReceipts.put(Integer.valueOf(batch.group(1)), Long.valueOf(batch.group(2)));
     }
+  }
+
+  /**
+   * Ends the run, so that the same command is a new one. Call it once the result has been given.
+   */
+  public void finish() throws IOException {
+    Files.delete(path);
+  }
+
+  boolean isResumed() {
+    return resumed;
   }
 
   String idempotencyKey(int batch) {

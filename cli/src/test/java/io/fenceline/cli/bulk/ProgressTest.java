@@ -55,6 +55,19 @@ class ProgressTest {
   }
 
   @Test
+  void aFinishedRunIsNotResumed() throws IOException {
+    try (Progress progress = Progress.open(path, rows, "c1", false)) {
+      assertThat(progress.isResumed()).isTrue();
+      progress.finish();
+    }
+    try (Progress progress = Progress.open(path, rows, "c1", false)) {
+      assertThat(progress.isResumed()).isFalse();
+      assertThat(progress.firstReceipt(0)).isEmpty();
+      assertThat(progress.idempotencyKey(0)).isNotEqualTo(firstKey);
+    }
+  }
+
+  @Test
   void neverSkipsRowsOnTheWordOfAnotherRun() throws IOException {
     assertThatThrownBy(() -> Progress.open(path, rows, "c2", false))
         .hasMessageContaining("another cluster");

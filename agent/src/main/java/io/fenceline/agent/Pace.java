@@ -6,7 +6,7 @@ import java.time.Duration;
  * How an agent trades receipt latency against the host's CPU. Neither figure bears on safety.
  *
  * @param roundSpacing the least time between two wake-ups of the host's guards
- * @param grace how long a guard may be silent before it is reported as barred
+ * @param grace the longest that a guard may be silent before it is reported as barred
  */
 public record Pace(Duration roundSpacing, Duration grace) {
   public static final Pace DEFAULT = new Pace(Duration.ofMillis(2), Duration.ofMillis(30));

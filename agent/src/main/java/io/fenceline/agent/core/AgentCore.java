@@ -222,6 +222,11 @@ public final class AgentCore {
     if (lease.leftNanos(now) > 0) {
       tenants.offerLeases(renewed, now);
     }
+    // Waking the guards takes milliseconds, which answers that are already in should not wait for.
+    if (tenants.roundsOverlap(now) && isJoined() && nodes.feederState().getInTouch()) {
+      tenants.poll();
+      report(false);
+    }
     tenants.ringIfDue(now);
     tenants.poll();
     chooseFeeder(now);

@@ -36,7 +36,7 @@ final class Tenants {
   private final AgentLease lease;
   private final Clock clock;
   private final long spacingNanos;
-  private final long graceNanos;
+  private final Grace grace;
   private final long startNanos;
   private final Map<Long, Tenant> byId = new LinkedHashMap<>();
 
@@ -55,7 +55,7 @@ final class Tenants {
     this.lease = lease;
     this.clock = clock;
     spacingNanos = pace.roundSpacing().toNanos();
-    graceNanos = pace.grace().toNanos();
+    grace = new Grace(pace.grace().toNanos());
     startNanos = clock.bootNanos();
   }
 
@@ -114,6 +114,11 @@ final class Tenants {
     ringWanted = true;
   }
 
+  /** Whether a round is due while the last one is still owed answers. */
+  boolean roundsOverlap(long nowNanos) {
+    return through < round.position() && nowNanos >= nextRingNanos();
+  }
+
   /** Starts a round if one is due. Guards that still owe an answer to the last do not delay it. */
   void ringIfDue(long nowNanos) {
     if (nowNanos >= nextRingNanos()) {
@@ -139,10 +144,27 @@ final class Tenants {
   void poll() throws DamagedFileException {
     // Read first, so that a pause of the agent's own cannot make a guard look silent.
     long before = clock.bootNanos();
-    limits = new Limits(before - graceNanos, before - lease.terms().fenceWaitNanos());
+    long lapsedNanos = before - lease.terms().fenceWaitNanos();
+    Limits patient = new Limits(before - grace.fullNanos, lapsedNanos);
+    Limits quick = new Limits(before - grace.shortNanos, lapsedNanos);
+    int members = 0;
+    int late = 0;
     for (Tenant tenant : byId.values()) {
       poll(tenant, before);
+      members += tenant.isMember() ? 1 : 0;
+      late += tenant.isAwaited(patient) && !tenant.isAwaited(quick) ? 1 : 0;
     }
+    boolean hurry = grace.affords(late, table.position() - through);
+    limits = hurry ? quick : patient;
+    long reportable = answerAll();
+    if (reportable > through) {
+      grace.reported(reportable - through, members, hurry ? late : 0);
+      through = reportable;
+    }
+  }
+
+  /** Grants the leases that were asked for, and returns how far a report can go. */
+  private long answerAll() throws DamagedFileException {
     // Read again, since a guard counts its lease from before its request and we from after.
     long now = clock.bootNanos();
     boolean leased = lease.leftNanos(now) > 0;
@@ -151,10 +173,9 @@ final class Tenants {
     for (Tenant tenant : byId.values()) {
       ringWanted |= leased && tenant.grantLease(lease, table.position(), now);
       reportable = Math.min(reportable, tenant.reportableThrough(limits));
-
       awaiting |= tenant.isAwaited(limits);
     }
-    through = Math.max(through, reportable);
+    return reportable;
   }
 
   private void poll(Tenant tenant, long nowNanos) throws DamagedFileException {

@@ -7,10 +7,12 @@ import static io.fenceline.agent.FakeLog.Outcome.LEASE_EXPIRED;
 import static io.fenceline.agent.FakeLog.Outcome.PENDING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.agent.FakeLog;
 import io.fenceline.agent.Pace;
 import io.fenceline.guard.Permit;
 import io.fenceline.protocol.pb.TablePart;
 import io.fenceline.protocol.pb.ToAgent;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +36,29 @@ class ReportsTest extends OnMemoryHost {
     long third = log.revoke(3);
     run(7);
     assertThat(victim.outcome(third)).isEqualTo(BARRED);
+  }
+
+  @Test
+  void aRareStragglerIsBarredEarlyUntilTheHostHasSpentItsShare() throws Exception {
+    enrolled();
+    Component straggler = enrolled();
+    int revokes = 4_000;
+    for (int i = 0; i < revokes; i++) {
+      log.revoke(1);
+      run(1);
+    }
+    run(10);
+    int earned = (int) (revokes * components.size() * Grace.SHARE);
+    List<FakeLog.Outcome> outcomes = new ArrayList<>();
+    for (int i = 0; i <= earned; i++) {
+      straggler.paused = true;
+      long revoke = log.revoke(1);
+      run(10);
+      outcomes.add(straggler.outcome(revoke));
+      straggler.paused = false;
+      run(10);
+    }
+    assertThat(outcomes).containsExactly(BARRED, BARRED, PENDING);
   }
 
   @Test

@@ -43,8 +43,6 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <fenceline.home>${maven.multiModuleProjectDirectory}</fenceline.home>
-    <!-- Set while tests run from the jars in build/, so that nothing replaces them. -->
-    <fenceline.keepBuild>false</fenceline.keepBuild>
     <!-- Seconds after which a hung test JVM fails the build. -->
     <surefire.timeout>600</surefire.timeout>
     <failsafe.timeout>600</failsafe.timeout>
@@ -150,6 +148,11 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-console</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
       <version>3.27.7</version>
@@ -177,7 +180,6 @@
                 <goal>clean</goal>
               </goals>
               <configuration>
-                <skip>${fenceline.keepBuild}</skip>
                 <excludeDefaultDirectories>true</excludeDefaultDirectories>
                 <filesets>
                   <fileset>
@@ -294,6 +296,29 @@
                   <compilerArgs combine.children="append">
                     <arg>${errorprone} -Xep:NullAway:OFF</arg>
                   </compilerArgs>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <profile>
+      <!-- See bin/test. -->
+      <id>classpaths</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>test-classpath</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>build-classpath</goal>
+                </goals>
+                <configuration>
+                  <outputFile>${project.build.directory}/test-classpath</outputFile>
                 </configuration>
               </execution>
             </executions>

@@ -11,8 +11,6 @@
   <properties>
     <maven.deploy.skip>true</maven.deploy.skip>
     <maven.javadoc.skip>true</maven.javadoc.skip>
-    <!-- These processes live for seconds, too short for the optimising compiler to pay. -->
-    <acceptance.jvm>-Xmx512m -XX:TieredStopAtLevel=1</acceptance.jvm>
   </properties>
   <dependencies>
     <dependency>
@@ -33,18 +31,4 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-failsafe-plugin</artifactId>
-        <configuration>
-          <!-- Each class has a cluster of its own: one at a time on a small machine, four on a large one. -->
-          <forkCount>0.125C</forkCount>
-          <environmentVariables>
-            <FENCELINE_JAVA_OPTS>${acceptance.jvm}</FENCELINE_JAVA_OPTS>
-          </environmentVariables>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>

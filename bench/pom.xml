@@ -71,7 +71,6 @@
               <goal>copy-dependencies</goal>
             </goals>
             <configuration>
-              <skip>${fenceline.keepBuild}</skip>
               <includeScope>runtime</includeScope>
               <outputDirectory>${fenceline.jars}</outputDirectory>
             </configuration>

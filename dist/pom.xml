@@ -28,16 +28,6 @@
   <build>
     <plugins>
       <plugin>
-        <artifactId>maven-failsafe-plugin</artifactId>
-        <configuration>
-          <!-- Each class has a cluster of its own: one at a time on a small machine, four on a large one. -->
-          <forkCount>0.125C</forkCount>
-          <systemPropertyVariables>
-            <fenceline.version>${project.version}</fenceline.version>
-          </systemPropertyVariables>
-        </configuration>
-      </plugin>
-      <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <executions>
           <execution>
@@ -46,7 +36,6 @@
               <goal>copy-dependencies</goal>
             </goals>
             <configuration>
-              <skip>${fenceline.keepBuild}</skip>
               <includeScope>runtime</includeScope>
               <outputDirectory>${fenceline.jars}</outputDirectory>
             </configuration>

@@ -31,6 +31,10 @@ final class Site {
   static final Duration PATIENCE = Duration.ofMinutes(1);
   private static final ObjectMapper JSON = new ObjectMapper();
 
+  /** These processes live for seconds, too short for the optimising compiler to pay. */
+  private static final String JVM_OPTIONS =
+      System.getProperty("acceptance.jvm", "-Xmx512m -XX:TieredStopAtLevel=1");
+
   private final Path directory;
   private final Path tmpfs;
   private final String network = "127.%d.%d.".formatted(randomOctet(), randomOctet());
@@ -65,7 +69,9 @@ final class Site {
   }
 
   Child start(String label, List<String> command) throws IOException {
-    return own(Child.start(file("%03d-%s.log".formatted(++started, label)), command));
+    List<String> words = new ArrayList<>(List.of("env", "FENCELINE_JAVA_OPTS=" + JVM_OPTIONS));
+    words.addAll(command);
+    return own(Child.start(file("%03d-%s.log".formatted(++started, label)), words));
   }
 
   /** Starts the command with these words, which are split at spaces. */

@@ -17,21 +17,24 @@ import org.junit.jupiter.api.io.TempDir;
 class ReleaseIT {
   private static final Path RELEASE = Shell.HOME.resolve("build/release");
   private static final Path CONSUMER = Shell.HOME.resolve("dist/src/test/resources/consumer");
-  private static final String VERSION = System.getProperty("fenceline.version");
   private static final String GRANT = "--patient ada --app sleep --scope labs";
+
+  private static String version;
 
   @TempDir Path directory;
 
   @BeforeAll
-  static void requireRelease() {
+  static void requireRelease() throws IOException {
     assertThat(RELEASE).as("bin/release makes this").exists();
+    String archive = Files.readString(RELEASE.resolve("SHA256SUMS")).strip();
+    version = archive.replaceAll(".* fenceline-|\\.tar\\.gz$", "");
   }
 
   @Test
   void aNewProjectGuardsAnEffectOnAClusterFromTheArchive() throws Exception {
     Shell shell =
-        new Shell(directory, directory.resolve("fenceline-" + VERSION + "/bin/fenceline"));
-    String archive = RELEASE.resolve("fenceline-" + VERSION + ".tar.gz").toString();
+        new Shell(directory, directory.resolve("fenceline-" + version + "/bin/fenceline"));
+    String archive = RELEASE.resolve("fenceline-" + version + ".tar.gz").toString();
     shell.run(List.of("tar", "xzf", archive)).expect(0);
     String classPath = buildNewProject(shell);
     try {
@@ -66,7 +69,7 @@ class ReleaseIT {
                 "--file=project",
                 "-Dmaven.repo.local=" + shell.file("repository"),
                 "-Dfenceline.repository=" + RELEASE.resolve("maven").toUri(),
-                "-Dfenceline.version=" + VERSION,
+                "-Dfenceline.version=" + version,
                 "compiler:compile"))
         .expect(0);
     try (Stream<Path> files = Files.walk(shell.file("repository/io/fenceline"))) {
@@ -82,11 +85,11 @@ class ReleaseIT {
   void everyLibraryHasItsSourcesAndJavadoc() throws IOException {
     List<Path> jars;
     try (Stream<Path> files = Files.walk(RELEASE.resolve("maven"))) {
-      jars = files.filter(file -> file.toString().endsWith(VERSION + ".jar")).toList();
+      jars = files.filter(file -> file.toString().endsWith(version + ".jar")).toList();
     }
     assertThat(jars)
         .map(jar -> jar.getFileName().toString())
-        .contains("fenceline-guard-" + VERSION + ".jar", "fenceline-client-" + VERSION + ".jar");
+        .contains("fenceline-guard-" + version + ".jar", "fenceline-client-" + version + ".jar");
     for (Path jar : jars) {
       assertThat(Path.of(jar.toString().replaceAll("\\.jar$", "-sources.jar"))).isNotEmptyFile();
       assertThat(Path.of(jar.toString().replaceAll("\\.jar$", "-javadoc.jar"))).isNotEmptyFile();

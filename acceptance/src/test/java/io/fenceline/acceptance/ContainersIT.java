@@ -46,7 +46,7 @@ class ContainersIT extends OnSite {
     assertThat(both.expiredHosts()).isEmpty();
 
     assertThat(componentCan("head -c 1 table")).isTrue();
-    assertThat(componentCan("true >> table || rm -f table || rm -r slots")).isFalse();
+    assertThat(componentCan("true >> table || rm -f table || rm agent.sock")).isFalse();
 
     // The agent cannot see this process, and learns of its end from the slot's lock.
     init(deleted).destroyForcibly();

@@ -1,6 +1,7 @@
 package io.fenceline.agent;
 
 import io.fenceline.guard.host.DamagedFileException;
+import io.fenceline.guard.host.HostDirectory;
 import io.fenceline.protocol.Tls;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
@@ -33,6 +34,7 @@ public final class Agent implements AutoCloseable {
   private final AtomicBoolean closed = new AtomicBoolean();
 
   // The loop's thread owns these.
+  private final Estate estate;
   private @Nullable Incarnation running;
   private String whyStopped = "";
   private long failedNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(RETRY_MILLIS);
@@ -42,6 +44,7 @@ public final class Agent implements AutoCloseable {
     tls = Tls.client(options.credential());
     threads = options.threads() == null ? new AgentThreads(1) : options.threads();
     loop = threads.next();
+    estate = new Estate(new HostDirectory(options.directory()));
   }
 
   /**
@@ -63,7 +66,7 @@ public final class Agent implements AutoCloseable {
       throws IOException, InterruptedException {
     Agent agent = new Agent(options);
     try {
-      new Standby(options, agent.tls, agent.loop).awaitVacancy(onReady);
+      new Standby(options, agent.tls, agent.loop).awaitVacancy(agent.estate, onReady);
     } catch (IOException | InterruptedException | RuntimeException e) {
       agent.close();
       throw e;
@@ -81,12 +84,12 @@ public final class Agent implements AutoCloseable {
   }
 
   private boolean incarnate() throws IOException {
-    running = new Incarnation(options, tls, loop, this::failed);
+    running = new Incarnation(options, tls, loop, estate, this::failed);
     running.tick();
     return true;
   }
 
-  /** Whatever went wrong, memory is not trusted: a new incarnation starts from the files. */
+  /** Whatever went wrong, the heap is not trusted: a new incarnation starts from the table. */
   private void failed(Throwable cause) {
     whyStopped = "starting again after " + cause;
     LOG.warn(
@@ -102,8 +105,6 @@ public final class Agent implements AutoCloseable {
       if (old != null && cause instanceof DamagedFileException) {
         old.retireTable();
       }
-    } catch (IOException | InternalError e) {
-      LOG.warn("Cannot retire the table in {}: {}", options.directory(), e.toString());
     }
     var _ = loop.schedule(this::restart, again ? RETRY_MILLIS : 0, TimeUnit.MILLISECONDS);
   }
@@ -131,8 +132,9 @@ public final class Agent implements AutoCloseable {
   }
 
   /**
-   * Stops, after a short wait for the log to record the guards that have closed. The table and the
-   * slots stay: an agent that starts within the lease carries on, and no job is refused.
+   * Stops, after a short wait for the log to record the guards that have closed. The guards keep
+   * the table and the slots: an agent that starts within the lease carries on, and no job is
+   * refused.
    */
   @Override
   public void close() {
@@ -160,6 +162,7 @@ public final class Agent implements AutoCloseable {
       running.close();
       running = null;
     }
+    estate.close();
     return true;
   }
 

@@ -2,13 +2,11 @@ package io.fenceline.agent;
 
 import io.fenceline.agent.core.AgentCore;
 import io.fenceline.guard.host.HostDirectory;
-import io.fenceline.guard.host.SharedFile;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.ToAgent;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -21,10 +19,7 @@ final class Incarnation implements Links.Listener, AutoCloseable {
 
   private final EventLoop loop;
   private final Consumer<Throwable> onFailure;
-  private final HostDirectory directory;
-  private final SharedFile lock;
-  private final TableFile table;
-  private final SlotFiles slots;
+  private final Premises premises;
   private final Links links;
   private final AgentCore core;
   private final TroubleLog troubles;
@@ -36,41 +31,26 @@ final class Incarnation implements Links.Listener, AutoCloseable {
   private boolean stopped;
 
   /** After a failure it does nothing more, and waits to be closed. */
-  Incarnation(AgentOptions options, SslContext tls, EventLoop loop, Consumer<Throwable> onFailure)
+  Incarnation(
+      AgentOptions options,
+      SslContext tls,
+      EventLoop loop,
+      Estate estate,
+      Consumer<Throwable> onFailure)
       throws IOException {
     this.loop = loop;
     this.onFailure = onFailure;
-    directory = new HostDirectory(options.directory());
     troubles = new TroubleLog(options.directory());
-    lock = lock(directory);
-    try {
-      SlotFiles.createDirectory(directory);
-      table = TableFile.open(directory);
-    } catch (IOException e) {
-      lock.close();
-      throw e;
-    }
-    slots = new SlotFiles(directory.slots(), table.writer.table().generation(), table.bell);
+    premises = new Premises(new HostDirectory(options.directory()), estate);
     links = new Links(options.logs(), tls, loop, this);
     core =
         new AgentCore(
-            table.writer, slots, links, options.logs().size(), options.clock(), options.pace());
-  }
-
-  private static SharedFile lock(HostDirectory directory) throws IOException {
-    if (Files.notExists(directory.root())) {
-      Files.createDirectories(directory.root());
-      Files.setAttribute(directory.root(), "unix:mode", 0700);
-    }
-    SharedFile lock =
-        Files.exists(directory.lock())
-            ? SharedFile.open(directory.lock(), 1, true)
-            : SharedFile.create(directory.lock(), 1, 0600);
-    if (!lock.tryLock()) {
-      lock.close();
-      throw new IOException("another agent is running in " + directory.root());
-    }
-    return lock;
+            premises.table.writer,
+            premises.slots,
+            links,
+            options.logs().size(),
+            options.clock(),
+            options.pace());
   }
 
   void tick() {
@@ -84,11 +64,8 @@ final class Incarnation implements Links.Listener, AutoCloseable {
       }
       if (now - verifiedNanos >= VERIFY_NANOS) {
         verifiedNanos = now;
-        table.verify();
+        premises.verify();
         troubles.note(status());
-        if (Files.notExists(directory.slots())) {
-          SlotFiles.createDirectory(directory);
-        }
       }
     });
   }
@@ -158,17 +135,15 @@ final class Incarnation implements Links.Listener, AutoCloseable {
     return !stopped && core.anyDeparting();
   }
 
-  void retireTable() throws IOException {
-    table.retire();
+  void retireTable() {
+    premises.table.retire();
   }
 
   @Override
   public void close() {
     stopped = true;
     links.close();
-    slots.close();
-    table.close();
-    lock.close();
+    premises.close();
   }
 
   private interface Step {

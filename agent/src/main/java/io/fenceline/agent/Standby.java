@@ -1,8 +1,8 @@
 package io.fenceline.agent;
 
 import io.fenceline.agent.core.AgentCore;
+import io.fenceline.guard.host.Descriptor;
 import io.fenceline.guard.host.HostDirectory;
-import io.fenceline.guard.host.SharedFile;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.Hello;
 import io.fenceline.protocol.pb.ToAgent;
@@ -40,14 +40,15 @@ final class Standby implements Links.Listener {
    *
    * @param onReady runs once on this thread, if a majority of the nodes answer before then
    */
-  void awaitVacancy(Runnable onReady) throws IOException, InterruptedException {
+  void awaitVacancy(Estate estate, Runnable onReady) throws IOException, InterruptedException {
     HostDirectory directory = new HostDirectory(options.directory());
     if (Files.notExists(directory.lock())) {
       return;
     }
-    try (SharedFile lock = SharedFile.open(directory.lock(), 1, true)) {
+    try (Descriptor lock = Descriptor.open(directory.lock(), Descriptor.Access.WRITE)) {
       boolean ready = false;
       while (!lock.tryLock()) {
+        estate.anticipate();
         if (!ready && loop.submit(this::rehearse).sync().getNow()) {
           ready = true;
           onReady.run();

@@ -3,9 +3,12 @@ package io.fenceline.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.fenceline.guard.host.Handout;
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +23,11 @@ class AccessIT extends OnLiveHost {
   }
 
   private boolean otherUserCan(String command) throws IOException, InterruptedException {
+    return otherUserCan(command, Redirect.PIPE);
+  }
+
+  private boolean otherUserCan(String command, Redirect input)
+      throws IOException, InterruptedException {
     String script = "cd " + host.directory + " && " + command;
     return new ProcessBuilder(
                 "setpriv",
@@ -29,6 +37,7 @@ class AccessIT extends OnLiveHost {
                 "sh",
                 "-c",
                 script)
+            .redirectInput(input)
             .start()
             .waitFor()
         == 0;
@@ -36,21 +45,25 @@ class AccessIT extends OnLiveHost {
 
   @Test
   void userInTheDirectorysGroupCanRegisterAndTouchNothingElse() throws Exception {
-    host.guard("g");
+    Worker worker = host.worker("w").leased();
+    String table = Handout.label(Handout.TABLE_LABEL, host.agent().status().generation());
+    List<Path> memories =
+        List.of(
+            Worker.memory(ProcessHandle.current(), table).getFirst(),
+            Worker.memory(worker.process.toHandle(), Handout.SLOT_LABEL).getFirst());
     assertThat(otherUserCan("true")).isFalse();
     Files.setAttribute(host.directory, "unix:gid", OTHER);
     Files.setAttribute(host.directory, "unix:mode", 0750);
-    Path slot;
-    try (var slots = Files.list(host.directory.resolve("slots"))) {
-      slot = slots.findFirst().orElseThrow();
-    }
 
-    assertThat(otherUserCan("head -c 1 table && touch slots/own.new")).isTrue();
+    assertThat(otherUserCan("head -c 1 table && test -w agent.sock")).isTrue();
     assertThat(otherUserCan("true >> table")).isFalse();
     assertThat(otherUserCan("rm -f table")).isFalse();
     assertThat(otherUserCan("cat agent.lock")).isFalse();
-    assertThat(otherUserCan("true >> " + slot)).isFalse();
-    assertThat(otherUserCan("rm -f " + slot)).isFalse();
+    assertThat(otherUserCan("rm -f agent.sock")).isFalse();
+    // Even with a descriptor of the table or of another's slot, as the vault would give it.
+    for (Path memory : memories) {
+      assertThat(otherUserCan("true >> /proc/self/fd/0", Redirect.from(memory.toFile()))).isFalse();
+    }
   }
 
   @Test
@@ -59,6 +72,6 @@ class AccessIT extends OnLiveHost {
     Files.setAttribute(host.directory, "unix:mode", 0755);
     host.startAgent();
     assertThat(otherUserCan("true")).isTrue();
-    assertThat(otherUserCan("touch slots/own.new")).isFalse();
+    assertThat(otherUserCan("test -w agent.sock")).isFalse();
   }
 }

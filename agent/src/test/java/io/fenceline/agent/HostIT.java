@@ -10,6 +10,7 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.host.Handout;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
@@ -145,7 +146,7 @@ class HostIT extends OnLiveHost {
       guard.close();
       await().until(() -> other.log.components().isEmpty());
       assertThat(other.log.outcome(component, other.log.revoke(1))).isEqualTo(Outcome.RELEASED);
-      await().untilAsserted(() -> assertThat(later.resolve("slots")).isEmptyDirectory());
+      await().until(() -> Worker.memory(ProcessHandle.current(), Handout.SLOT_LABEL).isEmpty());
     }
   }
 

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,6 +61,23 @@ public final class Worker implements AutoCloseable {
     if (new ProcessBuilder("sh", "-c", script, name, "" + process.pid()).start().waitFor() != 0) {
       throw new AssertionError("cannot send " + name);
     }
+  }
+
+  /** The tables or slots that a process has open, by names that only a debugger would use. */
+  static List<Path> memory(ProcessHandle owner, String label) throws IOException {
+    List<Path> found = new ArrayList<>();
+    try (var descriptors = Files.list(Path.of("/proc/" + owner.pid() + "/fd"))) {
+      for (Path each : descriptors.toList()) {
+        try {
+          if (Files.readSymbolicLink(each).toString().startsWith("/memfd:" + label)) {
+            found.add(each);
+          }
+        } catch (NoSuchFileException closedMeanwhile) {
+          // It was some other file.
+        }
+      }
+    }
+    return found;
   }
 
   @Override

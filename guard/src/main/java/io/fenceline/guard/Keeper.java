@@ -3,6 +3,7 @@ package io.fenceline.guard;
 import io.fenceline.guard.host.DamagedFileException;
 import io.fenceline.guard.host.GuardCore;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,11 @@ final class Keeper implements Runnable {
   private static final long RETRY_NANOS = 50_000_000;
   private static final long STACK_BYTES = 256 * 1024;
   private static final long UNRENEWED_NANOS = 1_000_000_000;
+
+  /** Unrenewed for this long, its agent may have stopped, and the next cannot ring the bell yet. */
+  private static final long ORPHANED_NANOS = 450_000_000;
+
+  private static final long HEIR_POLL_NANOS = 100_000_000;
 
   private final GuardOptions options;
   private final AtomicInteger waiters;
@@ -117,6 +123,10 @@ final class Keeper implements Runnable {
         retire(attachment, "the agent has dismissed this incarnation");
       }
     }
+    if (!attachment.core.renewedWithin(ORPHANED_NANOS)) {
+      attachment.bequeath();
+      sleepNanos = Math.min(sleepNanos, HEIR_POLL_NANOS);
+    }
     if (!attachment.core.isRetired()) {
       attachment.doze.until(rings, now + Math.min(sleepNanos, maxSleepNanos));
     }
@@ -154,8 +164,8 @@ final class Keeper implements Runnable {
       if (!closed) {
         current = Attachment.open(options, waiters);
       }
-    } catch (NoSuchFileException e) {
-      whyDetached = "no agent has set up " + options.directory();
+    } catch (NoSuchFileException | ConnectException e) {
+      whyDetached = "no agent has set up " + options.directory() + ", or it does not answer";
     } catch (DamagedFileException | InternalError e) {
       whyDetached = "the host's table is damaged or is being replaced";
     }

@@ -34,6 +34,11 @@ public final class AgentSlot {
     }
   }
 
+  /** Whether the guard has written its part, which ends with the first word. */
+  public static boolean isFilledIn(MemorySegment memory) {
+    return Words.get(memory, 0) != 0;
+  }
+
   public String name() {
     return texts.get(0);
   }

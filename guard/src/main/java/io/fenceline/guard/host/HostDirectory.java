@@ -1,39 +1,33 @@
 package io.fenceline.guard.host;
 
 import java.nio.file.Path;
-import java.nio.file.attribute.FileAttribute;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.util.HexFormat;
 
-/** The names in the directory that an agent shares with its guards. */
+/**
+ * The names by which an agent and its guards find each other. None holds anything that an effect or
+ * a receipt depends on: the table and the slots are memory that is in no directory.
+ */
 public record HostDirectory(Path root) {
-  public static final String SLOT_SUFFIX = ".slot";
-
-  /** Added to the name of a file that is not complete yet. */
-  public static final String DRAFT_SUFFIX = ".new";
-
   public Path lock() {
     return root.resolve("agent.lock");
   }
 
-  public Path table() {
+  /** Holds the {@link Notice}. Each guard has a shared lock on it. */
+  public Path notice() {
     return root.resolve("table");
   }
 
-  public Path slots() {
+  /** Where release 0.1.0 kept its slots. */
+  public Path oldSlots() {
     return root.resolve("slots");
   }
 
-  public Path slot(long id) {
-    return slots().resolve(HexFormat.of().toHexDigits(id).concat(SLOT_SUFFIX));
+  /** Whoever connects gets a {@link Handout}. */
+  public Path door() {
+    return root.resolve("agent.sock");
   }
 
-  public static Path draft(Path file) {
-    return file.resolveSibling(file.getFileName().toString().concat(DRAFT_SUFFIX));
-  }
-
-  /** The permissions to create something with before it is opened up to others. */
-  public static FileAttribute<?> ownerOnly(String permissions) {
-    return PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions));
+  /** Exists while an agent that starts is waiting for a guard to send it the vault. */
+  public Path heir() {
+    return root.resolve("heir.sock");
   }
 }

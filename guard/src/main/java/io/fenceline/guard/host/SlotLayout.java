@@ -7,7 +7,7 @@ import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.List;
 
-/** The slot file, format 1: what one incarnation of a component and its agent tell each other. */
+/** A slot, format 1: what one incarnation of a component and its agent tell each other. */
 public final class SlotLayout {
   public static final int MAX_OPEN_TICKETS = 16_384;
 
@@ -37,6 +37,9 @@ public final class SlotLayout {
 
   /** A plain count. Any change has this guard alone look at everything on its next wake-up. */
   static final long POKES = 144;
+
+  /** The incarnation of the last agent that served the slot, or 0 once one has given it up. */
+  static final long SERVED_BY = 184;
 
   static final long NO_SUSPECT = 1L << 32;
 

@@ -1,8 +1,8 @@
 package io.fenceline.guard.host;
 
 /**
- * The table file, format 1: a header page, room for every app's cell, then the grants' cells. The
- * byte order is the host's, since the file never leaves it.
+ * The table, format 1: a header page, room for every app's cell, then the grants' cells. The byte
+ * order is the host's, since the file never leaves it.
  */
 public final class TableLayout {
   public static final int MAX_APPS = 1 << 20;

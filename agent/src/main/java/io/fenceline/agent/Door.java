@@ -1,0 +1,71 @@
+package io.fenceline.agent;
+
+import io.fenceline.guard.host.HostDirectory;
+import io.fenceline.guard.host.LocalSocket;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+
+/** The socket that guards connect to. It has a thread, so that a busy agent delays no guard. */
+final class Door implements AutoCloseable {
+  private static final long STACK_BYTES = 256 * 1024;
+  private static final long RETRY_NANOS = 1_000_000;
+
+  private final Placed name;
+  private final LocalSocket socket;
+  private final CompletableFuture<Void> ended = new CompletableFuture<>();
+  private volatile boolean closed;
+
+  Door(HostDirectory directory, Consumer<LocalSocket> welcome) throws IOException {
+    socket = listen(directory, directory.door());
+    name = new Placed(directory.door());
+    Thread.ofPlatform()
+        .name("fenceline-door")
+        .daemon()
+        .stackSize(STACK_BYTES)
+        .start(() -> serve(welcome));
+  }
+
+  /** Admits other users only if the host directory says which: not if it is open to all. */
+  static LocalSocket listen(HostDirectory directory, Path path) throws IOException {
+    boolean openToAll =
+        Files.getPosixFilePermissions(directory.root())
+            .contains(PosixFilePermission.OTHERS_EXECUTE);
+    return LocalSocket.listen(path, openToAll ? 0644 : 0666);
+  }
+
+  private void serve(Consumer<LocalSocket> welcome) {
+    try {
+      while (!closed) {
+        try (LocalSocket guard = socket.accept()) {
+          if (guard != null) {
+            welcome.accept(guard);
+          } else {
+            // Out of descriptors, accepting fails at once.
+            LockSupport.parkNanos(RETRY_NANOS);
+          }
+        }
+      }
+    } finally {
+      ended.complete(null);
+    }
+  }
+
+  /** Whether guards that connect reach it. */
+  boolean isOpen() throws IOException {
+    return !ended.isDone() && name.isInPlace();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    socket.stopListening();
+    ended.join();
+    name.remove();
+    socket.close();
+  }
+}

@@ -1,0 +1,96 @@
+package io.fenceline.agent;
+
+import io.fenceline.guard.host.Bell;
+import io.fenceline.guard.host.DamagedFileException;
+import io.fenceline.guard.host.Descriptor;
+import io.fenceline.guard.host.Descriptor.Access;
+import io.fenceline.guard.host.Handout;
+import io.fenceline.guard.host.Notice;
+import io.fenceline.guard.host.SharedMemory;
+import io.fenceline.guard.host.Table;
+import io.fenceline.guard.host.TableLayout;
+import io.fenceline.guard.host.TableWriter;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One generation's table, locked and mapped for writing. */
+final class SharedTable implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SharedTable.class);
+
+  final TableWriter writer;
+  final Bell bell;
+
+  /** For the vault. */
+  final Descriptor handle;
+
+  private final SharedMemory memory;
+
+  private SharedTable(Descriptor source, Opening opening) throws IOException {
+    memory = new SharedMemory(source.reopen(Access.WRITE), TableLayout.MAPPED_BYTES, true);
+    try {
+      if (!memory.descriptor().tryLock()) {
+        throw new IOException("another agent is writing the table");
+      }
+      writer = opening.open(memory);
+      handle = source.reopen(Access.NONE);
+    } catch (IOException e) {
+      memory.close();
+      throw e;
+    }
+    bell = new Bell(memory.memory());
+  }
+
+  /** Adopts the table among what was kept, or starts a generation if none can be trusted. */
+  static SharedTable open(Map<String, Descriptor> kept) throws IOException {
+    for (Map.Entry<String, Descriptor> each : kept.entrySet()) {
+      try {
+        if (each.getKey().startsWith(Handout.TABLE_LABEL)) {
+          return new SharedTable(each.getValue(), SharedTable::adopt);
+        }
+      } catch (DamagedFileException e) {
+        LOG.warn("Building the table anew: {}", e.getMessage());
+      }
+    }
+    long generation = new SecureRandom().nextLong();
+    try (Descriptor fresh = Descriptor.anonymous(Handout.label(Handout.TABLE_LABEL, generation))) {
+      return new SharedTable(
+          fresh,
+          empty -> TableWriter.create(empty.memory(), empty::allocate, generation, empty.inode()));
+    }
+  }
+
+  /** Nobody watched the cells while no agent ran, so they are checked before the first lease. */
+  private static TableWriter adopt(SharedMemory memory) throws IOException {
+    TableWriter writer = TableWriter.adopt(memory.memory(), memory::allocate, memory.inode());
+    try {
+      writer.scrub(Integer.MAX_VALUE);
+    } catch (DamagedFileException e) {
+      writer.setState(Table.State.RETIRED);
+      throw e;
+    }
+    return writer;
+  }
+
+  Notice notice() {
+    return new Notice(writer.table().generation(), writer.incarnation());
+  }
+
+  /** Ends the generation, and tells its guards. */
+  void retire() {
+    writer.setState(Table.State.RETIRED);
+    bell.ring();
+  }
+
+  @Override
+  public void close() {
+    handle.close();
+    memory.close();
+  }
+
+  private interface Opening {
+    TableWriter open(SharedMemory memory) throws IOException;
+  }
+}

@@ -1,0 +1,172 @@
+package io.fenceline.agent;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.agent.FakeLog.Outcome;
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.GuardOptions;
+import io.fenceline.guard.Refused;
+import io.fenceline.guard.host.Descriptor;
+import io.fenceline.guard.host.Descriptor.Access;
+import io.fenceline.guard.host.Notice;
+import io.fenceline.guard.host.SharedMemory;
+import io.fenceline.guard.host.TableLayout;
+import io.fenceline.guard.host.TableWriter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** No file in the host directory decides an effect or a receipt, and agents need none to go on. */
+class DirectoryIT extends OnLiveHost {
+  private static final int REVOKED = 5_000;
+  private static final int VALID = 5_001;
+
+  enum Harm {
+    RESTORED_IN_PLACE,
+    RESTORED_BY_RENAMING,
+    ZEROED,
+    EMPTIED,
+    REMOVED
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void harmToEveryFileAllowsNoStaleWorkAndIsMended(Harm harm) throws Exception {
+    Guard guard = host.guard("g");
+    Map<Path, byte[]> backup = backUp();
+    Ticket stale = log.ticket(REVOKED);
+    awaitOutcome(log.component("g"), log.revoke(REVOKED), Outcome.ACKNOWLEDGED);
+
+    apply(harm, backup);
+    assertThatThrownBy(() -> guard.run(stale, _ -> {})).isInstanceOf(Refused.class);
+    await().ignoreExceptions().until(() -> Notice.read(host.directory.resolve("table")) != null);
+    Guard later = host.guard("later");
+    assertThatThrownBy(() -> later.run(stale, _ -> {})).isInstanceOf(Refused.class);
+    await()
+        .ignoreException(Refused.class)
+        .untilAsserted(() -> guard.run(log.ticket(VALID), _ -> {}));
+  }
+
+  @Test
+  void copyFromBeforeAnEffectCompletesNoReceiptWhileItsGuardIsFrozen() throws Exception {
+    Worker worker = host.worker("w").leased();
+    int component = log.component("w");
+    Map<Path, byte[]> backup = backUp();
+    assertThat(worker.ask("begin " + log.ticket(REVOKED))).isEqualTo("ok");
+    worker.signal("STOP");
+
+    apply(Harm.RESTORED_IN_PLACE, backup);
+    long held = log.revoke(REVOKED);
+    long other = log.revoke(VALID);
+    await().until(() -> log.outcome(component, other) != Outcome.PENDING);
+    assertThat(log.outcome(component, held)).isIn(Outcome.PENDING, Outcome.EXITED);
+  }
+
+  @Test
+  void oneRunningGuardPassesOnTheSlotsOfTheFrozenAndTheDead() throws Exception {
+    host.guard("running");
+    Worker frozen = host.worker("frozen").leased();
+    Worker dead = host.worker("dead").leased();
+    int deadComponent = log.component("dead");
+    frozen.signal("STOP");
+    host.agent().close();
+    dead.close();
+    host.startAgent();
+
+    long revoke = log.revoke(REVOKED);
+    awaitOutcome(deadComponent, revoke, Outcome.EXITED);
+    awaitOutcome(log.component("frozen"), revoke, Outcome.BARRED);
+  }
+
+  @Test
+  void standbyTakesOverThoughEveryGuardIsFrozen() throws Exception {
+    host.worker("w").leased().signal("STOP");
+    long generation = host.agent().status().generation();
+    try (Agent next = Agent.takeOver(host.options(), host.agent()::close)) {
+      assertThat(next.status().generation()).isEqualTo(generation);
+      awaitOutcome(log.component("w"), log.revoke(REVOKED), Outcome.BARRED);
+    }
+  }
+
+  @Test
+  void removingTheTableWhileNoAgentRunsStartsAGenerationThatTheGuardsMoveTo() throws Exception {
+    Guard guard = host.guard("g");
+    int before = log.component("g");
+    long generation = host.agent().status().generation();
+    host.agent().close();
+    Files.delete(host.directory.resolve("table"));
+    host.startAgent();
+
+    assertThat(host.agent().status().generation()).isNotEqualTo(generation);
+    await().until(() -> log.components().equals(List.of(before + 1)));
+    assertThat(guard.awaitLease(LiveHost.PATIENCE)).isTrue();
+  }
+
+  @Test
+  void tableOfALaterFormatIsRefusedByNameAndKept() throws Exception {
+    host.agent().close();
+    Path table = host.directory.resolve("table");
+    byte[] later = Files.readAllBytes(table);
+    later[4] = 3;
+    Files.write(table, later);
+    assertThatThrownBy(host::startAgent).hasMessageContaining("format version 3");
+    assertThatThrownBy(() -> host.guard("g")).hasMessageContaining("format version 3");
+    assertThat(table).hasBinaryContent(later);
+  }
+
+  @Test
+  void guardJoinsATableOfFormat1AndMovesOnWhenTheAgentIsUpgraded() throws Exception {
+    Path old = Files.createDirectories(scratch.resolve("old/slots")).getParent();
+    Descriptor file = Descriptor.open(Files.createFile(old.resolve("table")), Access.WRITE);
+    try (SharedMemory table = new SharedMemory(file, TableLayout.MAPPED_BYTES, true)) {
+      TableWriter.create(table.memory(), table::allocate, 42, 0).advance(7, 0);
+    }
+    try (Guard guard = Guard.open(GuardOptions.of(old, "g", "test", "tests"))) {
+      assertThat(guard.position()).isEqualTo(7);
+      assertThat(old.resolve("slots")).isDirectoryContaining("glob:**.slot");
+      try (LiveHost upgraded = new LiveHost(old, GRANTS, Pace.DEFAULT)) {
+        assertThat(guard.awaitLease(LiveHost.PATIENCE)).isTrue();
+        guard.run(upgraded.log.ticket(VALID), _ -> {});
+        assertThat(old.resolve("slots")).doesNotExist();
+      }
+    }
+  }
+
+  private Map<Path, byte[]> backUp() throws IOException {
+    Map<Path, byte[]> backup = new HashMap<>();
+    try (var paths = Files.walk(host.directory)) {
+      for (Path path : paths.filter(Files::isRegularFile).toList()) {
+        backup.put(path, Files.readAllBytes(path));
+      }
+    }
+    assertThat(backup).isNotEmpty();
+    return backup;
+  }
+
+  private void apply(Harm harm, Map<Path, byte[]> backup) throws IOException {
+    for (Map.Entry<Path, byte[]> file : backup.entrySet()) {
+      Path path = file.getKey();
+      switch (harm) {
+        case RESTORED_IN_PLACE -> Files.write(path, file.getValue(), WRITE);
+        case RESTORED_BY_RENAMING ->
+            Files.move(Files.write(scratch.resolve("copy"), file.getValue()), path, ATOMIC_MOVE);
+        case ZEROED -> Files.write(path, new byte[file.getValue().length], WRITE);
+        case EMPTIED -> Files.write(path, new byte[0]);
+        case REMOVED -> {
+          Files.delete(path);
+          Files.deleteIfExists(path.resolveSibling("agent.sock"));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package io.fenceline.guard.host;
+
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.RandomAccessFile;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.file.AccessMode;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The file {@code table}, format 2: which table is the host's, and which agent took it over last. A
+ * wrong notice can make an agent fetch a new table or a guard register again, and nothing else.
+ */
+public record Notice(long generation, int incarnation) {
+  private static final Format FORMAT = new Format("table", TableLayout.FORMAT.magic(), 2);
+
+  /** A shorter file would look damaged to release 0.1.0, which should name the format instead. */
+  private static final int BYTES = TableLayout.HEADER_BYTES;
+
+  private static final long GENERATION = 8;
+  private static final long INCARNATION = 16;
+
+  /**
+   * Null if the file is missing or damaged, or is a table itself, as in format 1.
+   *
+   * @throws IOException if it is of a later format
+   */
+  public static @Nullable Notice read(Path path) throws IOException {
+    try {
+      MemorySegment words = load(path);
+      if (TableLayout.FORMAT.matches(words)) {
+        return null;
+      }
+      FORMAT.check(words);
+      long generation = Words.get(words, GENERATION);
+      long incarnation = Words.read(words, INCARNATION, generation, Integer.MAX_VALUE);
+      return incarnation < 0 ? null : new Notice(generation, (int) incarnation);
+    } catch (NoSuchFileException | DamagedFileException e) {
+      return null;
+    }
+  }
+
+  /** Whether the file is the table itself, which an agent of release 0.1.0 made. */
+  public static boolean isOldTable(Path path) throws IOException {
+    return Files.isReadable(path) && TableLayout.FORMAT.matches(load(path));
+  }
+
+  /** Through streams, since an interrupt would close a channel. */
+  private static MemorySegment load(Path path) throws IOException {
+    path.getFileSystem().provider().checkAccess(path, AccessMode.READ);
+    try (InputStream in = new FileInputStream(path.toFile())) {
+      MemorySegment words = MemorySegment.ofArray(new long[BYTES / 8]);
+      return words.copyFrom(MemorySegment.ofArray(in.readNBytes(BYTES)));
+    }
+  }
+
+  /** Tells the guards that have mapped an old table that its generation is over. */
+  public static void retireOldTable(SharedMemory table) {
+    long generation = Words.get(table.memory(), TableLayout.GENERATION);
+    long retired = Table.STATES.indexOf(Table.State.RETIRED);
+    Words.write(table.memory(), TableLayout.STATE, generation, retired);
+    new Bell(table.memory()).ring();
+  }
+
+  /** Makes the file say this, in place, so that the guards' locks on it last. */
+  public void post(Path path) throws IOException {
+    MemorySegment words = MemorySegment.ofArray(new long[BYTES / 8]);
+    FORMAT.write(words);
+    Words.put(words, GENERATION, generation);
+    Words.write(words, INCARNATION, generation, incarnation);
+    if (!Files.isWritable(path)) {
+      Files.deleteIfExists(path);
+    }
+    if (Files.notExists(path) || load(path).mismatch(words) >= 0) {
+      try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+        Files.setAttribute(path, "unix:mode", 0644);
+        file.write(words.toArray(ValueLayout.JAVA_BYTE));
+        file.setLength(BYTES);
+      }
+    }
+  }
+
+  /** Whether the agent that posted this has no use for that slot, and will never lease to it. */
+  public boolean dismisses(long tableGeneration, MemorySegment slot) {
+    return tableGeneration != generation || Words.get(slot, SlotLayout.SERVED_BY) < incarnation;
+  }
+
+  /** Marks a slot as served by this agent. Do so before posting. */
+  public void admit(MemorySegment slot) {
+    Words.put(slot, SlotLayout.SERVED_BY, incarnation);
+  }
+
+  /** Marks a slot as given up by every agent. */
+  public static void dismiss(MemorySegment slot) {
+    Words.put(slot, SlotLayout.SERVED_BY, 0);
+  }
+
+  public static boolean isDismissed(MemorySegment slot) {
+    return Words.get(slot, SlotLayout.SERVED_BY) == 0;
+  }
+}

@@ -1,0 +1,68 @@
+package io.fenceline.guard.host;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+
+/**
+ * A mapped table or slot. The mapping is longer than what is allocated, which is how it grows under
+ * its readers; {@code FileChannel} cannot do that. Touching the rest raises an {@link
+ * InternalError}.
+ */
+public final class SharedMemory implements AutoCloseable {
+  private static final int PROT_READ = 1;
+  private static final int PROT_WRITE = 2;
+  private static final int MAP_SHARED = 1;
+  private static final int SEEK_END = 2;
+
+  private final Descriptor descriptor;
+  private final Arena arena = Arena.ofShared();
+  private final MemorySegment memory;
+
+  /** It closes the descriptor in the end, or at once if it fails. */
+  public SharedMemory(Descriptor descriptor, long mappedBytes, boolean writable)
+      throws IOException {
+    this.descriptor = descriptor;
+    int protection = writable ? PROT_READ | PROT_WRITE : PROT_READ;
+    long address = Linux.MMAP.call(0, mappedBytes, protection, MAP_SHARED, descriptor.number(), 0);
+    if (address == -1) {
+      descriptor.close();
+      throw new IOException(
+          "cannot map %d bytes; check ulimit -v and vm.max_map_count".formatted(mappedBytes));
+    }
+    MemorySegment mapped = MemorySegment.ofAddress(address).reinterpret(mappedBytes, arena, null);
+    memory = writable ? mapped : mapped.asReadOnly();
+  }
+
+  public MemorySegment memory() {
+    return memory;
+  }
+
+  public Descriptor descriptor() {
+    return descriptor;
+  }
+
+  public long inode() throws IOException {
+    return (long) Files.getAttribute(descriptor.path(), "unix:ino");
+  }
+
+  /** Whether that many bytes can be touched. */
+  public boolean isBacked(long bytes) {
+    return Linux.LSEEK.call(descriptor.number(), 0, SEEK_END, 0) >= bytes;
+  }
+
+  /** Backs a range, so that a lack of memory is an error here and not a later fault. */
+  public void allocate(long offset, long bytes) throws IOException {
+    if (Linux.FALLOCATE.call(descriptor.number(), 0, offset, bytes) != 0) {
+      throw new IOException("cannot allocate %d bytes of shared memory".formatted(bytes));
+    }
+  }
+
+  @Override
+  public void close() {
+    arena.close();
+    Linux.MUNMAP.call(memory.address(), memory.byteSize(), 0, 0);
+    descriptor.close();
+  }
+}

@@ -42,8 +42,7 @@ epoch: 1 in 2^32. An untrue "revoked" needs it only to fall below the highest ep
 Old data is sound data. A test that put an older copy of the whole table back in place found that a guard
 accepted it until its next lease. It now refuses a table behind the position it has acknowledged. For
 single old cells, the agent's background check compares the sum of all cells with the sum that it wrote.
-That finds them late and prevents nothing; docs/agent.md says so. A hash tree checked on each read would
-prevent it, at a cache miss for each level; I did not build one.
+That finds them late and prevents nothing, which is why the table is [no longer a file](host-memory.md).
 
 ## Repair, growth and screening
 - **Any damage starts a new generation.** Repair in place was weighed on paper and dropped. A whole

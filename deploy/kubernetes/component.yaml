@@ -12,7 +12,7 @@ spec:
       labels: { app: importer }
     spec:
       securityContext:
-        # Lets it read the table and add a slot. It must never be in the agent's group, 7400.
+        # Lets it read the table and get a slot. It must never be in the agent's group, 7400.
         supplementalGroups: [7401]
       # Replicas share a user, and so could write each other's slots on one machine.
       affinity:
@@ -34,7 +34,7 @@ spec:
             allowPrivilegeEscalation: false
             capabilities: { drop: [ALL] }
           volumeMounts:
-            # The directory, never single files: the agent replaces the table by renaming.
+            # The directory, never single files: the agent replaces its socket when it starts.
             - { name: shared, mountPath: /run/fenceline }
       volumes:
         - name: shared

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How to run a host's agent.
  *
- * @param directory where the table and the slots live, best on a tmpfs such as {@code /run}
+ * @param directory where guards find the agent, such as {@code /run/fenceline}
  * @param logs the agent-link addresses of the log's nodes
  * @param threads an event loop shared with other agents, or null for one of its own
  */

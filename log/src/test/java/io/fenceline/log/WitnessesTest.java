@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,52 @@ class WitnessesTest {
 
     node.pass(1_000);
     assertThat(printed(node.witnesses, HOUR_MICROS).earliestMicros()).isGreaterThan(trueMicros());
+  }
+
+  @Test
+  void timesStayTrueWhenEveryClockHasDriftedTheSameWayButNotInStep() {
+    Random random = new Random(1);
+    for (int trial = 0; trial < 10_000; trial++) {
+      long sign = random.nextBoolean() ? 1 : -1;
+      long hostsError = random.nextLong(3_000_000);
+      long nodesError = Math.floorMod(hostsError + random.nextLong(51_000, 2_949_000), 3_000_000);
+      Witnesses witnesses = new Witnesses();
+      hear(witnesses, sign * hostsError, sign * hostsError, sign * hostsError);
+
+      Interval time = printed(witnesses, sign * nodesError);
+      assertThat(trueMicros()).isBetween(time.earliestMicros(), time.latestMicros());
+    }
+  }
+
+  @Test
+  void clocksThatMeetAfterADisputeAreTrustedOnlyThirtySecondsLater() {
+    hear(node.witnesses, 0, 0, 0);
+    printed(node.witnesses, -550_000);
+    node.pass(29_000);
+    hear(node.witnesses, -550_000, -550_000, -550_000);
+    assertThat(printed(node.witnesses, -550_000).latestMicros()).isGreaterThan(trueMicros());
+
+    node.pass(1_000);
+    hear(node.witnesses, 0, 0, 0);
+    Interval time = printed(node.witnesses, 0);
+    assertThat(time.latestMicros() - time.earliestMicros()).isLessThan(1_000);
+  }
+
+  @Test
+  void ordinaryScatterAndOneWildHostAreNoDispute() {
+    hear(node.witnesses, -20_000, 20_000, 400_000);
+
+    Interval time = printed(node.witnesses, 0);
+    assertThat(time.latestMicros() - time.earliestMicros()).isLessThan(421_000);
+  }
+
+  private void hear(Witnesses witnesses, long... errorsMicros) {
+    for (int i = 0; i < errorsMicros.length; i++) {
+      long micros = trueMicros() + errorsMicros[i];
+      var witness =
+          Witness.newBuilder().setHost("h" + i).setTime(new Interval(micros, micros).toMoment());
+      witnesses.add(List.of(witness.build()), node.bootNanos(), node.bootNanos());
+    }
   }
 
   @Test

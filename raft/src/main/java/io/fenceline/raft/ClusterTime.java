@@ -20,6 +20,9 @@ public final class ClusterTime {
   /** An interval that is wider than this would agree with too much to confirm anything. */
   private static final long SHARP_MICROS = 250_000;
 
+  /** Clocks that a time daemon keeps are never this far apart. */
+  private static final long DISPUTE_MICROS = 50_000;
+
   /**
    * One node's wall clock, watched for steps against its boot clock, which never steps.
    *
@@ -81,6 +84,23 @@ public final class ClusterTime {
     }
     Interval most = agree(sharp, hosts.size());
     return most.gapMicros(nodes) <= AGREEMENT_MICROS ? most.span(nodes) : everyone;
+  }
+
+  /**
+   * Whether most hosts are surely far from the nodes. Then many clocks have gone wrong at once, and
+   * whatever did that may have reached the rest too.
+   */
+  public static boolean isDisputed(Interval nodes, List<Interval> hosts) {
+    long far = hosts.stream().filter(clock -> clock.gapMicros(nodes) > DISPUTE_MICROS).count();
+    return far > hosts.size() / 2;
+  }
+
+  /** Where the time is if the interval's clocks have run at any allowed rate for that long. */
+  public static Interval withDrift(Interval time, long nanos) {
+    double micros = nanos / 1_000.0;
+    return new Interval(
+        time.earliestMicros() - (long) Math.ceil(micros * (FASTEST_RATE - 1)),
+        time.latestMicros() + (long) Math.ceil(micros * (1 - SLOWEST_RATE)));
   }
 
   /**

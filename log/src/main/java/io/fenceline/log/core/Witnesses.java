@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /**
@@ -23,6 +24,9 @@ public final class Witnesses {
   /** A reading widens by a fifth of its age, so this caps what silent hosts cost a receipt. */
   private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** After a dispute no clock is trusted for this long, and each may have drifted for as long. */
+  private static final long DOUBT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   /** Linux keeps the time as signed nanoseconds since 1970. */
   private static final long LAST_MICROS = Long.MAX_VALUE / 1_000;
 
@@ -34,11 +38,17 @@ public final class Witnesses {
   }
 
   private volatile List<Heard> latest = List.of();
+  private final AtomicLong doubtEndsNanos = new AtomicLong(Long.MIN_VALUE);
 
   /** The time to print in a receipt, given the time on which the log nodes agreed just now. */
   public Moment check(Moment nodes, long nowNanos) {
     List<Interval> hosts = current(nowNanos).map(heard -> heard.reading().at(nowNanos)).toList();
-    return ClusterTime.witnessed(Interval.of(nodes), hosts).toMoment();
+    if (ClusterTime.isDisputed(Interval.of(nodes), hosts)) {
+      doubtEndsNanos.accumulateAndGet(nowNanos + DOUBT_NANOS, Math::max);
+    }
+    Interval time = ClusterTime.witnessed(Interval.of(nodes), hosts);
+    boolean doubted = nowNanos < doubtEndsNanos.get();
+    return (doubted ? ClusterTime.withDrift(time, DOUBT_NANOS) : time).toMoment();
   }
 
   /** What is known at {@code nowNanos}, for another node or a later start to {@link #add}. */

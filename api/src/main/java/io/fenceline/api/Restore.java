@@ -1,5 +1,6 @@
 package io.fenceline.api;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.SYNC;
 
@@ -10,6 +11,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Founds a cluster again from a backup. A backup lacks the withdrawals that came after it, so each
@@ -20,6 +23,12 @@ import java.util.List;
  */
 public record Restore(List<String> nodes, Path replaced) {
   private static final String KEYS_FILE = "restored-keys";
+
+  /** Version 2 is this and the fingerprint. Version 1 was the fingerprint alone. */
+  private static final String KEYS_HEADER = "fenceline restored-keys 2\n";
+
+  private static final Pattern KEYS_FORMAT =
+      Pattern.compile("(?:" + Pattern.quote(KEYS_HEADER) + ")?([0-9a-f]{64})");
 
   /** Gives every node in the cluster's directory new keys, and the backup as its data. */
   public static Restore run(ClusterFiles files, Path backup) throws IOException {
@@ -34,7 +43,7 @@ public record Restore(List<String> nodes, Path replaced) {
     List<ServerConfig> founders = files.configs();
     for (ServerConfig config : founders) {
       Path mark = Files.createDirectories(config.data()).resolve(KEYS_FILE);
-      Files.writeString(mark, fingerprint(config), CREATE_NEW, SYNC);
+      Files.writeString(mark, KEYS_HEADER + fingerprint(config), CREATE_NEW, SYNC);
       Backups.restore(backup, config.state());
     }
     return new Restore(founders.stream().map(ServerConfig::name).toList(), replaced);
@@ -43,7 +52,15 @@ public record Restore(List<String> nodes, Path replaced) {
   /** Refuses restored data that was copied to a node without its keys. */
   static void checkKeys(ServerConfig config) throws IOException {
     Path mark = config.data().resolve(KEYS_FILE);
-    if (Files.exists(mark) && !Files.readString(mark).equals(fingerprint(config))) {
+    if (Files.notExists(mark)) {
+      return;
+    }
+    Matcher saved = KEYS_FORMAT.matcher(Files.readString(mark, ISO_8859_1));
+    if (!saved.matches()) {
+      throw new IOException(
+          mark + " is damaged, or of a later version than 2; copy it from another restored node");
+    }
+    if (!saved.group(1).equals(fingerprint(config))) {
       throw new IOException(
           "%s was restored with other keys than those in %s; copy the node's whole directory"
               .formatted(config.data(), config.keys()));

@@ -3,8 +3,11 @@ package io.fenceline.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.client.FencelineException;
+import io.fenceline.protocol.Credential;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +35,26 @@ class FilesTest {
   @BeforeEach
   void create() throws IOException {
     files = ClusterFiles.create(directory.resolve("cluster"), NODES, LeaseTerms.DEFAULT);
+  }
+
+  @Test
+  void restoredKeysOfEitherVersionAreReadAndAnyOtherIsNamed() throws IOException {
+    ServerConfig config = files.config("n1");
+    Path mark = Files.createDirectories(config.data()).resolve("restored-keys");
+    byte[] keys =
+        Bytes.concat(
+            Files.readAllBytes(config.keys().resolve(Credential.AUTHORITY_FILE)),
+            Files.readAllBytes(config.keys().resolve(NodeKeys.TOKEN_KEY_FILE)));
+    String fingerprint = Hashing.sha256().hashBytes(keys).toString();
+
+    for (String header : List.of("", "fenceline restored-keys 2\n")) {
+      Files.writeString(mark, header + fingerprint);
+      Restore.checkKeys(config);
+      Files.writeString(mark, header + "0".repeat(64));
+      assertThatThrownBy(() -> Restore.checkKeys(config)).hasMessageContaining("other keys");
+    }
+    Files.writeString(mark, "fenceline restored-keys 3\n" + fingerprint);
+    assertThatThrownBy(() -> Restore.checkKeys(config)).hasMessageContaining("later version");
   }
 
   @Test

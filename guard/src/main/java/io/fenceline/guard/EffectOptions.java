@@ -10,8 +10,10 @@ import org.jspecify.annotations.Nullable;
  * @param budget the time it needs; it is not started unless the lease has that much to spare
  * @param abort makes it end soon. It runs at most once, on another thread, and never after the
  *     permit has closed. Null interrupts the thread that began the effect.
+ * @param sends whether it can still land until the process's sockets are closed
  */
-public record EffectOptions(Enforcement enforcement, Duration budget, @Nullable Runnable abort) {
+public record EffectOptions(
+    Enforcement enforcement, Duration budget, @Nullable Runnable abort, boolean sends) {
   /** A direct effect of about 100 ms, aborted by an interrupt. */
   public static final EffectOptions DEFAULT = direct(Duration.ofMillis(100));
 
@@ -23,12 +25,25 @@ public record EffectOptions(Enforcement enforcement, Duration budget, @Nullable 
     }
   }
 
+  public EffectOptions(Enforcement enforcement, Duration budget, @Nullable Runnable abort) {
+    this(enforcement, budget, abort, false);
+  }
+
   /**
    * An effect that this process performs itself. It may outlast its budget for as long as its
    * tickets stay current and the lease is renewed.
    */
   public static EffectOptions direct(Duration budget) {
     return new EffectOptions(Enforcement.KERNEL_TIMER, budget, null);
+  }
+
+  /**
+   * A direct effect whose bytes wait in the send queue of a socket with SO_LINGER 0. Linux frees a
+   * killed process's memory before it closes its sockets, so the deadline is earlier by 0.1 s for
+   * each GiB that is resident.
+   */
+  public static EffectOptions sending(Duration budget) {
+    return new EffectOptions(Enforcement.KERNEL_TIMER, budget, null, true);
   }
 
   /**
@@ -42,6 +57,6 @@ public record EffectOptions(Enforcement enforcement, Duration budget, @Nullable 
 
   /** Aborts with this hook, such as closing a socket, and not with an interrupt. */
   public EffectOptions withAbort(Runnable hook) {
-    return new EffectOptions(enforcement, budget, hook);
+    return new EffectOptions(enforcement, budget, hook, sends);
   }
 }

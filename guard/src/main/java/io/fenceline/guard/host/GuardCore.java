@@ -130,7 +130,7 @@ public final class GuardCore {
   }
 
   private void add(OpenEffect effect) {
-    effect.deadlineNanos = lease.endNanos();
+    effect.deadlineNanos = lease.endNanos() - exitNanos(effect.sends);
     effect.entries = slot.show(effect.tickets);
     effect.index = open.size();
     open.add(effect);
@@ -241,7 +241,7 @@ public final class GuardCore {
     }
     for (OpenEffect effect : open) {
       if (effect.needsTimer() && objection(effect.tickets) == null) {
-        effect.deadlineNanos = lease.endNanos();
+        effect.deadlineNanos = lease.endNanos() - exitNanos(effect.sends);
       }
     }
     setTimer(earliestDeadline());
@@ -356,7 +356,11 @@ public final class GuardCore {
 
   private long neededNanos(EffectOptions options) {
     boolean direct = options.enforcement() == Enforcement.KERNEL_TIMER;
-    return options.budget().toNanos() + (direct ? abortLeadNanos : 0);
+    return options.budget().toNanos() + (direct ? abortLeadNanos + exitNanos(options.sends()) : 0);
+  }
+
+  private long exitNanos(boolean sends) {
+    return sends ? timer.exitNanos() : 0;
   }
 
   /** When the slowest clock has reached the deadline, even if this one is the fastest. */

@@ -1,6 +1,11 @@
 package io.fenceline.guard.host;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.fenceline.base.Clock;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 
@@ -14,9 +19,16 @@ public final class KernelTimer implements KillTimer, AutoCloseable {
   private static final long ITIMERSPEC_VALUE = 16;
   private static final int NONE = -1;
 
+  /** Twice what freeing a GiB of small pages was measured to take. */
+  private static final double EXIT_NANOS_PER_BYTE = 100e6 / (1 << 30);
+
+  private static final long MEASURE_EVERY_NANOS = 100_000_000;
+
   private final Clock clock;
   private final MemorySegment setting = Arena.ofAuto().allocate(32, 8);
   private int id = NONE;
+  private long exitNanos;
+  private long measuredNanos = System.nanoTime() - MEASURE_EVERY_NANOS;
 
   public KernelTimer(Clock clock) {
     this.clock = clock;
@@ -58,6 +70,26 @@ public final class KernelTimer implements KillTimer, AutoCloseable {
   @Override
   public void disarm() {
     set(0);
+  }
+
+  @Override
+  public long exitNanos() {
+    long now = System.nanoTime();
+    if (now - measuredNanos >= MEASURE_EVERY_NANOS) {
+      measuredNanos = now;
+      exitNanos = (long) (residentBytes() * EXIT_NANOS_PER_BYTE);
+    }
+    return exitNanos;
+  }
+
+  private static long residentBytes() {
+    try (InputStream in = new FileInputStream("/proc/self/status")) {
+      String status = new String(in.readAllBytes(), US_ASCII);
+      int start = status.indexOf("VmRSS:") + "VmRSS:".length();
+      return 1024 * Long.parseLong(status.substring(start, status.indexOf("kB", start)).strip());
+    } catch (IOException outOfDescriptors) {
+      return Runtime.getRuntime().totalMemory();
+    }
   }
 
   private void set(long kernelNanos) {

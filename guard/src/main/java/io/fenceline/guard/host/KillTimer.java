@@ -6,4 +6,9 @@ public interface KillTimer {
   void arm(long deadlineNanos);
 
   void disarm();
+
+  /** How long the process would take to close its sockets if it were killed now. */
+  default long exitNanos() {
+    return 0;
+  }
 }

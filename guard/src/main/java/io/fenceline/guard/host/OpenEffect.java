@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class OpenEffect implements Permit {
   final List<Ticket> tickets;
   final boolean direct;
+  final boolean sends;
   int[] entries = {};
 
   /** Its place in the core's list, or -1 once it can no longer land. */
@@ -39,6 +40,7 @@ final class OpenEffect implements Permit {
     this.core = core;
     this.tickets = tickets;
     direct = options.enforcement() == Enforcement.KERNEL_TIMER;
+    sends = options.sends();
     hook = options.abort();
   }
 

@@ -14,6 +14,7 @@ import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.time.Duration;
@@ -57,13 +58,13 @@ class GuardCoreTest {
 
   @Test
   void sleepEndsInTimeToAbortAnEffectThatBeginsDuringIt() throws Exception {
-    host.lease(750);
+    host.lease(1_150);
     long sleepNanos = guard.wake();
     begin(direct, ticket(1, 0));
     host.nowNanos += sleepNanos;
     guard.wake();
     assertThat(aborts).isOne();
-    assertThat(host.killAtNanos - host.nowNanos).isEqualTo(600 * MILLIS);
+    assertThat(host.killAtNanos - host.nowNanos).isEqualTo(1_000 * MILLIS);
   }
 
   @Test
@@ -127,11 +128,49 @@ class GuardCoreTest {
 
   @Test
   void nothingStartsWithoutTimeToFinishAndToAbort() throws Exception {
-    host.lease(699);
-    assertRefused("lease expired: too little", ticket(1, 0));
     host.lease(899);
-    assertThat(guard.hasRoom(direct)).isTrue();
     assertThat(guard.hasRoom(remote)).isFalse();
+    host.lease(1_099);
+    assertThat(guard.hasRoom(remote)).isTrue();
+    assertRefused("lease expired: too little", ticket(1, 0));
+    host.lease(1_100);
+    assertThat(guard.hasRoom(direct)).isTrue();
+  }
+
+  @Test
+  void shorterAbortLeadWorksOnLessOfTheLease() throws Exception {
+    MemoryHost brisk = new MemoryHost(Duration.ofMillis(600));
+    brisk.lease(699);
+    assertThat(brisk.guard.hasRoom(direct)).isFalse();
+    brisk.lease(700);
+    assertThat(brisk.guard.hasRoom(direct)).isTrue();
+  }
+
+  @Test
+  void senderIsKilledEarlyEnoughForItsSocketsToCloseWithinTheLease() throws Exception {
+    EffectOptions sending = EffectOptions.sending(Duration.ofMillis(100)).withAbort(() -> {});
+    host.exitNanos = 400 * MILLIS;
+    host.lease(3_000);
+    begin(direct, ticket(1, 0));
+    Permit sender = begin(sending, ticket(2, 0));
+    assertThat(host.killAtNanos - host.nowNanos).isEqualTo(2_600 * MILLIS);
+
+    host.nowNanos += 250 * MILLIS;
+    host.exitNanos = 1_901 * MILLIS;
+    host.lease(3_000);
+    assertThat(host.killAtNanos - host.nowNanos).isEqualTo(1_099 * MILLIS);
+    assertThat(guard.hasRoom(sending)).isFalse();
+    sender.close();
+    assertThat(host.killAtNanos - host.nowNanos).isEqualTo(3_000 * MILLIS);
+  }
+
+  @Test
+  void kernelTimerAllowsForAtLeastTheMemoryThatIsResident() {
+    try (Arena arena = Arena.ofConfined();
+        KernelTimer timer = new KernelTimer(host)) {
+      arena.allocate(1 << 27).fill((byte) 1);
+      assertThat(timer.exitNanos()).isBetween(100 * MILLIS / 8, 1_000 * MILLIS);
+    }
   }
 
   @Test
@@ -142,13 +181,13 @@ class GuardCoreTest {
     for (long sleep = guard.wake(); aborts == 0; sleep = guard.wake()) {
       host.nowNanos += sleep;
     }
-    assertThat(host.nowNanos - start).isEqualTo(2_400 * MILLIS);
+    assertThat(host.nowNanos - start).isEqualTo(2_000 * MILLIS);
     assertThat(permit.abortedBy().reason()).isEqualTo(Refused.Reason.LEASE_EXPIRED);
   }
 
   @Test
   void guardWithNothingOpenWakesInTimeToAbortAnEffectThatStartsWhileItSleeps() throws Exception {
-    host.lease(750);
+    host.lease(1_150);
     assertThat(guard.wake()).isEqualTo(150 * MILLIS);
     host.nowNanos += 10_000 * MILLIS;
     host.ask();
@@ -174,14 +213,14 @@ class GuardCoreTest {
 
   @Test
   void directEffectOfUnknownOutcomeEndsNoProcessAndIsNotRenewed() throws Exception {
-    host.lease(900);
+    host.lease(1_800);
     try (Permit permit = begin(direct, ticket(1, 0))) {
       permit.outcomeUnknown();
     }
     host.lease(3_000);
     assertThat(host.killAtNanos).isEqualTo(UNARMED);
     assertThat(host.openGrants()).containsExactly(1);
-    host.nowNanos += 1_101 * MILLIS;
+    host.nowNanos += 2_201 * MILLIS;
     guard.wake();
     assertThat(host.openGrants()).isEmpty();
   }

@@ -29,13 +29,18 @@ final class MemoryHost implements Clock, KillTimer {
 
   long nowNanos = 1_000 * MILLIS;
   long killAtNanos = UNARMED;
+  long exitNanos;
   Runnable onArm = () -> {};
 
   MemoryHost() throws IOException {
+    this(GuardOptions.DEFAULT_ABORT_LEAD);
+  }
+
+  MemoryHost(Duration abortLead) throws IOException {
     writer.setCluster(CLUSTER);
     writer.grow(GRANTS, 2);
     GuardOptions options =
-        GuardOptions.of(Path.of(""), "name", "kind", "owner").withAbortLead(Duration.ofMillis(600));
+        GuardOptions.of(Path.of(""), "name", "kind", "owner").withAbortLead(abortLead);
     GuardSlot own = new GuardSlot(slotMemory, ANY_SIZE, 9, table.generation(), 1, options);
     guard = new GuardCore(table, own, this, this, options.abortLead(), Runnable::run);
     slot = new AgentSlot(slotMemory, 9, table.generation(), 1);
@@ -96,6 +101,11 @@ final class MemoryHost implements Clock, KillTimer {
   public void arm(long deadlineNanos) {
     killAtNanos = deadlineNanos;
     onArm.run();
+  }
+
+  @Override
+  public long exitNanos() {
+    return exitNanos;
   }
 
   @Override

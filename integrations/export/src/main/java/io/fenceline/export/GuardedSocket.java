@@ -31,7 +31,8 @@ final class GuardedSocket {
 
   private final Guard guard;
   private final EpollSocketChannel channel;
-  private final EffectOptions options = EffectOptions.DEFAULT.withAbort(this::reset);
+  private final EffectOptions options =
+      EffectOptions.sending(EffectOptions.DEFAULT.budget()).withAbort(this::reset);
 
   // The writer adds to these. The event loop also clears them, as the writer may be stuck
   // elsewhere.

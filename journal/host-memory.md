@@ -25,7 +25,8 @@ Only the last was built. The others fell to argument, not to measurement.
 | A memfd sealed against writes, and the file as a checkpoint | Twice the memory. The next agent could not write it, so a frozen guard would keep a table that nobody updates, and could not be barred |
 | **Memfds that the agent hands out over a socket** | |
 
-The layouts, the cores, the simulator and the path of an effect did not change.
+The layouts, the cores, the simulator and the path of an effect did not change. The memory is sealed against
+shrinking, so the guard lost all its handlers for faults on truncated files.
 
 ## Surviving the agent
 Files gave a restart for free, and that was the hard part to keep.
@@ -47,6 +48,6 @@ A new agent cannot ring a bell that it has not mapped, so a guard that goes 450 
 - A host on which every process ends fetches its table again, where it used to find it on the tmpfs. That
   includes each restart of a component with an embedded agent. A checkpoint at an orderly stop would save it,
   and was left out: it is a second way to start, for a case that is no slower than a reboot.
-- Guards of 0.1.0 cannot use the new agent. New guards can use the old one (`FileLodging`), so components are
-  upgraded first, at leisure.
+- Guards and agents of 0.1.0 do not work with the new ones. A guard that could use either kind of agent was built
+  (88d81bf) and removed, since it kept the unsafe path alive.
 - The agent has one more thread. Accepting in its 50 ms chores would have made each `open` wait for them.

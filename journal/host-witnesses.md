@@ -54,10 +54,27 @@ fault could not be applied; they showed no violation, and each held on its secon
 On three local nodes and one agent, with the machine's load at two to three times its cores, the 24
 times in 8 receipts were 2.2 to 17.7 ms wide, with a median of 5.9 ms. The cost to latency was not measured.
 
+## When every clock is wrong
+
+Seed 820044 slowed all five nodes by 0.55 s, and 7 s later all three hosts by 0.38 s. The interval covered every
+clock, and still missed the truth in 626 receipts. I first took that for the impossible case. It is not: the clocks
+were in open disagreement from the first fault on, and the design went on assuming that one of them was right.
+
+| option | why not |
+| --- | --- |
+| Excuse such runs in the checker | Less strict, and the evidence was there to be had |
+| Carry the last agreed time forward at any allowed rate | The tightest at first, but it grows by hours a day while a dispute lasts, and a restarted node has no such time |
+| Compare with `CLOCK_MONOTONIC_RAW`, which daemons do not slew | Would catch a bad time server, but a workload's `clock_rate` moves every clock, and so does a bad clock source |
+| The requester's clock as a witness | Gives only a lower bound, and lets any caller widen receipts |
+| **In a dispute, widen by 30 s of the worst allowed drift** | |
+
+It needs no state that a restart could lose. The doubt lasts 30 s beyond the dispute, since two groups of wrong
+clocks agree while one passes the other. A dispute needs most hosts to be over 50 ms from the nodes, so that a fleet
+with ordinary scatter and a few wild hosts keeps its narrow times. The price is receipts 6 s wide while it lasts.
+The checker was not changed.
+
 ## What remains
 
-No design can know the time if every clock is wrong the same way. The generator can draw that: of seeds
-0 to 9,999, 109 have clock faults that can reach most log nodes and all three hosts. They give false
-times only if the faults land on three different hosts and all err to the same side. Another 739 have
-two host faults, which mislead this design only while both hosts and the log nodes are wrong by nearly
-the same amount. The generator was left as it is.
+No design can know the time if every clock goes wrong in step: each machine then sees just what it would see if
+all were right. The generator draws such faults only by coincidence, since each has its own start and length.
+The generator was left as it is.

@@ -56,6 +56,7 @@ final class SharedSlots implements Slots, AutoCloseable {
         if (Notice.isDismissed(slot.shared.memory())) {
           slot.close();
         } else {
+          notice.admit(slot.shared.memory());
           add(slot);
         }
       }
@@ -72,8 +73,13 @@ final class SharedSlots implements Slots, AutoCloseable {
       }
       // The lock travels with the descriptor, and goes when the guard's process does.
       fresh.tryLock();
-      add(new Slot(id, fresh));
-      new Handout(vault.descriptor(), readOnly, fresh).sendTo(guard);
+      Slot slot = new Slot(id, fresh);
+      notice.admit(slot.shared.memory());
+      if (new Handout(vault.descriptor(), readOnly, fresh).sendTo(guard)) {
+        add(slot);
+      } else {
+        slot.close();
+      }
       doorTrouble = "";
     } catch (IOException e) {
       doorTrouble = "cannot serve a component: " + e.getMessage();
@@ -81,7 +87,6 @@ final class SharedSlots implements Slots, AutoCloseable {
   }
 
   private void add(Slot slot) {
-    notice.admit(slot.shared.memory());
     all.add(slot);
     undiscovered.add(slot);
     vaultIsStale.set(true);

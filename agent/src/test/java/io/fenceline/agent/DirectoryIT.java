@@ -125,15 +125,16 @@ class DirectoryIT extends OnLiveHost {
   }
 
   @Test
-  void guardJoinsATableOfFormat1AndMovesOnWhenTheAgentIsUpgraded() throws Exception {
+  void guardNamesATableOfFormat1AndWorksOnceTheAgentIsUpgraded() throws Exception {
     Path old = Files.createDirectories(scratch.resolve("old/slots")).getParent();
     Descriptor file = Descriptor.open(Files.createFile(old.resolve("table")), Access.WRITE);
     try (SharedMemory table = new SharedMemory(file, TableLayout.MAPPED_BYTES, true)) {
-      TableWriter.create(table.memory(), table::allocate, 42, 0).advance(7, 0);
+      TableWriter.create(table.memory(), table::allocate, 42, 0);
+      Files.createFile(old.resolve("slots/0000000000000001.slot"));
     }
     try (Guard guard = Guard.open(GuardOptions.of(old, "g", "test", "tests"))) {
-      assertThat(guard.position()).isEqualTo(7);
-      assertThat(old.resolve("slots")).isDirectoryContaining("glob:**.slot");
+      assertThatThrownBy(() -> guard.run(log.ticket(VALID), _ -> {}))
+          .hasMessageContaining("format version 1");
       try (LiveHost upgraded = new LiveHost(old, GRANTS, Pace.DEFAULT)) {
         assertThat(guard.awaitLease(LiveHost.PATIENCE)).isTrue();
         guard.run(upgraded.log.ticket(VALID), _ -> {});

@@ -50,14 +50,13 @@ final class Attachment implements AutoCloseable {
             options);
     core = new GuardCore(table, slot, timer, options.clock(), options.abortLead(), HOOKS);
     doze = new Doze(tableFile.memory(), table.generation(), slotFile.memory(), id, waiters);
-    lodging.announce();
   }
 
   static Attachment open(GuardOptions options, AtomicInteger waiters) throws IOException {
-    Lodging lodging = Lodging.find(new HostDirectory(options.directory()));
+    Lodging lodging = Lodging.open(new HostDirectory(options.directory()));
     try {
       return new Attachment(options, lodging, waiters);
-    } catch (IOException | InternalError e) {
+    } catch (IOException e) {
       lodging.close();
       throw e;
     }

@@ -48,16 +48,9 @@ final class HostGuard implements Guard {
     }
     List<Ticket> fixed = List.copyOf(tickets);
     for (long waited = 0; waited < NEW_TICKET_WAIT_NANOS; ) {
-      Attachment attachment = attached();
-      try {
-        Permit permit = attachment.core.tryBegin(fixed, options);
-        if (permit != null) {
-          return permit;
-        }
-      } catch (InternalError truncated) {
-        String why = "a file in the host directory was truncated";
-        Keeper.retire(attachment, why);
-        throw Refused.leaseExpired(why);
+      Permit permit = attached().core.tryBegin(fixed, options);
+      if (permit != null) {
+        return permit;
       }
       // New grants ring no bell, since that would wake every guard for each of them.
       long before = System.nanoTime();
@@ -104,8 +97,6 @@ final class HostGuard implements Guard {
     Attachment attachment = keeper.current();
     try {
       return attachment == null ? withoutTable : reader.apply(attachment.table);
-    } catch (InternalError truncated) {
-      return withoutTable;
     } catch (IllegalStateException e) {
       // The keeper unmaps a table only after it has moved on.
       if (attachment != null && attachment.equals(keeper.current())) {
@@ -122,11 +113,7 @@ final class HostGuard implements Guard {
 
   private boolean hasRoom(EffectOptions options) {
     Attachment attachment = keeper.current();
-    try {
-      return attachment != null && attachment.core.hasRoom(options);
-    } catch (InternalError truncated) {
-      return false;
-    }
+    return attachment != null && attachment.core.hasRoom(options);
   }
 
   @Override

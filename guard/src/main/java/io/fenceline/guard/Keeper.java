@@ -67,33 +67,15 @@ final class Keeper implements Runnable {
     closed = true;
     Attachment attachment = current;
     if (attachment != null) {
-      retire(attachment, "the guard is closed");
-    }
-  }
-
-  static void retire(Attachment attachment, String why) {
-    try {
-      attachment.core.retire(why);
-    } catch (InternalError truncated) {
-      // Only the note in the slot is lost, and the agent waits out the lease of such a slot.
+      attachment.core.retire("the guard is closed");
     }
   }
 
   @Override
   public void run() {
-    // A fault on a truncated file is thrown a little after the access, so the handlers do nothing
-    // that could meet another.
-    Attachment faulted = null;
     while (!closed || current != null || !draining.isEmpty()) {
-      Attachment attachment = current;
       try {
-        if (faulted != null) {
-          retire(faulted, "a file in the host directory was truncated");
-          faulted = null;
-        }
-        step(attachment);
-      } catch (InternalError truncated) {
-        faulted = attachment;
+        step(current);
       } catch (OutOfMemoryError e) {
         // The component may recover, and without this thread it would never hold a lease again.
         LockSupport.parkNanos(RETRY_NANOS);
@@ -120,7 +102,7 @@ final class Keeper implements Runnable {
     if (now - lookedAtNanos >= GuardCore.MAX_SLEEP_NANOS) {
       lookedAtNanos = now;
       if (!attachment.core.renewedWithin(UNRENEWED_NANOS) && attachment.isDismissed()) {
-        retire(attachment, "the agent has dismissed this incarnation");
+        attachment.core.retire("the agent has dismissed this incarnation");
       }
     }
     if (!attachment.core.renewedWithin(ORPHANED_NANOS)) {
@@ -165,8 +147,8 @@ final class Keeper implements Runnable {
         current = Attachment.open(options, waiters);
       }
     } catch (NoSuchFileException | ConnectException e) {
-      whyDetached = "no agent has set up " + options.directory() + ", or it does not answer";
-    } catch (DamagedFileException | InternalError e) {
+      whyDetached = String.valueOf(e.getMessage());
+    } catch (DamagedFileException e) {
       whyDetached = "the host's table is damaged or is being replaced";
     }
   }

@@ -38,8 +38,9 @@ public record Handout(Descriptor vault, Descriptor table, Descriptor slot)
     }
   }
 
-  public void sendTo(LocalSocket receiver) {
-    receiver.send(List.of(vault, table, slot));
+  /** False if the receiver has given up waiting. */
+  public boolean sendTo(LocalSocket receiver) {
+    return receiver.send(List.of(vault, table, slot));
   }
 
   /** The label of a table, by its generation, or of a slot, by its id. */

@@ -46,6 +46,8 @@ public record LocalSocket(Descriptor descriptor) implements AutoCloseable {
       MemorySegment time = scratch.allocate(16, 8);
       time.set(JAVA_LONG, 8, PATIENCE_MICROS);
       Linux.SETSOCKOPT.call(socket.number(), SOL_SOCKET, SO_RCVTIMEO, time.address(), 16, 0);
+      // Connecting to a full backlog gives up at once: a guard's thread has aborts to make.
+      time.set(JAVA_LONG, 8, 1L);
       Linux.SETSOCKOPT.call(socket.number(), SOL_SOCKET, SO_SNDTIMEO, time.address(), 16, 0);
     }
     return new LocalSocket(socket);

@@ -67,11 +67,7 @@ final class OpenEffect implements Permit {
 
   @Override
   public void check() throws Refused {
-    try {
-      core.check(this);
-    } catch (InternalError truncated) {
-      throw Refused.leaseExpired("a file in the host directory was truncated");
-    }
+    core.check(this);
   }
 
   @Override
@@ -86,11 +82,7 @@ final class OpenEffect implements Permit {
 
   @Override
   public void close() {
-    try {
-      core.close(this);
-    } catch (InternalError truncated) {
-      // The timer is off already, and the agent waits out the lease of a slot that it cannot read.
-    }
+    core.close(this);
     if (hookStarted) {
       awaitHook();
     }

@@ -20,11 +20,13 @@ import java.util.concurrent.TimeUnit;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The client against three real processes, of which the leader dies or freezes in a storm. */
 @Timeout(120)
+@Isolated("four JVMs that are still compiling keep eight cores busy")
 class FailoverIT {
   /**
    * The client's hang-up and the node's own time limit both come at 2 s, so a shorter stall shows

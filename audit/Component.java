@@ -7,6 +7,8 @@ import io.fenceline.guard.Refused;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -43,10 +45,21 @@ public final class Component {
           Runtime.getRuntime().halt(1);
         });
     String name = args[1] + "-" + Long.toHexString(System.nanoTime());
+    var sink = new InetSocketAddress(args[2], Integer.parseInt(args[3]));
     Guard guard = Guard.open(GuardOptions.of(Path.of(args[0]), name, "audit", "audit"));
     for (int i = 0; i < THREADS; i++) {
-      Component worker = new Component(guard, new Socket(args[2], Integer.parseInt(args[3])));
+      Component worker = new Component(guard, connect(sink));
       new Thread(() -> worker.work(name)).start();
+    }
+  }
+
+  private static Socket connect(InetSocketAddress sink) throws IOException {
+    while (true) {
+      try {
+        return new Socket(sink.getAddress(), sink.getPort());
+      } catch (ConnectException notYet) {
+        LockSupport.parkNanos(REST_NANOS);
+      }
     }
   }
 

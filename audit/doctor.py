@@ -6,10 +6,12 @@ from collections.abc import Callable
 from pathlib import Path
 
 from judge.effects import seen_complete
+from judge.receipts import outcomes
 from judge.record import Json, Record, key_of, read
 from judge.verdict import violations
 
 Doctoring = Callable[[Record], object]
+BATCH = 3
 CASES: list[tuple[str, Doctoring]] = []
 
 
@@ -40,6 +42,17 @@ def effect_just_past_the_bound(record: Record) -> None:
     stale_effect(record, lambda i: record.accepted[i] + 4_000_001)
 
 
+@breaks("deadline")
+def late_effect_whose_revoke_was_answered_late(record: Record) -> None:
+    def past_the_bound(i: int) -> int:
+        for attempt in record.events["revoke"]:
+            if attempt["status"] == 200 and attempt["first"] <= i <= attempt["last"]:
+                attempt["got"] += 10_000_000
+        return record.accepted[i + BATCH] + 4_000_001
+
+    stale_effect(record, past_the_bound)
+
+
 @breaks("stopped")
 def effect_just_after_its_receipt(record: Record) -> None:
     stale_effect(record, lambda i: seen_complete(record)[i] + 1)
@@ -48,6 +61,21 @@ def effect_just_after_its_receipt(record: Record) -> None:
 @breaks("last-stale")
 def effect_after_last_stale(record: Record) -> None:
     stale_effect(record, lambda i: record.local(record.receipts[i]["last_stale"]) + 101_000)
+
+
+@breaks("last-stale")
+def last_stale_that_says_nothing(record: Record) -> None:
+    pick(record, "receipt")["last_stale"] = "2100-01-01T00:00:00.000000Z"
+
+
+@breaks("durable")
+def id_given_to_another_revoke(record: Record) -> None:
+    pick(record, "receipt")["target"] = {"patient": "another"}
+
+
+@breaks("durable")
+def node_that_denies_a_receipt(record: Record) -> None:
+    record.events["missing"].append({"is": "missing", "id": 1})
 
 
 @breaks("durable")
@@ -107,6 +135,16 @@ def lost_grant(record: Record) -> None:
     record.events["lookup"].append(lookup)
 
 
+@breaks("grants")
+def delayed_grant_that_wins(record: Record) -> None:
+    pick(record, "grant", lambda call: "ticket" in call and call["epoch"])["asked"]["epoch"] -= 1
+
+
+@breaks("refusals")
+def refusal_without_a_reason(record: Record) -> None:
+    pick(record, "refusal")["reason"] = "null"
+
+
 @breaks("refusals")
 def current_ticket_called_revoked(record: Record) -> None:
     pick(record, "refusal", lambda each: each["reason"] == "REVOKED")["at"] = record.start["at"]
@@ -116,6 +154,11 @@ def current_ticket_called_revoked(record: Record) -> None:
 def fleet_that_stays_stalled(record: Record) -> None:
     stalled = record.start["at"] + record.start["seconds"] * 1e6
     record.events["effect"] = [each for each in record.events["effect"] if each["at"] < stalled]
+
+
+@breaks("recovers")
+def receipt_that_stays_open(record: Record) -> None:
+    pick(record, "receipt")["state"] = "pending"
 
 
 @breaks("stable")
@@ -131,6 +174,16 @@ def node_with_another_history(record: Record) -> None:
 @breaks("times")
 def backdated_request(record: Record) -> None:
     pick(record, "receipt")["requested"]["latest"] = "2020-01-01T00:00:00.000000Z"
+
+
+@breaks("times")
+def postdated_acceptance(record: Record) -> None:
+    pick(record, "receipt")["accepted"]["earliest"] = "2100-01-01T00:00:00.000000Z"
+
+
+@breaks("accounted")
+def full_form_with_one_fewer(record: Record) -> None:
+    pick(record, "full", lambda full: full["components"])["components"].pop()
 
 
 @breaks("accounted")
@@ -152,6 +205,26 @@ def acknowledgement_by_the_dead(record: Record) -> None:
     record.events["ended"].insert(0, death)
 
 
+@breaks("outcomes")
+def work_after_an_exit(record: Record) -> None:
+    complete, fulls = seen_complete(record), {full["id"] for full in record.events["full"]}
+    ids = complete.keys() - fulls
+    receipt = pick(record, "receipt", lambda r: r["id"] in ids and r["counts"]["acknowledged"])
+    registry = pick(record, "registry", lambda each: each["version"] == receipt["registry_version"])
+    said = outcomes(receipt, registry["components"])
+    member = next(m for m in registry["components"] if said[m["number"]] == "acknowledged")
+    receipt["fenced"][str(member["number"])] = "exited"
+    receipt["counts"]["acknowledged"] -= 1
+    receipt["counts"]["fenced"] += 1
+    late = {"by": member["name"], "at": complete[receipt["id"]] + 1, "direct": True}
+    record.events["effect"].append(pick(record, "effect") | late)
+
+
+@breaks("proofs")
+def forgery_that_verifies(record: Record) -> None:
+    pick(record, "verified", lambda run: not run["genuine"])["exit"] = 0
+
+
 @breaks("proofs")
 def rewritten_past(record: Record) -> None:
     pick(record, "growth", lambda each: len(each["path"]) > 1)["path"].reverse()
@@ -159,6 +232,8 @@ def rewritten_past(record: Record) -> None:
 
 def main() -> int:
     original = json.dumps(read(Path(sys.argv[1])))
+    if violations(Record(json.loads(original))):
+        raise SystemExit("the record has violations of its own, which would pass for planted ones")
     missed = 0
     for promise, doctoring in CASES:
         record = Record(json.loads(original))

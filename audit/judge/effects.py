@@ -1,13 +1,12 @@
 """No effect outlives its epoch's deadline or receipt, and refusals are true."""
 
+from collections import defaultdict
 from collections.abc import Iterator
 from itertools import accumulate
 
-from .record import NEVER, Json, Key, Record, Violation
+from .record import NEVER, WALL_SLACK_US, Json, Key, Record, Violation
 
 PROMISED_US = 5_000_000
-# How far the recorder's wall clock may be from that of a majority of log nodes.
-WALL_SLACK_US = 100_000
 
 
 class Earliest:
@@ -35,6 +34,12 @@ def seen_complete(record: Record) -> dict[int, int]:
     return {i: got for got, i in sorted(sightings, reverse=True)}
 
 
+def accepted_by(record: Record) -> dict[int, int]:
+    """A revoke whose own answer was lost was still accepted before any later one was answered."""
+    ids = sorted(record.receipts, reverse=True)
+    return dict(zip(ids, accumulate((record.accepted.get(i, NEVER) for i in ids), min)))
+
+
 def in_time(record: Record) -> Iterator[Violation]:
     bound_us = min(PROMISED_US, record.events["status"][0]["bound_millis"] * 1000)
     last_stale = {
@@ -42,7 +47,7 @@ def in_time(record: Record) -> Iterator[Violation]:
         for i, receipt in record.receipts.items()
     }
     limits = {
-        "deadline": Earliest(record, {i: at + bound_us for i, at in record.accepted.items()}),
+        "deadline": Earliest(record, {i: at + bound_us for i, at in accepted_by(record).items()}),
         "stopped": Earliest(record, seen_complete(record)),
         "last-stale": Earliest(record, last_stale),
     }
@@ -76,8 +81,11 @@ def host_of(event: Json) -> str:
     return str(event["by"]).rpartition(".")[0]
 
 
-def stale_ages_us(record: Record) -> list[int]:
-    """How long after its revoke's acceptance each effect under an older epoch was."""
-    accepted = Earliest(record, record.accepted)
-    ages = (effect["at"] - accepted.of(effect["ticket"]) for effect in record.events["effect"])
-    return [age for age in ages if age > 0]
+def stale_ages_us(record: Record) -> dict[str, list[int]]:
+    """For each host, how long after its revoke's acceptance each effect under an older epoch was."""
+    accepted = Earliest(record, accepted_by(record))
+    ages: dict[str, list[int]] = defaultdict(list)
+    for effect in record.events["effect"]:
+        if (age := effect["at"] - accepted.of(effect["ticket"])) > 0:
+            ages[host_of(effect)].append(age)
+    return ages

@@ -6,8 +6,8 @@ from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterator
 
-from .effects import WALL_SLACK_US, seen_complete
-from .record import NEVER, Json, Record, Violation
+from .effects import seen_complete
+from .record import NEVER, WALL_SLACK_US, Json, Record, Violation
 
 # A lease outlasts this, so work on both sides of a revoke and so near it means a place on its list.
 NEAR_US = 1_000_000
@@ -32,6 +32,17 @@ def times_true(record: Record) -> Iterator[Violation]:
             if late < sent - WALL_SLACK_US or early > latest[field] + WALL_SLACK_US:
                 detail = f"{early} to {late}, outside {sent} to {latest[field]}"
                 yield Violation("times", f"receipt {i} has '{field}' at {detail}")
+
+
+def last_stale_follows(record: Record) -> Iterator[Violation]:
+    """Any late enough time would be true, so also hold it to its published rule."""
+    for i, receipt in record.receipts.items():
+        deadline = record.local(receipt["accepted"]["latest"]) + receipt["bound_millis"] * 1000
+        completed = (
+            record.local(receipt["completed"]["latest"]) if "completed" in receipt else NEVER
+        )
+        if abs(record.local(receipt["last_stale"]) - min(deadline, completed)) > 1:
+            yield Violation("last-stale", f"receipt {i}'s does not follow from its other times")
 
 
 def outcomes(receipt: Json, members: list[Json]) -> dict[int, str]:

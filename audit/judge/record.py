@@ -10,6 +10,8 @@ from typing import Any, NamedTuple
 Json = dict[str, Any]
 Key = tuple[str, str, str]
 NEVER = 1 << 62
+# How far the recorder's clocks may move apart in a run, or from those that a receipt relies on.
+WALL_SLACK_US = 100_000
 
 
 class Violation(NamedTuple):
@@ -34,12 +36,13 @@ class Record:
         self.events: dict[str, list[Json]] = defaultdict(list)
         for event in events:
             self.events[event["is"]].append(event)
-        for kind in ("start", "status", "receipt", "verified"):
+        for kind in ("start", "end", "status", "receipt", "verified"):
             if not self.events[kind]:
                 raise ValueError(f"the record is incomplete: it has no '{kind}' line")
         self.start = self.events["start"][0]
-        if self.start["format"] != 1:
-            raise ValueError(f"the record has format {self.start['format']}, and not 1")
+        if self.start["format"] != 2:
+            raise ValueError(f"the record has format {self.start['format']}, and not 2")
+        self._check_time_base()
         self.receipts = {receipt["id"]: receipt for receipt in self.events["receipt"]}
         self._ids: dict[Key, list[int]] = defaultdict(list)
         for receipt_id, receipt in sorted(self.receipts.items()):
@@ -59,6 +62,13 @@ class Record:
             for call in self.reads
             if "ticket" in call
         }
+
+    def _check_time_base(self) -> None:
+        spans = [
+            self.events["end"][0][clock] - self.start[clock] for clock in ("at", "wall", "raw")
+        ]
+        if max(spans) - min(spans) > WALL_SLACK_US // 2:
+            raise ValueError(f"the recorder's own clocks were upset: they counted {spans} us")
 
     def _time_revokes(self) -> None:
         """Each was accepted between its first attempt and its first answer."""

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from itertools import pairwise
+from statistics import median
 
 from . import effects, epochs, receipts
 from .record import Json, Record, Violation
@@ -16,6 +17,7 @@ CHECKS = (
     effects.recovers,
     receipts.stable,
     receipts.times_true,
+    receipts.last_stale_follows,
     receipts.accounted,
     receipts.proved,
 )
@@ -29,6 +31,10 @@ def coverage(record: Record) -> Json:
     events, ages = record.events, effects.stale_ages_us(record)
     causes = Counter(c for receipt in events["receipt"] for c in set(receipt["fenced"].values()))
     causes["expired host"] = sum(bool(receipt["expired_hosts"]) for receipt in events["receipt"])
+    widths = [
+        (record.local(time["latest"]) - record.local(time["earliest"])) // 1000
+        for time in (receipt["accepted"] for receipt in events["receipt"])
+    ]
     answers = sorted(record.accepted.values())
     return {
         "revokes": len(record.receipts),
@@ -50,7 +56,8 @@ def coverage(record: Record) -> Json:
         "checkpoints": len(events["growth"]),
         "processes": len({effect["by"] for effect in events["effect"]}),
         "effects": len(events["effect"]),
-        "effects after acceptance": len(ages),
-        "latest of those, ms": max(ages, default=0) // 1000,
+        "effects after acceptance": sum(len(each) for each in ages.values()),
+        "latest of those, ms": {host: max(each) // 1000 for host, each in sorted(ages.items())},
+        "width of 'accepted', median and most, ms": [median(widths), max(widths)],
         "refusals": Counter(refusal["reason"] for refusal in events["refusal"]),
     }

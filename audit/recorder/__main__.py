@@ -10,9 +10,9 @@ from pathlib import Path
 from . import load
 from .collect import collect
 from .sink import Sink
-from .tape import Tape, now_us
+from .tape import FORMAT, Tape, clocks
 
-PROCESSES = 3
+PROCESSES = 4
 
 
 def arguments() -> argparse.Namespace:
@@ -22,6 +22,8 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--out", type=Path, required=True, help="a new directory for the record")
     parser.add_argument("--sink-host", default="127.0.0.1", help="where components reach it")
     parser.add_argument("--sink-port", type=int, default=7500)
+    parser.add_argument("--start", type=float, default=0, help="of the load, as Unix time")
+    parser.add_argument("--grants", type=int, default=500_000, help="to make before the load")
     parser.add_argument("--rate", type=float, default=667, help="revoke requests a second")
     parser.add_argument("--seconds", type=float, default=240)
     parser.add_argument("--seed", required=True)
@@ -33,7 +35,9 @@ def main() -> None:
     args.out.mkdir()
     profile = args.cluster / "client.json"
     tickets: multiprocessing.SimpleQueue[str] = multiprocessing.SimpleQueue()
-    share = (args.rate / PROCESSES, args.seconds, tickets.put)
+    load.fill(profile, args.grants)
+    start = clocks(ahead_s=max(0, args.start - time.time()))
+    share = (start["at"], args.rate / PROCESSES, args.seconds, tickets.put)
     loads = [
         multiprocessing.Process(
             target=load.run, args=(profile, args.out, f"{args.seed}.{i}", *share)
@@ -44,7 +48,7 @@ def main() -> None:
         process.start()
 
     tape = Tape(args.out, "sink")
-    tape.write("start", format=1, at=now_us(), wall=time.time_ns() // 1000, seconds=args.seconds)
+    tape.write("start", format=FORMAT, seconds=args.seconds, **start)
     sink = Sink(tape, args.seed)
 
     def pass_tickets_on() -> None:
@@ -60,6 +64,7 @@ def main() -> None:
 
     threading.Thread(target=pass_tickets_on, daemon=True).start()
     asyncio.run(sink.serve(args.sink_host, args.sink_port, await_load))
+    tape.write("end", **clocks())
     tape.close()
     collect(profile, args.launcher, args.out)
 

@@ -1,9 +1,10 @@
-"""Calls to chosen log nodes. Nothing is retried here, so the record shows every attempt."""
+"""Calls to chosen log nodes. `Api` retries nothing, so the record shows every attempt."""
 
 import http.client
 import json
 import random
 import ssl
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -12,6 +13,7 @@ from .tape import Json
 
 # A node that has stopped answering gets no more calls than this, so that the others stay loaded.
 MOST_CALLS_TO_A_NODE = 40
+PATIENCE_S = 60
 
 
 class NoAnswer(Exception):
@@ -69,3 +71,14 @@ class Api:
                 return response.status, json.loads(response.read())
         except NoAnswer as failure:
             return 0, {"detail": str(failure)}
+
+
+def insist(api: Api, node: str, path: str, body: Json | None = None) -> Json:
+    deadline = time.monotonic() + PATIENCE_S
+    while True:
+        status, reply = api.call(node, path, body, 35)
+        if status == 200:
+            return reply
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"{node} answers {path} with {status}: {reply}")
+        time.sleep(0.3)

@@ -3,28 +3,15 @@
 import json
 import random
 import subprocess
-import time
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from .api import Api
+from .api import Api, insist
 from .tape import Json, Tape, digest, receipt_digests
 
-PATIENCE_S = 60
 SAMPLE = 300
-
-
-def insist(api: Api, node: str, path: str, body: Json | None = None) -> Json:
-    deadline = time.monotonic() + PATIENCE_S
-    while True:
-        status, reply = api.call(node, path, body, 35)
-        if status == 200:
-            return reply
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"{node} answers {path} with {status}: {reply}")
-        time.sleep(0.3)
 
 
 def all_receipts(api: Api, node: str) -> Iterator[Json]:

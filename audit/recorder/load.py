@@ -9,13 +9,14 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
-from .api import Api, NoAnswer
+from .api import Api, NoAnswer, insist
 from .tape import Json, Tape, now_us, receipt_digests
 
 PATIENTS = 3000
 APPS = 5
 THREADS = 250
 WAITERS = 30
+BATCH = 10_000
 GIVE_UP_AFTER_END_US = 60_000_000
 
 
@@ -29,8 +30,7 @@ class Load:
         self._waiters = threading.Semaphore(WAITERS)
         self._give_up_us = 0
 
-    def run(self, revokes_per_s: float, seconds: float) -> None:
-        start_us = now_us()
+    def run(self, start_us: int, revokes_per_s: float, seconds: float) -> None:
         self._give_up_us = start_us + int(seconds * 1e6) + GIVE_UP_AFTER_END_US
         calls: list[Future[None]] = []
         with ThreadPoolExecutor(THREADS) as pool:
@@ -135,9 +135,24 @@ class Load:
             self._tape.write("checkpoint", note=reply["checkpoint"])
 
 
+def fill(profile: Path, grants: int) -> None:
+    """Adds grants that the load never names. An agent checks a small table too often to be fooled."""
+    api = Api(profile)
+    for first in range(0, grants, BATCH):
+        numbers = range(first, min(grants, first + BATCH))
+        batch = [{"patient": f"idle{i}", "app": "idle", "scope": "labs"} for i in numbers]
+        insist(api, api.nodes[0], "/v1/grants/batch?tickets=false", {"grants": batch})
+
+
 def run(
-    profile: Path, out: Path, name: str, rate: float, seconds: float, offer: Callable[[str], None]
+    profile: Path,
+    out: Path,
+    name: str,
+    start_us: int,
+    rate: float,
+    seconds: float,
+    offer: Callable[[str], None],
 ) -> None:
     tape = Tape(out, f"load-{name}")
-    Load(Api(profile), tape, name, offer).run(rate, seconds)
+    Load(Api(profile), tape, name, offer).run(start_us, rate, seconds)
     tape.close()

@@ -3,7 +3,8 @@
 Bytes that have left a component are beyond recall, so the arrival of a message proves nothing.
 A direct effect therefore fetches a stamp and echoes it inside its permit: it was still running
 after that stamp, however late the echo comes. For a receiver-enforced effect the sink is the
-receiver. It starts a time limit, and the effect lands when it takes the commit.
+receiver. It starts a time limit, and the effect lands when it takes the commit. It counts that
+limit as the slowest clock that is allowed would.
 """
 
 import asyncio
@@ -23,6 +24,7 @@ JOBS = (
     ("commit", 500, 300),
     ("abandon", 500, 40),
 )
+SLOWEST_RATE = 0.9
 
 
 class Sink:
@@ -43,7 +45,7 @@ class Sink:
         """Mostly a fresh ticket, and sometimes one of any age, as from an old queue."""
         while not self._tickets:
             await asyncio.sleep(0.1)
-        reach = self._rng.choice((20, 20, 20, 1000, len(self._tickets)))
+        reach = self._rng.choice((20, 20, 20, 1000, 3000, len(self._tickets)))
         ticket = self._tickets[-1 - self._rng.randrange(min(reach, len(self._tickets)))]
         kind, millis, _ = self._rng.choices(JOBS, [weight for _, _, weight in JOBS])[0]
         return kind, ticket, millis
@@ -97,7 +99,7 @@ class Worker:
                     "refusal", by=self._name, ticket=self._ticket, at=now_us(), reason=reason
                 )
             case ["arm", millis]:
-                self._limit_us = now_us() + int(millis) * 1000
+                self._limit_us = now_us() + int(int(millis) * 1000 / SLOWEST_RATE)
                 return "armed"
             case ["commit"]:
                 self._commit(self._ticket, self._limit_us)

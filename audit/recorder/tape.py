@@ -8,10 +8,23 @@ from pathlib import Path
 from typing import Any
 
 Json = dict[str, Any]
+FORMAT = 2
 
 
 def now_us() -> int:
     return time.monotonic_ns() // 1000
+
+
+def clocks(ahead_s: float = 0) -> dict[str, int]:
+    """The record's clock, the wall clock, and the raw one that shows whether either was upset."""
+
+    def read() -> tuple[int, int, int, int]:
+        at, wall, raw = now_us(), time.time_ns(), time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
+        return now_us() - at, at, wall // 1000, raw // 1000
+
+    _, *least_interrupted = min(read() for _ in range(100))
+    names = ("at", "wall", "raw")
+    return {name: us + round(ahead_s * 1e6) for name, us in zip(names, least_interrupted)}
 
 
 def digest(value: object) -> str:

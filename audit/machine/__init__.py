@@ -1,0 +1,1 @@
+"""Runs one machine's programs, and gives them the faults that a plan has for it."""

@@ -1,0 +1,49 @@
+"""A log node, and the faults of its disk."""
+
+import json
+import os
+import shutil
+import time
+from contextlib import suppress
+
+from recorder.api import Api, NoAnswer
+
+from .machine import Machine, Setting
+
+STOP_S = 0.05
+
+
+class LogNode(Machine):
+    def __init__(self, setting: Setting) -> None:
+        super().__init__(setting)
+        home = setting.data / setting.name
+        if not home.exists():
+            shutil.copytree(setting.cluster / "nodes" / setting.name, home)
+            os.sync()
+        config = json.loads((home / "node.json").read_text())
+        self._address: str = config["api_listen"]
+        self._data = home / config["data"]
+        self._kept = home / "kept"
+        self.supervise_fenceline("log", home / "node.json")
+
+    def leads(self) -> bool:
+        api = Api(self.setting.cluster / "client.json")
+        with suppress(NoAnswer), api.open(self._address, "/healthz", None, {}, 0.5) as response:
+            return response.getheader("Fenceline-Leads") == "true"
+        return False
+
+    def do_keep(self) -> None:
+        """Copies the disk, as a snapshot of its volume would."""
+        self.do_pause("0")
+        time.sleep(STOP_S)
+        shutil.rmtree(self._kept, ignore_errors=True)
+        shutil.copytree(self._data, self._kept)
+
+    def do_roll_back(self) -> None:
+        self.do_empty()
+        shutil.copytree(self._kept, self._data)
+        os.sync()
+
+    def do_empty(self) -> None:
+        self.do_kill("0")
+        shutil.rmtree(self._data)

@@ -1,0 +1,45 @@
+"""A process that is started again when it ends, as by a supervisor."""
+
+import signal
+import subprocess
+from collections.abc import Sequence
+from pathlib import Path
+
+from .clock import Clock
+
+RESTART_S = 0.5
+
+
+class Program:
+    def __init__(self, command: Sequence[str | Path], log: Path, clock: Clock) -> None:
+        self._command = command
+        self._log = log
+        self._clock = clock
+        self._process: subprocess.Popen[bytes] | None = None
+        self._start_at = clock.second()
+        self._resume_at: float | None = None
+
+    def tend(self) -> None:
+        now = self._clock.second()
+        if self._process is None:
+            if now >= self._start_at:
+                with self._log.open("ab") as log:
+                    self._process = subprocess.Popen(self._command, stdout=log, stderr=log)
+        elif self._process.poll() is not None:
+            self._clock.say(self._log.stem, "ended with", self._process.returncode)
+            self.kill(RESTART_S)
+        elif self._resume_at is not None and now >= self._resume_at:
+            self._resume_at = None
+            self._process.send_signal(signal.SIGCONT)
+
+    def kill(self, down_s: float) -> None:
+        if self._process is not None:
+            self._process.kill()
+            self._process.wait()
+        self._process, self._resume_at = None, None
+        self._start_at = self._clock.second() + down_s
+
+    def pause(self, seconds: float) -> None:
+        if self._process is not None:
+            self._process.send_signal(signal.SIGSTOP)
+            self._resume_at = self._clock.second() + seconds

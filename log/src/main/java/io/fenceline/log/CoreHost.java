@@ -1,6 +1,7 @@
 package io.fenceline.log;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.fenceline.log.core.Committed;
 import io.fenceline.log.core.Core;
 import io.fenceline.log.core.Link;
 import io.fenceline.log.ledger.Ledger;
@@ -58,15 +59,16 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
     return thread.submit(() -> question.apply(core()));
   }
 
-  /** The log reads its next entries while these are applied, and no further ahead. */
+  /** The log reads and decodes its next entries while these are applied, and no further ahead. */
   @Override
   public void apply(List<Entry> entries) {
+    List<Committed> decoded = entries.stream().map(Committed::decode).toList();
     thread.await(applying);
     CompletableFuture<?> applied = new CompletableFuture<>();
     applying = applied;
     thread.execute(() -> {
-      for (Entry entry : entries) {
-        applyOne(entry);
+      for (Committed entry : decoded) {
+        core().apply(entry);
         thread.stepIfDue();
       }
       applied.complete(null);
@@ -144,14 +146,6 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
     thread.close();
     if (core != null) {
       core.retire("this node is stopping");
-    }
-  }
-
-  private void applyOne(Entry entry) {
-    try {
-      core().apply(List.of(entry));
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("log entry " + entry.index() + " cannot be read", e);
     }
   }
 

@@ -1,10 +1,8 @@
 package io.fenceline.log;
 
-import com.google.common.collect.Lists;
 import io.fenceline.log.ledger.Store;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -15,7 +13,6 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.CompressionType;
 import org.rocksdb.InfoLogLevel;
-import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -25,14 +22,10 @@ import org.rocksdb.WriteOptions;
 
 /** The ledger's rows in RocksDB, without a write-ahead log: the replicated log is that. */
 final class RocksStore implements Store, AutoCloseable {
-  /** A large request's reads miss the block cache, so they are spread over the common pool. */
-  private static final int KEYS_PER_READER = 64;
-
   static {
     RocksDB.loadLibrary();
   }
 
-  private final LRUCache cache = new LRUCache(256L << 20);
   private final BloomFilter filter = new BloomFilter(10);
   private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
   private final WriteBatch batch = new WriteBatch();
@@ -40,15 +33,20 @@ final class RocksStore implements Store, AutoCloseable {
       new Options()
           .setCreateIfMissing(true)
           .setAvoidFlushDuringShutdown(true)
-          .setCompressionType(CompressionType.LZ4_COMPRESSION)
+          .setCompressionType(CompressionType.NO_COMPRESSION)
+          // Each snapshot adds a small file that spans all keys, to be merged with the first level.
+          .setMaxBytesForLevelBase(32L << 20)
+          .setTargetFileSizeBase(16L << 20)
+          .setMaxBackgroundJobs(4)
           .setMaxWriteBufferNumber(4)
           .setMemtablePrefixBloomSizeRatio(0.05)
           .setMemtableWholeKeyFiltering(true)
           // A large write-back would hold up the log's own syncs on the same disk.
           .setBytesPerSync(1 << 20)
           .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+          // Patients are read at random, and the kernel's cache holds far more of them.
           .setTableFormatConfig(
-              new BlockBasedTableConfig().setBlockCache(cache).setFilterPolicy(filter));
+              new BlockBasedTableConfig().setNoBlockCache(true).setFilterPolicy(filter));
   private final RocksDB db;
 
   RocksStore(Path directory) throws IOException {
@@ -59,16 +57,14 @@ final class RocksStore implements Store, AutoCloseable {
     }
   }
 
+  /** One at a time: the binding's multiGet reports a damaged block as a missing key. */
   @Override
-  public List<byte @Nullable []> get(List<byte[]> keys) {
-    if (keys.size() <= KEYS_PER_READER) {
-      return read(keys);
+  public byte @Nullable [] get(byte[] key) {
+    try {
+      return db.get(key);
+    } catch (RocksDBException e) {
+      throw failed("read", e);
     }
-    List<byte @Nullable []> values = new ArrayList<>(keys.size());
-    Lists.partition(keys, KEYS_PER_READER).parallelStream()
-        .map(this::read)
-        .forEachOrdered(values::addAll);
-    return values;
   }
 
   @Override
@@ -116,7 +112,6 @@ final class RocksStore implements Store, AutoCloseable {
     batch.close();
     unlogged.close();
     filter.close();
-    cache.close();
   }
 
   /** Neighbouring keys go into the memtable faster. The sort is stable, so the last put wins. */
@@ -126,19 +121,6 @@ final class RocksStore implements Store, AutoCloseable {
             .sorted(Comparator.comparing(put -> ((Put) put).key(), Arrays::compareUnsigned))
             .toList()
         : changes;
-  }
-
-  /** One get at a time: the binding's multiGet reports a damaged block as a missing key. */
-  private List<byte @Nullable []> read(List<byte[]> keys) {
-    List<byte @Nullable []> values = new ArrayList<>(keys.size());
-    try {
-      for (byte[] key : keys) {
-        values.add(db.get(key));
-      }
-    } catch (RocksDBException e) {
-      throw failed("read", e);
-    }
-    return values;
   }
 
   private static IllegalStateException failed(String action, RocksDBException e) {

@@ -3,14 +3,8 @@ package io.fenceline.log;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.fenceline.history.History;
-import io.fenceline.log.ledger.Cells;
 import io.fenceline.log.ledger.Ledger;
-import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -30,7 +24,6 @@ import org.rocksdb.NativeLibraryLoader;
  */
 final class WorkingState implements AutoCloseable {
   private static final String LEDGER = "ledger";
-  private static final String CELLS = "cells";
   private static final String HISTORY = "history";
 
   private final Path ledgerDirectory;
@@ -60,7 +53,7 @@ final class WorkingState implements AutoCloseable {
     emptyLedgerDirectory();
     store = new RocksStore(ledgerDirectory);
     writes = new WriteBehind(store);
-    ledger = openLedger(new Cells());
+    ledger = openLedger();
     backups = directory.resolve(Backups.TAKEN);
     if (Files.exists(directory.resolve(Backups.RESTORED))) {
       load(directory.resolve(Backups.RESTORED));
@@ -78,21 +71,15 @@ final class WorkingState implements AutoCloseable {
   }
 
   /**
-   * Copies the rows, then the cells, then the history, while entries go on being applied. Each part
-   * therefore holds at least what the one before it does, and the rows say where replay resumes.
+   * Copies the rows and then the history, while entries go on being applied. The history therefore
+   * holds at least what the rows do, and the rows say where replay resumes.
    */
   CompletableFuture<Void> save(Path directory) {
     RocksStore rows = store;
-    Cells cells = ledger.cells();
     CompletableFuture<Void> saved =
         writes
             .written()
-            .thenRunAsync(
-                () -> {
-                  rows.checkpoint(directory.resolve(LEDGER));
-                  write(cells, directory.resolve(CELLS));
-                },
-                saver)
+            .thenRunAsync(() -> rows.checkpoint(directory.resolve(LEDGER)), saver)
             .thenCompose(_ -> history.save(directory.resolve(HISTORY)));
     return track(saved);
   }
@@ -106,11 +93,9 @@ final class WorkingState implements AutoCloseable {
       String name = "at-" + ledger.position() + "-";
       Path backup = Files.createTempDirectory(Files.createDirectories(backups), name);
       RocksStore rows = store;
-      Cells cells = ledger.cells().freeze();
       CompletableFuture<Void> parts =
           CompletableFuture.allOf(
               writes.between(() -> rows.checkpoint(backup.resolve(LEDGER))),
-              CompletableFuture.runAsync(() -> write(cells, backup.resolve(CELLS)), saver),
               history.saveExactly(backup.resolve(HISTORY)));
       return track(parts).thenApplyAsync(_ -> Backups.seal(backup));
     } catch (IOException e) {
@@ -125,10 +110,6 @@ final class WorkingState implements AutoCloseable {
 
   void load(Path snapshot) throws IOException {
     saving.join();
-    Cells cells;
-    try (InputStream in = new BufferedInputStream(Files.newInputStream(snapshot.resolve(CELLS)))) {
-      cells = Cells.readFrom(in);
-    }
     writes.close();
     store.close();
     emptyLedgerDirectory();
@@ -145,7 +126,7 @@ final class WorkingState implements AutoCloseable {
     store = new RocksStore(ledgerDirectory);
     writes = new WriteBehind(store);
     history.load(snapshot.resolve(HISTORY));
-    ledger = openLedger(cells);
+    ledger = openLedger();
   }
 
   @Override
@@ -157,21 +138,12 @@ final class WorkingState implements AutoCloseable {
     lock.close();
   }
 
-  private Ledger openLedger(Cells cells) {
-    return new Ledger(
-        writes, cells, event -> history.append(List.of(event)), Ledger.Retention.DEFAULT);
+  private Ledger openLedger() {
+    return new Ledger(writes, event -> history.append(List.of(event)), Ledger.Retention.DEFAULT);
   }
 
   private void emptyLedgerDirectory() throws IOException {
     Files.createDirectories(ledgerDirectory);
     MoreFiles.deleteDirectoryContents(ledgerDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
-  }
-
-  private static void write(Cells cells, Path file) {
-    try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(file), 1 << 20)) {
-      cells.writeTo(out);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

@@ -5,8 +5,10 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -18,16 +20,22 @@ import org.jspecify.annotations.Nullable;
  * Writing is half the cost of a batch, and a write that stalls must not hold up renewals.
  */
 final class WriteBehind implements Store, AutoCloseable {
-  private static final int MAX_UNWRITTEN = 200_000;
+  private static final int MAX_UNWRITTEN_BYTES = 64 << 20;
+
+  /** Roughly what a change costs in memory beside its value. */
+  private static final long CHANGE_BYTES = 200;
 
   private final Store store;
   private final Map<ByteBuffer, Put> unwritten = new ConcurrentHashMap<>();
-  private final Semaphore room = new Semaphore(MAX_UNWRITTEN);
+  private final Semaphore room = new Semaphore(MAX_UNWRITTEN_BYTES);
   private final ExecutorService writer =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("log-rows").daemon().factory());
 
   /** Once a write has failed, so does every later one. */
   private CompletableFuture<Void> written = CompletableFuture.completedFuture(null);
+
+  /** Writes that may be merged into one, so that a backlog gets cheaper as it grows. */
+  private Queue<List<Change>> queued = new ConcurrentLinkedQueue<>();
 
   WriteBehind(Store store) {
     this.store = store;
@@ -40,24 +48,17 @@ final class WriteBehind implements Store, AutoCloseable {
 
   /** Runs a task after every write so far and before any later one. Its failure is its own. */
   CompletableFuture<Void> between(Runnable task) {
+    queued = new ConcurrentLinkedQueue<>();
     CompletableFuture<Void> done = written.thenRunAsync(task, writer);
     written = written.thenCompose(_ -> done.exceptionally(_ -> null));
     return done;
   }
 
   @Override
-  public List<byte @Nullable []> get(List<byte[]> keys) {
-    // The order matters: a row leaves the map only after the store has it.
-    List<@Nullable Put> newer = new ArrayList<>(keys.size());
-    keys.forEach(key -> newer.add(unwritten.get(ByteBuffer.wrap(key))));
-    List<byte @Nullable []> values = new ArrayList<>(store.get(keys));
-    for (int i = 0; i < keys.size(); i++) {
-      Put put = newer.get(i);
-      if (put != null) {
-        values.set(i, put.value());
-      }
-    }
-    return values;
+  public byte @Nullable [] get(byte[] key) {
+    // A row leaves the map only after the store has it.
+    Put newer = unwritten.get(ByteBuffer.wrap(key));
+    return newer != null ? newer.value() : store.get(key);
   }
 
   @Override
@@ -72,16 +73,19 @@ final class WriteBehind implements Store, AutoCloseable {
       written.join();
     }
     List<Change> changes = List.copyOf(given);
-    int weight = Math.min(changes.size(), MAX_UNWRITTEN);
+    int weight =
+        (int) Math.min(changes.stream().mapToLong(WriteBehind::bytes).sum(), MAX_UNWRITTEN_BYTES);
     room.acquireUninterruptibly(weight);
     for (Change change : changes) {
       if (change instanceof Put put) {
         unwritten.put(ByteBuffer.wrap(put.key()), put);
       }
     }
+    Queue<List<Change>> queue = queued;
+    queue.add(changes);
     written =
         written
-            .thenRunAsync(() -> writeThrough(changes), writer)
+            .thenRunAsync(() -> writeThrough(queue), writer)
             .whenComplete((_, _) -> room.release(weight));
   }
 
@@ -91,7 +95,18 @@ final class WriteBehind implements Store, AutoCloseable {
     writer.close();
   }
 
-  private void writeThrough(List<Change> changes) {
+  private static long bytes(Change change) {
+    return CHANGE_BYTES + (change instanceof Put put ? put.value().length : 0);
+  }
+
+  private void writeThrough(Queue<List<Change>> queue) {
+    List<Change> changes = new ArrayList<>();
+    while (!queue.isEmpty()) {
+      changes.addAll(queue.remove());
+    }
+    if (changes.isEmpty()) {
+      return;
+    }
     store.write(changes);
     for (Change change : changes) {
       if (change instanceof Put put) {

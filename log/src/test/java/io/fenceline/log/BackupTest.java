@@ -59,7 +59,7 @@ class BackupTest extends OnOneNode {
   }
 
   private Answer apply(WorkingState state, LogEntry entry) {
-    return state.ledger().apply(++index, entry);
+    return state.ledger().apply(++index, entry, true);
   }
 
   private LogEntry founding() throws IOException {

@@ -7,14 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.base.Ticket;
-import io.fenceline.log.ledger.Cells;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.RevokedItem;
 import io.fenceline.protocol.pb.Target;
 import io.fenceline.raft.Replica;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
@@ -106,12 +103,9 @@ class EpochsTest extends OnOneNode {
     node.checkpoint(directory.resolve("copy"));
     int eventsInCopy = node.events.size();
     node.revoke(target("p1", "", ""));
-    ByteArrayOutputStream cells = new ByteArrayOutputStream();
-    node.ledger.cells().writeTo(cells);
     node.revoke(LABS, OTHER);
 
-    Cells copied = Cells.readFrom(new ByteArrayInputStream(cells.toByteArray()));
-    try (OneNode replica = new OneNode(directory.resolve("copy"), copied)) {
+    try (OneNode replica = new OneNode(directory.resolve("copy"))) {
       for (Replica.Entry entry : node.entries) {
         replica.apply(new Replica.Entry(entry.index(), entry.data().duplicate(), null));
       }
@@ -127,7 +121,7 @@ class EpochsTest extends OnOneNode {
     Ticket old = Ticket.parse(node.grant(LABS, 0).getTicket());
     node.checkpoint(directory.resolve("backup"));
     long lostReceipt = node.revoke(LABS);
-    try (OneNode restored = new OneNode(directory.resolve("backup"), new Cells())) {
+    try (OneNode restored = new OneNode(directory.resolve("backup"))) {
       restored.ledger.restore();
       restored.elect();
       assertThat(restored.grant(LABS, 0).getTicket()).isEmpty();
@@ -136,7 +130,7 @@ class EpochsTest extends OnOneNode {
       assertThat(Ticket.parse(restored.grant(LABS, epoch).getTicket()).cluster())
           .isNotEqualTo(old.cluster());
       assertThat(restored.revoke(LABS)).isGreaterThan(lostReceipt);
-      try (OneNode unrestored = new OneNode(directory.resolve("empty"), new Cells())) {
+      try (OneNode unrestored = new OneNode(directory.resolve("empty"))) {
         assertThatThrownBy(() -> unrestored.apply(restored.entries.getFirst()))
             .hasMessageContaining("the same backup");
       }

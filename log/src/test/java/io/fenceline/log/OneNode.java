@@ -1,12 +1,11 @@
 package io.fenceline.log;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.fenceline.base.Clock;
 import io.fenceline.base.LeaseTerms;
+import io.fenceline.log.core.Committed;
 import io.fenceline.log.core.Core;
 import io.fenceline.log.core.Link;
 import io.fenceline.log.core.Witnesses;
-import io.fenceline.log.ledger.Cells;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Call;
@@ -50,10 +49,10 @@ final class OneNode implements ReplicatedLog, Clock {
   private long nanos;
   private long term = 1;
 
-  OneNode(Path directory, Cells cells) throws IOException {
+  OneNode(Path directory) throws IOException {
     store = new RocksStore(directory);
     writes = new WriteBehind(store);
-    ledger = new Ledger(writes, cells, events::add, new Ledger.Retention(64, 4));
+    ledger = new Ledger(writes, events::add, new Ledger.Retention(64, 4));
     var meters = new SimpleMeterRegistry();
     var random = new SplittableRandom(directory.getFileName().toString().hashCode());
     core =
@@ -72,7 +71,7 @@ final class OneNode implements ReplicatedLog, Clock {
   }
 
   static OneNode leading(Path directory) throws IOException {
-    OneNode node = new OneNode(directory, new Cells());
+    OneNode node = new OneNode(directory);
     node.elect();
     return node;
   }
@@ -116,11 +115,7 @@ final class OneNode implements ReplicatedLog, Clock {
   }
 
   void apply(Replica.Entry entry) {
-    try {
-      core.apply(List.of(entry));
-    } catch (InvalidProtocolBufferException e) {
-      throw new AssertionError(e);
-    }
+    core.apply(Committed.decode(entry));
   }
 
   CompletableFuture<Reply> offer(Request request) {

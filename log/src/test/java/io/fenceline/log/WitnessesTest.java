@@ -3,7 +3,6 @@ package io.fenceline.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.log.core.Witnesses;
-import io.fenceline.log.ledger.Cells;
 import io.fenceline.protocol.pb.ClockAnswer;
 import io.fenceline.protocol.pb.ClockQuestion;
 import io.fenceline.protocol.pb.FromAgent;
@@ -33,7 +32,7 @@ class WitnessesTest {
 
   @BeforeEach
   void start() throws IOException {
-    node = new OneNode(directory.resolve("store"), new Cells());
+    node = new OneNode(directory.resolve("store"));
   }
 
   @Test

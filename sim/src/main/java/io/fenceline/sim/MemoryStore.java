@@ -19,8 +19,8 @@ final class MemoryStore implements Store {
   }
 
   @Override
-  public List<byte @Nullable []> get(List<byte[]> keys) {
-    return keys.stream().map(rows::get).toList();
+  public byte @Nullable [] get(byte[] key) {
+    return rows.get(key);
   }
 
   @Override

@@ -1,18 +1,12 @@
 package io.fenceline.sim;
 
-import io.fenceline.log.ledger.Cells;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-
 /** A log node's machine and disk. */
 final class Node {
   /**
    * What a node saves. As in production, the rows may hold entries after the index from which the
-   * log is replayed, and the cells may hold later ones still.
+   * log is replayed.
    */
-  record Snapshot(int index, MemoryStore rows, Cells cells) {}
+  record Snapshot(int index, MemoryStore rows) {}
 
   final Machine machine;
   Snapshot snapshot = empty();
@@ -41,18 +35,8 @@ final class Node {
     snapshot = empty();
   }
 
-  static Cells copy(Cells cells) {
-    try {
-      ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-      cells.writeTo(bytes);
-      return Cells.readFrom(new ByteArrayInputStream(bytes.toByteArray()));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
   private static Snapshot empty() {
-    return new Snapshot(0, new MemoryStore(), new Cells());
+    return new Snapshot(0, new MemoryStore());
   }
 
   @Override

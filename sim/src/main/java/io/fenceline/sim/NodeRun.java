@@ -3,6 +3,7 @@ package io.fenceline.sim;
 import static io.fenceline.sim.Timeline.MILLIS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.fenceline.log.core.Committed;
 import io.fenceline.log.core.Core;
 import io.fenceline.log.core.Witnesses;
 import io.fenceline.log.ledger.Ledger;
@@ -101,19 +102,18 @@ final class NodeRun implements ReplicatedLog {
     }
   }
 
-  /** Takes a snapshot whose parts are copied at different moments. */
+  /**
+   * Takes a snapshot whose rows are copied some time after it began, and which counts later still.
+   */
   void save() {
     int index = applied;
-    Ledger saved = ledger;
     MemoryStore live = rows;
     long gapNanos = time.span(1, 200 * MILLIS);
     program.after(
         gapNanos,
         () -> {
           MemoryStore copy = live.copy();
-          program.after(
-              gapNanos,
-              () -> node.snapshot = new Node.Snapshot(index, copy, Node.copy(saved.cells())));
+          program.after(gapNanos, () -> node.snapshot = new Node.Snapshot(index, copy));
         });
   }
 
@@ -141,11 +141,8 @@ final class NodeRun implements ReplicatedLog {
 
   private void apply(Consensus.Entry entry) {
     Object proposal = proposals.remove(entry.proposal()) ? entry.proposal() : null;
-    try {
-      core.apply(List.of(new Replica.Entry(applied, ByteBuffer.wrap(entry.data()), proposal)));
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException(e);
-    }
+    core.apply(
+        Committed.decode(new Replica.Entry(applied, ByteBuffer.wrap(entry.data()), proposal)));
   }
 
   private void stepDown() {
@@ -161,7 +158,7 @@ final class NodeRun implements ReplicatedLog {
   private void load(Node.Snapshot snapshot) {
     applied = snapshot.index();
     rows = snapshot.rows().copy();
-    ledger = new Ledger(rows, Node.copy(snapshot.cells()), world.receipts::add, world.retention);
+    ledger = new Ledger(rows, world.receipts::add, world.retention);
     var meters = new CompositeMeterRegistry();
     var random = time.random.split();
     // Hosts are asked the time, but receipts get the exact one, so that no width hides a bad seal.

@@ -2,7 +2,6 @@ package io.fenceline.log.core;
 
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.fenceline.base.Clock;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.log.ledger.Ledger;
@@ -22,7 +21,6 @@ import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Renewals;
 import io.fenceline.protocol.pb.Reply;
 import io.fenceline.protocol.pb.TableRow;
-import io.fenceline.raft.Replica;
 import io.fenceline.raft.ReplicatedLog;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
@@ -94,15 +92,13 @@ public final class Core {
     lastChoresNanos = nowNanos;
   }
 
-  public void apply(List<Replica.Entry> entries) throws InvalidProtocolBufferException {
-    for (Replica.Entry entry : entries) {
-      Answer answer =
-          ledger.holds(entry.index())
-              ? null
-              : apply(entry.index(), LogEntry.parseFrom(entry.data()));
-      if (entry.proposal() instanceof Leader.Proposal proposal) {
-        proposal.appliedOrAbandoned().accept(answer);
-      }
+  public void apply(Committed entry) {
+    Answer answer =
+        ledger.holds(entry.index())
+            ? null
+            : apply(entry.index(), entry.entry(), entry.proposal() != null);
+    if (entry.proposal() instanceof Leader.Proposal proposal) {
+      proposal.appliedOrAbandoned().accept(answer);
     }
   }
 
@@ -224,11 +220,11 @@ public final class Core {
     return ledger.firstOpen() > ledger.position() ? 0 : nanos;
   }
 
-  private Answer apply(long index, LogEntry entry) {
+  private Answer apply(long index, LogEntry entry, boolean answered) {
     long positionBefore = ledger.position();
     TableRow evicted =
         entry.hasEvictTable() ? ledger.registry().table(entry.getEvictTable()) : null;
-    Answer answer = ledger.apply(index, entry);
+    Answer answer = ledger.apply(index, entry, answered);
     // Read after the entry was committed, and so after every lease in it was asked for.
     long nowNanos = clock.bootNanos();
     if (entry.hasRenewals()) {
@@ -311,7 +307,7 @@ public final class Core {
       return;
     }
     switch (call.getKindCase()) {
-      case REQUEST -> leader.request(call.getRequest(), reply);
+      case REQUEST -> leader.request(call.getRequest(), reply, clock.bootNanos());
       case STATUS ->
           reply.accept(
               Reply.newBuilder()

@@ -35,17 +35,6 @@ import org.jspecify.annotations.Nullable;
  * any renewal that precedes a revoke in the log was asked for before the revoke's stamp.
  */
 final class Leader {
-  /**
-   * Work in flight, in items, above which revokes are refused. It bounds how long a renewal can
-   * wait behind them. Grants and queries are refused earlier, which leaves revokes the rest.
-   */
-  private static final int REVOKE_ROOM = 60_000;
-
-  private static final int OTHER_ROOM = 30_000;
-
-  /** What an entry costs beside its items. */
-  private static final int ENTRY_WEIGHT = 10;
-
   private static final long RENEWAL_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /**
@@ -72,12 +61,12 @@ final class Leader {
   private final Fleet fleet;
   private final Sealer sealer;
   private final Stages stages;
+  private final Intake intake;
   private final RangeSet<Long> sealing = TreeRangeSet.create();
   private final Map<TableWatch, Asked> renewals = new LinkedHashMap<>();
   private final Set<TableKey> amending = new HashSet<>();
   private final Deque<Sample> samples = new ArrayDeque<>();
   private long positionDueAtAgents;
-  private int weightInFlight;
   private long lastRenewalsNanos;
   private long lastEvictionNanos;
   private long nextSealNanos;
@@ -97,6 +86,7 @@ final class Leader {
     this.fleet = fleet;
     this.sealer = new Sealer(ledger, fleet);
     this.stages = stages;
+    this.intake = new Intake(this::order, this::refuse, nowNanos);
     this.lastRenewalsNanos = nowNanos - RENEWAL_SPACING_NANOS;
     this.lastEvictionNanos = nowNanos;
     this.nextSealNanos = nowNanos;
@@ -116,20 +106,26 @@ final class Leader {
         });
   }
 
-  void request(Request request, Consumer<Reply> reply) {
-    int weight = ENTRY_WEIGHT + items(request);
-    if (weightInFlight + weight > (request.hasRevoke() ? REVOKE_ROOM : OTHER_ROOM)) {
-      stages.overloaded();
-      reply.accept(Calls.rejected(Rejection.Kind.KIND_OVERLOADED, "the log is at its capacity"));
-      return;
-    }
-    weightInFlight += weight;
+  void request(Request request, Consumer<Reply> reply, long nowNanos) {
+    intake.offer(new Intake.Asking(request, reply, nowNanos));
+  }
+
+  private void refuse(Intake.Asking asking) {
+    stages.overloaded();
+    asking
+        .reply()
+        .accept(Calls.rejected(Rejection.Kind.KIND_OVERLOADED, "the log is at its capacity"));
+  }
+
+  private void order(Intake.Asking asking) {
+    Request request = asking.request();
+    Consumer<Reply> reply = asking.reply();
     Runnable committed = stages.startCommit(request);
     propose(
         LogEntry.newBuilder()
             .setRequest(OrderedRequest.newBuilder().setRequest(request).setOrdered(time.get())),
         answer -> {
-          weightInFlight -= weight;
+          intake.settled(asking);
           if (answer == null) {
             reply.accept(Calls.unavailable("the leader lost its majority"));
           } else {
@@ -174,6 +170,7 @@ final class Leader {
       lastEvictionNanos = nowNanos;
       evict(nowNanos);
     }
+    intake.step(nowNanos);
   }
 
   private void seal(long nowNanos) {
@@ -245,11 +242,5 @@ final class Leader {
   private void propose(LogEntry.Builder entry, Consumer<@Nullable Answer> then) {
     byte[] bytes = entry.setVersion(Ledger.FORMAT_VERSION).build().toByteArray();
     log.propose(term, bytes, new Proposal(then));
-  }
-
-  private static int items(Request request) {
-    return request.getGrant().getItemsCount()
-        + request.getRevoke().getTargetsCount()
-        + request.getLookup().getTargetsCount();
   }
 }

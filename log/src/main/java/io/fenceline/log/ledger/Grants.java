@@ -1,7 +1,5 @@
 package io.fenceline.log.ledger;
 
-import static java.util.Objects.requireNonNull;
-
 import io.fenceline.base.Ticket;
 import io.fenceline.log.Limits;
 import io.fenceline.protocol.pb.AppRow;
@@ -13,10 +11,9 @@ import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.RevokedItem;
 import io.fenceline.protocol.pb.Target;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Grants and their epochs. A grant's epoch is the number of revokes that have covered it: its own,
@@ -24,15 +21,13 @@ import java.util.stream.IntStream;
  * ever deleted, which is why a late request or a late import always has an epoch to lose to.
  */
 final class Grants {
-  private static final int PARALLEL_ABOVE = 256;
-
   private final Rows rows;
   private final HeadRow.Builder head;
   private final Apps apps;
-  private final Cells cells;
+  private final StoredCells cells;
   private final RecentRevokes recent;
 
-  Grants(Rows rows, HeadRow.Builder head, Apps apps, Cells cells, RecentRevokes recent) {
+  Grants(Rows rows, HeadRow.Builder head, Apps apps, StoredCells cells, RecentRevokes recent) {
     this.rows = rows;
     this.head = head;
     this.apps = apps;
@@ -41,57 +36,67 @@ final class Grants {
   }
 
   List<GrantState> lookup(List<Target> targets) {
-    Map<String, Patient> patients = read(targets);
-    return targets.stream().map(target -> state(patient(patients, target), target)).toList();
+    Patients patients = new Patients(rows, targets);
+    return IntStream.range(0, targets.size())
+        .mapToObj(i -> state(patients.of(i), targets.get(i)))
+        .toList();
   }
 
-  List<GrantState> grant(List<GrantItem> items) throws Rejected {
+  /** Returns each item's state if {@code answered}, and otherwise nothing. */
+  List<GrantState> grant(List<GrantItem> items, boolean answered) throws Rejected {
     List<Target> targets = items.stream().map(GrantItem::getTarget).toList();
-    Map<String, Patient> patients = read(targets);
+    Patients patients = new Patients(rows, targets);
     checkRoom(patients, targets);
-    List<GrantState> states = new ArrayList<>(items.size());
-    for (GrantItem item : items) {
-      states.add(grant(patient(patients, item.getTarget()), item.getTarget(), item.getEpoch()));
+    List<GrantState> states = new ArrayList<>();
+    for (int i = 0; i < items.size(); i++) {
+      boolean granted = grant(patients.of(i), targets.get(i), items.get(i).getEpoch());
+      if (answered) {
+        GrantState state = state(patients.of(i), targets.get(i));
+        states.add(granted ? state : state.toBuilder().clearTicket().build());
+      }
     }
-    write(patients);
+    patients.write();
     return states;
   }
 
-  private GrantState grant(Patient patient, Target target, int expectedEpoch) {
-    GrantState before = state(patient, target);
-    if (before.getEpoch() != expectedEpoch) {
-      return before.toBuilder().clearTicket().build();
+  /** False, with nothing changed, if the grant is in another epoch. */
+  private boolean grant(Patient patient, Target target, int expectedEpoch) {
+    AppRow known = apps.find(target.getApp());
+    GrantRow before = find(patient, known, target);
+    if (epoch(patient, before, known) != expectedEpoch) {
+      return false;
     }
-    if (!before.getTicket().isEmpty()) {
-      return before;
+    if (before == null || !isGrantedIn(before, expectedEpoch)) {
+      AppRow app = apps.findOrAdd(target.getApp());
+      if (!app.getGranted()) {
+        apps.put(app.toBuilder().setGranted(true));
+      }
+      int index = findOrAdd(patient, app, target.getScope());
+      patient.set(index, patient.get(index).toBuilder().setGrantedIn(expectedEpoch));
     }
-    AppRow app = apps.findOrAdd(target.getApp());
-    if (!app.getGranted()) {
-      apps.put(app.toBuilder().setGranted(true));
-    }
-    int index = findOrAdd(patient, app, target.getScope());
-    patient.set(index, patient.get(index).toBuilder().setGrantedIn(expectedEpoch));
-    return state(patient, target);
+    return true;
   }
 
   /** Gives each target the next position. */
   List<RevokedItem> revoke(List<Target> targets, long acceptedMicros) throws Rejected {
-    Map<String, Patient> patients = read(targets);
+    Patients patients = new Patients(rows, targets);
     checkRoom(patients, targets);
     List<RevokedItem> items = new ArrayList<>(targets.size());
-    for (Target target : targets) {
+    for (int i = 0; i < targets.size(); i++) {
+      Target target = targets.get(i);
       RevokedItem.Builder item = RevokedItem.newBuilder().setTarget(target);
       if (target.getPatient().isEmpty()) {
         revokeApp(target.getApp(), item);
       } else if (target.getApp().isEmpty()) {
-        revokePatient(patient(patients, target), item);
+        revokePatient(patients.of(i), item);
       } else {
-        revokeGrant(patient(patients, target), target, item);
+        revokeGrant(patients.of(i), target, item);
       }
       recent.endRevoke(acceptedMicros);
       items.add(item.build());
     }
-    write(patients);
+    patients.write();
+    cells.write();
     return items;
   }
 
@@ -115,16 +120,13 @@ final class Grants {
   private void revokeGrant(Patient patient, Target target, RevokedItem.Builder item) {
     AppRow app = apps.findOrAdd(target.getApp());
     GrantRow grant = raise(patient, findOrAdd(patient, app, target.getScope()));
-    item.setEpoch(epoch(grant, app)).setKnown(grant.hasGrantedIn());
+    item.setEpoch(epoch(patient, grant, app)).setKnown(grant.hasGrantedIn());
   }
 
   private GrantRow raise(Patient patient, int index) {
     GrantRow grant = patient.get(index);
-    int cell = grant.getCell() + 1;
-    patient.set(index, grant.toBuilder().setCell(cell));
-    cells.raise(grant.getNumber(), cell);
-    recent.change(grant.getNumber(), cell);
-    return patient.get(index);
+    recent.change(grant.getNumber(), cells.raise(grant.getNumber()));
+    return grant;
   }
 
   private int findOrAdd(Patient patient, AppRow app, String scope) {
@@ -138,29 +140,32 @@ final class Grants {
 
   private GrantState state(Patient patient, Target target) {
     AppRow app = apps.find(target.getApp());
-    int index = app == null ? -1 : patient.indexOf(app.getNumber(), target.getScope());
-    if (app == null || index < 0) {
-      int appRevokes = app == null ? 0 : app.getRevokes();
-      return GrantState.newBuilder()
-          .setEpoch(head.getEpochFloor() + patient.revokes() + appRevokes)
-          .build();
-    }
-    GrantRow grant = patient.get(index);
-    GrantState.Builder state = GrantState.newBuilder().setEpoch(epoch(grant, app));
-    if (grant.hasGrantedIn() && grant.getGrantedIn() == state.getEpoch()) {
+    GrantRow grant = find(patient, app, target);
+    GrantState.Builder state = GrantState.newBuilder().setEpoch(epoch(patient, grant, app));
+    if (app != null && grant != null && isGrantedIn(grant, state.getEpoch())) {
       long cluster = head.getFounded().getCluster();
-      int stamp = grant.getCell() + app.getRevokes();
+      int stamp = cells.get(grant.getNumber()) + app.getRevokes();
       state.setTicket(new Ticket(cluster, grant.getNumber(), app.getNumber(), stamp).toString());
     }
     return state.build();
   }
 
-  private int epoch(GrantRow grant, AppRow app) {
-    return head.getEpochFloor() + grant.getBase() + grant.getCell() + app.getRevokes();
+  private static @Nullable GrantRow find(Patient patient, @Nullable AppRow app, Target target) {
+    int index = app == null ? -1 : patient.indexOf(app.getNumber(), target.getScope());
+    return index < 0 ? null : patient.get(index);
+  }
+
+  private static boolean isGrantedIn(GrantRow grant, int epoch) {
+    return grant.hasGrantedIn() && grant.getGrantedIn() == epoch;
+  }
+
+  private int epoch(Patient patient, @Nullable GrantRow grant, @Nullable AppRow app) {
+    int own = grant == null ? patient.revokes() : grant.getBase() + cells.get(grant.getNumber());
+    return head.getEpochFloor() + own + (app == null ? 0 : app.getRevokes());
   }
 
   /** A limit stops requests that need a new number once it is reached; one batch may pass it. */
-  private void checkRoom(Map<String, Patient> patients, List<Target> targets) throws Rejected {
+  private void checkRoom(Patients patients, List<Target> targets) throws Rejected {
     for (int i = 0; i < targets.size(); i++) {
       Target target = targets.get(i);
       AppRow app = apps.find(target.getApp());
@@ -170,10 +175,10 @@ final class Grants {
       if (target.getScope().isEmpty()) {
         continue;
       }
-      Patient patient = patient(patients, target);
+      Patient patient = patients.of(i);
       boolean patientFull = patient.size() >= Limits.GRANTS_PER_PATIENT;
       if ((patientFull || head.getGrantCount() >= Limits.GRANTS)
-          && (app == null || patient.indexOf(app.getNumber(), target.getScope()) < 0)) {
+          && find(patient, app, target) == null) {
         throw patientFull
             ? full(i, "the patient has " + Limits.GRANTS_PER_PATIENT + " distinct grants")
             : full(i, "the cluster has " + Limits.GRANTS + " distinct grants");
@@ -184,35 +189,5 @@ final class Grants {
   private static Rejected full(int item, String what) {
     return new Rejected(
         Rejection.Kind.KIND_INVALID, "item " + (item + 1) + ": " + what + ", which is the limit");
-  }
-
-  /** Reads all of a request's patients in one call, which the store can spread over threads. */
-  private Map<String, Patient> read(List<Target> targets) {
-    Map<String, Patient> patients = LinkedHashMap.newLinkedHashMap(targets.size());
-    for (Target target : targets) {
-      if (!target.getPatient().isEmpty()) {
-        patients.computeIfAbsent(
-            target.getPatient(), name -> new Patient(Rows.key(Rows.PATIENT, name)));
-      }
-    }
-    var stored = rows.get(patients.values().stream().map(patient -> patient.key).toList());
-    List<Patient> ordered = List.copyOf(patients.values());
-    indexes(ordered).forEach(i -> ordered.get(i).read(stored.get(i)));
-    return patients;
-  }
-
-  private void write(Map<String, Patient> patients) {
-    List<Patient> changed = patients.values().stream().filter(Patient::changed).toList();
-    indexes(changed).mapToObj(i -> changed.get(i).row()).toList().forEach(rows::add);
-  }
-
-  /** Decoding and encoding rows is most of a large request's work, and needs no order. */
-  private static IntStream indexes(List<Patient> patients) {
-    IntStream indexes = IntStream.range(0, patients.size());
-    return patients.size() > PARALLEL_ABOVE ? indexes.parallel() : indexes;
-  }
-
-  private static Patient patient(Map<String, Patient> patients, Target target) {
-    return requireNonNull(patients.get(target.getPatient()));
   }
 }

@@ -10,7 +10,6 @@ import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.protocol.pb.Target;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.OptionalLong;
 
 /**
@@ -35,8 +34,8 @@ final class IdempotencyKeys {
     if (request.getIdempotencyKey().isEmpty()) {
       return OptionalLong.empty();
     }
-    for (byte[] stored :
-        rows.get(List.of(key(generation(), request), key(generation() - 1, request)))) {
+    for (int age = 0; age < 2; age++) {
+      byte[] stored = rows.get(key(generation() - age, request));
       if (stored != null) {
         KeyRow row = Rows.parse(KeyRow.parser(), stored);
         if (row.getFingerprint() != fingerprint(request)) {

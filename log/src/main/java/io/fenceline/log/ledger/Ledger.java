@@ -36,8 +36,11 @@ import java.util.function.Consumer;
  * already holds are skipped when the log is replayed over it.
  */
 public final class Ledger {
-  /** Of the log's entries, the stored rows and the messages between log nodes. */
+  /** Of the log's entries and the messages between log nodes. */
   public static final int FORMAT_VERSION = 1;
+
+  /** Of the stored rows. Version 1 is upgraded as it is opened. */
+  private static final int ROWS_VERSION = 2;
 
   /**
    * How much is remembered.
@@ -61,9 +64,9 @@ public final class Ledger {
   private static final long POSITIONS_SPREAD_BY_RESTORE = 100_000_000_000_000L;
 
   private final Rows rows;
-  private final HeadRow.Builder head = HeadRow.newBuilder().setVersion(FORMAT_VERSION);
+  private final HeadRow.Builder head = HeadRow.newBuilder().setVersion(ROWS_VERSION);
   private final Consumer<Event> history;
-  private final Cells cells;
+  private final StoredCells cells;
   private final RecentRevokes recent;
   private final Apps apps;
   private final Grants grants;
@@ -75,15 +78,21 @@ public final class Ledger {
   /**
    * Opens the state that a store holds.
    *
-   * @param cells copied no earlier than the store was
    * @param history gets each event before the store holds its entry
    */
-  public Ledger(Store store, Cells cells, Consumer<Event> history, Retention retention) {
+  public Ledger(Store store, Consumer<Event> history, Retention retention) {
     this.rows = new Rows(store);
     this.history = history;
-    this.cells = cells;
     rows.scan(Rows.HEAD, HeadRow.parser(), head::mergeFrom);
-    checkVersion("the snapshot", head.getVersion());
+    if (head.getVersion() != 1) {
+      checkVersion("the snapshot", head.getVersion(), ROWS_VERSION);
+    }
+    cells = new StoredCells(rows, head);
+    if (head.getVersion() == 1) {
+      // The pages and the new version reach the store together, with the next entry.
+      cells.upgradeFromVersion1();
+      head.setVersion(ROWS_VERSION);
+    }
     for (int i = 0; i < head.getOpenCount(); i += 2) {
       open.add(positions(head.getOpen(i), head.getOpen(i + 1)));
     }
@@ -102,10 +111,14 @@ public final class Ledger {
 
   /** Refuses data of another release. */
   public static void checkVersion(String what, int version) {
-    if (version != FORMAT_VERSION) {
+    checkVersion(what, version, FORMAT_VERSION);
+  }
+
+  private static void checkVersion(String what, int version, int expected) {
+    if (version != expected) {
       throw new IllegalStateException(
           "%s has format version %d, and this release reads version %d"
-              .formatted(what, version, FORMAT_VERSION));
+              .formatted(what, version, expected));
     }
   }
 
@@ -120,13 +133,17 @@ public final class Ledger {
     return index <= head.getAppliedIndex();
   }
 
-  /** Applies a committed entry. Only a request's answer says anything. */
-  public Answer apply(long index, LogEntry entry) {
+  /**
+   * Applies a committed entry. Only a request's answer says anything.
+   *
+   * @param answered whether anyone waits for the answer. If not, it lists no grants.
+   */
+  public Answer apply(long index, LogEntry entry, boolean answered) {
     checkVersion("a log entry", entry.getVersion());
     Answer.Builder answer = Answer.newBuilder();
     switch (entry.getKindCase()) {
       case FOUND -> found(entry.getFound());
-      case REQUEST -> request(entry.getRequest(), answer);
+      case REQUEST -> request(entry.getRequest(), answer, answered);
       case REGISTRY -> registry.apply(entry.getRegistry());
       case SEALS -> seal(entry.getSeals());
       case EVICT_TABLE -> {
@@ -185,7 +202,7 @@ public final class Ledger {
   }
 
   public Cells cells() {
-    return cells;
+    return cells.cells();
   }
 
   public RecentRevokes recent() {
@@ -225,12 +242,15 @@ public final class Ledger {
     emit(Event.newBuilder().setFounded(founded));
   }
 
-  private void request(OrderedRequest ordered, Answer.Builder answer) {
+  private void request(OrderedRequest ordered, Answer.Builder answer, boolean answered) {
     Request request = ordered.getRequest();
     try {
       switch (request.getKindCase()) {
-        case GRANT -> answer.addAllGrants(grants.grant(request.getGrant().getItemsList()));
-        case LOOKUP -> answer.addAllGrants(grants.lookup(request.getLookup().getTargetsList()));
+        case GRANT ->
+            answer.addAllGrants(grants.grant(request.getGrant().getItemsList(), answered));
+        case LOOKUP ->
+            answer.addAllGrants(
+                answered ? grants.lookup(request.getLookup().getTargetsList()) : List.of());
         case REVOKE -> revoke(request.getRevoke(), ordered.getOrdered(), answer);
         case SETTING -> set(request.getSetting());
         case SYNC -> {}

@@ -4,20 +4,20 @@ import io.fenceline.protocol.pb.GrantRow;
 import io.fenceline.protocol.pb.PatientRow;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** One patient's row while a request works on it. */
 final class Patient {
-  final byte[] key;
+  private final String name;
   private final List<GrantRow> grants = new ArrayList<>();
   private int revokes;
   private boolean changed;
 
-  Patient(byte[] key) {
-    this.key = key;
+  Patient(String name) {
+    this.name = name;
   }
 
-  void read(byte @Nullable [] stored) {
+  void read(Rows rows) {
+    byte[] stored = rows.get(key());
     if (stored != null) {
       PatientRow row = Rows.parse(PatientRow.parser(), stored);
       revokes = row.getRevokes();
@@ -31,7 +31,7 @@ final class Patient {
 
   Store.Put row() {
     PatientRow row = PatientRow.newBuilder().setRevokes(revokes).addAllGrants(grants).build();
-    return new Store.Put(key, row.toByteArray());
+    return new Store.Put(key(), row.toByteArray());
   }
 
   int revokes() {
@@ -77,5 +77,9 @@ final class Patient {
             .build());
     changed = true;
     return grants.size() - 1;
+  }
+
+  private byte[] key() {
+    return Rows.key(Rows.PATIENT, name);
   }
 }

@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
 /** The store's key layout, and the changes that one log entry has made so far. */
 final class Rows {
   static final byte APP = 'a';
+  static final byte CHANGED_CELLS = 'c';
   static final byte DEPARTED = 'd';
+  static final byte PAGE = 'g';
   static final byte HEAD = 'h';
   static final byte KEY = 'k';
   static final byte PATIENT = 'p';
@@ -46,8 +48,8 @@ final class Rows {
   }
 
   /** Reads what earlier entries wrote; this entry's changes do not show until it commits. */
-  List<byte @Nullable []> get(List<byte[]> keys) {
-    return store.get(keys);
+  byte @Nullable [] get(byte[] key) {
+    return store.get(key);
   }
 
   <T> void scan(byte family, Parser<T> parser, Consumer<T> visitor) {

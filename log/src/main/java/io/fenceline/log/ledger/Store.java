@@ -19,8 +19,11 @@ public interface Store {
   @SuppressWarnings("ArrayRecordComponent")
   record DeleteRange(byte[] from, byte[] to) implements Change {}
 
-  /** Each key's value, or null, in the same order. The ledger never asks for a deleted key. */
-  List<byte @Nullable []> get(List<byte[]> keys);
+  /**
+   * The key's value, or null. Between writes, several threads may call at once. The ledger never
+   * asks for a deleted key.
+   */
+  byte @Nullable [] get(byte[] key);
 
   /** Visits the value of every key that starts with this byte, in key order. */
   void scan(byte family, Consumer<byte[]> visitor);

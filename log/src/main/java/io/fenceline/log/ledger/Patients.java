@@ -1,0 +1,49 @@
+package io.fenceline.log.ledger;
+
+import io.fenceline.protocol.pb.Target;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** The rows of the patients that one request names, each read once. */
+final class Patients {
+  /** Reading rows is most of a large request's work, and needs no order. */
+  private static final int PARALLEL_ABOVE = 128;
+
+  private final Rows rows;
+  private final List<Patient> distinct = new ArrayList<>();
+  private final Patient[] byItem;
+
+  Patients(Rows rows, List<Target> targets) {
+    this.rows = rows;
+    byItem = new Patient[targets.size()];
+    Map<String, Patient> byName = HashMap.newHashMap(targets.size());
+    for (int i = 0; i < byItem.length; i++) {
+      byItem[i] = byName.computeIfAbsent(targets.get(i).getPatient(), this::add);
+    }
+    all().forEach(patient -> patient.read(rows));
+  }
+
+  /** An item that names no patient gets one with no grants. */
+  Patient of(int item) {
+    return byItem[item];
+  }
+
+  /** Adds the rows that have changed to the entry's. */
+  void write() {
+    if (distinct.stream().anyMatch(Patient::changed)) {
+      all().filter(Patient::changed).map(Patient::row).toList().forEach(rows::add);
+    }
+  }
+
+  private Patient add(String name) {
+    distinct.add(new Patient(name));
+    return distinct.getLast();
+  }
+
+  private Stream<Patient> all() {
+    return distinct.size() > PARALLEL_ABOVE ? distinct.parallelStream() : distinct.stream();
+  }
+}

@@ -1,0 +1,106 @@
+package io.fenceline.log.ledger;
+
+import io.fenceline.protocol.pb.ChangedCells;
+import io.fenceline.protocol.pb.GrantRow;
+import io.fenceline.protocol.pb.HeadRow;
+import io.fenceline.protocol.pb.PatientRow;
+import io.fenceline.protocol.pb.Sweep;
+import io.fenceline.protocol.pb.TablePart;
+
+/**
+ * Keeps the cells in the store at the cost of one row for each log entry, however many it revokes.
+ *
+ * <p>That row lists the entry's changes. As changes gather, whole pages are written out in turn.
+ * Once such a sweep has ended, the pages hold every change from before it began, so the next sweep
+ * reuses those rows' keys. A row that is left over holds only lower cells, and does no harm.
+ */
+final class StoredCells {
+  /** Sets what a revoke costs in writes against how much a start has to read. */
+  private static final int CHANGES_PER_PAGE = 8_192;
+
+  /** What reading a row back costs, in changes. */
+  private static final int ROW_WEIGHT = 16;
+
+  private final Rows rows;
+  private final Sweep.Builder sweep;
+  private final Cells cells = new Cells();
+  private final ChangedCells.Builder changed = ChangedCells.newBuilder();
+
+  StoredCells(Rows rows, HeadRow.Builder head) {
+    this.rows = rows;
+    this.sweep = head.getSweepBuilder();
+    rows.scan(Rows.PAGE, TablePart.parser(), this::read);
+    rows.scan(Rows.CHANGED_CELLS, ChangedCells.parser(), this::read);
+  }
+
+  Cells cells() {
+    return cells;
+  }
+
+  int get(int grant) {
+    return cells.get(grant);
+  }
+
+  /** Counts a revoke, and returns the grant's new cell. */
+  int raise(int grant) {
+    int cell = cells.get(grant) + 1;
+    cells.raise(grant, cell);
+    changed.addGrants(grant).addCells(cell);
+    return cell;
+  }
+
+  /** Adds the changes since the last call to the entry's rows. */
+  void write() {
+    if (changed.getGrantsCount() == 0) {
+      return;
+    }
+    int slot = 2 * sweep.getRows() + (sweep.getOdd() ? 1 : 0);
+    rows.put(Rows.key(Rows.CHANGED_CELLS, slot), changed.build());
+    sweep.setRows(sweep.getRows() + 1);
+    sweep.setOwed(sweep.getOwed() + ROW_WEIGHT + changed.getGrantsCount());
+    changed.clear();
+    while (sweep.getOwed() >= CHANGES_PER_PAGE) {
+      sweepOn();
+    }
+  }
+
+  /** Takes the cells from the patients' rows, where version 1 kept them. */
+  void upgradeFromVersion1() {
+    rows.scan(Rows.PATIENT, PatientRow.parser(), this::read);
+    for (int page = cells.nextPage(0); page >= 0; page = cells.nextPage(page + 1)) {
+      writePage(page);
+    }
+  }
+
+  private void sweepOn() {
+    int page = cells.nextPage(sweep.getNextPage());
+    if (page < 0) {
+      sweep.setOdd(!sweep.getOdd()).setNextPage(0).setRows(0).setOwed(0);
+    } else {
+      writePage(page);
+      sweep.setNextPage(page + 1).setOwed(sweep.getOwed() - CHANGES_PER_PAGE);
+    }
+  }
+
+  private void writePage(int page) {
+    rows.put(Rows.key(Rows.PAGE, page), cells.part(page, Integer.MAX_VALUE).build());
+  }
+
+  private void read(TablePart page) {
+    for (int i = 0; i < page.getEpochsCount(); i++) {
+      cells.raise(page.getFirst() + i, page.getEpochs(i));
+    }
+  }
+
+  private void read(ChangedCells changes) {
+    for (int i = 0; i < changes.getGrantsCount(); i++) {
+      cells.raise(changes.getGrants(i), changes.getCells(i));
+    }
+  }
+
+  private void read(PatientRow patient) {
+    for (GrantRow grant : patient.getGrantsList()) {
+      cells.raise(grant.getNumber(), grant.getVersion1Cell());
+    }
+  }
+}

@@ -26,6 +26,12 @@ record Access(Tokens tokens, Service service) {
       throw UNAUTHENTICATED.because("send a token in the header 'Authorization: Bearer TOKEN'");
     }
     Token token = tokens.check(authorization.substring(BEARER.length()));
+    allow(endpoint, token);
+    return token;
+  }
+
+  /** Throws a refusal unless a genuine token may use the endpoint now. */
+  void allow(Endpoint endpoint, Token token) {
     if (service.settings().containsKey(LogNode.WITHDRAWN + token.id())) {
       throw UNAUTHENTICATED.because("the " + token + " has been withdrawn");
     }
@@ -41,6 +47,5 @@ record Access(Tokens tokens, Service service) {
       throw UNAVAILABLE.retryAfter(
           UNAVAILABLE_RETRY_MILLIS, "this node is not in touch with a leader; try another");
     }
-    return token;
   }
 }

@@ -43,7 +43,7 @@ final class Admission {
   }
 
   private boolean revokesAreQueuing() {
-    return open(Traffic.REVOKE) > Traffic.REVOKE.maxOpen / 8
+    return open(Traffic.REVOKE) > Traffic.REVOKE.maxOpen / 16
         || open(Traffic.REVOKE_BATCH) > Traffic.REVOKE_BATCH.maxOpen / 2;
   }
 

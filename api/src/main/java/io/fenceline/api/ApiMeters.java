@@ -11,6 +11,8 @@ import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /** The API's metrics. No label comes from a user. */
@@ -21,6 +23,7 @@ final class ApiMeters {
           .toArray(Duration[]::new);
 
   private final PrometheusMeterRegistry registry;
+  private final Map<String, Map<Integer, Counter>> requests = new ConcurrentHashMap<>();
   private final Counter revokes;
   private final Timer accept;
   private final Timer complete;
@@ -44,8 +47,13 @@ final class ApiMeters {
   }
 
   void answered(String endpoint, int status) {
-    registry
-        .counter("fenceline.api.requests", "endpoint", endpoint, "status", Integer.toString(status))
+    requests
+        .computeIfAbsent(endpoint, _ -> new ConcurrentHashMap<>())
+        .computeIfAbsent(
+            status,
+            _ ->
+                registry.counter(
+                    "fenceline.api.requests", "endpoint", endpoint, "status", "" + status))
         .increment();
   }
 

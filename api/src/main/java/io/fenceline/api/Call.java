@@ -1,16 +1,9 @@
 package io.fenceline.api;
 
-import static io.fenceline.client.Problem.Kind.TOO_LARGE;
-import static io.fenceline.client.Problem.Kind.TOO_SLOW;
 import static java.util.Objects.requireNonNull;
 
-import io.fenceline.client.FencelineException;
-import io.fenceline.client.Wire;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
-import io.vertx.core.Promise;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpServerRequest;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -19,9 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One admitted request. Its futures complete on the event loop of its connection. */
 final class Call {
-  static final long BODY_MILLIS = 5_000;
-
-  private final HttpServerRequest request;
+  private final Incoming incoming;
   private final Context loop;
   private final @Nullable Token token;
   private final Fields parameters;
@@ -31,19 +22,28 @@ final class Call {
 
   /** Takes a place among {@code traffic}, which {@link #leave} gives back. */
   Call(
-      HttpServerRequest request,
+      Incoming incoming,
       Context loop,
       @Nullable Token token,
       Fields parameters,
       Admission admission,
       Traffic traffic) {
     admission.enter(traffic);
-    this.request = request;
+    this.incoming = incoming;
     this.loop = loop;
     this.token = token;
     this.parameters = parameters;
     this.admission = admission;
     this.traffic = traffic;
+  }
+
+  /** A further call under the same token and parameters, with a place of its own. */
+  Call another(Incoming next, Traffic kind) {
+    return new Call(next, loop, token, parameters, admission, kind);
+  }
+
+  Incoming incoming() {
+    return incoming;
   }
 
   Token token() {
@@ -56,15 +56,15 @@ final class Call {
 
   /** The last part of the path. */
   String variable() {
-    return request.path().substring(request.path().lastIndexOf('/') + 1);
+    return incoming.path().substring(incoming.path().lastIndexOf('/') + 1);
   }
 
   Optional<String> header(String name) {
-    return Optional.ofNullable(request.getHeader(name));
+    return incoming.header(name);
   }
 
   void setReplyHeader(String name, String value) {
-    request.response().putHeader(name, value);
+    incoming.setReplyHeader(name, value);
   }
 
   long elapsedNanos() {
@@ -73,34 +73,7 @@ final class Call {
 
   /** Reads the body, within the limits on size and time. Call it before the handler returns. */
   Future<byte[]> body() {
-    int limit = traffic.maxBodyBytes;
-    long declared = header("content-length").map(Long::parseLong).orElse(0L);
-    if (declared > limit) {
-      throw tooLarge(limit);
-    }
-    Promise<byte[]> whole = Promise.promise();
-    Buffer body = Buffer.buffer((int) declared);
-    long timer =
-        loop.owner()
-            .setTimer(
-                BODY_MILLIS,
-                _ ->
-                    whole.tryFail(
-                        TOO_SLOW.retryAfter(
-                            traffic.retryMillis, "the body took over " + BODY_MILLIS + " ms")));
-    request.handler(chunk -> {
-      if (body.length() + chunk.length() > limit) {
-        whole.tryFail(tooLarge(limit));
-      } else if (!whole.future().isComplete()) {
-        body.appendBuffer(chunk);
-      }
-    });
-    request.exceptionHandler(_ -> whole.tryFail(TOO_SLOW.because("the body broke off")));
-    request.endHandler(_ -> whole.tryComplete(body.getBytes()));
-    if (header("expect").filter("100-continue"::equalsIgnoreCase).isPresent()) {
-      var _ = request.response().writeContinue();
-    }
-    return whole.future().andThen(_ -> loop.owner().cancelTimer(timer));
+    return incoming.body(traffic);
   }
 
   /** Brings a result from another thread. */
@@ -132,23 +105,5 @@ final class Call {
 
   void leave() {
     admission.leave(traffic);
-  }
-
-  boolean wantsLines() {
-    return header("accept").filter(accept -> accept.contains(Wire.JSON_LINES)).isPresent();
-  }
-
-  /** Starts a streamed reply. The handler's result becomes its last line. */
-  void sendFirstLine(Object value) {
-    var _ =
-        request
-            .response()
-            .setChunked(true)
-            .putHeader("content-type", Wire.JSON_LINES)
-            .write(Reply.json(value).body());
-  }
-
-  private static FencelineException tooLarge(int limit) {
-    return TOO_LARGE.because("the body is over this path's limit of " + limit + " bytes");
   }
 }

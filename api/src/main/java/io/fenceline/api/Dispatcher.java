@@ -1,6 +1,5 @@
 package io.fenceline.api;
 
-import static io.fenceline.client.Problem.Kind.INTERNAL;
 import static io.fenceline.client.Problem.Kind.INVALID;
 import static io.fenceline.client.Problem.Kind.METHOD_NOT_ALLOWED;
 import static io.fenceline.client.Problem.Kind.NOT_FOUND;
@@ -8,28 +7,20 @@ import static io.fenceline.client.Problem.Kind.TOO_LARGE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.joining;
 
-import com.google.common.base.Throwables;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.Problem;
 import io.fenceline.client.Wire;
-import io.fenceline.history.HistoryException;
 import io.netty.handler.codec.TooLongFrameException;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
-import io.vertx.core.http.HttpVersion;
-import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.CompletionException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Takes a request through routing, access and admission to its endpoint, and sends the reply. */
 final class Dispatcher {
-  private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
   private static final String NO_ENDPOINT = "none";
-  private static final long SEND_MILLIS = 10_000;
+  static final long SEND_MILLIS = 10_000;
   private static final long DRAIN_MILLIS = 1_000;
 
   /** A receipt's page brings its own styles; no page may load or run anything from elsewhere. */
@@ -62,7 +53,13 @@ final class Dispatcher {
       Fields parameters = parameters(request, endpoint);
       run(
           endpoint,
-          new Call(request, loop, token, parameters, admission, endpoint.traffic()),
+          new Call(
+              new HttpIncoming(request, loop),
+              loop,
+              token,
+              parameters,
+              admission,
+              endpoint.traffic()),
           request,
           loop);
     } catch (RuntimeException e) {
@@ -117,19 +114,7 @@ final class Dispatcher {
   }
 
   private static Reply refusal(HttpServerRequest request, String label, Throwable failure) {
-    Throwable cause =
-        failure instanceof CompletionException && failure.getCause() != null
-            ? failure.getCause()
-            : failure;
-    Problem problem =
-        switch (cause) {
-          case FencelineException refusal -> refusal.problem();
-          case HistoryException damage ->
-              INTERNAL
-                  .because("this node cannot read its history: " + damage.getMessage())
-                  .problem();
-          default -> bug(label, cause).problem();
-        };
+    Problem problem = Problems.of(label, failure);
     HttpServerResponse response = request.response();
     if (!response.headWritten() && problem.retryAfterMillis() != null) {
       response.putHeader("retry-after", "" + Math.ceilDiv(problem.retryAfterMillis(), 1_000));
@@ -138,18 +123,6 @@ final class Dispatcher {
       response.putHeader("www-authenticate", "Bearer");
     }
     return Reply.of(problem);
-  }
-
-  /** Logs where it failed but not the exception's message, which might quote the request. */
-  private static FencelineException bug(String label, Throwable cause) {
-    Throwable root = Throwables.getRootCause(cause);
-    LOG.atError()
-        .addKeyValue("endpoint", label)
-        .addKeyValue("exception", root.getClass().getName())
-        .addKeyValue("stack", Arrays.toString(root.getStackTrace()))
-        .log("A request failed");
-    return INTERNAL.because(
-        "this node failed with " + root.getClass().getSimpleName() + "; see its log");
   }
 
   /** Completes when the reply has left, so that a slow reader still counts against the limits. */
@@ -172,21 +145,19 @@ final class Dispatcher {
         response.putHeader("content-security-policy", PAGE_POLICY);
       }
     }
+    HttpIncoming http = new HttpIncoming(request, loop);
     Future<Void> sent = response.end(reply.body());
     if (!request.isEnded()) {
-      loop.owner().setTimer(DRAIN_MILLIS, _ -> cutOffUnless(request.isEnded(), request));
+      loop.owner().setTimer(DRAIN_MILLIS, _ -> cutOffUnlessEnded(http));
     }
     return sent.isComplete()
         ? sent
-        : sent.timeout(SEND_MILLIS, MILLISECONDS).onFailure(_ -> cutOffUnless(false, request));
+        : sent.timeout(SEND_MILLIS, MILLISECONDS).onFailure(_ -> http.cutOff());
   }
 
-  private static void cutOffUnless(boolean done, HttpServerRequest request) {
-    if (!done) {
-      var _ =
-          request.version() == HttpVersion.HTTP_2
-              ? request.response().reset()
-              : request.connection().close();
+  private static void cutOffUnlessEnded(HttpIncoming http) {
+    if (!http.request().isEnded()) {
+      http.cutOff();
     }
   }
 }

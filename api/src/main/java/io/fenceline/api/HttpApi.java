@@ -12,6 +12,7 @@ import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.Http2Settings;
 import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -51,7 +52,7 @@ final class HttpApi implements AutoCloseable {
     Submitter log = new Submitter(service);
     Receipts receipts = new Receipts(log, history, pool("receipts", 2));
     Executor queries = pool("queries", 2);
-    endpoints =
+    List<Endpoint> plain =
         Stream.of(
                 new RevokeEndpoints(log, receipts, pool("revoke-batches", 2), meters).all(),
                 new MonitorEndpoints(node, service, meters, pool("monitor", 1)).all(),
@@ -62,7 +63,10 @@ final class HttpApi implements AutoCloseable {
                 StaticFiles.all())
             .flatMap(List::stream)
             .toList();
-    dispatcher = new Dispatcher(endpoints, new Access(keys.tokens(), service), admission, meters);
+    Access access = new Access(keys.tokens(), service);
+    Endpoint calls = new StreamEndpoint(plain, access, meters).endpoint();
+    endpoints = Stream.concat(Stream.of(calls), plain.stream()).toList();
+    dispatcher = new Dispatcher(endpoints, access, admission, meters);
   }
 
   static HttpApi start(
@@ -116,6 +120,8 @@ final class HttpApi implements AutoCloseable {
         .setHost(address.getAddress().getHostAddress())
         .setPort(address.getPort())
         .setSsl(true)
+        // The JDK's ciphers are slow until the optimising compiler has got round to them.
+        .setSslEngineOptions(new OpenSSLEngineOptions())
         .setKeyCertOptions(
             new PemKeyCertOptions()
                 .setKeyPath(config.keys().resolve(Credential.KEY_FILE).toString())

@@ -42,6 +42,7 @@ record RevokeEndpoints(Submitter log, Receipts receipts, Executor workers, ApiMe
         .compose(answer ->
             accepted(call, answer, 1, waitMillis)
                 .compose(complete -> receipt(call, answer, complete)))
+        .map(call.incoming()::abridge)
         .map(receipt -> Reply.json(receipt).withStatus(receipt.isComplete() ? 200 : 202));
   }
 
@@ -82,9 +83,7 @@ record RevokeEndpoints(Submitter log, Receipts receipts, Executor workers, ApiMe
     long first = answer.getFirstPosition();
     Accepted accepted = new Accepted(first, first + count - 1, answer.getRepeated());
     call.setReplyHeader("idempotent-replayed", Boolean.toString(accepted.repeated()));
-    if (call.wantsLines()) {
-      call.sendFirstLine(accepted);
-    }
+    call.incoming().announce(accepted);
     CompletableFuture<Void> completion = receipts.history().completion(first, accepted.last());
     if (!accepted.repeated()) {
       meters.accepted(count, call.elapsedNanos());

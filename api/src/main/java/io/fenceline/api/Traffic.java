@@ -1,5 +1,9 @@
 package io.fenceline.api;
 
+import static io.fenceline.client.Problem.Kind.TOO_LARGE;
+
+import io.fenceline.client.FencelineException;
+import io.fenceline.client.Wire;
 import java.util.Locale;
 
 /** The kinds of request. Each has its own limits, so that no kind can crowd out another. */
@@ -10,6 +14,8 @@ enum Traffic {
   RECEIPT(4_096, 0, 100, false),
   /** A request that only waits for completion has left its first kind for this one. */
   WAIT(65_536, 0, 250, false),
+  /** Each call on a stream takes a place of its own kind as well. */
+  STREAM(16_384, 0, 100, false),
   GRANT(1_024, Traffic.SMALL, 100, true),
   GRANT_BATCH(16, Traffic.LARGE, 50, true),
   QUERY(64, Traffic.SMALL, 200, true),
@@ -21,7 +27,7 @@ enum Traffic {
    */
   PUBLIC(Integer.MAX_VALUE, 0, 0, false);
 
-  private static final int SMALL = 8 << 10;
+  private static final int SMALL = Wire.MAX_SMALL_BODY_BYTES;
   private static final int LARGE = 8 << 20;
 
   final int maxOpen;
@@ -34,6 +40,10 @@ enum Traffic {
     this.maxBodyBytes = maxBodyBytes;
     this.retryMillis = retryMillis;
     this.yieldsToRevokes = yieldsToRevokes;
+  }
+
+  FencelineException tooLarge() {
+    return TOO_LARGE.because("the body is over this path's limit of " + maxBodyBytes + " bytes");
   }
 
   String label() {

@@ -88,6 +88,32 @@ paths:
           content:
             application/json: { schema: { $ref: "#/components/schemas/Completion" } }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/calls:
+    post:
+      operationId: streamCalls
+      summary: Many single revokes, grants and lookups on one request
+      description: |
+        The request may stay open. Each line is `N revoke KEY JSON`, `N grant JSON` or `N lookup JSON`:
+        a number of the caller's choice, and the idempotency key and body of `/v1/revokes`, `/v1/grants`
+        or `/v1/lookups`. Each call needs its own role, and is admitted and answered by itself.
+
+        A reply line is `N KIND JSON`. `accepted` is a revoke's acceptance. `done` has the operation's
+        reply and `problem` its refusal; either ends the call. Ignore other kinds. A receipt's `fenced`
+        is empty in `done`. If it has entries they come first, in a `fenced` line, as a change to the
+        last such list on this stream: `dropped` has numbers to remove, and `put` entries to add or
+        replace. After a malformed line the node says `0 problem JSON` and reads no further.
+      security: [token: [revoke], token: [grant]]
+      parameters:
+        - $ref: "#/components/parameters/wait"
+      requestBody:
+        content:
+          text/plain: { schema: { type: string } }
+      responses:
+        "200":
+          description: It ends when the request has, and every call is answered.
+          content:
+            text/plain: { schema: { type: string } }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/grants:
     post:
       operationId: grant

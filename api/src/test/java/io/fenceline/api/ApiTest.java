@@ -271,6 +271,13 @@ class ApiTest {
       assertThat(fresh.send("DELETE", "/v1/nodes/n4", "").detail()).isEmpty();
     }
 
+    assertThat(
+            fresh
+                .post("/v1/calls", "1 lookup {'patient':'p','app':'a','scope':'s'}\n")
+                .raw()
+                .body())
+        .startsWith("1 done ");
+
     assertThat(fresh.contract().succeeded)
         .containsExactlyInAnyOrderElementsOf(
             Contract.operations().stream().map(Contract.Operation::label).toList());

@@ -65,7 +65,8 @@ final class Contract {
     }
     if (response.statusCode() < 300) {
       succeeded.add(operation.label());
-      if (!requestBody.isEmpty()) {
+      if (!requestBody.isEmpty()
+          && !operation.spec().at("/requestBody/content").has("text/plain")) {
         conforms(operation.spec().at("/requestBody/content/application~1json/schema"), requestBody);
       }
     }

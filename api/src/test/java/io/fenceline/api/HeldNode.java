@@ -2,8 +2,13 @@ package io.fenceline.api;
 
 import com.google.protobuf.ByteString;
 import io.fenceline.history.History;
+import io.fenceline.protocol.pb.Cause;
+import io.fenceline.protocol.pb.ComponentInfo;
 import io.fenceline.protocol.pb.Event;
+import io.fenceline.protocol.pb.Fenced;
 import io.fenceline.protocol.pb.Founded;
+import io.fenceline.protocol.pb.Joined;
+import io.fenceline.protocol.pb.RegistryChanged;
 import io.fenceline.protocol.pb.Revoked;
 import io.fenceline.protocol.pb.RevokedItem;
 import io.fenceline.protocol.pb.Seal;
@@ -34,14 +39,46 @@ record HeldNode(HeldService service, History history, HttpApi api) implements Au
 
   /** Event 2: the revokes from 1 to {@code count}. */
   void applyRevokes(int count) {
+    history.append(List.of(Event.newBuilder().setNumber(2).setRevoked(revoked(count)).build()));
+  }
+
+  /** Events 2 to 4. Receipt i is complete, and lists {@code always} + i fenced components. */
+  void applyRevokesThatFenceMoreAndMore(int count, int always) throws Exception {
+    RegistryChanged.Builder joined =
+        RegistryChanged.newBuilder().setVersion(1).setTable(1).setHost("h");
+    Seal.Builder seal = Seal.newBuilder().setFirst(1).setLast(count);
+    for (int i = 1; i <= always + count; i++) {
+      ComponentInfo.Builder info =
+          ComponentInfo.newBuilder()
+              .setName("cache-" + i)
+              .setKind("cache")
+              .setOwner("team")
+              .setEnforcement("kernel-timer");
+      joined.addJoined(Joined.newBuilder().setComponent(i).setInfo(info));
+      seal.addFenced(
+          Fenced.newBuilder()
+              .setComponent(i)
+              .setAfter(Math.max(0, i - always - 1))
+              .setCause(Cause.CAUSE_BARRED));
+    }
+    history.append(
+        List.of(
+            Event.newBuilder().setNumber(2).setRegistryChanged(joined).build(),
+            Event.newBuilder()
+                .setNumber(3)
+                .setRevoked(revoked(count).setRegistryVersion(1))
+                .build(),
+            Event.newBuilder().setNumber(4).setSealed(Sealed.newBuilder().addSeals(seal)).build()));
+    history.held(4).get();
+  }
+
+  private static Revoked.Builder revoked(int count) {
     RevokedItem item =
         RevokedItem.newBuilder().setTarget(Target.newBuilder().setPatient("p")).setEpoch(1).build();
-    Revoked.Builder revoked =
-        Revoked.newBuilder()
-            .setFirst(1)
-            .setRequester("admin")
-            .addAllItems(Collections.nCopies(count, item));
-    history.append(List.of(Event.newBuilder().setNumber(2).setRevoked(revoked).build()));
+    return Revoked.newBuilder()
+        .setFirst(1)
+        .setRequester("admin")
+        .addAllItems(Collections.nCopies(count, item));
   }
 
   /** Event 3: their seal. */

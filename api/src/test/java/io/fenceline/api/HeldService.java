@@ -18,6 +18,7 @@ final class HeldService implements Service {
   final BlockingQueue<Held> held = new LinkedBlockingQueue<>();
   volatile boolean inTouch = true;
   volatile boolean leads;
+  volatile Map<String, String> settings = Map.of();
 
   @Override
   public CompletableFuture<Answer> submit(Request request) {
@@ -38,7 +39,7 @@ final class HeldService implements Service {
 
   @Override
   public Map<String, String> settings() {
-    return Map.of();
+    return settings;
   }
 
   @Override

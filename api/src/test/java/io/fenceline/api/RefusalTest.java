@@ -195,7 +195,7 @@ class RefusalTest {
 
   @Test
   void anUnexpectedFailureIsLoggedWithoutItsMessage() throws Exception {
-    Logger logger = (Logger) LoggerFactory.getLogger(Dispatcher.class);
+    Logger logger = (Logger) LoggerFactory.getLogger(Problems.class);
     ListAppender<ILoggingEvent> logged = new ListAppender<>();
     logged.start();
     logger.addAppender(logged);

@@ -9,12 +9,17 @@ interface Call {
    *
    * @param reader takes the successful reply, or each line of it
    */
-  record Attempt(Exchange exchange, Consumer<byte[]> reader) {}
+  record Attempt(Exchange exchange, Consumer<Document> reader) {}
 
   /** What to send now. It is asked again after a reply that left the call unfinished. */
   Attempt next();
 
   boolean finished();
+
+  /** Whether it goes ahead of other calls that wait for room at a node. */
+  default boolean isUrgent() {
+    return false;
+  }
 
   void fail(RuntimeException cause);
 

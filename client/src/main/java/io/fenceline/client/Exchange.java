@@ -3,14 +3,23 @@ package io.fenceline.client;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpMethod;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One HTTP request, which is safe to send again and to any node.
  *
  * @param waits the node is meant to be slow to begin its reply
+ * @param line the words that stand for it on a call stream, if it can go on one
  */
 record Exchange(
-    HttpMethod method, String uri, Map<String, String> headers, Buffer body, boolean waits) {
+    HttpMethod method,
+    String uri,
+    Map<String, String> headers,
+    Buffer body,
+    boolean waits,
+    @Nullable String line) {
+  static final String WAIT = "wait=10s";
+
   private static final Map<String, String> JSON_BODY = Map.of("content-type", "application/json");
 
   static Exchange get(String uri) {
@@ -18,19 +27,19 @@ record Exchange(
   }
 
   static Exchange waiting(String uri) {
-    return new Exchange(HttpMethod.GET, uri, Map.of(), Buffer.buffer(0), true);
+    return new Exchange(HttpMethod.GET, uri, Map.of(), Buffer.buffer(0), true, null);
   }
 
   static Exchange of(HttpMethod method, String uri) {
-    return new Exchange(method, uri, Map.of(), Buffer.buffer(0), false);
+    return new Exchange(method, uri, Map.of(), Buffer.buffer(0), false, null);
   }
 
   static Exchange post(String uri, byte[] json) {
-    return new Exchange(HttpMethod.POST, uri, JSON_BODY, Buffer.buffer(json), false);
+    return new Exchange(HttpMethod.POST, uri, JSON_BODY, Buffer.buffer(json), false, null);
   }
 
   static Exchange put(String uri, byte[] json) {
-    return new Exchange(HttpMethod.PUT, uri, JSON_BODY, Buffer.buffer(json), false);
+    return new Exchange(HttpMethod.PUT, uri, JSON_BODY, Buffer.buffer(json), false, null);
   }
 
   /** Asks for the acceptance and the completion as two lines of one reply. */
@@ -43,6 +52,12 @@ record Exchange(
             Wire.JSON_LINES,
             Wire.IDEMPOTENCY_KEY,
             idempotencyKey);
-    return new Exchange(HttpMethod.POST, uri, headers, Buffer.buffer(json), false);
+    return new Exchange(HttpMethod.POST, uri, headers, Buffer.buffer(json), false, null);
+  }
+
+  /** The same, as a line of a call stream. A body that is too large goes alone, to be refused. */
+  Exchange asLine(String words) {
+    boolean fits = body.length() <= Wire.MAX_SMALL_BODY_BYTES;
+    return fits ? new Exchange(method, uri, headers, body, waits, words) : this;
   }
 }

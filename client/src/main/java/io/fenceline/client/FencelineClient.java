@@ -1,5 +1,6 @@
 package io.fenceline.client;
 
+import static io.fenceline.client.Exchange.WAIT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.receipt.Checkpoint;
@@ -33,7 +34,6 @@ import java.util.function.Function;
  * block.
  */
 public final class FencelineClient implements AutoCloseable {
-  private static final String WAIT = "wait=10s";
 
   private final Transport transport;
 
@@ -72,11 +72,11 @@ public final class FencelineClient implements AutoCloseable {
   public Revocation<Receipt> revoke(Target target, String idempotencyKey) {
     RevokeCall<Receipt> call =
         new RevokeCall<>(
-            "/v1/revokes?" + WAIT,
-            Bodies.of(target),
+            Exchange.revoke("/v1/revokes?" + WAIT, Bodies.of(target), idempotencyKey)
+                .asLine("revoke " + idempotencyKey),
             idempotencyKey,
             accepted -> receiptWait(accepted.first()),
-            (_, json) -> Optional.of(Wire.decode(json, Receipt.class)).filter(Receipt::isComplete));
+            (_, reply) -> Optional.of(reply.receipt()).filter(Receipt::isComplete));
     transport.quick.submit(call, Route.HEALTHY);
     return call.revocation();
   }
@@ -89,12 +89,12 @@ public final class FencelineClient implements AutoCloseable {
   public Revocation<Accepted> revokeBatch(List<Target> targets, String idempotencyKey) {
     RevokeCall<Accepted> call =
         new RevokeCall<>(
-            "/v1/revokes/batch?" + WAIT,
-            Bodies.targets("targets", targets),
+            Exchange.revoke(
+                "/v1/revokes/batch?" + WAIT, Bodies.targets("targets", targets), idempotencyKey),
             idempotencyKey,
             accepted -> rangeWait(accepted.first(), accepted.last()),
-            (accepted, json) ->
-                Optional.of(accepted).filter(_ -> Wire.decode(json, Completion.class).complete()));
+            (accepted, reply) ->
+                Optional.of(accepted).filter(_ -> reply.as(Completion.class).complete()));
     transport.bulk.submit(call, Route.HEALTHY);
     return call.revocation();
   }
@@ -105,7 +105,7 @@ public final class FencelineClient implements AutoCloseable {
    */
   public CompletableFuture<String> grant(Grant grant) {
     record Issued(String ticket) {}
-    return quick(query(Exchange.post("/v1/grants", Bodies.of(grant)), Issued.class))
+    return quick(query(Exchange.post("/v1/grants", Bodies.of(grant)).asLine("grant"), Issued.class))
         .thenApply(Issued::ticket);
   }
 
@@ -117,7 +117,8 @@ public final class FencelineClient implements AutoCloseable {
 
   /** A grant's epoch and ticket. */
   public CompletableFuture<GrantState> lookUp(Target grant) {
-    return quick(query(Exchange.post("/v1/lookups", Bodies.of(grant)), GrantState.class));
+    return quick(
+        query(Exchange.post("/v1/lookups", Bodies.of(grant)).asLine("lookup"), GrantState.class));
   }
 
   public CompletableFuture<List<GrantState>> lookUpBatch(List<Target> grants) {

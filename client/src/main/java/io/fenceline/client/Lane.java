@@ -5,11 +5,7 @@ import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.vertx.core.Context;
-import io.vertx.core.Future;
-import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClientAgent;
-import io.vertx.core.http.HttpClientResponse;
-import io.vertx.core.parsetools.RecordParser;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,7 +17,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +36,9 @@ final class Lane {
   private static final int BURST = 64;
 
   private static final int BROKEN_REST_MILLIS = 10;
+
+  /** While calls succeed more often than this, there is no hurry to find a better node. */
+  private static final long STALLED_NANOS = MILLISECONDS.toNanos(40);
 
   /**
    * What a lane is for.
@@ -87,6 +85,7 @@ final class Lane {
   private boolean pumpDue;
   private long tickNanos;
   private long ticks;
+  private long progressNanos = System.nanoTime() - STALLED_NANOS;
   private List<Link> wasStranding = List.of();
 
   /** Makes a lane that connects on {@link #warmUp} or its first call. */
@@ -99,7 +98,7 @@ final class Lane {
         new Links(
             profile.nodes().stream()
                 .map(Address::parse)
-                .map(node -> new Link(node, http, profile.token(), sizing.silence(), changed))
+                .map(node -> new Link(loop, node, http, profile.token(), sizing.silence(), changed))
                 .toList());
   }
 
@@ -147,7 +146,8 @@ final class Lane {
     }
     long nowNanos = System.nanoTime();
     long lateNanos = Math.max(0, nowNanos - tickNanos);
-    links.all().forEach(link -> link.tend(nowNanos, lateNanos, !open.isEmpty()));
+    boolean stalled = !open.isEmpty() && nowNanos - progressNanos > STALLED_NANOS;
+    links.all().forEach(link -> link.tend(nowNanos, lateNanos, stalled));
     links.judge(nowNanos);
     List<Link> stranding = links.all().stream().filter(links::strands).toList();
     if (++ticks % TICKS_PER_SWEEP == 0 || !wasStranding.containsAll(stranding)) {
@@ -193,14 +193,15 @@ final class Lane {
     pump();
   }
 
-  /** The oldest call goes first, however often it has been moved. */
+  /** Revokes go first, and then the oldest call, however often it has been moved. */
   private void enqueue(Open entry) {
     entry.current = null;
-    queues.computeIfAbsent(entry.route, _ -> new PriorityQueue<>(Lane::byDeadline)).add(entry);
+    queues.computeIfAbsent(entry.route, _ -> new PriorityQueue<>(Lane::inTurn)).add(entry);
   }
 
-  private static int byDeadline(Open one, Open other) {
-    return Long.signum(one.deadlineNanos - other.deadlineNanos);
+  private static int inTurn(Open one, Open other) {
+    int byUrgency = Boolean.compare(other.call.isUrgent(), one.call.isUrgent());
+    return byUrgency != 0 ? byUrgency : Long.signum(one.deadlineNanos - other.deadlineNanos);
   }
 
   /** Sends what is queued, as far as the nodes' windows and one burst allow. */
@@ -249,30 +250,23 @@ final class Lane {
     }
     entry.attempts.add(link);
     Call.Attempt attempt = entry.call.next();
-    link.send(attempt.exchange(), response -> read(response, line -> deliver(entry, attempt, line)))
+    link.send(attempt.exchange(), this::answered, document -> deliver(entry, attempt, document))
         .onComplete(outcome -> ended(entry, link, outcome.cause()));
   }
 
-  private Future<Void> read(HttpClientResponse response, Consumer<Buffer> reader) {
-    if (queues.values().stream().anyMatch(queue -> !queue.isEmpty())) {
-      pumpSoon();
+  /** A node's window has room again. */
+  private void answered() {
+    for (Queue<Open> queue : queues.values()) {
+      if (!queue.isEmpty()) {
+        pumpSoon();
+      }
     }
-    if (response.statusCode() >= 300) {
-      return response
-          .body()
-          .map(body -> Wire.decode(body.getBytes(), Problem.class))
-          .compose(problem -> Future.failedFuture(new FencelineException(problem)));
-    }
-    if (Wire.JSON_LINES.equals(response.getHeader("content-type"))) {
-      response.handler(RecordParser.newDelimited("\n", reader::accept));
-      return response.end();
-    }
-    return response.body().onSuccess(reader::accept).mapEmpty();
   }
 
-  private void deliver(Open entry, Call.Attempt attempt, Buffer document) {
+  private void deliver(Open entry, Call.Attempt attempt, Document document) {
+    progressNanos = System.nanoTime();
     try {
-      attempt.reader().accept(document.getBytes());
+      attempt.reader().accept(document);
     } catch (UncheckedIOException | IllegalArgumentException e) {
       fail(entry, e);
     }

@@ -5,16 +5,18 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClientAgent;
 import io.vertx.core.http.HttpClientConnection;
+import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpConnectOptions;
 import io.vertx.core.http.RequestOptions;
 import io.vertx.core.net.SocketAddress;
 import java.time.Duration;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The warm way to one node, and what that node last said of itself. */
@@ -29,6 +31,7 @@ final class Link {
 
   private static final long CONNECT_TIMEOUT_MILLIS = 1_000;
 
+  private final Context loop;
   private final Address address;
   private final HttpClientAgent http;
   private final String authorization;
@@ -36,6 +39,7 @@ final class Link {
   private final Runnable changed;
 
   private @Nullable Connections connections;
+  private @Nullable CallStream stream;
   private @Nullable Readiness readiness;
   private String trouble = "not connected yet";
   private boolean asking;
@@ -49,7 +53,14 @@ final class Link {
   private boolean leads;
   private long leadsSinceNanos;
 
-  Link(Address address, HttpClientAgent http, String token, Duration silence, Runnable changed) {
+  Link(
+      Context loop,
+      Address address,
+      HttpClientAgent http,
+      String token,
+      Duration silence,
+      Runnable changed) {
+    this.loop = loop;
     this.address = address;
     this.http = http;
     this.authorization = "Bearer " + token;
@@ -115,16 +126,44 @@ final class Link {
     return address + ": " + (answers() ? readiness.state() : "it does not answer");
   }
 
-  /** Sends a request. {@code reader} gets the reply before any of its body has been delivered. */
-  <T> Future<T> send(Exchange exchange, Function<HttpClientResponse, Future<T>> reader) {
+  /**
+   * Completes at the reply's end, and fails if it is a refusal.
+   *
+   * @param answered runs when the reply begins or the exchange fails
+   */
+  Future<Void> send(Exchange exchange, Runnable answered, Consumer<Document> reader) {
     int weight = exchange.waits() ? 0 : 1;
     unanswered += weight;
+    Runnable begun =
+        () -> {
+          unanswered -= weight;
+          answered.run();
+        };
+    if (exchange.line() != null && (stream == null || !stream.isUnknownToNode())) {
+      return openStream().send(exchange, begun, reader);
+    }
     return request(requireNonNull(connections).pick(), exchange)
-        .andThen(_ -> unanswered -= weight)
-        .compose(reader);
+        .andThen(_ -> begun.run())
+        .compose(response -> Replies.read(response, reader));
+  }
+
+  private CallStream openStream() {
+    if (stream == null || stream.hasEnded()) {
+      Future<HttpClientRequest> unsent =
+          prepare(requireNonNull(connections).first(), CallStream.OPENING);
+      stream = new CallStream(loop, unsent, () -> silentNanos = 0);
+    }
+    return stream;
   }
 
   private Future<HttpClientResponse> request(HttpClientConnection on, Exchange exchange) {
+    Buffer body = exchange.body();
+    return prepare(on, exchange)
+        .compose(request -> body.length() == 0 ? request.send() : request.send(body))
+        .map(this::heard);
+  }
+
+  private Future<HttpClientRequest> prepare(HttpClientConnection on, Exchange exchange) {
     RequestOptions options =
         new RequestOptions()
             .setMethod(exchange.method())
@@ -133,12 +172,8 @@ final class Link {
             .setURI(exchange.uri())
             .putHeader("authorization", authorization);
     exchange.headers().forEach(options::putHeader);
-    Buffer body = exchange.body();
-    return on.request(options)
-        // Failures reach the reply's future; with no handler they would be logged as well.
-        .map(request -> request.exceptionHandler(_ -> {}))
-        .compose(request -> body.length() == 0 ? request.send() : request.send(body))
-        .map(this::heard);
+    // Failures reach the reply's future; with no handler they would be logged as well.
+    return on.request(options).map(request -> request.exceptionHandler(_ -> {}));
   }
 
   private HttpClientResponse heard(HttpClientResponse response) {
@@ -208,6 +243,7 @@ final class Link {
   private void drop(Connections lost, String why) {
     if (lost.equals(connections)) {
       connections = null;
+      stream = null;
       readiness = null;
       asking = false;
       leads = false;

@@ -14,20 +14,19 @@ import org.jspecify.annotations.Nullable;
 final class RevokeCall<T> implements Call {
   private final Exchange request;
   private final Function<Accepted, Exchange> waitFor;
-  private final BiFunction<Accepted, byte[], Optional<T>> ifComplete;
+  private final BiFunction<Accepted, Document, Optional<T>> ifComplete;
   private final Revocation<T> revocation;
   private @Nullable Accepted accepted;
 
   RevokeCall(
-      String path,
-      byte[] body,
+      Exchange request,
       String idempotencyKey,
       Function<Accepted, Exchange> waitFor,
-      BiFunction<Accepted, byte[], Optional<T>> ifComplete) {
+      BiFunction<Accepted, Document, Optional<T>> ifComplete) {
     if (!Wire.isIdempotencyKey(idempotencyKey)) {
       throw new IllegalArgumentException(Wire.IDEMPOTENCY_KEY_RULE);
     }
-    this.request = Exchange.revoke(path, body, idempotencyKey);
+    this.request = request;
     this.waitFor = waitFor;
     this.ifComplete = ifComplete;
     this.revocation =
@@ -42,18 +41,18 @@ final class RevokeCall<T> implements Call {
   public Attempt next() {
     Accepted known = accepted;
     return known == null
-        ? new Attempt(request, new Lines())
+        ? new Attempt(request, new TwoLines())
         : new Attempt(waitFor.apply(known), document -> progressed(known, document));
   }
 
   /** Reads one streamed reply: the acceptance, and then how far it has come. */
-  private final class Lines implements Consumer<byte[]> {
+  private final class TwoLines implements Consumer<Document> {
     private @Nullable Accepted first;
 
     @Override
-    public void accept(byte[] line) {
+    public void accept(Document line) {
       if (first == null) {
-        first = Wire.decode(line, Accepted.class);
+        first = line.as(Accepted.class);
         accepted = first;
         revocation.accepted().complete(first);
       } else {
@@ -62,8 +61,13 @@ final class RevokeCall<T> implements Call {
     }
   }
 
-  private void progressed(Accepted range, byte[] document) {
+  private void progressed(Accepted range, Document document) {
     ifComplete.apply(range, document).ifPresent(revocation.complete()::complete);
+  }
+
+  @Override
+  public boolean isUrgent() {
+    return true;
   }
 
   @Override

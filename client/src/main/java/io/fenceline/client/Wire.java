@@ -14,6 +14,16 @@ public final class Wire {
   public static final String JSON_LINES = "application/jsonl";
   public static final String IDEMPOTENCY_KEY = "idempotency-key";
 
+  /** The kinds of line in which a node answers on a call stream. The last two end a call. */
+  public static final String LINE_ACCEPTED = "accepted";
+
+  public static final String LINE_FENCED = "fenced";
+  public static final String LINE_DONE = "done";
+  public static final String LINE_PROBLEM = "problem";
+
+  /** The largest body of a single revoke, grant or lookup. */
+  public static final int MAX_SMALL_BODY_BYTES = 8 << 10;
+
   /** On every reply: "true" if the node leads. */
   public static final String LEADS = "fenceline-leads";
 

@@ -132,6 +132,30 @@ public record Receipt(
         proof);
   }
 
+  /** The same with another {@code fenced} list, for a transport that sends that list apart. */
+  public Receipt withFenced(List<Component> fenced) {
+    return new Receipt(
+        format,
+        cluster,
+        id,
+        state,
+        target,
+        epoch,
+        known,
+        requester,
+        requested,
+        accepted,
+        boundMillis,
+        lastStale,
+        completed,
+        registryVersion,
+        counts,
+        fenced,
+        expiredHosts,
+        components,
+        proof);
+  }
+
   public boolean isComplete() {
     return state == State.COMPLETE;
   }

@@ -1,0 +1,183 @@
+package io.fenceline.api;
+
+import static io.fenceline.client.Problem.Kind.INVALID;
+
+import io.fenceline.client.FencedChange;
+import io.fenceline.client.Lines;
+import io.fenceline.client.Wire;
+import io.fenceline.receipt.Component;
+import io.fenceline.receipt.Receipt;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import io.vertx.core.Timer;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServerResponse;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** One open call stream. Its connection's event loop owns it. */
+final class StreamSession {
+  /** A body, and the words before it. */
+  private static final int MAX_LINE_BYTES = Wire.MAX_SMALL_BODY_BYTES + 256;
+
+  private final StreamEndpoint endpoints;
+  private final Call opening;
+  private final HttpIncoming http;
+  private final HttpServerResponse response;
+  private final Lines.Reader in = new Lines.Reader(MAX_LINE_BYTES, this::received);
+  private final Lines.Writer out;
+  private final Promise<Reply> ended = Promise.promise();
+  private List<Component> lastFenced = List.of();
+  private int open;
+  private boolean reading = true;
+
+  /** Runs while the caller is not taking its replies. */
+  private @Nullable Timer blocked;
+
+  StreamSession(StreamEndpoint endpoints, Call opening) {
+    this.endpoints = endpoints;
+    this.opening = opening;
+    http = (HttpIncoming) opening.incoming();
+    response = http.request().response();
+    out = new Lines.Writer(http.loop(), this::write);
+  }
+
+  /** Completes once the caller has no more to say, and every call has had its answer. */
+  Future<Reply> serve() {
+    // A bad parameter is refused once, and not on each line.
+    var _ = opening.parameters().waitMillis();
+    http.request().handler(this::read).exceptionHandler(_ -> stopReading());
+    http.request().endHandler(_ -> endOfInput());
+    response.closeHandler(_ -> stopReading()).drainHandler(_ -> unblock());
+    var _ = response.setChunked(true).putHeader("content-type", Reply.TEXT).writeHead();
+    return ended.future();
+  }
+
+  private void read(Buffer chunk) {
+    try {
+      if (reading) {
+        in.read(chunk);
+      }
+    } catch (IllegalArgumentException e) {
+      refuseRest(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void endOfInput() {
+    if (reading && !in.isBetweenLines()) {
+      refuseRest("the last line has no line feed, so it may have been cut short");
+    }
+    stopReading();
+  }
+
+  private void refuseRest(String why) {
+    out.write(0, Wire.LINE_PROBLEM, Wire.encode(INVALID.because(why).problem()));
+    stopReading();
+  }
+
+  private void received(Lines.Line line) {
+    long number = line.number();
+    String word = line.word();
+    Endpoint endpoint = endpoints.named(word);
+    String key = word.equals(StreamEndpoint.REVOKE) ? line.word() : null;
+    open++;
+    endpoints
+        .run(opening, endpoint, new Streamed(number, endpoint.path(), key, line.rest()))
+        .onSuccess(reply -> answer(number, reply));
+  }
+
+  private void answer(long number, Reply reply) {
+    String kind = reply.status() < 300 ? Wire.LINE_DONE : Wire.LINE_PROBLEM;
+    out.write(number, kind, reply.body().getBytes());
+    open--;
+    endIfIdle();
+  }
+
+  private void stopReading() {
+    reading = false;
+    endIfIdle();
+  }
+
+  private void endIfIdle() {
+    if (!reading && open == 0) {
+      out.flush();
+      unblock();
+      ended.tryComplete(Reply.of(Reply.TEXT, ""));
+    }
+  }
+
+  /** A caller that does not read can add no more calls, and is cut off if that lasts. */
+  private void write(Buffer lines) {
+    if (response.closed() || response.ended()) {
+      return;
+    }
+    var _ = response.write(lines);
+    if (blocked == null && response.writeQueueFull()) {
+      http.request().pause();
+      blocked = http.loop().owner().timer(Dispatcher.SEND_MILLIS);
+      blocked.onSuccess(_ -> http.cutOff());
+    }
+  }
+
+  private void unblock() {
+    if (blocked != null) {
+      blocked.cancel();
+      blocked = null;
+      http.request().resume();
+    }
+  }
+
+  private final class Streamed implements Incoming {
+    private final long number;
+    private final String path;
+    private final @Nullable String key;
+    private final byte[] body;
+
+    Streamed(long number, String path, @Nullable String key, byte[] body) {
+      this.number = number;
+      this.path = path;
+      this.key = key;
+      this.body = body;
+    }
+
+    @Override
+    public String path() {
+      return path;
+    }
+
+    @Override
+    public Optional<String> header(String name) {
+      return Optional.ofNullable(name.equals(Wire.IDEMPOTENCY_KEY) ? key : null);
+    }
+
+    @Override
+    public Future<byte[]> body(Traffic traffic) {
+      if (body.length > traffic.maxBodyBytes) {
+        throw traffic.tooLarge();
+      }
+      return Future.succeededFuture(body);
+    }
+
+    @Override
+    public void setReplyHeader(String name, String value) {
+      // A line has none.
+    }
+
+    @Override
+    public void announce(Object acceptance) {
+      out.write(number, Wire.LINE_ACCEPTED, Wire.encode(acceptance));
+    }
+
+    @Override
+    public Receipt abridge(Receipt receipt) {
+      if (receipt.fenced().isEmpty()) {
+        return receipt;
+      }
+      FencedChange change = FencedChange.between(lastFenced, receipt.fenced());
+      lastFenced = receipt.fenced();
+      out.write(number, Wire.LINE_FENCED, Wire.encode(change));
+      return receipt.withFenced(List.of());
+    }
+  }
+}

@@ -1,0 +1,178 @@
+package io.fenceline.api;
+
+import static io.fenceline.client.FencelineClient.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.client.FencedChange;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Lines;
+import io.fenceline.client.Revocation;
+import io.fenceline.client.Targets;
+import io.fenceline.log.LogNode;
+import io.fenceline.protocol.pb.Answer;
+import io.fenceline.receipt.Cause;
+import io.fenceline.receipt.Component;
+import io.fenceline.receipt.Outcome;
+import io.fenceline.receipt.Receipt;
+import io.vertx.core.buffer.Buffer;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Calls as lines of one request, from a plain HTTPS client and from the Java client. */
+@Timeout(60)
+class CallStreamTest {
+  private Cluster cluster;
+  private HeldNode node;
+  private Http http;
+
+  @BeforeEach
+  void start(@TempDir Path directory) throws Exception {
+    cluster = new Cluster(directory, 1);
+    node = cluster.closing(HeldNode.start(cluster.files.config("n1")));
+    node.service().leads = true;
+    http = Http.to(cluster.files, "n1", HttpClient.Version.HTTP_2);
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void eachCallIsJudgedByItselfAndNothingRunsAfterAMalformedLine() throws Exception {
+    var reply =
+        http.as(cluster.files.issueToken("portal", Set.of(Role.REVOKE)).text())
+            .sendAsync(
+                "POST",
+                "/v1/calls?wait=10s",
+                """
+                1 revoke key-1 {'patiend':'p'}
+                2 grant {'patient':'p','app':'a','scope':'s'}
+                3 revoke key-3 {'patient':'p'}
+                secret revoke key-4 {'patient':'q'}
+                5 revoke key-5 {'patient':'r'}
+                """);
+    HeldService.Held held = node.service().held.take();
+    node.applyRevokes(1);
+    node.applySeal(1);
+    held.answer().complete(accepted(1));
+
+    assertThat(held.request().getRevoke().getIdempotencyKey()).isEqualTo("key-3");
+    assertThat(reply.get().raw().body().lines())
+        .satisfiesExactly(
+            line -> assertThat(line).startsWith("1 problem ").contains("invalid"),
+            line -> assertThat(line).startsWith("2 problem ").contains("forbidden"),
+            line -> assertThat(line).startsWith("0 problem ").doesNotContain("secret"),
+            line -> assertThat(line).startsWith("3 accepted "),
+            line -> assertThat(line).startsWith("3 done ").contains("\"complete\""));
+    assertThat(node.service().held).isEmpty();
+  }
+
+  @Test
+  void aLineThatIsCutShortOrTooLongDoesNothing() {
+    assertThat(http.post("/v1/calls", "1 revoke key {'patient':'p'}").raw().body())
+        .contains("0 problem ", "no line feed");
+    assertThat(http.post("/v1/calls", "1 revoke key " + " ".repeat(9_000) + "\n").raw().body())
+        .contains("0 problem ", "over the limit");
+    assertThat(node.service().held).isEmpty();
+  }
+
+  @Test
+  void theClientSendsATooLargeCallAloneAndAWithdrawalReachesItsOpenStream() throws Exception {
+    Token token = cluster.files.issueToken("portal", Set.of(Role.REVOKE));
+    FencelineClient client = cluster.client(cluster.files.profile().withToken(token.text()));
+    Revocation<Receipt> earlier = client.revoke(Targets.patient("p"));
+    HeldService.Held held = node.service().held.take();
+
+    assertThatThrownBy(client.revoke(Targets.patient("p".repeat(9_000)))::await)
+        .hasMessageContaining("limit of 8192 bytes");
+    node.service().settings = Map.of(LogNode.WITHDRAWN + token.id(), "");
+    assertThatThrownBy(client.revoke(Targets.patient("q"))::await)
+        .hasMessageContaining("withdrawn");
+
+    held.answer().complete(accepted(1));
+    assertThat(await(earlier.accepted()).first()).isOne();
+    assertThat(node.service().held).isEmpty();
+  }
+
+  @Test
+  void aLongFencedListCrossesOnceAndEveryReceiptIsWhole() throws Exception {
+    int count = 100;
+    node.applyRevokesThatFenceMoreAndMore(count, 150);
+    FencelineClient client = cluster.client(cluster.files.profile());
+
+    StringBuilder lines = new StringBuilder();
+    for (int id = 1; id <= count; id++) {
+      Revocation<Receipt> revocation = client.revoke(Targets.patient("p"));
+      node.service().held.take().answer().complete(accepted(id));
+      assertThat(revocation.await()).isEqualTo(node.history().compact(id).orElseThrow());
+      assertThat(revocation.await().fenced()).hasSize(150 + id);
+      lines.append(id).append(" revoke key {'patient':'p'}\n");
+    }
+    var reply = http.sendAsync("POST", "/v1/calls?wait=10s", lines.toString());
+    for (int id = 1; id <= count; id++) {
+      node.service().held.take().answer().complete(accepted(id));
+    }
+
+    assertThat(reply.get().raw().body()).contains(count + " done ").hasSizeLessThan(count * 2_000);
+  }
+
+  @Test
+  void aChangeLeadsFromAnyFencedListToAnyOther() {
+    Random random = new Random(1);
+    List<Component> before = List.of();
+    for (int round = 0; round < 1_000; round++) {
+      List<Component> after =
+          IntStream.range(0, 8)
+              .filter(_ -> random.nextBoolean())
+              .mapToObj(n -> fenced(n, random.nextBoolean() ? Cause.BARRED : Cause.EXITED))
+              .toList();
+      FencedChange change = FencedChange.between(before, after);
+      assertThat(change.applyTo(before)).isEqualTo(after);
+      assertThat(change.put()).noneMatch(before::contains);
+      before = after;
+    }
+  }
+
+  @Test
+  void linesAreTheSameWhereverTheChunksEnd() {
+    String text = "1 a {}\n22 bb {\"c\": 3}\n333 c x\n";
+    for (int size = 1; size <= text.length(); size++) {
+      List<String> read = new ArrayList<>();
+      Lines.Reader reader =
+          new Lines.Reader(
+              14,
+              line ->
+                  read.add(
+                      line.number()
+                          + line.word()
+                          + new String(line.rest(), StandardCharsets.UTF_8)));
+      for (int at = 0; at < text.length(); at += size) {
+        reader.read(Buffer.buffer(text.substring(at, Math.min(at + size, text.length()))));
+      }
+      assertThat(read).containsExactly("1a{}", "22bb{\"c\": 3}", "333cx");
+    }
+  }
+
+  private static Component fenced(int number, Cause cause) {
+    return new Component(number, "c" + number, "k", "o", "h", 1, "e", Outcome.FENCED, cause);
+  }
+
+  private static Answer accepted(long id) {
+    return Answer.newBuilder().setFirstPosition(id).setEvent(2).build();
+  }
+}

@@ -1,0 +1,161 @@
+package io.fenceline.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.receipt.Component;
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpMethod;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request that stays open, and carries single revokes, grants and lookups as lines. A line
+ * costs both ends a fraction of what a request does, and a backlog of them shares one frame.
+ */
+final class CallStream {
+  static final Exchange OPENING = Exchange.of(HttpMethod.POST, "/v1/calls?" + Exchange.WAIT);
+
+  private static final int MAX_LINE_BYTES = 1 << 20;
+
+  private static final class Waiting {
+    final Promise<Void> ended = Promise.promise();
+    final Runnable answered;
+    final Consumer<Document> reader;
+    boolean begun;
+    List<Component> fenced = List.of();
+
+    Waiting(Runnable answered, Consumer<Document> reader) {
+      this.answered = answered;
+      this.reader = reader;
+    }
+
+    void begin() {
+      if (!begun) {
+        begun = true;
+        answered.run();
+      }
+    }
+  }
+
+  private final Future<HttpClientRequest> request;
+  private final Runnable heard;
+  private final Lines.Writer out;
+  private final Lines.Reader in = new Lines.Reader(MAX_LINE_BYTES, this::received);
+  private final Map<Long, Waiting> waiting = new HashMap<>();
+  private List<Component> lastFenced = List.of();
+  private long lastCall;
+  private @Nullable Throwable failure;
+  private boolean unknownToNode;
+
+  /** Runs {@code heard} whenever the node says something. */
+  CallStream(Context loop, Future<HttpClientRequest> unsent, Runnable heard) {
+    this.heard = heard;
+    request = unsent.map(opened -> opened.setChunked(true));
+    out = new Lines.Writer(loop, this::write);
+    request
+        .compose(HttpClientRequest::response)
+        .compose(this::listen)
+        .onComplete(_ -> end(new IOException("the node ended the call stream")), this::end);
+  }
+
+  boolean hasEnded() {
+    return failure != null;
+  }
+
+  /** Whether the node is of a version that has no call streams. */
+  boolean isUnknownToNode() {
+    return unknownToNode;
+  }
+
+  /** Runs {@code answered} once, at the first reply or the failure. Fails if it is refused. */
+  Future<Void> send(Exchange exchange, Runnable answered, Consumer<Document> reader) {
+    if (failure != null) {
+      answered.run();
+      return Future.failedFuture(failure);
+    }
+    Waiting call = new Waiting(answered, reader);
+    waiting.put(++lastCall, call);
+    out.write(lastCall, requireNonNull(exchange.line()), exchange.body().getBytes());
+    return call.ended.future();
+  }
+
+  /** The lane's window bounds what is queued here. */
+  private void write(Buffer lines) {
+    if (!hasEnded()) {
+      request.compose(opened -> opened.write(lines)).onFailure(this::end);
+    }
+  }
+
+  private Future<Void> listen(HttpClientResponse response) {
+    unknownToNode = response.statusCode() == 404;
+    if (unknownToNode) {
+      return Future.failedFuture(new IOException("the node has no call streams"));
+    }
+    if (response.statusCode() != 200) {
+      return Replies.read(response, _ -> {});
+    }
+    return response.exceptionHandler(this::end).handler(this::read).end();
+  }
+
+  private void read(Buffer chunk) {
+    heard.run();
+    try {
+      in.read(chunk);
+    } catch (IllegalArgumentException | UncheckedIOException e) {
+      end(e);
+    }
+  }
+
+  private void received(Lines.Line line) {
+    long number = line.number();
+    Waiting call = waiting.get(number);
+    if (call == null) {
+      throw new IllegalArgumentException("the node answered a call that is not open");
+    }
+    call.begin();
+    switch (line.word()) {
+      case Wire.LINE_ACCEPTED -> call.reader.accept(new Document(line.rest()));
+      case Wire.LINE_FENCED -> {
+        lastFenced = Wire.decode(line.rest(), FencedChange.class).applyTo(lastFenced);
+        call.fenced = lastFenced;
+      }
+      case Wire.LINE_DONE -> {
+        waiting.remove(number);
+        call.reader.accept(new Document(line.rest(), call.fenced));
+        call.ended.complete();
+      }
+      case Wire.LINE_PROBLEM -> {
+        FencelineException refusal = Replies.refusal(line.rest());
+        waiting.remove(number);
+        call.ended.fail(refusal);
+      }
+      default -> {
+        // A newer node may say more.
+      }
+    }
+  }
+
+  private void end(Throwable cause) {
+    if (hasEnded()) {
+      return;
+    }
+    failure = cause;
+    request.onSuccess(HttpClientRequest::reset);
+    List<Waiting> stranded = List.copyOf(waiting.values());
+    waiting.clear();
+    for (Waiting call : stranded) {
+      call.begin();
+      call.ended.fail(cause);
+    }
+  }
+}

@@ -24,7 +24,13 @@ final class CommitNotices {
     this.peers = peers;
   }
 
+  /**
+   * Says nothing while later entries are on their way: the news comes with those, or after them.
+   */
   void announce(long term, long index) {
+    if (engine.logEnd().index() > index) {
+      return;
+    }
     ByteString notice = EntryId.newBuilder().setTerm(term).setIndex(index).build().toByteString();
     for (Member member : engine.recentMembership().current()) {
       if (!member.equals(self)) {

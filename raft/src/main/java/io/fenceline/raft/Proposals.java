@@ -5,10 +5,18 @@ import com.alipay.sofa.jraft.Node;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.entity.Task;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Hands entries to the Raft library, and sees that each proposal comes back exactly once. */
+/**
+ * Hands entries to the Raft library in rounds, and sees that each proposal comes back exactly once.
+ *
+ * <p>A round costs every node a sync, packets and a dozen wake-ups, however few entries it has. So
+ * only a few are open at a time, and what comes meanwhile makes up the next: the slower the log is,
+ * the less an entry costs it.
+ */
 final class Proposals {
   /** Proposals beyond this much that is not yet applied are abandoned. */
   static final long MAX_OPEN_BYTES = 128L << 20;
@@ -16,9 +24,13 @@ final class Proposals {
   /** Roughly what an entry costs in memory besides its bytes. */
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
+  private static final int MAX_OPEN_ROUNDS = 2;
+
   private final Node node;
   private final Replica replica;
   private final AtomicLong openBytes = new AtomicLong();
+  private final List<Open> nextRound = new ArrayList<>();
+  private int openRounds;
 
   Proposals(Node node, Replica replica) {
     this.node = node;
@@ -31,29 +43,58 @@ final class Proposals {
           "an entry of %d bytes is over the limit of %d"
               .formatted(entry.length, RaftLog.MAX_BYTES));
     }
-    Open open = new Open(proposal, entry.length + ENTRY_OVERHEAD_BYTES);
+    Open open = new Open(term, entry, proposal);
     // The library would read a term of -1 as "any".
     if (openBytes.addAndGet(open.bytes) > MAX_OPEN_BYTES || term <= 0) {
       open.abandon();
       return;
     }
-    try {
-      node.apply(new Task(ByteBuffer.wrap(entry), open, term));
-    } catch (RuntimeException e) {
-      // The library is shutting down, or has: what it throws depends on how far it has got.
-      open.abandon();
+    synchronized (this) {
+      nextRound.add(open);
+      startRoundIfRoom();
     }
+  }
+
+  private synchronized void roundEnded() {
+    openRounds--;
+    startRoundIfRoom();
+  }
+
+  private void startRoundIfRoom() {
+    if (openRounds == MAX_OPEN_ROUNDS || nextRound.isEmpty()) {
+      return;
+    }
+    List<Open> round = List.copyOf(nextRound);
+    nextRound.clear();
+    openRounds++;
+    round.getLast().endsRound = true;
+    round.forEach(Open::submit);
   }
 
   /** A proposal on its way. The library runs it only if it will not come back with its entry. */
   final class Open implements Closure {
+    private final long term;
+    private final byte[] entry;
     private final Object proposal;
     private final int bytes;
     private final AtomicBoolean ended = new AtomicBoolean();
 
-    private Open(Object proposal, int bytes) {
+    private volatile boolean endsRound;
+
+    private Open(long term, byte[] entry, Object proposal) {
+      this.term = term;
+      this.entry = entry;
       this.proposal = proposal;
-      this.bytes = bytes;
+      this.bytes = entry.length + ENTRY_OVERHEAD_BYTES;
+    }
+
+    private void submit() {
+      try {
+        node.apply(new Task(ByteBuffer.wrap(entry), this, term));
+      } catch (RuntimeException e) {
+        // The library is shutting down, or has: what it throws depends on how far it has got.
+        abandon();
+      }
     }
 
     Object committed() {
@@ -76,6 +117,9 @@ final class Proposals {
       boolean first = !ended.getAndSet(true);
       if (first) {
         openBytes.addAndGet(-bytes);
+        if (endsRound) {
+          roundEnded();
+        }
       }
       return first;
     }

@@ -14,6 +14,9 @@ final class Calls {
   private static final int LIMIT = 20_000;
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** Nothing is lost on the way then, and a caller that asked again would add to the backlog. */
+  private static final long AT_LEADER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   /** A new node has to copy a snapshot before it is added. */
   private static final long MEMBERSHIP_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
 
@@ -44,9 +47,10 @@ final class Calls {
   }
 
   /** Returns the call with its id. */
-  Call add(Call call, Consumer<Reply> reply, long nowNanos) {
+  Call add(Call call, Consumer<Reply> reply, boolean atLeader, long nowNanos) {
     boolean membership = call.hasAddNode() || call.hasRemoveNode();
-    long timeoutNanos = membership ? MEMBERSHIP_TIMEOUT_NANOS : TIMEOUT_NANOS;
+    long usualNanos = atLeader ? AT_LEADER_TIMEOUT_NANOS : TIMEOUT_NANOS;
+    long timeoutNanos = membership ? MEMBERSHIP_TIMEOUT_NANOS : usualNanos;
     waiting.put(nextId, new Waiting(reply, nowNanos + timeoutNanos));
     return call.toBuilder().setId(nextId++).build();
   }

@@ -169,9 +169,10 @@ public final class Core {
     } else if (calls.full()) {
       reply.accept(Calls.rejected(Rejection.Kind.KIND_OVERLOADED, "too many requests are waiting"));
     } else {
-      Call numbered = calls.add(call, reply, nowNanos);
+      boolean atLeader = knownLeader.equals(setting.node());
+      Call numbered = calls.add(call, reply, atLeader, nowNanos);
       long id = numbered.getId();
-      if (knownLeader.equals(setting.node())) {
+      if (atLeader) {
         serve(numbered, result -> calls.complete(id, result));
       } else {
         send(knownLeader, PeerMessage.newBuilder().setCall(numbered));

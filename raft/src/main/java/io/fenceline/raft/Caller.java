@@ -15,20 +15,27 @@ import java.util.function.Predicate;
 
 /** The dialling end of one connection. All its answers come from one run of the other node. */
 final class Caller extends Connection {
-  private static final int HELLO_TIMEOUT_MILLIS = 2_000;
+  private static final int HELLO_TIMEOUT_MILLIS = Link.LONGEST_HANDSHAKE_MILLIS;
   private static final int MAX_OPEN_CALLS = 4_096;
 
   private record Call(Reply reply, long deadlineNanos) {}
 
   private final Member to;
+  private final int handshakeMillis;
   private final Map<Long, Call> calls = new ConcurrentHashMap<>();
   private final AtomicLong lastCall = new AtomicLong();
   private volatile boolean ready;
   private volatile boolean rejected;
 
-  Caller(Member to, Predicate<String> withdrawn) {
-    super(withdrawn);
+  Caller(Member to, Predicate<String> withdrawn, Patience patience, int handshakeMillis) {
+    super(withdrawn, patience);
     this.to = to;
+    this.handshakeMillis = handshakeMillis;
+  }
+
+  @Override
+  int handshakeMillis() {
+    return handshakeMillis;
   }
 
   boolean isReady() {

@@ -14,8 +14,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
-import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.Future;
@@ -37,21 +37,28 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
 
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
   private static final int TICK_MILLIS = 100;
-  private static final int SILENCE_MILLIS = 1_000;
+  static final int SILENCE_MILLIS = 1_000;
   private static final long MAX_QUEUED_BYTES = 160L << 20;
 
   /** Roughly what a queued frame costs besides its bytes. */
   private static final int FRAME_OVERHEAD_BYTES = 256;
 
   private final Predicate<String> withdrawn;
+  private final Patience patience;
+  private final Silence silence = new Silence();
   private final AtomicLong queuedBytes = new AtomicLong();
   private @Nullable Channel channel;
   private @Nullable Identity peer;
   private @Nullable Future<?> ticker;
+  private boolean tooSlowToOpen;
 
-  Connection(Predicate<String> withdrawn) {
+  Connection(Predicate<String> withdrawn, Patience patience) {
     this.withdrawn = withdrawn;
+    this.patience = patience;
   }
+
+  /** How long the other end may be silent during the handshake, which is far more work. */
+  abstract int handshakeMillis();
 
   /** The handshake has shown the other end to be a log node. */
   abstract void opened(Identity node);
@@ -111,7 +118,17 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
   @Override
   public final void handlerAdded(ChannelHandlerContext context) {
     channel = context.channel();
-    context.pipeline().addFirst(new ReadTimeoutHandler(SILENCE_MILLIS, MILLISECONDS));
+    context.pipeline().addFirst(silence);
+    // Frames that are queued together share a TLS record and a packet.
+    context.pipeline().addBefore(context.name(), null, new FlushConsolidationHandler(256, true));
+  }
+
+  @Override
+  public final void channelActive(ChannelHandlerContext context) {
+    ticker =
+        context
+            .executor()
+            .scheduleWithFixedDelay(this::watch, TICK_MILLIS, TICK_MILLIS, MILLISECONDS);
   }
 
   @Override
@@ -124,10 +141,7 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
       turnAway(node.name() + " is not a log node");
     } else if (isInGoodStanding(node)) {
       peer = node;
-      ticker =
-          context
-              .executor()
-              .scheduleWithFixedDelay(() -> keepAlive(node), 0, TICK_MILLIS, MILLISECONDS);
+
       opened(node);
     }
   }
@@ -161,8 +175,17 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
     }
   }
 
-  private void keepAlive(Identity node) {
-    if (peer != null && isInGoodStanding(node)) {
+  /** Whether the handshake was given up because the other end was silent. */
+  final boolean wasTooSlowToOpen() {
+    return tooSlowToOpen;
+  }
+
+  private void watch() {
+    if (silence.millis()
+        >= (peer == null ? handshakeMillis() : SILENCE_MILLIS) + 2L * patience.extraMillis()) {
+      tooSlowToOpen = peer == null;
+      close();
+    } else if (peer != null && isInGoodStanding(peer)) {
       write(0, Kind.KIND_KEEPALIVE, ByteString.EMPTY);
       tick();
     }

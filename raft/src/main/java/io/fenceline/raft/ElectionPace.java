@@ -26,14 +26,16 @@ record ElectionPace(int pollMillis, int voteMillis) {
   /**
    * @param rank 0 for the node that goes first
    * @param silentMillis since the node last heard a leader, or voted
+   * @param extraMillis from the node's {@link Patience}
    */
-  static ElectionPace of(int rank, long termsWithoutLeader, long silentMillis) {
+  static ElectionPace of(int rank, long termsWithoutLeader, long silentMillis, int extraMillis) {
     int doublings = Math.clamp(termsWithoutLeader - 1, 0, 10);
     int voteMillis = Math.min(QUICK_VOTE_MILLIS << doublings, LONGEST_VOTE_MILLIS);
     int pollMillis = QUICK_POLL_MILLIS + rank * POLL_TURN_MILLIS;
-    int turnMillis = Math.max(Engine.ELECTION_TIMEOUT_MILLIS, voteMillis) + rank * TURN_MILLIS;
+    int laterMillis = extraMillis + rank * (TURN_MILLIS + extraMillis / 2);
+    int turnMillis = Math.max(Engine.ELECTION_TIMEOUT_MILLIS, voteMillis) + laterMillis;
     return new ElectionPace(
         silentMillis + pollMillis >= turnMillis ? pollMillis : NOT_YET_MILLIS,
-        voteMillis + rank * TURN_MILLIS);
+        voteMillis + laterMillis);
   }
 }

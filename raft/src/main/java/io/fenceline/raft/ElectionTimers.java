@@ -22,9 +22,12 @@ final class ElectionTimers {
   private final Member self;
   private final Engine engine;
   private final Peers peers;
+  private final Patience patience;
   private @Nullable Member lastLeader;
+  private long pacedTerm = -1;
 
-  ElectionTimers(Member self, Engine engine, Peers peers) {
+  ElectionTimers(Member self, Engine engine, Peers peers, Patience patience) {
+    this.patience = patience;
     this.self = self;
     this.engine = engine;
     this.peers = peers;
@@ -32,23 +35,30 @@ final class ElectionTimers {
 
   /** One thread calls this every period. */
   void adjust(@Nullable Member leader) {
+    int extraMillis = patience.extraMillis();
+    int timeoutMillis = Engine.ELECTION_TIMEOUT_MILLIS + extraMillis;
+    engine.setElectionTimeout(timeoutMillis);
     long heardMillis = (long) LAST_HEARD.getVolatile(engine.node());
     long nowMillis = Utils.monotonicMs();
     long silentMillis = nowMillis - heardMillis;
     if (leader != null) {
       lastLeader = leader;
-      if (silentMillis >= DEAD_MILLIS
-          && silentMillis < Engine.ELECTION_TIMEOUT_MILLIS
+      if (silentMillis >= DEAD_MILLIS + extraMillis
+          && silentMillis < timeoutMillis
           && !leader.equals(self)
           && !peers.isConnected(leader)) {
-        LAST_HEARD.compareAndSet(
-            engine.node(), heardMillis, nowMillis - Engine.ELECTION_TIMEOUT_MILLIS);
+        LAST_HEARD.compareAndSet(engine.node(), heardMillis, nowMillis - timeoutMillis);
       }
     }
     LogEnd last = engine.logEnd();
-    ElectionPace pace = ElectionPace.of(rank(), engine.term() - last.term(), silentMillis);
+    long term = engine.term();
+    ElectionPace pace = ElectionPace.of(rank(), term - last.term(), silentMillis, extraMillis);
     setPeriod(POLL, pace.pollMillis());
-    setPeriod(VOTE, pace.voteMillis());
+    // A new period restarts the timer, and patience changes all the time.
+    if (term != pacedTerm) {
+      pacedTerm = term;
+      setPeriod(VOTE, pace.voteMillis());
+    }
   }
 
   /** By name, with the leader that has just been lost at the end. */

@@ -23,7 +23,10 @@ import java.util.function.Consumer;
 
 /** The Raft library's node: its settings, and what the rest of this package needs to know of it. */
 final class Engine {
-  /** A follower campaigns, and a leader steps down, after this long without contact. */
+  /**
+   * A follower campaigns, and a leader steps down, after this long without contact, and its {@link
+   * Patience}.
+   */
   static final int ELECTION_TIMEOUT_MILLIS = 400;
 
   private static final String GROUP = "fenceline";
@@ -107,6 +110,11 @@ final class Engine {
 
   NodeImpl node() {
     return node;
+  }
+
+  /** The library's own call for this would restart the timers, and slow the heartbeats too. */
+  void setElectionTimeout(int millis) {
+    node.getOptions().setElectionTimeoutMs(millis);
   }
 
   long term() {

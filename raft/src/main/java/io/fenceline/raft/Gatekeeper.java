@@ -28,12 +28,20 @@ final class Gatekeeper {
   private final Gate gate;
   private final Engine engine;
   private final Peers peers;
+  private final Patience patience;
   private final DataDirectory directory;
 
   /** The latest round's answers. Only the thread in {@link #openGate} uses them. */
   private Map<Member, Standing> answers = Map.of();
 
-  Gatekeeper(Self self, Gate gate, Engine engine, Peers peers, DataDirectory directory) {
+  Gatekeeper(
+      Self self,
+      Gate gate,
+      Engine engine,
+      Peers peers,
+      DataDirectory directory,
+      Patience patience) {
+    this.patience = patience;
     this.self = self;
     this.gate = gate;
     this.engine = engine;
@@ -111,7 +119,7 @@ final class Gatekeeper {
     others.forEach(other -> ask(other, arrivals));
     Survey.Outcome outcome = Survey.decide(self.member(), answers, earlier);
     for (int left = others.size(); left > 0; left--) {
-      Map<Member, Standing> arrival = arrivals.poll(2 * ANSWER_TIMEOUT_MILLIS, MILLISECONDS);
+      Map<Member, Standing> arrival = arrivals.poll(2 * answerMillis(), MILLISECONDS);
       answers.putAll(arrival == null ? Map.of() : arrival);
       outcome = Survey.decide(self.member(), answers, earlier);
       if (outcome instanceof Survey.Floor) {
@@ -121,13 +129,17 @@ final class Gatekeeper {
     return outcome;
   }
 
+  private long answerMillis() {
+    return (long) ANSWER_TIMEOUT_MILLIS + patience.extraMillis();
+  }
+
   private void ask(Member other, BlockingQueue<Map<Member, Standing>> arrivals) {
     peers
         .link(other, Peers.Lane.CONTROL)
         .call(
             Kind.KIND_SURVEY,
             ByteString.EMPTY,
-            ANSWER_TIMEOUT_MILLIS,
+            answerMillis(),
             Reply.of(
                 body -> arrivals.add(Map.of(other, Standing.of(SurveyAnswer.parseFrom(body)))),
                 failure -> arrivals.add(Map.of())));

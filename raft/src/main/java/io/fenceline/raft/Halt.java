@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A node's first fatal error, and the background threads whose failure is one. */
@@ -55,11 +56,15 @@ final class Halt {
 
   /** Runs a job again and again, with a pause before each run. */
   void repeat(String name, long pauseMillis, Job job) {
+    repeat(name, () -> pauseMillis, job);
+  }
+
+  void repeat(String name, LongSupplier pauseMillis, Job job) {
     spawn(
         name,
         () -> {
           while (!stopping) {
-            Thread.sleep(pauseMillis);
+            Thread.sleep(pauseMillis.getAsLong());
             job.run();
           }
         });

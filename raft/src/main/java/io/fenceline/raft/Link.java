@@ -12,12 +12,14 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.util.concurrent.ForkJoinPool;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one connection to another node up, until its thread is shut down. */
 @SuppressWarnings("FutureReturnValueIgnored") // Every attempt ends in closeFuture.
 final class Link {
+  static final int LONGEST_HANDSHAKE_MILLIS = 4_000;
+
   /** Shorter than TCP's first retransmission, so that a healed split is found sooner. */
   private static final int CONNECT_TIMEOUT_MILLIS = 400;
 
@@ -27,10 +29,18 @@ final class Link {
   private final EventLoop thread;
   private final SslContext tls;
   private final InetSocketAddress address;
-  private final Supplier<Caller> callers;
+  private final Patience patience;
+  private final IntFunction<Caller> callers;
   private volatile @Nullable Caller latest;
 
-  Link(EventLoop thread, SslContext tls, InetSocketAddress address, Supplier<Caller> callers) {
+  /** {@code callers} is given the time that it may take over its handshake. */
+  Link(
+      EventLoop thread,
+      SslContext tls,
+      InetSocketAddress address,
+      Patience patience,
+      IntFunction<Caller> callers) {
+    this.patience = patience;
     this.thread = thread;
     this.tls = tls;
     this.address = address;
@@ -38,10 +48,15 @@ final class Link {
   }
 
   void dial() {
-    Caller caller = callers.get();
+    dial(Connection.SILENCE_MILLIS);
+  }
+
+  private void dial(int handshakeMillis) {
+    Caller caller = callers.apply(handshakeMillis);
     latest = caller;
     Framing.client(thread)
-        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+        .option(
+            ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS + patience.extraMillis())
         .handler(
             Framing.pipeline(
                 tls, Frame.getDefaultInstance(), Connection.MAX_FRAME_BYTES, () -> caller))
@@ -78,7 +93,12 @@ final class Link {
   private void redial(Caller closed) {
     if (!thread.isShuttingDown()) {
       int delayMillis = closed.wasRejected() ? REDIAL_REJECTED_MILLIS : REDIAL_MILLIS;
-      thread.schedule(this::dial, delayMillis, MILLISECONDS);
+      // A starved node that never gets to finish a handshake only has more of them to do.
+      int handshakeMillis =
+          closed.wasTooSlowToOpen()
+              ? Math.min(2 * closed.handshakeMillis(), LONGEST_HANDSHAKE_MILLIS)
+              : Connection.SILENCE_MILLIS;
+      thread.schedule(() -> dial(handshakeMillis), delayMillis, MILLISECONDS);
     }
   }
 }

@@ -22,6 +22,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries the Raft library's calls to other nodes, as far as the start gate allows. */
 final class Outbound {
+  /**
+   * The library would give a heartbeat 200 ms, and then ignore the answer. A link that has really
+   * gone silent closes long before this.
+   */
+  private static final long APPEND_TIMEOUT_MILLIS = 5_000;
+
   private final Peers peers;
   private final Gate gate;
   private final Canvass canvass;
@@ -63,7 +69,7 @@ final class Outbound {
             (heartbeat ? done : new Done(callback, Runnable::run))
                 .with(AppendEntriesResponse.parser());
         (heartbeat ? control : peers.link(to, Lane.ENTRIES))
-            .call(Kind.KIND_APPEND, append.toByteString(), timeoutMillis, reply);
+            .call(Kind.KIND_APPEND, append.toByteString(), APPEND_TIMEOUT_MILLIS, reply);
       }
       case RequestVoteRequest vote -> requestVote(to, vote, done);
       case TimeoutNowRequest handOver ->

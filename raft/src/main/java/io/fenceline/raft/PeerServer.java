@@ -42,7 +42,8 @@ final class PeerServer implements AutoCloseable {
   private final EventLoopGroup threads;
   private final Channel listener;
 
-  PeerServer(RaftOptions options, Member self, Handler handler) throws IOException {
+  PeerServer(RaftOptions options, Member self, Patience patience, Handler handler)
+      throws IOException {
     var address = Addresses.resolve(options.bindAddress());
     threads = Framing.threads("raft-from", THREADS);
     ChannelFuture bound =
@@ -52,7 +53,7 @@ final class PeerServer implements AutoCloseable {
                     Tls.server(options.credential()),
                     Frame.getDefaultInstance(),
                     Connection.MAX_FRAME_BYTES,
-                    () -> new Answerer(self, options.withdrawn(), handler)))
+                    () -> new Answerer(self, options.withdrawn(), patience, handler)))
             .bind(address)
             .awaitUninterruptibly();
     listener = bound.channel();
@@ -79,10 +80,15 @@ final class PeerServer implements AutoCloseable {
     private final Handler handler;
     private boolean greeted;
 
-    Answerer(Member self, Predicate<String> withdrawn, Handler handler) {
-      super(withdrawn);
+    Answerer(Member self, Predicate<String> withdrawn, Patience patience, Handler handler) {
+      super(withdrawn, patience);
       this.self = self;
       this.handler = handler;
+    }
+
+    @Override
+    int handshakeMillis() {
+      return Link.LONGEST_HANDSHAKE_MILLIS;
     }
 
     @Override

@@ -12,7 +12,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 
 /** This node's links to the others. A node is dialled from its first use until it falls idle. */
 final class Peers implements AutoCloseable {
@@ -31,11 +31,13 @@ final class Peers implements AutoCloseable {
   private static final long IDLE_NANOS = SECONDS.toNanos(10);
 
   private final RaftOptions options;
+  private final Patience patience;
   private final SslContext tls;
   private final Map<Member, Peer> peers = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
-  Peers(RaftOptions options) {
+  Peers(RaftOptions options, Patience patience) {
+    this.patience = patience;
     this.options = options;
     this.tls = Tls.client(options.credential());
   }
@@ -92,9 +94,10 @@ final class Peers implements AutoCloseable {
       InetSocketAddress address =
           Addresses.parse(options.routes().getOrDefault(member.address(), member.address()));
       threads = Framing.threads("raft-to-" + member.name(), Lane.values().length);
-      Supplier<Caller> callers = () -> new Caller(member, options.withdrawn());
+      IntFunction<Caller> callers =
+          millis -> new Caller(member, options.withdrawn(), patience, millis);
       for (Lane lane : Lane.values()) {
-        links.put(lane, new Link(threads.next(), tls, address, callers));
+        links.put(lane, new Link(threads.next(), tls, address, patience, callers));
       }
     }
 

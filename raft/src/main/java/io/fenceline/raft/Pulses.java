@@ -21,12 +21,17 @@ final class Pulses {
    * One member is asked this often, in turn. A reading grows less certain by a fifth of its age, so
    * this sets the width of {@link #now}.
    */
-  static final int PERIOD_MILLIS = 5;
+  private static final int PERIOD_MILLIS = 5;
 
-  private static final int TIMEOUT_MILLIS = 1_000;
+  /** For a follower that nobody has asked the time lately. */
+  private static final int RESTING_PERIOD_MILLIS = 25;
+
+  private static final long LATELY_NANOS = 10_000_000_000L;
+
+  private static final int TIMEOUT_MILLIS = 5_000;
   private static final long REACHABLE_NANOS = 1_000_000_000;
 
-  private record Heard(Pulse pulse, Reading reading, RateWatch rate) {}
+  private record Heard(Pulse pulse, Reading reading, RateWatch rate, RoundTrip roundTrip) {}
 
   private final Self self;
   private final Clock clock;
@@ -35,12 +40,23 @@ final class Pulses {
   private final Peers peers;
   private final Gate gate;
   private final DiskWatch disk;
+  private final Patience patience;
   private final Map<Member, Heard> heard = new ConcurrentHashMap<>();
   private final Set<Member> asking = ConcurrentHashMap.newKeySet();
   private volatile RateWatch.Verdict ownRate = RateWatch.Verdict.POSSIBLE;
+  private volatile long readNanos;
   private int turn;
 
-  Pulses(Self self, Clock clock, Engine engine, Peers peers, Gate gate, DiskWatch disk) {
+  Pulses(
+      Self self,
+      Clock clock,
+      Engine engine,
+      Peers peers,
+      Gate gate,
+      DiskWatch disk,
+      Patience patience) {
+    this.patience = patience;
+    this.readNanos = System.nanoTime() - LATELY_NANOS;
     this.self = self;
     this.clock = clock;
     this.anchor = anchor(clock);
@@ -66,6 +82,11 @@ final class Pulses {
     return new Anchor(offsetMicros);
   }
 
+  long periodMillis() {
+    boolean wanted = engine.isLeading() || System.nanoTime() - readNanos < LATELY_NANOS;
+    return wanted ? PERIOD_MILLIS : RESTING_PERIOD_MILLIS;
+  }
+
   /** One thread calls this every period. */
   void askNext() {
     Membership membership = engine.recentMembership();
@@ -83,6 +104,9 @@ final class Pulses {
         RateWatch.judge(
             heard.values().stream().filter(this::isRecent).map(h -> h.rate().verdict()).toList(),
             members.size());
+    patience.adjust(
+        heard.values().stream().filter(this::isRecent).map(Heard::roundTrip).toList(),
+        members.size());
   }
 
   private void ask(Member member) {
@@ -109,7 +133,10 @@ final class Pulses {
             pulse.getIncarnation(), askedNanos, answeredNanos, pulse.getBootNanos());
     Heard before = heard.get(member);
     RateWatch rate = before == null ? RateWatch.from(sample) : before.rate().with(sample);
-    heard.put(member, new Heard(pulse, new Reading(askedNanos, answeredNanos, said), rate));
+    RoundTrip roundTrip =
+        (before == null ? RoundTrip.UNKNOWN : before.roundTrip()).with(answeredNanos - askedNanos);
+    heard.put(
+        member, new Heard(pulse, new Reading(askedNanos, answeredNanos, said), rate, roundTrip));
   }
 
   Pulse own() {
@@ -127,6 +154,7 @@ final class Pulses {
   }
 
   Moment now() {
+    readNanos = System.nanoTime();
     List<Reading> readings = new ArrayList<>();
     heard.values().forEach(answer -> readings.add(answer.reading()));
     long nowNanos = clock.bootNanos();

@@ -46,6 +46,7 @@ public final class RaftLog implements ReplicatedLog {
   private final Halt halt;
   private final Deque<AutoCloseable> parts;
   private final Gate gate = new Gate();
+  private final Patience patience = new Patience();
   private final Peers peers;
   private final Engine engine;
   private final Pulses pulses;
@@ -88,14 +89,14 @@ public final class RaftLog implements ReplicatedLog {
     parts.push(directory);
     Storage storage = Storage.open(directory, disk, self);
     parts.push(storage.log());
-    peers = new Peers(options);
+    peers = new Peers(options, patience);
     parts.push(peers);
 
     engine = new Engine(self, storage);
     SnapshotSender sender = new SnapshotSender(directory.snapshots(), halt::fail);
     CommitNotices commits = new CommitNotices(self.member(), engine, peers);
-    Gatekeeper gatekeeper = new Gatekeeper(self, gate, engine, peers, directory);
-    pulses = new Pulses(self, options.clock(), engine, peers, gate, disk);
+    Gatekeeper gatekeeper = new Gatekeeper(self, gate, engine, peers, directory, patience);
+    pulses = new Pulses(self, options.clock(), engine, peers, gate, disk, patience);
     driver = new ReplicaDriver(self.member(), replica, storage.snapshots(), commits, halt);
     proposals = new Proposals(engine.node(), replica);
     compactor = new Compactor(options, engine, driver, sender);
@@ -121,7 +122,7 @@ public final class RaftLog implements ReplicatedLog {
             workers,
             fileReader,
             halt);
-    parts.push(new PeerServer(options, self.member(), inbound));
+    parts.push(new PeerServer(options, self.member(), patience, inbound));
     halt.onFailure(this::failed);
     startJobs(gatekeeper, storage.log());
   }
@@ -136,8 +137,8 @@ public final class RaftLog implements ReplicatedLog {
 
   private void startJobs(Gatekeeper gatekeeper, LogStore store) {
     halt.spawn("raft-gate", gatekeeper::openGate);
-    halt.repeat("raft-pulse", Pulses.PERIOD_MILLIS, pulses::askNext);
-    ElectionTimers timers = new ElectionTimers(self.member(), engine, peers);
+    halt.repeat("raft-pulse", pulses::periodMillis, pulses::askNext);
+    ElectionTimers timers = new ElectionTimers(self.member(), engine, peers, patience);
     halt.repeat("raft-timers", ElectionTimers.PERIOD_MILLIS, () -> timers.adjust(driver.leader()));
     halt.repeat("raft-compactor", WATCH_MILLIS, compactor::poll);
     halt.repeat(

@@ -9,7 +9,7 @@ class ElectionPaceTest {
   /** How long after the leader fell silent the node first asks for pre-votes. */
   private static int firstCampaignMillis(int rank, long termsWithoutLeader) {
     for (int silentMillis = 0; ; silentMillis++) {
-      int pollMillis = ElectionPace.of(rank, termsWithoutLeader, silentMillis).pollMillis();
+      int pollMillis = ElectionPace.of(rank, termsWithoutLeader, silentMillis, 0).pollMillis();
       if (pollMillis != ElectionPace.NOT_YET_MILLIS) {
         return silentMillis + pollMillis;
       }
@@ -24,9 +24,10 @@ class ElectionPaceTest {
 
   @Test
   void aSplitVoteIsRetriedInTurnAndFurtherFailuresBackOff() {
-    assertThat(IntStream.range(0, 3).map(rank -> ElectionPace.of(rank, 1, 0).voteMillis()))
+    assertThat(IntStream.range(0, 3).map(rank -> ElectionPace.of(rank, 1, 0, 0).voteMillis()))
         .containsExactly(120, 200, 280);
-    assertThat(IntStream.of(2, 3, 6, 1_000).map(terms -> ElectionPace.of(0, terms, 0).voteMillis()))
+    assertThat(
+            IntStream.of(2, 3, 6, 1_000).map(terms -> ElectionPace.of(0, terms, 0, 0).voteMillis()))
         .containsExactly(240, 480, 3_840, 3_840);
     assertThat(firstCampaignMillis(0, 4)).isEqualTo(960);
   }

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.apache.commons.io.FileUtils;
@@ -74,6 +75,24 @@ class LogBench {
     }
     Thread.sleep(fault.equals("stall") ? 2_000 : 0);
     return gapMillis;
+  }
+
+  /** In this process, with 60 to 180 ms and 3% loss each way between five nodes. */
+  @Test
+  void slowNetwork() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, NODES, 0).start()) {
+      long term = cluster.leader().log.term();
+      cluster.slow(cluster.nodes, cluster.nodes, new Wire.Lag(60, 180, 0.03));
+      List<Long> gapsMillis = new ArrayList<>();
+      for (long endNanos = System.nanoTime() + 30_000_000_000L; System.nanoTime() < endNanos; ) {
+        long startNanos = System.nanoTime();
+        cluster.commit(1);
+        gapsMillis.add((System.nanoTime() - startNanos) / 1_000_000);
+      }
+      System.out.printf(
+          "%d commits in turn, %d new terms, longest gap %d ms%n",
+          gapsMillis.size(), cluster.leader().log.term() - term, Collections.max(gapsMillis));
+    }
   }
 
   @Test

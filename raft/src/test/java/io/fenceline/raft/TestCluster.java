@@ -128,6 +128,16 @@ final class TestCluster implements AutoCloseable {
     wire(other, one).cut = true;
   }
 
+  /** For good, between each of some nodes and each of some others. */
+  void slow(List<Node> some, List<Node> others, Wire.Lag lag) {
+    for (Node one : some) {
+      for (Node other : others) {
+        wire(one, other).lag = lag;
+        wire(other, one).lag = lag;
+      }
+    }
+  }
+
   void mend(Node one, Node other) {
     wire(one, other).cut = false;
     wire(other, one).cut = false;

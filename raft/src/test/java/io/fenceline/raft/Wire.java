@@ -4,18 +4,36 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
 
 /**
  * A loopback proxy that can be cut silently: nothing passes, and no close is passed on. As after a
  * long split on a real network, connections that lost bytes never recover.
  */
 final class Wire implements AutoCloseable {
+  /**
+   * A delay each way. As under TCP, a lost packet is sent again late, and the rest waits for it.
+   */
+  record Lag(int leastMillis, int mostMillis, double lossShare) {
+    static final Lag NONE = new Lag(0, 0, 0);
+
+    int drawMillis(Random random) {
+      int resendMillis = random.nextDouble() < lossShare ? 200 + 2 * mostMillis : 0;
+      return random.nextInt(leastMillis, mostMillis + 1) + resendMillis;
+    }
+  }
+
   private final ServerSocket listener;
   private final int targetPort;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   volatile boolean cut;
+  volatile Lag lag = Lag.NONE;
 
   Wire(int targetPort) throws IOException {
     this.targetPort = targetPort;
@@ -51,13 +69,19 @@ final class Wire implements AutoCloseable {
   private void pump(Socket from, Socket to) {
     sockets.add(from);
     boolean dead = false;
-    try (from) {
+    Random random = new Random(from.getPort());
+    try (from;
+        var later = Executors.newSingleThreadExecutor(Thread.ofVirtual().factory())) {
       from.setTcpNoDelay(true);
       byte[] buffer = new byte[1 << 16];
       for (int n; (n = from.getInputStream().read(buffer)) >= 0; ) {
         dead |= cut;
-        if (!dead) {
+        if (!dead && lag.equals(Lag.NONE)) {
           to.getOutputStream().write(buffer, 0, n);
+        } else if (!dead) {
+          byte[] bytes = Arrays.copyOf(buffer, n);
+          Instant due = Instant.now().plusMillis(lag.drawMillis(random));
+          var _ = later.submit(() -> deliver(bytes, due, to));
         }
       }
     } catch (IOException e) {
@@ -67,6 +91,12 @@ final class Wire implements AutoCloseable {
     if (!dead && !cut) {
       closeQuietly(to);
     }
+  }
+
+  private static Void deliver(byte[] bytes, Instant due, Socket to) throws Exception {
+    Thread.sleep(Duration.between(Instant.now(), due));
+    to.getOutputStream().write(bytes);
+    return null;
   }
 
   private static void closeQuietly(Socket socket) {

@@ -1,0 +1,89 @@
+package io.fenceline.raft;
+
+import static io.fenceline.raft.TestCluster.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.raft.TestCluster.Node;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SlowNetworkTest {
+  @TempDir Path root;
+
+  /** No round trip is within the usual election timeout, so with that nobody could stay leader. */
+  @Test
+  void theLogReplacesItsLeaderAndCommitsOnASlowNetwork() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
+      List<String> accepted = new ArrayList<>(cluster.commit(1));
+      Node old = cluster.leader();
+      cluster.slow(cluster.nodes, cluster.nodes, new Wire.Lag(205, 215, 0));
+      cluster.isolate(old);
+
+      accepted.addAll(cluster.commitAmong(cluster.others(old), 5));
+
+      cluster.assertAgree(cluster.others(old), accepted);
+    }
+  }
+
+  @Test
+  void theLargerOfTwoSitesServesThroughASplitThatTakesTheLeaderAway() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 5, 0).start()) {
+      Node old = cluster.leader();
+      List<Node> two = List.of(old, cluster.others(old).getFirst());
+      List<Node> three = cluster.others(old, two.getLast());
+      cluster.slow(two, three, new Wire.Lag(20, 20, 0));
+      List<String> accepted = new ArrayList<>(cluster.commit(10));
+
+      two.forEach(near -> three.forEach(far -> cluster.cut(near, far)));
+      CompletableFuture<Void> stranded = old.propose("stranded".getBytes(UTF_8));
+      accepted.addAll(cluster.commitAmong(three, 10));
+
+      cluster.assertAgree(three, accepted);
+      await().until(() -> two.stream().allMatch(node -> node.log.leader().isEmpty()));
+      await().until(stranded::isCompletedExceptionally);
+      cluster.heal();
+      cluster.assertAgree(cluster.nodes, accepted);
+      assertThat(old.replica.texts()).doesNotContain("stranded");
+    }
+  }
+
+  @Test
+  void onlyASlowMajorityDelaysAnElection() {
+    assertThat(extraMillis(1, 1, 1, 1)).isZero();
+    assertThat(extraMillis(1, 40, 40, 40)).isZero();
+    assertThat(extraMillis(1, 1, 900, 900)).isZero();
+    assertThat(extraMillis(1, 300, 300, 900)).isBetween(450, 500);
+  }
+
+  @Test
+  void oneLongPauseIsSoonForgotten() {
+    RoundTrip roundTrip = steady(RoundTrip.UNKNOWN, 1, 100).with(MILLISECONDS.toNanos(60_000));
+
+    assertThat(steady(roundTrip, 1, 25).longMillis()).isLessThan(60);
+  }
+
+  private static int extraMillis(int... roundTripMillis) {
+    Patience patience = new Patience();
+    patience.adjust(
+        IntStream.of(roundTripMillis)
+            .mapToObj(each -> steady(RoundTrip.UNKNOWN, each, 100))
+            .toList(),
+        roundTripMillis.length + 1);
+    return patience.extraMillis();
+  }
+
+  private static RoundTrip steady(RoundTrip from, int millis, int samples) {
+    RoundTrip roundTrip = from;
+    for (int i = 0; i < samples; i++) {
+      roundTrip = roundTrip.with(MILLISECONDS.toNanos(millis));
+    }
+    return roundTrip;
+  }
+}

@@ -1,10 +1,8 @@
 package io.fenceline.agent;
 
+import io.fenceline.protocol.Framing;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.TimeUnit;
 
 /** Daemon event loops that any number of agents in one process may share. */
@@ -12,10 +10,7 @@ public final class AgentThreads implements AutoCloseable {
   private final EventLoopGroup group;
 
   public AgentThreads(int count) {
-    // Native epoll, because Java's selector rounds every timeout up to a millisecond.
-    group =
-        new MultiThreadIoEventLoopGroup(
-            count, new DefaultThreadFactory("fenceline-agent", true), EpollIoHandler.newFactory());
+    group = Framing.threads("fenceline-agent", count);
   }
 
   EventLoop next() {

@@ -56,6 +56,7 @@ final class Incarnation implements Links.Listener, AutoCloseable {
   void tick() {
     guarded(() -> {
       long delayNanos = core.tick();
+      links.flush();
       long now = System.nanoTime();
       schedule(now, delayNanos);
       if (now - tendedNanos >= TEND_NANOS) {
@@ -94,7 +95,11 @@ final class Incarnation implements Links.Listener, AutoCloseable {
 
   @Override
   public void received(int node, ToAgent message) {
-    guarded(() -> core.received(node, message));
+    guarded(() -> {
+      core.received(node, message);
+      // A clock's answer is worth less for every moment that it waits.
+      links.flush();
+    });
   }
 
   @Override

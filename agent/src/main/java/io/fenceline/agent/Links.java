@@ -11,7 +11,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
@@ -52,10 +51,9 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
     links = new Link[addresses.size()];
     redial = new Redial(addresses.size(), this, RandomGenerator.getDefault());
     bootstrap =
-        new Bootstrap()
-            .group(loop)
-            .channel(EpollSocketChannel.class)
-            .option(ChannelOption.TCP_NODELAY, true)
+        Framing.client(loop)
+            // What is unsent at a hang-up is stale, and would only arrive when the log is busiest.
+            .option(ChannelOption.SO_LINGER, 0)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
   }
 
@@ -104,7 +102,18 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
     if (link.channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
       link.fail("it takes no more messages");
     } else {
-      var _ = link.channel.writeAndFlush(message);
+      link.unflushed = true;
+      var _ = link.channel.write(message);
+    }
+  }
+
+  /** Sends off what {@link #send} was given, in one packet for each node. */
+  void flush() {
+    for (Link link : links) {
+      if (link != null && link.channel != null && link.unflushed) {
+        link.unflushed = false;
+        link.channel.flush();
+      }
     }
   }
 
@@ -121,6 +130,7 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
     private final int node;
     private @Nullable Channel channel;
     private boolean greeted;
+    private boolean unflushed;
     private boolean ended;
     private boolean anyReceived;
 

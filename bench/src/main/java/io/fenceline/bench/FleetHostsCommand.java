@@ -13,6 +13,7 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
 import io.fenceline.guard.Refused;
 import io.fenceline.protocol.Addresses;
+import io.fenceline.protocol.Authority;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,6 +31,7 @@ import picocli.CommandLine.Option;
     description = "One machine's share of a large fleet. Counts the guards that can work.")
 final class FleetHostsCommand implements Callable<Integer> {
   static final int SAMPLE_MILLIS = 100;
+  private static final int STARTERS = 8;
 
   @Mixin final Schedule schedule = new Schedule();
 
@@ -73,10 +75,8 @@ final class FleetHostsCommand implements Callable<Integer> {
     if (cold) {
       Schedule.sleepUntil(start);
     }
-    for (AgentOptions host : hosts) {
-      // They end with the process, as a host that is switched off would.
-      var _ = Agent.start(host);
-    }
+    // They end with the process, as a host that is switched off would.
+    ClosedLoop.forCalls(agents, STARTERS, (_, n) -> Agent.start(hosts.get((int) n)));
     System.out.println(sample(guards, ticket, start));
     return 0;
   }
@@ -84,11 +84,12 @@ final class FleetHostsCommand implements Callable<Integer> {
   private List<AgentOptions> hosts(ClusterFiles files) throws IOException {
     var logs = files.configs().stream().map(c -> Addresses.resolve(c.agentListen())).toList();
     AgentThreads threads = new AgentThreads(Runtime.getRuntime().availableProcessors());
+    Authority authority = Authority.load(cluster.resolve("secrets"));
     List<AgentOptions> hosts = new ArrayList<>();
     for (int i = 0; i < agents; i++) {
       String name = "host-" + startEpochSeconds + "-" + (index * agents + i);
       hosts.add(
-          AgentOptions.of(directory.resolve(name), logs, files.issueHost(name))
+          AgentOptions.of(directory.resolve(name), logs, authority.issueHost(name))
               .withThreads(threads));
     }
     return hosts;

@@ -16,6 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import org.HdrHistogram.ConcurrentHistogram;
@@ -29,6 +31,11 @@ import picocli.CommandLine.Option;
     name = "fleet-revoker",
     description = "Revokes against fleet-hosts that run elsewhere, and times the receipts.")
 final class FleetRevokerCommand implements Callable<Integer> {
+  /** Bulk revokes go round this many grants, which is a table of 2 MB. */
+  private static final int BULK_GRANTS = 500_000;
+
+  private static final int BULK_BATCH = 5_000;
+
   @Mixin final Schedule schedule = new Schedule();
 
   @Option(names = "--cluster", required = true, description = "A copy of what init made.")
@@ -43,6 +50,12 @@ final class FleetRevokerCommand implements Callable<Integer> {
   @Option(names = "--start", required = true, description = Schedule.START_HELP)
   long startEpochSeconds;
 
+  @Option(names = "--bulk", description = "Revokes to make besides, in batches, and not timed.")
+  int bulk;
+
+  @Option(names = "--bulk-at", description = "When, in seconds after the start. May be negative.")
+  int bulkAtSeconds;
+
   private final Histogram acceptNanos = new ConcurrentHistogram(3);
   private final Histogram completeNanos = new ConcurrentHistogram(3);
   private final LongAdder fenced = new LongAdder();
@@ -53,6 +66,8 @@ final class FleetRevokerCommand implements Callable<Integer> {
     ClusterFiles files = ClusterFiles.open(cluster);
     List<String> nodes = files.profile().nodes();
     try (FencelineClient client = FencelineClient.open(files.profile())) {
+      FutureTask<Long> batches = new FutureTask<>(() -> revokeInBulk(client));
+      Thread.ofPlatform().daemon().start(batches);
       Schedule.sleepUntil(Instant.ofEpochSecond(startEpochSeconds));
       LogLoad load = new LogLoad(client, nodes);
       List<CompletableFuture<?>> receipts = new ArrayList<>();
@@ -77,9 +92,24 @@ final class FleetRevokerCommand implements Callable<Integer> {
           && Instant.now().isBefore(giveUp)) {
         Thread.sleep(Duration.ofMillis(50));
       }
-      System.out.println(report(measured, load.series()));
+      System.out.println(report(measured, load.series()).put("bulk_ended_s", batches.get()));
       return completeNanos.getTotalCount() == measured && wrongSize.sum() == 0 ? 0 : 1;
     }
+  }
+
+  /** Returns the second after the start in which the last batch was accepted. */
+  private long revokeInBulk(FencelineClient client)
+      throws InterruptedException, ExecutionException {
+    Schedule.sleepUntil(Instant.ofEpochSecond(startEpochSeconds + bulkAtSeconds));
+    Population population = Population.of(BULK_GRANTS, 1);
+    ClosedLoop.forCalls(
+        bulk / BULK_BATCH,
+        2,
+        (_, call) -> {
+          var targets = population.shuffled(call * BULK_BATCH % BULK_GRANTS, BULK_BATCH);
+          FencelineClient.await(client.revokeBatch(targets).accepted());
+        });
+    return Instant.now().getEpochSecond() - startEpochSeconds;
   }
 
   private CompletableFuture<?> time(Revocation<Receipt> revocation, long dueNanos) {

@@ -32,22 +32,26 @@ final class LogLoad {
         series.addNull();
         continue;
       }
-      // Clock answers are asked for by the log, at a rate that no fleet changes.
-      Predicate<String> messages =
-          line ->
-              line.startsWith("fenceline_agent_messages_total")
-                  && !line.contains("\"clock_answer\"");
-      Predicate<String> reports = messages.and(line -> line.contains("\"report\""));
       Predicate<String> cpu = line -> line.startsWith("process_cpu_time_ns_total");
       series
           .addObject()
-          .put("requests", growth(i, messages.and(reports.negate())).sum())
-          .put("reports", growth(i, reports).sum())
+          .put("renewals", messages(i, "renew"))
+          .put("resumes", messages(i, "subscribe"))
+          .put("handshakes", messages(i, "hello"))
+          .put("reports", messages(i, "report"))
           .put("busiest_cores", Report.rounded(growth(i, cpu).max().orElseThrow() / 1e9))
           .put("all_cores", Report.rounded(growth(i, cpu).sum() / 1e9))
           .put("new_terms", growth(i, line -> line.startsWith("fenceline_term")).max().orElse(0));
     }
     return series;
+  }
+
+  private double messages(int sample, String kind) {
+    String label = '"' + kind + '"';
+    return growth(
+            sample,
+            line -> line.startsWith("fenceline_agent_messages_total") && line.contains(label))
+        .sum();
   }
 
   private boolean answered(int sample) {

@@ -14,6 +14,7 @@ import io.fenceline.protocol.pb.ToAgent;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -21,6 +22,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.util.EnumMap;
@@ -40,6 +42,12 @@ final class AgentServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AgentServer.class);
   private static final int MAX_MESSAGE_BYTES = 1 << 20;
   private static final int MAX_CONNECTIONS = 20_000;
+
+  /**
+   * An agent that is cut off has hung up by then. TCP alone would keep its link for 15 minutes, in
+   * which it takes a turn at the feed and fills its buffers.
+   */
+  private static final int UNREACHABLE_MILLIS = 4_000;
 
   /** A link is not read while this many of its messages wait for the core. */
   private static final int MAX_WAITING = 16;
@@ -77,6 +85,7 @@ final class AgentServer implements AutoCloseable {
     ChannelFuture bound =
         Framing.server(threads)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(EpollChannelOption.TCP_USER_TIMEOUT, UNREACHABLE_MILLIS)
             .childOption(
                 ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(1 << 19, 1 << 20))
             .childHandler(
@@ -186,8 +195,13 @@ final class AgentServer implements AutoCloseable {
     }
 
     @Override
-    public void send(ToAgent message) {
-      var _ = channel.writeAndFlush(message);
+    public String credential() {
+      return identity.id();
+    }
+
+    @Override
+    public void send(byte[] frames) {
+      var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(frames));
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.fenceline.base.Clock;
 import io.fenceline.history.History;
 import io.fenceline.log.core.Core;
 import io.fenceline.log.core.Witnesses;
+import io.fenceline.log.ledger.Ledger;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Call;
 import io.fenceline.protocol.pb.ClusterStatus;
@@ -33,7 +34,7 @@ import java.util.function.Consumer;
 /** A running log node: the replicated log, the ledger and history that it builds, and agents. */
 public final class LogNode implements Service, AutoCloseable {
   /** A setting whose key is this and a credential's or token's id withdraws it. */
-  public static final String WITHDRAWN = "withdrawn/";
+  public static final String WITHDRAWN = Ledger.WITHDRAWN;
 
   /** The setting that lists the archive's directories, with commas between them. */
   public static final String ARCHIVE = "archive";
@@ -226,7 +227,7 @@ public final class LogNode implements Service, AutoCloseable {
   }
 
   private boolean withdrawn(String credential) {
-    return settings().containsKey(WITHDRAWN + credential);
+    return state.ledger().withdrawn(credential);
   }
 
   /** Runs on the core's thread. */

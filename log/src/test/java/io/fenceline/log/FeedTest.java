@@ -58,15 +58,19 @@ class FeedTest extends OnOneNode {
   @Test
   void wholeTablesGoOutAFewAtATimeAndAStalledOneGivesUpItsTurn() {
     IntStream.range(0, 100).forEach(_ -> node.revoke(OTHER));
-    var stalled = IntStream.range(0, 4).mapToObj(i -> node.connect("h", i, 1)).toList();
+    var stalled = IntStream.range(0, 32).mapToObj(i -> node.connect("h", i, 1)).toList();
     for (var agent : stalled) {
       agent.writable = false;
       agent.say(FromAgent.newBuilder().setSubscribe(Subscribe.getDefaultInstance()));
     }
-    assertThat(subscribe(9, 0, 0).heard).anyMatch(ToAgent::hasBusy);
-    node.pass(3_100);
+    var queued = subscribe(99, 0, 0);
+    node.pass(2_000);
+    assertThat(queued.heard(ToAgent::hasTablePart, ToAgent::getTablePart))
+        .as("reminders that it has a place in the queue")
+        .containsOnly(TablePart.getDefaultInstance());
+    node.pass(1_100);
     assertThat(stalled).allMatch(agent -> agent.closed);
-    assertThat(subscribe(9, 0, 0).heard).anyMatch(ToAgent::hasTablePart);
+    assertThat(queued.heard).anyMatch(message -> message.getTablePart().getLast());
   }
 
   @Test

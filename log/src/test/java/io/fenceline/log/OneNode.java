@@ -7,6 +7,7 @@ import io.fenceline.log.core.Core;
 import io.fenceline.log.core.Link;
 import io.fenceline.log.core.Witnesses;
 import io.fenceline.log.ledger.Ledger;
+import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Call;
 import io.fenceline.protocol.pb.Event;
@@ -155,6 +156,7 @@ final class OneNode implements ReplicatedLog, Clock {
   /** The test's end of a link. */
   final class Agent implements Link {
     final List<ToAgent> heard = new ArrayList<>();
+    final List<List<ToAgent>> packets = new ArrayList<>();
     final String host;
     boolean writable = true;
     boolean closed;
@@ -178,8 +180,14 @@ final class OneNode implements ReplicatedLog, Clock {
     }
 
     @Override
-    public void send(ToAgent message) {
-      heard.add(message);
+    public String credential() {
+      return "id-of-" + host;
+    }
+
+    @Override
+    public void send(byte[] frames) {
+      packets.add(Framing.unframe(frames, ToAgent.parser()));
+      heard.addAll(packets.getLast());
     }
 
     @Override

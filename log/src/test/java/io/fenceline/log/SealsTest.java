@@ -13,7 +13,9 @@ import io.fenceline.protocol.pb.Join;
 import io.fenceline.protocol.pb.Laggard;
 import io.fenceline.protocol.pb.Renew;
 import io.fenceline.protocol.pb.Report;
+import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.Roster;
+import io.fenceline.protocol.pb.SettingRequest;
 import io.fenceline.protocol.pb.Subscribe;
 import io.fenceline.protocol.pb.ToAgent;
 import java.util.List;
@@ -47,6 +49,17 @@ class SealsTest extends OnOneNode {
     assertThat(node.sealOf(1)).isEmpty();
     node.pass(50);
     assertThat(node.sealOf(1).orElseThrow().getExpiredTablesList()).containsExactly(1);
+  }
+
+  /** The link stands for one to a node that has not applied the withdrawal yet. */
+  @Test
+  void theLeaderRenewsNoWithdrawnCredential() {
+    var a = host("a", 1);
+    renew(a, 0, 0);
+    var withdrawal = SettingRequest.newBuilder().setKey(LogNode.WITHDRAWN + a.credential());
+    node.ask(Request.newBuilder().setSetting(withdrawal.setValue("admin")).build());
+    renew(a, 0, 0);
+    assertThat(a.heard).filteredOn(ToAgent::hasLease).hasSize(1);
   }
 
   @Test

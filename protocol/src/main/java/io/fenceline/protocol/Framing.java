@@ -1,7 +1,9 @@
 package io.fenceline.protocol;
 
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
@@ -12,15 +14,17 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.MessageToByteEncoder;
 import io.netty.handler.codec.protobuf.ProtobufDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Supplier;
 
 /** Connections that carry varint-framed protobuf messages of limited size over TLS. */
@@ -30,17 +34,17 @@ public final class Framing {
 
   private Framing() {}
 
-  /** Daemon threads for the bootstraps below. */
+  /** Daemon threads for the bootstraps below. Java's selector would round timeouts up to 1 ms. */
   public static EventLoopGroup threads(String name, int count) {
     return new MultiThreadIoEventLoopGroup(
-        count, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+        count, new DefaultThreadFactory(name, true), EpollIoHandler.newFactory());
   }
 
   /** Wants a {@code childHandler}, such as a {@link #pipeline}. */
   public static ServerBootstrap server(EventLoopGroup threads) {
     return new ServerBootstrap()
         .group(threads)
-        .channel(NioServerSocketChannel.class)
+        .channel(EpollServerSocketChannel.class)
         .option(ChannelOption.SO_REUSEADDR, true)
         .childOption(ChannelOption.TCP_NODELAY, true);
   }
@@ -49,7 +53,7 @@ public final class Framing {
   public static Bootstrap client(EventLoopGroup threads) {
     return new Bootstrap()
         .group(threads)
-        .channel(NioSocketChannel.class)
+        .channel(EpollSocketChannel.class)
         .option(ChannelOption.TCP_NODELAY, true)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
   }
@@ -88,6 +92,19 @@ public final class Framing {
       throw new IllegalStateException("a message did not fit its own size", e);
     }
     return frame;
+  }
+
+  /** The messages in one or more {@link #frame}s. */
+  public static <T> List<T> unframe(byte[] frames, Parser<T> parser) {
+    List<T> messages = new ArrayList<>();
+    try {
+      for (var in = CodedInputStream.newInstance(frames); !in.isAtEnd(); ) {
+        messages.add(parser.parseFrom(in.readByteBuffer()));
+      }
+    } catch (IOException e) {
+      throw new IllegalArgumentException("these are not whole frames", e);
+    }
+    return messages;
   }
 
   private static final class Encoder extends MessageToByteEncoder<MessageLite> {

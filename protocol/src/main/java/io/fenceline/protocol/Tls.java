@@ -49,6 +49,8 @@ public final class Tls {
   private static SslContext build(SslContextBuilder builder, Credential credential) {
     try {
       return builder
+          // The store never leaves memory, and PKCS12 would spend 50 ms on encrypting the key.
+          .keyStoreType("JKS")
           .sslProvider(SslProvider.OPENSSL)
           .trustManager(credential.authority())
           .protocols("TLSv1.3")

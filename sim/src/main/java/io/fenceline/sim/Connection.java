@@ -1,6 +1,7 @@
 package io.fenceline.sim;
 
 import io.fenceline.log.core.Link;
+import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.ToAgent;
 
@@ -57,6 +58,16 @@ final class Connection implements Link {
   @Override
   public String host() {
     return agent.host.certified;
+  }
+
+  @Override
+  public String credential() {
+    return host();
+  }
+
+  @Override
+  public void send(byte[] frames) {
+    Framing.unframe(frames, ToAgent.parser()).forEach(this::send);
   }
 
   @Override

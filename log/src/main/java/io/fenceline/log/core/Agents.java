@@ -11,6 +11,7 @@ import io.fenceline.protocol.pb.Hello;
 import io.fenceline.protocol.pb.Lease;
 import io.fenceline.protocol.pb.NodeState;
 import io.fenceline.protocol.pb.Refusal;
+import io.fenceline.protocol.pb.Roster;
 import io.fenceline.protocol.pb.ToAgent;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** The agents that are connected to this node. */
 final class Agents {
@@ -38,7 +40,7 @@ final class Agents {
     final TableKey table;
     final int incarnation;
     long announcedNanos;
-    boolean subscribed;
+    @Nullable Subscriber subscriber;
     boolean toldQuiet;
 
     Session(Link link, Hello hello, long nowNanos) {
@@ -54,7 +56,7 @@ final class Agents {
   private final ClockPoll clocks;
   private final Feeder feeder;
   private final Map<Link, Session> sessions = new LinkedHashMap<>();
-  private final Map<TableKey, Session> subscribed = new HashMap<>();
+  private final Map<TableKey, Subscriber> subscribed = new HashMap<>();
 
   Agents(Ledger ledger, Consumer<AgentMessage> toLeader, ClockPoll clocks, long nowNanos) {
     this.ledger = ledger;
@@ -79,12 +81,7 @@ final class Agents {
       return;
     }
     switch (message.getKindCase()) {
-      case SUBSCRIBE -> {
-        subscribed.put(session.table, session);
-        session.subscribed = true;
-        feeder.subscribe(link, message.getSubscribe());
-        sendRoster(session.table);
-      }
+      case SUBSCRIBE -> subscribe(session, new Subscriber(link, message.getSubscribe()));
       case UNSUBSCRIBE -> unsubscribe(session);
       case JOIN, AMEND, RENEW, REPORT -> forward(session, message);
       case CLOCK_ANSWER -> clocks.answered(link.host(), message.getClockAnswer(), nowNanos);
@@ -104,16 +101,19 @@ final class Agents {
   }
 
   void sendRoster(TableKey table) {
-    Session session = subscribed.get(table);
-    if (session != null) {
-      session.link.send(ToAgent.newBuilder().setRoster(ledger.registry().roster(table)).build());
+    Subscriber subscriber = subscribed.get(table);
+    if (subscriber != null) {
+      Roster roster = ledger.registry().roster(table);
+      subscriber.guards(roster.getMembersCount());
+      subscriber.link().send(ToAgent.newBuilder().setRoster(roster).build());
     }
   }
 
+  /** A lease is of no use before the feed has reached its position, so the two go together. */
   void sendLease(TableKey table, Lease lease) {
-    Session session = subscribed.get(table);
-    if (session != null && session.link.writable()) {
-      session.link.send(ToAgent.newBuilder().setLease(lease).build());
+    Subscriber subscriber = subscribed.get(table);
+    if (subscriber != null && subscriber.link().writable()) {
+      feeder.sendWithFeed(subscriber, ToAgent.newBuilder().setLease(lease).build());
     }
   }
 
@@ -124,7 +124,7 @@ final class Agents {
    */
   void announce(NodeState state, boolean changed, LongPredicate preferred, long nowNanos) {
     for (Session session : sessions.values()) {
-      boolean quiet = sessions.size() > QUIET_ABOVE && !session.subscribed;
+      boolean quiet = sessions.size() > QUIET_ABOVE && session.subscriber == null;
       long intervalNanos = quiet && session.toldQuiet ? QUIET_HEARTBEAT_NANOS : HEARTBEAT_NANOS;
       if ((changed || nowNanos - session.announcedNanos >= intervalNanos)
           && session.link.writable()) {
@@ -134,8 +134,20 @@ final class Agents {
             state.toBuilder()
                 .setQuiet(quiet)
                 .setPreferred(preferred.test(session.table.generation()));
-        session.link.send(ToAgent.newBuilder().setNodeState(own).build());
+        tell(session, ToAgent.newBuilder().setNodeState(own).build(), changed);
       }
+    }
+  }
+
+  private void tell(Session session, ToAgent message, boolean urgent) {
+    Subscriber subscriber = session.subscriber;
+    if (subscriber == null) {
+      session.link.send(message);
+      return;
+    }
+    feeder.sendWithFeed(subscriber, message);
+    if (urgent) {
+      subscriber.flush();
     }
   }
 
@@ -160,11 +172,15 @@ final class Agents {
       refuse(session.link, String.valueOf(e.getMessage()), false);
       return;
     }
+    if (message.hasRenew() && session.subscriber != null) {
+      feeder.renewing(session.subscriber);
+    }
     toLeader.accept(
         AgentMessage.newBuilder()
             .setHost(session.table.host())
             .setGeneration(session.table.generation())
             .setIncarnation(session.incarnation)
+            .setCredential(message.hasRenew() ? session.link.credential() : "")
             .setMessage(message)
             .build());
   }
@@ -182,10 +198,21 @@ final class Agents {
     }
   }
 
+  private void subscribe(Session session, Subscriber subscriber) {
+    unsubscribe(session);
+    session.subscriber = subscriber;
+    subscribed.put(session.table, subscriber);
+    feeder.subscribe(subscriber);
+    sendRoster(session.table);
+  }
+
   private void unsubscribe(Session session) {
-    subscribed.remove(session.table, session);
-    session.subscribed = false;
-    feeder.unsubscribe(session.link);
+    Subscriber subscriber = session.subscriber;
+    if (subscriber != null) {
+      session.subscriber = null;
+      subscribed.remove(session.table, subscriber);
+      feeder.unsubscribe(subscriber);
+    }
   }
 
   private void refuse(Link link, String reason, boolean otherHistory) {

@@ -42,6 +42,9 @@ public final class Core {
   private static final long CHORES_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final int FORWARD_BATCH_BYTES = 256 << 10;
 
+  /** A thousand agents' reports would otherwise reach the leader in a packet each. */
+  private static final long FORWARD_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
   /**
    * What a core runs in.
    *
@@ -72,6 +75,7 @@ public final class Core {
   private final long clockId;
   private final List<AgentMessage> forLeader = new ArrayList<>();
   private int forLeaderBytes;
+  private long forwardedNanos;
   private @Nullable Leader leader;
   private String knownLeader = "";
   private long knownTerm;
@@ -90,6 +94,7 @@ public final class Core {
     calls = new Calls(setting.random().nextLong());
     stages = new Stages(clock, setting.meters());
     lastChoresNanos = nowNanos;
+    forwardedNanos = nowNanos;
   }
 
   public void apply(Committed entry) {
@@ -190,7 +195,10 @@ public final class Core {
     if (leader != null) {
       leader.step(nowNanos);
     }
-    forward();
+    if (!forLeader.isEmpty() && nowNanos - forwardedNanos >= FORWARD_SPACING_NANOS) {
+      forwardedNanos = nowNanos;
+      forward();
+    }
     clocks.step(agents.links(), nowNanos);
     if (nowNanos - lastChoresNanos >= CHORES_NANOS) {
       lastChoresNanos = nowNanos;
@@ -283,7 +291,9 @@ public final class Core {
   }
 
   private void forward() {
-    if (!forLeader.isEmpty() && !knownLeader.isEmpty()) {
+    if (knownLeader.equals(setting.node())) {
+      forLeader.forEach(this::fromAgent);
+    } else if (!knownLeader.isEmpty()) {
       send(knownLeader, PeerMessage.newBuilder().addAllFromAgents(forLeader));
     }
     forLeader.clear();
@@ -296,7 +306,7 @@ public final class Core {
     if (message.hasReport() && table != null) {
       table.reported(from.getIncarnation(), message.getReport());
     } else if (message.hasRenew() && table != null && leader != null) {
-      leader.renew(table, from.getIncarnation(), message.getRenew());
+      leader.renew(table, from);
     } else if ((message.hasJoin() || message.hasAmend()) && leader != null && ledger.founded()) {
       leader.amend(from);
     }
@@ -368,7 +378,9 @@ public final class Core {
               .setInTouch(!knownLeader.isEmpty())
               .setTerm(knownTerm)
               .build();
-      var preferred = Placement.on(setting.node(), knownLeader, log.nodes(), fleet.all().size());
+      // In a cold start the agents are connected long before they are in the registry.
+      int size = Math.max(fleet.all().size(), agents.links().size());
+      var preferred = Placement.on(setting.node(), knownLeader, log.nodes(), size);
       agents.announce(state, changed, preferred, nowNanos);
     }
   }

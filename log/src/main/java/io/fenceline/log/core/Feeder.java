@@ -1,209 +1,156 @@
 package io.fenceline.log.core;
 
-import io.fenceline.log.ledger.Cells;
+import io.fenceline.log.core.Subscriber.Extent;
 import io.fenceline.log.ledger.Ledger;
-import io.fenceline.log.ledger.RecentRevokes;
-import io.fenceline.protocol.pb.Busy;
-import io.fenceline.protocol.pb.Feed;
-import io.fenceline.protocol.pb.Subscribe;
-import io.fenceline.protocol.pb.TablePart;
 import io.fenceline.protocol.pb.ToAgent;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Brings each subscriber's table up to the ledger. Nothing is queued for a slow one: it keeps a
  * cursor, and is sent more when its link has room.
  */
 final class Feeder {
-  private static final int WHOLE_TABLES_AT_ONCE = 4;
-  private static final int PAGES_PER_ROUND = 3;
-  private static final int BUSY_RETRY_MILLIS = 100;
-  private static final long STALLED_TRANSFER_NANOS = TimeUnit.SECONDS.toNanos(3);
-
   /**
    * A larger fleet is served in turns. That caps this node's messages a second, and spares the
    * network a burst of a thousand packets, some of which it would drop.
    */
   static final int SUBSCRIBERS_PER_ROUND = 64;
 
+  private static final int ROUNDS_PER_LAP = Integer.getInteger("fenceline.lap", 16);
+  private static final int LEAST = Integer.getInteger("fenceline.least", 64);
+
   /**
-   * Each round wakes every guard. Spacing rounds here keeps the hosts in step; if each agent spaced
-   * its own, every receipt would wait for whichever host had just begun its pause.
+   * Spacing rounds here keeps the hosts in step; if each agent spaced its own, every receipt would
+   * wait for whichever host had just begun its pause.
    */
-  private static final long SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+  private static final long MOST_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-  private static final class Cursor {
-    long position;
-    long digest;
-    int grantCount = -1;
-    int appCount = -1;
-    boolean verified;
-    boolean wantsWholeTable;
-    @Nullable Transfer transfer;
-  }
+  private static final long LEAST_SPACING_NANOS = 500_000;
 
-  private static final class Transfer {
-    int nextPage;
-    long progressNanos;
-  }
+  // A round is followed by a pause in proportion to its cost, to this node or to the largest host.
+  private static final long NANOS_PER_SUBSCRIBER = 4_000_000 / SUBSCRIBERS_PER_ROUND;
+  private static final long NANOS_PER_GUARD = 20_000;
 
   private final Ledger ledger;
   private final BiConsumer<Link, String> otherHistory;
-  private final SequencedMap<Link, Cursor> cursors = new LinkedHashMap<>();
-  private final Set<Link> transferring = new LinkedHashSet<>();
+
+  // A subscriber is in one of these three.
+  private final Set<Subscriber> unchecked = new LinkedHashSet<>();
+  private final SequencedSet<Subscriber> turns = new LinkedHashSet<>();
+  private final Transfers transfers;
+
   private int turnsOwed;
-  private long lastRoundNanos;
+  private long nextRoundNanos;
 
   Feeder(Ledger ledger, BiConsumer<Link, String> otherHistory, long nowNanos) {
     this.ledger = ledger;
     this.otherHistory = otherHistory;
-    this.lastRoundNanos = nowNanos;
+    nextRoundNanos = nowNanos;
+    transfers = new Transfers(ledger, this::takeTurns, nowNanos);
   }
 
-  void subscribe(Link link, Subscribe subscribe) {
-    unsubscribe(link);
-    Cursor cursor = new Cursor();
-    cursor.position = subscribe.getPosition();
-    cursor.digest = subscribe.getDigest();
-    cursor.wantsWholeTable = subscribe.getWholeTable();
-    cursors.putLast(link, cursor);
+  void subscribe(Subscriber subscriber) {
+    unchecked.add(subscriber);
     ledgerChanged();
   }
 
-  void unsubscribe(Link link) {
-    cursors.remove(link);
-    transferring.remove(link);
+  void unsubscribe(Subscriber subscriber) {
+    subscriber.flush();
+    unchecked.remove(subscriber);
+    turns.remove(subscriber);
+    transfers.remove(subscriber);
+  }
+
+  /** Its agent asks for a lease, which it does only once it has caught up. */
+  void renewing(Subscriber subscriber) {
+    transfers.confirm(subscriber);
+  }
+
+  /** Sends a message with the feed that the subscriber is waiting for, or now if there is none. */
+  void sendWithFeed(Subscriber subscriber, ToAgent message) {
+    subscriber.hold(message);
+    if (subscriber.position() >= ledger.position() || !turns.contains(subscriber)) {
+      subscriber.flush();
+    }
   }
 
   void ledgerChanged() {
-    turnsOwed = cursors.size();
+    turnsOwed = turns.size() + unchecked.size();
   }
 
   /** Zero or less if a round is due. */
   long nanosUntilDue(long nowNanos) {
-    boolean idle = turnsOwed == 0 && transferring.isEmpty();
-    return idle ? Long.MAX_VALUE : lastRoundNanos + SPACING_NANOS - nowNanos;
+    boolean idle = turnsOwed == 0 && transfers.isIdle();
+    return idle ? Long.MAX_VALUE : nextRoundNanos - nowNanos;
   }
 
   void step(long nowNanos) {
     if (nanosUntilDue(nowNanos) > 0) {
       return;
     }
-    lastRoundNanos = nowNanos;
-    Set<Link> served = new LinkedHashSet<>(transferring);
-    for (int turns = Math.min(SUBSCRIBERS_PER_ROUND, cursors.size()); turns > 0; turns--) {
-      Map.Entry<Link, Cursor> next = cursors.pollFirstEntry();
-      cursors.putLast(next.getKey(), next.getValue());
-      served.add(next.getKey());
+    if (!unchecked.isEmpty()) {
+      List.copyOf(unchecked).forEach(subscriber -> check(subscriber, nowNanos));
     }
-    turnsOwed = Math.max(0, turnsOwed - SUBSCRIBERS_PER_ROUND);
-    Map<Long, ToAgent> built = new HashMap<>();
-    for (Link link : served) {
-      Cursor cursor = cursors.get(link);
-      if (cursor != null && cursor.position <= ledger.position()) {
-        serve(link, cursor, built, nowNanos);
-        if (!current(cursor)) {
-          ledgerChanged();
-        }
-      }
-    }
+    long costNanos = serveTurns(nowNanos);
+    nextRoundNanos = nowNanos + Math.clamp(costNanos, LEAST_SPACING_NANOS, MOST_SPACING_NANOS);
+    transfers.round(nowNanos);
   }
 
-  private void serve(Link link, Cursor cursor, Map<Long, ToAgent> built, long nowNanos) {
-    RecentRevokes recent = ledger.recent();
-    if (!cursor.verified && recent.contradicts(cursor.position, cursor.digest)) {
-      otherHistory.accept(link, "the log holds other revokes up to position " + cursor.position);
+  /** A subscriber from beyond this node's position stays unchecked until the node gets there. */
+  private void check(Subscriber subscriber, long nowNanos) {
+    long position = subscriber.position();
+    if (position > ledger.position()) {
       return;
     }
-    cursor.verified = true;
-    if (cursor.transfer != null) {
-      transfer(link, cursor, cursor.transfer, nowNanos);
-    } else if (cursor.wantsWholeTable || !recent.reaches(cursor.position)) {
-      admit(link, cursor, nowNanos);
-    } else if (!current(cursor) && link.writable()) {
-      ToAgent message = built.computeIfAbsent(cursor.position, this::feed);
-      link.send(message);
-      cursor.position = message.getFeed().getThrough();
-      cursor.grantCount = message.getFeed().getGrantCount();
-      cursor.appCount = message.getFeed().getAppCount();
+    unchecked.remove(subscriber);
+    if (ledger.recent().contradicts(position, subscriber.firstDigest())) {
+      String reason = "the log holds other revokes up to position " + position;
+      otherHistory.accept(subscriber.link(), reason);
+    } else if (Transfer.isNeeded(ledger, position)) {
+      transfers.add(subscriber, nowNanos);
+    } else {
+      takeTurns(subscriber);
     }
   }
 
-  private boolean current(Cursor cursor) {
-    return cursor.position == ledger.position()
-        && cursor.grantCount == ledger.grantCount()
-        && cursor.appCount == ledger.apps().count();
+  private void takeTurns(Subscriber subscriber) {
+    turns.addLast(subscriber);
+    ledgerChanged();
   }
 
-  private ToAgent feed(long after) {
-    Feed.Builder feed = ledger.recent().after(after);
-    feed.setGrantCount(ledger.grantCount()).setAppCount(ledger.apps().count());
-    return ToAgent.newBuilder().setFeed(feed).build();
-  }
-
-  private void admit(Link link, Cursor cursor, long nowNanos) {
-    if (transferring.size() >= WHOLE_TABLES_AT_ONCE) {
-      unsubscribe(link);
-      Busy.Builder busy = Busy.newBuilder().setRetryMillis(BUSY_RETRY_MILLIS);
-      link.send(ToAgent.newBuilder().setBusy(busy).build());
-      return;
-    }
-    transferring.add(link);
-    cursor.wantsWholeTable = false;
-    cursor.position = ledger.position();
-    cursor.digest = ledger.recent().digest();
-    cursor.grantCount = ledger.grantCount();
-    cursor.appCount = ledger.apps().count();
-    Transfer transfer = new Transfer();
-    transfer.progressNanos = nowNanos;
-    cursor.transfer = transfer;
-    transfer(link, cursor, transfer, nowNanos);
-  }
-
-  /** Sends a few pages a round, so that a joining host takes little from the serving ones. */
-  private void transfer(Link link, Cursor cursor, Transfer transfer, long nowNanos) {
-    if (!link.writable()) {
-      if (nowNanos - transfer.progressNanos > STALLED_TRANSFER_NANOS) {
-        unsubscribe(link);
-        link.close();
+  /** Returns the round's cost. */
+  private long serveTurns(long nowNanos) {
+    int share = Math.max(LEAST, Math.ceilDiv(turns.size(), ROUNDS_PER_LAP));
+    turnsOwed = Math.max(0, turnsOwed - share);
+    Extent whole = Extent.of(ledger);
+    Map<Long, Stretch> encoded = new HashMap<>();
+    int served = Math.min(share, turns.size());
+    int mostGuards = 0;
+    for (int i = 0; i < served; i++) {
+      Subscriber subscriber = turns.removeFirst();
+      if (!ledger.recent().reaches(subscriber.position())) {
+        transfers.add(subscriber, nowNanos);
+        continue;
       }
-      return;
-    }
-    transfer.progressNanos = nowNanos;
-    Cells cells = ledger.cells();
-    int page = cells.nextPage(transfer.nextPage);
-    for (int sent = 0; page >= 0 && page * Cells.PAGE_CELLS < cursor.grantCount; sent++) {
-      if (sent == Math.max(1, PAGES_PER_ROUND / transferring.size())) {
-        transfer.nextPage = page;
-        return;
+      turns.addLast(subscriber);
+      mostGuards = Math.max(mostGuards, subscriber.guards());
+      if (!subscriber.has(whole) && subscriber.link().writable()) {
+        encoded
+            .computeIfAbsent(
+                subscriber.position(), after -> new Stretch(ledger, after, whole.position()))
+            .sendTo(subscriber);
       }
-      send(link, cursor, cells.part(page, cursor.grantCount));
-      page = cells.nextPage(page + 1);
-    }
-    int first = 0;
-    do {
-      int end = Math.min(cursor.appCount, first + Cells.PAGE_CELLS);
-      TablePart.Builder part = TablePart.newBuilder().setApps(true).setFirst(first);
-      for (; first < end; first++) {
-        part.addEpochs(ledger.apps().revokes(first));
+      if (!subscriber.has(whole)) {
+        ledgerChanged();
       }
-      send(link, cursor, part.setLast(end == cursor.appCount));
-    } while (first < cursor.appCount);
-    cursor.transfer = null;
-    transferring.remove(link);
-  }
-
-  private static void send(Link link, Cursor cursor, TablePart.Builder part) {
-    part.setPosition(cursor.position).setDigest(cursor.digest);
-    part.setGrantCount(cursor.grantCount).setAppCount(cursor.appCount);
-    link.send(ToAgent.newBuilder().setTablePart(part).build());
+    }
+    return Math.max(Math.min(served, SUBSCRIBERS_PER_ROUND) * NANOS_PER_SUBSCRIBER, mostGuards * NANOS_PER_GUARD);
   }
 }

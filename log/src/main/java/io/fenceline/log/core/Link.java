@@ -1,5 +1,6 @@
 package io.fenceline.log.core;
 
+import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.pb.ToAgent;
 
 /** A connection from an agent. No method blocks. */
@@ -7,7 +8,15 @@ public interface Link {
   /** The host that its certificate names. */
   String host();
 
-  void send(ToAgent message);
+  /** The id by which that certificate is withdrawn. */
+  String credential();
+
+  /** Sends one or more messages, each made by {@link Framing#frame}. Links may share the array. */
+  void send(byte[] frames);
+
+  default void send(ToAgent message) {
+    send(Framing.frame(message));
+  }
 
   /** False while earlier messages are backed up. */
   boolean writable();

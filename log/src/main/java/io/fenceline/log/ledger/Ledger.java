@@ -36,6 +36,8 @@ import java.util.function.Consumer;
  * already holds are skipped when the log is replayed over it.
  */
 public final class Ledger {
+  public static final String WITHDRAWN = "withdrawn/";
+
   /** Of the log's entries and the messages between log nodes. */
   public static final int FORMAT_VERSION = 1;
 
@@ -220,6 +222,11 @@ public final class Ledger {
   /** A live view that any thread may read. */
   public Map<String, String> settings() {
     return Collections.unmodifiableMap(settings);
+  }
+
+  /** Any thread may call. */
+  public boolean withdrawn(String credential) {
+    return settings.containsKey(WITHDRAWN + credential);
   }
 
   private void found(Founded founded) {

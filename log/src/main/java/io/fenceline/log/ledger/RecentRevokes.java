@@ -41,7 +41,7 @@ public final class RecentRevokes {
     return after >= start
         && after <= position
         && position - after < capacity
-        && changes - changesThrough[slot(after)] <= capacity;
+        && changesAfter(after) <= capacity;
   }
 
   /** Whether this history is known to differ from the one that had that digest there. */
@@ -49,12 +49,19 @@ public final class RecentRevokes {
     return reaches(at) && digests[slot(at)] != itsDigest;
   }
 
-  /** As many revokes after a position that it {@link #reaches} as suit one message. */
-  public Feed.Builder after(long after) {
+  /** How many cells have changed since a position that it {@link #reaches}. */
+  public long changesAfter(long after) {
+    return changes - changesThrough[slot(after)];
+  }
+
+  /**
+   * As many revokes after a position that it {@link #reaches}, up to another, as suit a message.
+   */
+  public Feed.Builder between(long after, long upTo) {
     Feed.Builder feed = Feed.newBuilder().setAfter(after);
     long through = after;
     long change = changesThrough[slot(after)];
-    while (through < position && feed.getCellsCount() < CHANGES_PER_MESSAGE) {
+    while (through < Math.min(upTo, position) && feed.getCellsCount() < CHANGES_PER_MESSAGE) {
       through++;
       for (; change < changesThrough[slot(through)]; change++) {
         feed.addOffsets((int) (through - after))

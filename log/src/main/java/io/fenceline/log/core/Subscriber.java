@@ -1,0 +1,79 @@
+package io.fenceline.log.core;
+
+import com.google.common.primitives.Bytes;
+import io.fenceline.log.ledger.Ledger;
+import io.fenceline.protocol.Framing;
+import io.fenceline.protocol.pb.Subscribe;
+import io.fenceline.protocol.pb.ToAgent;
+
+/** A link that takes its feed from this node, and how much of the ledger it has been sent. */
+final class Subscriber {
+  private static final byte[] NOTHING = {};
+
+  /** How much of the ledger a table holds. */
+  record Extent(long position, int grantCount, int appCount) {
+    static Extent of(Ledger ledger) {
+      return new Extent(ledger.position(), ledger.grantCount(), ledger.apps().count());
+    }
+  }
+
+  private final Link link;
+  private final long firstDigest;
+  private Extent sent;
+  private byte[] held = NOTHING;
+  private int guards;
+
+  Subscriber(Link link, Subscribe subscribe) {
+    this.link = link;
+    firstDigest = subscribe.getDigest();
+    sent = new Extent(subscribe.getPosition(), -1, -1);
+  }
+
+  Link link() {
+    return link;
+  }
+
+  long position() {
+    return sent.position();
+  }
+
+  /** The digest of the position that it subscribed from. */
+  long firstDigest() {
+    return firstDigest;
+  }
+
+  /** How many components its host has. */
+  int guards() {
+    return guards;
+  }
+
+  void guards(int count) {
+    guards = count;
+  }
+
+  boolean has(Extent extent) {
+    return sent.equals(extent);
+  }
+
+  /** Keeps a message to go in one packet with whatever is sent next. */
+  void hold(ToAgent message) {
+    held = Bytes.concat(held, Framing.frame(message));
+  }
+
+  void flush() {
+    if (held.length > 0) {
+      send(NOTHING);
+    }
+  }
+
+  void send(byte[] frames) {
+    link.send(held.length == 0 ? frames : Bytes.concat(held, frames));
+    held = NOTHING;
+  }
+
+  /** Sends frames that bring the table to an extent. */
+  void send(byte[] frames, Extent reached) {
+    send(frames);
+    sent = reached;
+  }
+}

@@ -53,13 +53,16 @@ class SealsTest extends OnOneNode {
 
   /** The link stands for one to a node that has not applied the withdrawal yet. */
   @Test
-  void theLeaderRenewsNoWithdrawnCredential() {
+  void theLeaderHeedsNoWithdrawnCredential() {
     var a = host("a", 1);
     renew(a, 0, 0);
     var withdrawal = SettingRequest.newBuilder().setKey(LogNode.WITHDRAWN + a.credential());
     node.ask(Request.newBuilder().setSetting(withdrawal.setValue("admin")).build());
     renew(a, 0, 0);
     assertThat(a.heard).filteredOn(ToAgent::hasLease).hasSize(1);
+    node.revoke(LABS);
+    report(a, 1);
+    assertThat(node.sealOf(1)).isEmpty();
   }
 
   @Test

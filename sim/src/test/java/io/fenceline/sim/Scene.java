@@ -25,10 +25,14 @@ final class Scene {
   final Job job;
 
   Scene(long seed, int hosts, int workersEach) {
+    this(seed, hosts, workersEach, 60 * SECONDS);
+  }
+
+  Scene(long seed, int hosts, int workersEach, long hangUpNanos) {
     time = new Timeline(seed, null);
     world =
         new World(
-            time, new World.Shape(3, hosts, workersEach, LeaseTerms.DEFAULT, 1_024, 60 * SECONDS));
+            time, new World.Shape(3, hosts, workersEach, LeaseTerms.DEFAULT, 1_024, hangUpNanos));
     time.pass(2 * SECONDS);
     host = world.hosts.getFirst();
     worker = host.workers.getFirst();

@@ -180,7 +180,7 @@ final class Agents {
             .setHost(session.table.host())
             .setGeneration(session.table.generation())
             .setIncarnation(session.incarnation)
-            .setCredential(message.hasRenew() ? session.link.credential() : "")
+            .setCredential(session.link.credential())
             .setMessage(message)
             .build());
   }

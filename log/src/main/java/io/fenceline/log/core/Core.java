@@ -301,14 +301,17 @@ public final class Core {
   }
 
   private void fromAgent(AgentMessage from) {
+    if (ledger.withdrawn(from.getCredential())) {
+      return;
+    }
     FromAgent message = from.getMessage();
     TableWatch table = fleet.get(TableKey.of(from));
     if (message.hasReport() && table != null) {
       table.reported(from.getIncarnation(), message.getReport());
     } else if (message.hasRenew() && table != null && leader != null) {
-      leader.renew(table, from);
+      leader.renew(table, from.getIncarnation(), message.getRenew());
     } else if ((message.hasJoin() || message.hasAmend()) && leader != null && ledger.founded()) {
-      leader.amend(from);
+      leader.amend(from.toBuilder().clearCredential().build());
     }
   }
 

@@ -151,6 +151,8 @@ final class Feeder {
         ledgerChanged();
       }
     }
-    return Math.max(Math.min(served, SUBSCRIBERS_PER_ROUND) * NANOS_PER_SUBSCRIBER, mostGuards * NANOS_PER_GUARD);
+    return Math.max(
+        Math.min(served, SUBSCRIBERS_PER_ROUND) * NANOS_PER_SUBSCRIBER,
+        mostGuards * NANOS_PER_GUARD);
   }
 }

@@ -144,10 +144,8 @@ final class Leader {
   }
 
   /** An agent that can send but not hear falls behind, is turned down, and so gets fenced. */
-  void renew(TableWatch table, AgentMessage from) {
-    int incarnation = from.getIncarnation();
-    Renew renew = from.getMessage().getRenew();
-    if (incarnation != table.row().getIncarnation() || ledger.withdrawn(from.getCredential())) {
+  void renew(TableWatch table, int incarnation, Renew renew) {
+    if (incarnation != table.row().getIncarnation()) {
       return;
     }
     if (ledger.recent().contradicts(renew.getPosition(), renew.getDigest())) {

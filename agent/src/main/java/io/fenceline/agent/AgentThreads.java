@@ -1,6 +1,6 @@
 package io.fenceline.agent;
 
-import io.fenceline.protocol.Framing;
+import io.fenceline.protocol.AgentLink;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.util.concurrent.TimeUnit;
@@ -10,7 +10,7 @@ public final class AgentThreads implements AutoCloseable {
   private final EventLoopGroup group;
 
   public AgentThreads(int count) {
-    group = Framing.threads("fenceline-agent", count);
+    group = AgentLink.threads("fenceline-agent", count);
   }
 
   EventLoop next() {

@@ -1,6 +1,7 @@
 package io.fenceline.agent;
 
 import io.fenceline.agent.core.Outbox;
+import io.fenceline.protocol.AgentLink;
 import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.ToAgent;
@@ -8,7 +9,6 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslContext;
@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 final class Links implements Outbox, Redial.Dialler, AutoCloseable {
   private static final int MAX_MESSAGE_BYTES = 16 << 20;
   private static final int MAX_UNSENT_BYTES = 1 << 20;
-  private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
 
   /** Who hears from the connections. */
   interface Listener {
@@ -50,11 +49,7 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
     this.listener = listener;
     links = new Link[addresses.size()];
     redial = new Redial(addresses.size(), this, RandomGenerator.getDefault());
-    bootstrap =
-        Framing.client(loop)
-            // What is unsent at a hang-up is stale, and would only arrive when the log is busiest.
-            .option(ChannelOption.SO_LINGER, 0)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
+    bootstrap = AgentLink.client(loop);
   }
 
   /** Closes silent connections and opens new ones. Call it every few tens of milliseconds. */

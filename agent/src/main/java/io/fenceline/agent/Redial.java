@@ -50,7 +50,7 @@ final class Redial {
   private boolean started;
   private int turn;
   private long tendedNanos;
-  private long dialledNanos;
+  private long gapFromNanos;
   private double jitter = 1;
 
   Redial(int nodes, Dialler dialler, RandomGenerator random) {
@@ -64,7 +64,11 @@ final class Redial {
 
   /** Some bytes have arrived, such as part of a handshake or of a long message. */
   void stirred(int node, long nowNanos) {
-    phases[node] = phases[node] == Phase.UP ? Phase.UP : Phase.ANSWERING;
+    if (phases[node] == Phase.HASTY || phases[node] == Phase.PATIENT) {
+      phases[node] = Phase.ANSWERING;
+      // A second handshake would only slow a node that the whole fleet is returning to.
+      gapFromNanos = nowNanos + CUT_OFF_GAP_NANOS;
+    }
     sinceNanos[node] = nowNanos;
   }
 
@@ -90,7 +94,7 @@ final class Redial {
       }
     }
     started = true;
-    if (nowNanos - dialledNanos
+    if (nowNanos - gapFromNanos
         >= jitter * (any(Phase.UP) ? SERVED_GAP_NANOS : CUT_OFF_GAP_NANOS)) {
       dialNext(nowNanos);
     }
@@ -125,7 +129,7 @@ final class Redial {
   private void dial(int node, Phase phase, long nowNanos) {
     phases[node] = phase;
     sinceNanos[node] = nowNanos;
-    dialledNanos = nowNanos;
+    gapFromNanos = nowNanos;
     jitter = random.nextDouble(0.7, 1.3);
     dialler.dial(node);
   }

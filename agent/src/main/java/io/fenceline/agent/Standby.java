@@ -1,8 +1,8 @@
 package io.fenceline.agent;
 
-import io.fenceline.agent.core.AgentCore;
 import io.fenceline.guard.host.Descriptor;
 import io.fenceline.guard.host.HostDirectory;
+import io.fenceline.protocol.AgentLink;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.Hello;
 import io.fenceline.protocol.pb.ToAgent;
@@ -71,7 +71,7 @@ final class Standby implements Links.Listener {
 
   @Override
   public FromAgent hello() {
-    Hello.Builder hello = Hello.newBuilder().setVersion(AgentCore.LINK_VERSION).setIncarnation(1);
+    Hello.Builder hello = Hello.newBuilder().setVersion(AgentLink.VERSION).setIncarnation(1);
     return FromAgent.newBuilder().setHello(hello).build();
   }
 

@@ -21,6 +21,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -85,14 +86,12 @@ final class FleetHostsCommand implements Callable<Integer> {
     var logs = files.configs().stream().map(c -> Addresses.resolve(c.agentListen())).toList();
     AgentThreads threads = new AgentThreads(Runtime.getRuntime().availableProcessors());
     Authority authority = Authority.load(cluster.resolve("secrets"));
-    List<AgentOptions> hosts = new ArrayList<>();
-    for (int i = 0; i < agents; i++) {
-      String name = "host-" + startEpochSeconds + "-" + (index * agents + i);
-      hosts.add(
-          AgentOptions.of(directory.resolve(name), logs, authority.issueHost(name))
-              .withThreads(threads));
-    }
-    return hosts;
+    return IntStream.range(index * agents, (index + 1) * agents)
+        .parallel()
+        .mapToObj(number -> "host-" + startEpochSeconds + "-" + number)
+        .map(name -> AgentOptions.of(directory.resolve(name), logs, authority.issueHost(name)))
+        .map(host -> host.withThreads(threads))
+        .toList();
   }
 
   /** Runs one effect under each guard in every sample. A sample that comes too late counts -1. */

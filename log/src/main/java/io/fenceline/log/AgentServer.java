@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fenceline.log.core.Link;
 import io.fenceline.protocol.Addresses;
+import io.fenceline.protocol.AgentLink;
 import io.fenceline.protocol.Credential;
 import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.Identity;
@@ -22,7 +23,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.util.EnumMap;
@@ -43,12 +43,6 @@ final class AgentServer implements AutoCloseable {
   private static final int MAX_MESSAGE_BYTES = 1 << 20;
   private static final int MAX_CONNECTIONS = 20_000;
 
-  /**
-   * An agent that is cut off has hung up by then. TCP alone would keep its link for 15 minutes, in
-   * which it takes a turn at the feed and fills its buffers.
-   */
-  private static final int UNREACHABLE_MILLIS = 4_000;
-
   /** A link is not read while this many of its messages wait for the core. */
   private static final int MAX_WAITING = 16;
 
@@ -61,7 +55,7 @@ final class AgentServer implements AutoCloseable {
   }
 
   private final EventLoopGroup threads =
-      Framing.threads(
+      AgentLink.threads(
           "log-agents", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4));
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
   private final Predicate<String> withdrawn;
@@ -83,9 +77,7 @@ final class AgentServer implements AutoCloseable {
       messages.put(kind, meters.counter("fenceline.agent.messages", "kind", name));
     }
     ChannelFuture bound =
-        Framing.server(threads)
-            .childOption(ChannelOption.SO_KEEPALIVE, true)
-            .childOption(EpollChannelOption.TCP_USER_TIMEOUT, UNREACHABLE_MILLIS)
+        AgentLink.server(threads)
             .childOption(
                 ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(1 << 19, 1 << 20))
             .childHandler(

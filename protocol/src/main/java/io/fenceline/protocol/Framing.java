@@ -14,9 +14,9 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.MessageToByteEncoder;
 import io.netty.handler.codec.protobuf.ProtobufDecoder;
 import io.netty.handler.ssl.SslContext;
@@ -34,17 +34,17 @@ public final class Framing {
 
   private Framing() {}
 
-  /** Daemon threads for the bootstraps below. Java's selector would round timeouts up to 1 ms. */
+  /** Daemon threads for the bootstraps below. */
   public static EventLoopGroup threads(String name, int count) {
     return new MultiThreadIoEventLoopGroup(
-        count, new DefaultThreadFactory(name, true), EpollIoHandler.newFactory());
+        count, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
   }
 
   /** Wants a {@code childHandler}, such as a {@link #pipeline}. */
   public static ServerBootstrap server(EventLoopGroup threads) {
     return new ServerBootstrap()
         .group(threads)
-        .channel(EpollServerSocketChannel.class)
+        .channel(NioServerSocketChannel.class)
         .option(ChannelOption.SO_REUSEADDR, true)
         .childOption(ChannelOption.TCP_NODELAY, true);
   }
@@ -53,7 +53,7 @@ public final class Framing {
   public static Bootstrap client(EventLoopGroup threads) {
     return new Bootstrap()
         .group(threads)
-        .channel(EpollSocketChannel.class)
+        .channel(NioSocketChannel.class)
         .option(ChannelOption.TCP_NODELAY, true)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
   }

@@ -1,18 +1,30 @@
 package io.fenceline.protocol;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.protobuf.ByteString;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertificateEncodingException;
 import java.security.cert.X509Certificate;
 import java.util.List;
-import javax.net.ssl.SSLException;
+import java.util.Map;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
 /** Mutual TLS 1.3 between holders of one authority's credentials. */
 public final class Tls {
+  /** Parsing a certificate would be a fifth of a returning agent's handshake. */
+  private static final Map<ByteString, Identity> IDENTITIES =
+      CacheBuilder.newBuilder()
+          .maximumSize(Acquaintances.MOST_REMEMBERED)
+          .<ByteString, Identity>build()
+          .asMap();
+
   private Tls() {}
 
   /** Accepts any certificate from the authority: the caller checks the {@link #peer}'s role. */
@@ -40,8 +52,10 @@ public final class Tls {
   public static Identity peer(Channel channel) {
     try {
       var session = channel.pipeline().get(SslHandler.class).engine().getSession();
-      return Identity.of((X509Certificate) session.getPeerCertificates()[0]);
-    } catch (SSLPeerUnverifiedException e) {
+      var certificate = (X509Certificate) session.getPeerCertificates()[0];
+      return IDENTITIES.computeIfAbsent(
+          ByteString.copyFrom(certificate.getEncoded()), _ -> Identity.of(certificate));
+    } catch (SSLPeerUnverifiedException | CertificateEncodingException e) {
       throw new IllegalStateException(channel.remoteAddress() + " has shown no certificate", e);
     }
   }
@@ -52,11 +66,11 @@ public final class Tls {
           // The store never leaves memory, and PKCS12 would spend 50 ms on encrypting the key.
           .keyStoreType("JKS")
           .sslProvider(SslProvider.OPENSSL)
-          .trustManager(credential.authority())
+          .trustManager(new Acquaintances(credential.authority()))
           .protocols("TLSv1.3")
           .ciphers(List.of("TLS_AES_128_GCM_SHA256"))
           .build();
-    } catch (SSLException e) {
+    } catch (GeneralSecurityException | IOException e) {
       throw new IllegalStateException("cannot set up TLS for " + credential.name(), e);
     }
   }

@@ -10,6 +10,7 @@ import io.fenceline.base.LeaseTerms;
 import io.fenceline.guard.host.DamagedFileException;
 import io.fenceline.guard.host.Table;
 import io.fenceline.guard.host.TableWriter;
+import io.fenceline.protocol.AgentLink;
 import io.fenceline.protocol.pb.Amend;
 import io.fenceline.protocol.pb.ClockAnswer;
 import io.fenceline.protocol.pb.Feed;
@@ -36,8 +37,6 @@ import java.util.stream.Stream;
  * table.
  */
 public final class AgentCore {
-  public static final int LINK_VERSION = 1;
-
   private static final long CHORES_NANOS = 50 * MILLIS;
   private static final long RESEND_NANOS = 500 * MILLIS;
   private static final long REFUSED_NANOS = 2_000 * MILLIS;
@@ -80,7 +79,7 @@ public final class AgentCore {
   public FromAgent hello() {
     Hello.Builder hello =
         Hello.newBuilder()
-            .setVersion(LINK_VERSION)
+            .setVersion(AgentLink.VERSION)
             .setGeneration(table.table().generation())
             .setIncarnation(table.incarnation());
     return FromAgent.newBuilder().setHello(hello).build();

@@ -23,10 +23,10 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.epoll.EpollServerDomainSocketChannel;
-import io.netty.channel.unix.DomainSocketAddress;
+import io.netty.channel.socket.nio.NioServerDomainSocketChannel;
 import io.netty.handler.codec.FixedLengthFrameDecoder;
 import java.io.IOException;
+import java.net.UnixDomainSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,7 +75,7 @@ final class Hub {
   void open(Path socket) {
     new ServerBootstrap()
         .group(loop)
-        .channel(EpollServerDomainSocketChannel.class)
+        .channel(NioServerDomainSocketChannel.class)
         .childHandler(
             new ChannelInitializer<Channel>() {
               @Override
@@ -85,7 +85,7 @@ final class Hub {
                     .addLast(new FixedLengthFrameDecoder(Message.BYTES), new Reader());
               }
             })
-        .bind(new DomainSocketAddress(socket.toFile()))
+        .bind(UnixDomainSocketAddress.of(socket))
         .syncUninterruptibly();
     link.open(this::receive);
     var unused = loop.scheduleAtFixedRate(stage.guard(this::tick), 0, TICK_MILLIS, MILLISECONDS);

@@ -3,6 +3,7 @@ package io.fenceline.log.core;
 import io.fenceline.log.Limits;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.Registry.TableKey;
+import io.fenceline.protocol.AgentLink;
 import io.fenceline.protocol.pb.AgentMessage;
 import io.fenceline.protocol.pb.Cause;
 import io.fenceline.protocol.pb.Departure;
@@ -25,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The agents that are connected to this node. */
 final class Agents {
-  private static final int LINK_VERSION = 1;
   private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /**
@@ -155,9 +155,9 @@ final class Agents {
     Hello hello = message.getHello();
     if (!message.hasHello() || hello.getIncarnation() <= 0) {
       refuse(link, "a connection starts with a Hello that names an incarnation", false);
-    } else if (hello.getVersion() != LINK_VERSION) {
+    } else if (hello.getVersion() != AgentLink.VERSION) {
       String versions = "the agent speaks link version %d, and this node version %d";
-      refuse(link, versions.formatted(hello.getVersion(), LINK_VERSION), false);
+      refuse(link, versions.formatted(hello.getVersion(), AgentLink.VERSION), false);
     } else {
       sessions.put(link, new Session(link, hello, nowNanos));
     }

@@ -1,0 +1,58 @@
+package io.fenceline.protocol;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+
+/**
+ * The sockets between agents and log nodes. They use native epoll, because Java's selector rounds
+ * every timeout up to a millisecond, and its sockets cannot limit TCP's retries.
+ */
+public final class AgentLink {
+  public static final int VERSION = 1;
+
+  /**
+   * An agent that is cut off has hung up by then. TCP alone would keep the node's end for 15
+   * minutes, in which it takes a turn at the feed and fills its buffers.
+   */
+  private static final int UNREACHABLE_MILLIS = 4_000;
+
+  private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
+
+  private AgentLink() {}
+
+  /** Daemon threads for the bootstraps below. */
+  public static EventLoopGroup threads(String name, int count) {
+    return new MultiThreadIoEventLoopGroup(
+        count, new DefaultThreadFactory(name, true), EpollIoHandler.newFactory());
+  }
+
+  /** The node's end. Wants a {@code childHandler}, such as a {@link Framing#pipeline}. */
+  public static ServerBootstrap server(EventLoopGroup threads) {
+    return new ServerBootstrap()
+        .group(threads)
+        .channel(EpollServerSocketChannel.class)
+        .option(ChannelOption.SO_REUSEADDR, true)
+        .childOption(ChannelOption.TCP_NODELAY, true)
+        .childOption(ChannelOption.SO_KEEPALIVE, true)
+        .childOption(EpollChannelOption.TCP_USER_TIMEOUT, UNREACHABLE_MILLIS);
+  }
+
+  /** The agent's end. Wants a {@code handler}, such as a {@link Framing#pipeline}. */
+  public static Bootstrap client(EventLoopGroup threads) {
+    return new Bootstrap()
+        .group(threads)
+        .channel(EpollSocketChannel.class)
+        .option(ChannelOption.TCP_NODELAY, true)
+        // What is unsent at a hang-up is stale, and would only arrive when the log is busiest.
+        .option(ChannelOption.SO_LINGER, 0)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
+  }
+}

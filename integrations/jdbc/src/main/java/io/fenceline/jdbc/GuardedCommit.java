@@ -10,8 +10,10 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
+import org.postgresql.core.BaseConnection;
 import org.postgresql.core.BaseStatement;
 import org.postgresql.core.QueryExecutor;
+import org.postgresql.jdbc.AutoSave;
 
 /**
  * Commits an open transaction so that PostgreSQL holds the deadline. All that can wait is done
@@ -47,10 +49,23 @@ final class GuardedCommit {
 
   private GuardedCommit() {}
 
+  /**
+   * Throws unless a commit would be permitted now. Rows that are rolled back still reach the heap
+   * and the WAL, so a component without a lease must not send them at all.
+   */
+  static void requirePossible(Guard guard, List<Ticket> tickets) throws Refused {
+    guard.begin(tickets, OPTIONS).close();
+  }
+
   /** On return the transaction is durable. After a refusal it is still open: roll it back. */
   static void commit(Guard guard, Connection connection, List<Ticket> tickets)
       throws Refused, SQLException {
     int usualTimeoutMillis = connection.getNetworkTimeout();
+    if (connection.unwrap(BaseConnection.class).getQueryExecutor().getAutoSave()
+        != AutoSave.NEVER) {
+      throw new IllegalStateException(
+          "the driver's autosave must be 'never': its savepoints would restart the server's timer");
+    }
     try (Statement statement = connection.createStatement()) {
       BaseStatement simple = statement.unwrap(BaseStatement.class);
       send(simple, START_TIMER);

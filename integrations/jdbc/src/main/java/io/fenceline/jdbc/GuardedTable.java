@@ -2,6 +2,7 @@ package io.fenceline.jdbc;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Batches;
+import io.fenceline.data.Series;
 import io.fenceline.data.Ticketed;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
@@ -147,19 +148,25 @@ public final class GuardedTable<R extends Record> {
         format.bind(upsert, row);
         upsert.addBatch();
       }
+      List<Ticket> tickets = Tickets.of(rows);
+      GuardedCommit.requirePossible(guard, tickets);
       upsert.executeBatch();
-      GuardedCommit.commit(guard, transaction.connection(), Tickets.of(rows));
+      GuardedCommit.commit(guard, transaction.connection(), tickets);
+    } catch (SQLException failure) {
+      throw Redacted.copyOf(failure);
     }
   }
 
   private <X extends Exception> void handOver(
       List<Ticketed<R>> rows, Guard.HandOver<? super R, X> reader) throws Refused, X {
-    for (Ticketed<R> row : rows) {
-      try {
-        row.<X>use(guard, reader);
-      } catch (Refused refused) {
-        if (refused.reason() != Refused.Reason.REVOKED) {
-          throw refused;
+    try (Series series = new Series(guard)) {
+      for (Ticketed<R> row : rows) {
+        try {
+          series.<R, X>use(row, reader);
+        } catch (Refused refused) {
+          if (refused.reason() != Refused.Reason.REVOKED) {
+            throw refused;
+          }
         }
       }
     }

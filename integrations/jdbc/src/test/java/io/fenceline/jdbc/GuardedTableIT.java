@@ -78,11 +78,24 @@ class GuardedTableIT extends Database {
     var briefest = EffectOptions.receiverEnforced(Duration.ofMillis(1));
     await().until(() -> !alone.awaitLease(briefest, Duration.ZERO));
 
-    assertThatThrownBy(() -> table.putAll(rows(5, ticket))).hasMessageStartingWith("lease expired");
+    long heapBytes = postgres.number("SELECT pg_relation_size('notes')");
+    assertThatThrownBy(() -> table.putAll(rows(500, ticket)))
+        .hasMessageStartingWith("lease expired");
+    assertThat(postgres.number("SELECT pg_relation_size('notes')")).isEqualTo(heapBytes);
     assertThatThrownBy(() -> table.read(_ -> {}, "true")).hasMessageStartingWith("lease expired");
     assertThat(table.purge()).isZero();
     assertThat(stored()).isEqualTo(1);
     host.heal();
+  }
+
+  @Test
+  void aFailedWriteNamesTheCauseAndQuotesNoValue() throws Exception {
+    postgres.execute("ALTER TABLE notes ADD CONSTRAINT small_id CHECK (id < 0)");
+    var row = Ticketed.of(cluster.grant("eve", "labs"), new Note(1, "diagnosis"));
+    assertThatThrownBy(() -> notes.put(row))
+        .hasMessage("a write failed: SQL state 23514, CHECK_VIOLATION, notes, small_id")
+        .hasNoCause()
+        .hasNoSuppressedExceptions();
   }
 
   @Test

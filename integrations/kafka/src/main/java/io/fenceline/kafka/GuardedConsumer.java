@@ -6,6 +6,7 @@ import static org.apache.kafka.clients.consumer.ConsumerConfig.ENABLE_AUTO_COMMI
 
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Batches;
+import io.fenceline.data.Series;
 import io.fenceline.data.Ticketed;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
@@ -18,12 +19,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.serialization.Deserializer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs queued jobs at least once, each under the tickets in its header. One thread uses it.
@@ -48,6 +51,11 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
   private final List<ConsumerRecord<K, V>> records = new ArrayList<>();
 
   private int finished;
+
+  /** Where each partition goes on. Kafka's own position is past jobs that have yet to run. */
+  private final Map<TopicPartition, OffsetAndMetadata> resumeAt = new HashMap<>();
+
+  private final Map<TopicPartition, Long> rewinds = new HashMap<>();
 
   /** Gives jobs to a destination that checks them, such as {@code GuardedTable.putAll}. */
   @FunctionalInterface
@@ -77,7 +85,7 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     this.guard = guard;
     this.skipped = skipped;
     consumer = new KafkaConsumer<>(settings, keys, values);
-    consumer.subscribe(topics);
+    consumer.subscribe(topics, new Reassignment());
   }
 
   /**
@@ -88,7 +96,7 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
   public <X extends Exception> int poll(
       Duration timeout, Guard.HandOver<ConsumerRecord<K, V>, X> handler)
       throws X, InterruptedException {
-    return this.<X>step(timeout, () -> this.<X>runNext(handler));
+    return this.<X>step(timeout, () -> this.<X>runNextJobs(handler));
   }
 
   /**
@@ -111,7 +119,7 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
   @Override
   public void close() {
     try (consumer) {
-      consumer.commitSync();
+      consumer.commitSync(Map.copyOf(resumeAt));
     }
   }
 
@@ -119,10 +127,23 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     void run() throws Refused, X;
   }
 
+  /** Another member may get further with a partition, so its offset is forgotten when it leaves. */
+  private final class Reassignment implements ConsumerRebalanceListener {
+    @Override
+    public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+      partitions.forEach(resumeAt::remove);
+    }
+
+    @Override
+    public void onPartitionsAssigned(Collection<TopicPartition> partitions) {}
+  }
+
   private <X extends Exception> int step(Duration timeout, Advance<X> advance)
       throws X, InterruptedException {
-    fetch(timeout);
+    ConsumerRecords<K, V> polled = fetch(timeout);
+    polled.forEach(records::add);
     try {
+      resumeIfLeased();
       while (finished < records.size()) {
         advance.run();
       }
@@ -132,61 +153,56 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
       }
       paused = true;
     } finally {
-      rewindUnfinished();
+      noteProgress(polled);
     }
     if (finished > 0) {
-      consumer.commitAsync();
+      consumer.commitAsync(Map.copyOf(resumeAt), null);
     }
     return finished;
   }
 
-  private void fetch(Duration timeout) throws InterruptedException {
+  private ConsumerRecords<K, V> fetch(Duration timeout) {
     records.clear();
     finished = 0;
+    // A seek can fail, as on an interrupt. They are then all made again by the next call.
+    rewinds.forEach(consumer::seek);
+    rewinds.clear();
     if (!paused) {
-      consumer.poll(timeout).forEach(records::add);
-      return;
+      return consumer.poll(timeout);
     }
     consumer.pause(consumer.assignment());
     // A partition that is assigned during this poll is not paused yet, and may yield records.
-    consumer.poll(PAUSE).forEach(records::add);
-    if (guard.awaitLease(Duration.ZERO)) {
+    return consumer.poll(PAUSE);
+  }
+
+  private void resumeIfLeased() throws InterruptedException {
+    if (paused && guard.awaitLease(Duration.ZERO)) {
       consumer.resume(consumer.paused());
       paused = false;
     }
   }
 
-  private <X extends Exception> void runNext(Guard.HandOver<ConsumerRecord<K, V>, X> handler)
+  private <X extends Exception> void runNextJobs(Guard.HandOver<ConsumerRecord<K, V>, X> handler)
       throws Refused, X {
-    ConsumerRecord<K, V> record = records.get(finished);
-    Ticketed<ConsumerRecord<K, V>> job = jobOrReport(record);
-    try {
-      if (job != null) {
-        job.<X>use(guard, handler);
+    List<Ticketed<ConsumerRecord<K, V>>> jobs = nextJobs();
+    try (Series series = new Series(guard)) {
+      for (Ticketed<ConsumerRecord<K, V>> job : jobs) {
+        try {
+          series.<ConsumerRecord<K, V>, X>use(job, handler);
+        } catch (Refused refused) {
+          if (refused.reason() != Refused.Reason.REVOKED) {
+            throw refused;
+          }
+          ConsumerRecord<K, V> record = job.uncheckedValue();
+          skipped.revoked(partitionOf(record), record.offset(), refused);
+        }
+        finished++;
       }
-    } catch (Refused refused) {
-      if (refused.reason() != Refused.Reason.REVOKED) {
-        throw refused;
-      }
-      skipped.revoked(partitionOf(record), record.offset(), refused);
     }
-    finished++;
   }
 
-  /** A batch ends before a record that is no job, so that everything happens in order. */
   private <X extends Exception> void runNextBatch(BatchHandler<K, V, X> handler) throws Refused, X {
-    List<Ticketed<ConsumerRecord<K, V>>> jobs = new ArrayList<>(records.size() - finished);
-    try {
-      for (ConsumerRecord<K, V> record : records.subList(finished, records.size())) {
-        jobs.add(job(record));
-      }
-    } catch (IllegalArgumentException noJob) {
-      if (jobs.isEmpty()) {
-        reportNoJob(records.get(finished), noJob);
-        finished++;
-        return;
-      }
-    }
+    List<Ticketed<ConsumerRecord<K, V>>> jobs = nextJobs();
     BitSet stale = Batches.findRevoked(guard, jobs);
     List<Ticketed<ConsumerRecord<K, V>>> rest = Batches.without(jobs, stale);
     BitSet leftOut = rest.isEmpty() ? new BitSet() : handler.handle(rest);
@@ -195,20 +211,30 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     finished += jobs.size();
   }
 
+  /**
+   * The jobs before the next record that is no job, so that everything happens in order. If that
+   * record comes first, it is reported and there are none.
+   */
+  private List<Ticketed<ConsumerRecord<K, V>>> nextJobs() {
+    List<Ticketed<ConsumerRecord<K, V>>> jobs = new ArrayList<>(records.size() - finished);
+    try {
+      for (int i = finished; i < records.size(); i++) {
+        jobs.add(job(records.get(i)));
+      }
+    } catch (IllegalArgumentException noJob) {
+      if (jobs.isEmpty()) {
+        reportNoJob(records.get(finished), noJob);
+        finished++;
+      }
+    }
+    return jobs;
+  }
+
   private void reportRevoked(Ticketed<ConsumerRecord<K, V>> job) {
     ConsumerRecord<K, V> record = job.uncheckedValue();
     int index = guard.findRevoked(job.tickets()).nextSetBit(0);
     Ticket ticket = job.tickets().get(Math.max(index, 0));
     skipped.revoked(partitionOf(record), record.offset(), Refused.revoked(ticket));
-  }
-
-  private @Nullable Ticketed<ConsumerRecord<K, V>> jobOrReport(ConsumerRecord<K, V> record) {
-    try {
-      return job(record);
-    } catch (IllegalArgumentException noJob) {
-      reportNoJob(record, noJob);
-      return null;
-    }
   }
 
   private void reportNoJob(ConsumerRecord<K, V> record, IllegalArgumentException cause) {
@@ -233,12 +259,12 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     return Ticketed.of(tickets, record);
   }
 
-  private void rewindUnfinished() {
-    Map<TopicPartition, Long> firsts = new HashMap<>();
+  private void noteProgress(ConsumerRecords<K, V> polled) {
     for (ConsumerRecord<K, V> record : records.subList(finished, records.size())) {
-      firsts.putIfAbsent(partitionOf(record), record.offset());
+      rewinds.putIfAbsent(partitionOf(record), record.offset());
     }
-    firsts.forEach(consumer::seek);
+    resumeAt.putAll(polled.nextOffsets());
+    rewinds.forEach((partition, offset) -> resumeAt.put(partition, new OffsetAndMetadata(offset)));
   }
 
   private static TopicPartition partitionOf(ConsumerRecord<?, ?> record) {

@@ -8,46 +8,38 @@ import io.fenceline.base.Ticket;
 import io.fenceline.cache.GuardedCache;
 import io.fenceline.client.Grant;
 import io.fenceline.data.Ticketed;
-import io.fenceline.data.Tickets;
 import io.fenceline.example.Pipeline.Observation;
 import io.fenceline.export.ExportServer;
 import io.fenceline.export.FileExport;
-import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.jdbc.GuardedTable;
-import io.fenceline.kafka.GuardedConsumer;
+import io.fenceline.kafka.GuardedProducer;
 import io.fenceline.testkit.Directories;
 import io.fenceline.testkit.TestCluster;
-import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
-import java.util.UUID;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
 
 /** Times each part on one thread, with and without the guard in turn, and prints the medians. */
 final class Throughput {
   private static final int ROUNDS = 9;
+  private static final List<String> PARTS = List.of("queues", "sends", "exports", "store", "cache");
   private static final int GRANTS = 100_000;
   private static final int HITS = 1_000_000;
   private static final int ROWS = 30_000;
   private static final int BATCH = 500;
   private static final int EXPORT_MEBIBYTES = 512;
-  private static final Duration TICK = Duration.ofMillis(100);
-  private static final StringDeserializer TEXT = new StringDeserializer();
 
   private final Path directory;
   private final Site site;
@@ -63,7 +55,12 @@ final class Throughput {
     long run() throws Exception;
   }
 
-  private interface Job extends Guard.HandOver<ConsumerRecord<String, String>, IOException> {}
+  /** Units a second. */
+  record Rates(double without, double with) {}
+
+  private interface Round {
+    Rates run(int number) throws Exception;
+  }
 
   private Throughput(Path directory, TestCluster cluster, Site site) throws Exception {
     this.directory = directory;
@@ -84,13 +81,49 @@ final class Throughput {
     try (var cluster = new TestCluster(directory, 1);
         var site = new Site(directory, Pipeline.class, 1)) {
       var parts = new Throughput(directory, cluster, site);
-      parts.queues();
-      parts.exports();
-      parts.store();
-      parts.cache();
+      for (String part : arguments.length == 0 ? PARTS : List.of(arguments)) {
+        parts.time(part);
+      }
     }
     Directories.delete(directory);
     System.exit(0);
+  }
+
+  private void time(String part) throws Exception {
+    switch (part) {
+      case "queues" -> queues();
+      case "sends" -> sends();
+      case "exports" -> exports();
+      case "store" -> store();
+      case "cache" -> cache();
+      default -> throw new IllegalArgumentException("expected one of " + PARTS + ", not " + part);
+    }
+  }
+
+  /** Both sides wait until each batch is stored. */
+  private void sends() throws Exception {
+    var jobs =
+        tickets.stream()
+            .map(ticket ->
+                Ticketed.of(ticket, new ProducerRecord<>("changes", "key", "x".repeat(1_000))))
+            .toList();
+    var text = new StringSerializer();
+    try (var guarded =
+        new GuardedProducer<>(
+            guard, Map.of("bootstrap.servers", site.kafka.address()), text, text)) {
+      compare(
+          "send 1,000 B, 500 a call: jobs",
+          () -> {
+            for (int i = 0; i < GRANTS; i++) {
+              var _ = site.producer.send(jobs.get(i).uncheckedValue());
+              if ((i + 1) % BATCH == 0) {
+                site.producer.flush();
+              }
+            }
+            return GRANTS;
+          },
+          () -> GRANTS - guarded.sendAll(jobs).cardinality());
+    }
   }
 
   private void queues() throws Exception {
@@ -103,66 +136,15 @@ final class Throughput {
     queue(topic, 100_000, document, record -> sink += json.readTree(record.value()).size());
   }
 
-  /** Both sides read the same messages, header included, and do the same with each. */
-  private void queue(String topic, int messages, String value, Job job) throws Exception {
+  private void queue(String topic, int messages, String value, QueueRace.Job job) throws Exception {
     site.createTopic(topic);
     for (int i = 0; i < messages; i++) {
       var _ = site.producer.send(Site.job(topic, tickets.get(i % GRANTS), "" + i, value));
     }
     site.producer.flush();
-    Work plain = () -> consumePlain(topic, messages, job);
-    compare(topic + ", a permit a batch: jobs", plain, () -> consume(topic, messages, job, true));
-    compare(topic + ", a permit a job: jobs", plain, () -> consume(topic, messages, job, false));
-  }
-
-  private long consumePlain(String topic, int messages, Job job) throws IOException {
-    try (var consumer = new KafkaConsumer<>(consumerConfig(), TEXT, TEXT)) {
-      consumer.subscribe(List.of(topic));
-      for (int done = 0; done < messages; consumer.commitAsync()) {
-        for (var record : consumer.poll(TICK)) {
-          job.accept(record);
-          done++;
-        }
-      }
-    }
-    return messages;
-  }
-
-  private long consume(String topic, int messages, Job job, boolean batch) throws Exception {
-    GuardedConsumer.BatchHandler<String, String, IOException> together =
-        jobs -> {
-          guard.run(
-              Tickets.of(jobs),
-              EffectOptions.DEFAULT,
-              permit -> {
-                for (var each : jobs) {
-                  job.accept(each.uncheckedValue());
-                }
-              });
-          return new BitSet();
-        };
-    try (var consumer =
-        new GuardedConsumer<>(
-            guard, consumerConfig(), TEXT, TEXT, List.of(topic), (_, _, _) -> {})) {
-      for (int done = 0; done < messages; ) {
-        done += batch ? consumer.pollBatch(TICK, together) : consumer.poll(TICK, job);
-      }
-    }
-    return messages;
-  }
-
-  private Map<String, Object> consumerConfig() {
-    return Map.of(
-        "bootstrap.servers",
-        site.kafka.address(),
-        "group.id",
-        UUID.randomUUID().toString(),
-        "auto.offset.reset",
-        "earliest",
-        "enable.auto.commit",
-        false,
-        "fetch.max.wait.ms",
-        10);
+    var race = new QueueRace(guard, site.kafka.address(), topic, messages, job);
+    report(topic + ", a permit a batch: jobs", _ -> race.run(true));
+    report(topic + ", a permit a job: jobs", _ -> race.run(false));
   }
 
   private void exports() throws Exception {
@@ -286,16 +268,29 @@ final class Throughput {
         });
   }
 
+  /** Whichever side goes second may inherit the other's garbage or dirty pages, so they swap. */
   private static void compare(String name, Work without, Work with) throws Exception {
-    without.run();
-    with.run();
+    report(
+        name,
+        number -> {
+          if (number % 2 == 0) {
+            return new Rates(rate(without), rate(with));
+          }
+          double guarded = rate(with);
+          return new Rates(rate(without), guarded);
+        });
+  }
+
+  private static void report(String name, Round round) throws Exception {
+    var _ = round.run(0);
     double[] plain = new double[ROUNDS];
     double[] guarded = new double[ROUNDS];
     double[] percent = new double[ROUNDS];
-    for (int round = 0; round < ROUNDS; round++) {
-      plain[round] = rate(without);
-      guarded[round] = rate(with);
-      percent[round] = 100 * guarded[round] / plain[round];
+    for (int i = 0; i < ROUNDS; i++) {
+      Rates rates = round.run(i);
+      plain[i] = rates.without();
+      guarded[i] = rates.with();
+      percent[i] = 100 * guarded[i] / plain[i];
     }
     System.out.printf(
         "%s a second: without %s, with %s, pairs %s%%%n",

@@ -1,6 +1,9 @@
 package io.fenceline.base;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.zip.CRC32C;
 
@@ -19,6 +22,7 @@ public record Ticket(long cluster, int grant, int app, int stamp) {
   public static final int LENGTH = 36;
 
   private static final String PREFIX = "fl1_";
+  private static final byte[] PREFIX_BYTES = PREFIX.getBytes(US_ASCII);
   private static final int BODY_BYTES = 20;
 
   public Ticket {
@@ -33,11 +37,18 @@ public record Ticket(long cluster, int grant, int app, int stamp) {
    * @throws IllegalArgumentException if the text is damaged or is not a ticket
    */
   public static Ticket parse(String text) {
-    if (text.length() != LENGTH || !text.startsWith(PREFIX)) {
+    return parse(text.getBytes(US_ASCII));
+  }
+
+  /** As {@link #parse(String)}, for text that is still in ASCII bytes, as in a header. */
+  public static Ticket parse(byte[] text) {
+    int start = PREFIX_BYTES.length;
+    if (text.length != LENGTH || !Arrays.equals(text, 0, start, PREFIX_BYTES, 0, start)) {
       throw new IllegalArgumentException(
           "not a ticket: expected " + LENGTH + " characters starting with " + PREFIX);
     }
-    ByteBuffer bytes = ByteBuffer.wrap(Base64.getUrlDecoder().decode(text.substring(4)));
+    ByteBuffer bytes =
+        ByteBuffer.wrap(Base64.getUrlDecoder().decode(Arrays.copyOfRange(text, start, LENGTH)));
     if (bytes.capacity() != BODY_BYTES + 4 || bytes.getInt(BODY_BYTES) != check(bytes.array())) {
       throw new IllegalArgumentException("the ticket is damaged: its check does not match");
     }

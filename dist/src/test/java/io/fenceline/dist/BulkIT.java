@@ -76,8 +76,14 @@ class BulkIT {
       assertThat(FencelineClient.await(client.lookUp(target)).ticket()).isNull();
     }
 
+    write("twice.csv.progress", "fenceline-progress 1 cluster=other rows=other run=first\n");
+    long start = position();
+    assertThat(shell.fenceline("revoke --file twice.csv").expect(2).err()).contains("--again");
+    shell.ok("revoke --file twice.csv --again");
+    assertThat(position()).isEqualTo(start + 1);
+
     client.revoke(target, "case-1").await();
-    FencelineClient.await(client.grant(new Grant(target, 3)));
+    FencelineClient.await(client.grant(new Grant(target, 4)));
     String repeat = "revoke --patient eve --app twice --scope labs --key case-1";
     assertThat(shell.fenceline(repeat).expect(4).err()).contains("GRANTED AGAIN");
   }

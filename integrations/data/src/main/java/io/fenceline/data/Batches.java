@@ -42,8 +42,9 @@ public final class Batches {
   public static BitSet findRevoked(Guard guard, List<? extends Ticketed<?>> items) {
     List<Ticket> tickets = new ArrayList<>(items.size());
     for (Ticketed<?> item : items) {
-      for (Ticket ticket : item.tickets()) {
-        tickets.add(ticket);
+      List<Ticket> own = item.tickets();
+      for (int i = 0; i < own.size(); i++) {
+        tickets.add(own.get(i));
       }
     }
     BitSet revokedTickets = guard.findRevoked(tickets);
@@ -59,6 +60,9 @@ public final class Batches {
 
   /** The items whose indexes are not in the set. */
   public static <T> List<T> without(List<T> items, BitSet indexes) {
+    if (indexes.isEmpty()) {
+      return new ArrayList<>(items);
+    }
     List<T> rest = new ArrayList<>(items.size());
     for (int i = indexes.nextClearBit(0); i < items.size(); i = indexes.nextClearBit(i + 1)) {
       rest.add(items.get(i));

@@ -1,8 +1,10 @@
 package io.fenceline.data;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.fenceline.base.Ticket;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -20,14 +22,18 @@ public final class Tickets {
    * @throws IllegalArgumentException if any part is not a ticket
    */
   public static List<Ticket> parse(String text) {
-    if (text.length() == Ticket.LENGTH) {
-      return List.of(Ticket.parse(text));
-    }
     List<Ticket> tickets = new ArrayList<>();
     for (String part : text.split(",", -1)) {
       tickets.add(Ticket.parse(part.strip()));
     }
     return List.copyOf(tickets);
+  }
+
+  /** As {@link #parse(String)}, for a value in ASCII bytes. It is quicker for a single ticket. */
+  public static List<Ticket> parse(byte[] text) {
+    return text.length == Ticket.LENGTH
+        ? List.of(Ticket.parse(text))
+        : parse(new String(text, US_ASCII));
   }
 
   public static String format(List<Ticket> tickets) {
@@ -36,8 +42,16 @@ public final class Tickets {
 
   /** Every ticket that any of the items carries, once. */
   public static List<Ticket> of(List<? extends Ticketed<?>> items) {
-    Set<Ticket> tickets = LinkedHashSet.newLinkedHashSet(items.size());
-    items.forEach(item -> tickets.addAll(item.tickets()));
-    return List.copyOf(tickets);
+    Set<Ticket> seen = HashSet.newHashSet(items.size());
+    List<Ticket> distinct = new ArrayList<>(items.size());
+    for (Ticketed<?> item : items) {
+      List<Ticket> own = item.tickets();
+      for (int i = 0; i < own.size(); i++) {
+        if (seen.add(own.get(i))) {
+          distinct.add(own.get(i));
+        }
+      }
+    }
+    return List.copyOf(distinct);
   }
 }

@@ -1,6 +1,5 @@
 package io.fenceline.kafka;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.apache.kafka.clients.consumer.ConsumerConfig.AUTO_OFFSET_RESET_CONFIG;
 import static org.apache.kafka.clients.consumer.ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG;
 
@@ -250,9 +249,9 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     if (header == null || header.value() == null) {
       throw new IllegalArgumentException("it has no " + Tickets.HEADER + " header");
     }
-    List<Ticket> tickets = Tickets.parse(new String(header.value(), US_ASCII));
-    for (Ticket ticket : tickets) {
-      if (guard.isForeign(ticket)) {
+    List<Ticket> tickets = Tickets.parse(header.value());
+    for (int i = 0; i < tickets.size(); i++) {
+      if (guard.isForeign(tickets.get(i))) {
         throw new IllegalArgumentException("its ticket is from another cluster");
       }
     }

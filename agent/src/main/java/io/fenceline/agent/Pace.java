@@ -9,7 +9,7 @@ import java.time.Duration;
  * @param grace the longest that a guard may be silent before it is reported as barred
  */
 public record Pace(Duration roundSpacing, Duration grace) {
-  public static final Pace DEFAULT = new Pace(Duration.ofMillis(2), Duration.ofMillis(30));
+  public static final Pace DEFAULT = new Pace(Duration.ofMillis(1), Duration.ofMillis(30));
 
   public Pace {
     if (roundSpacing.isNegative() || roundSpacing.toMillis() > 100) {

@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -37,6 +38,10 @@ import org.junit.jupiter.api.BeforeEach;
 abstract class OnMemoryHost {
   static final int GRANTS = 100;
   static final int NODES = 3;
+
+  /** The spacing is longer than a step, so that it shows. */
+  static final Pace PACE = new Pace(Duration.ofMillis(2), Pace.DEFAULT.grace());
+
   private static final TableWriter.Storage ANY_SIZE = (_, _) -> {};
 
   long hostNanos;
@@ -75,7 +80,7 @@ abstract class OnMemoryHost {
     table = writer;
     discovered = 0;
     arriving.clear();
-    agent = new AgentCore(table, new MemorySlots(), this::send, NODES, clock, Pace.DEFAULT);
+    agent = new AgentCore(table, new MemorySlots(), this::send, NODES, clock, PACE);
   }
 
   private void send(int node, FromAgent message) {

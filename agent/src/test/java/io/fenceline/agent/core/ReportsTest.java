@@ -8,7 +8,6 @@ import static io.fenceline.agent.FakeLog.Outcome.PENDING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.agent.FakeLog;
-import io.fenceline.agent.Pace;
 import io.fenceline.guard.Permit;
 import io.fenceline.protocol.pb.TablePart;
 import io.fenceline.protocol.pb.ToAgent;
@@ -70,7 +69,7 @@ class ReportsTest extends OnMemoryHost {
       last = log.revoke(1);
       run(1);
     }
-    int rounds = (int) (400 / Pace.DEFAULT.roundSpacing().toMillis());
+    int rounds = (int) (400 / PACE.roundSpacing().toMillis());
     assertThat(rings - before).isBetween(rounds - 1, rounds + 1);
     run(6);
     assertThat(component.outcome(last)).isEqualTo(ACKNOWLEDGED);

@@ -16,6 +16,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -98,7 +99,9 @@ public final class RaftLog implements ReplicatedLog {
     Gatekeeper gatekeeper = new Gatekeeper(self, gate, engine, peers, directory, patience);
     pulses = new Pulses(self, options.clock(), engine, peers, gate, disk, patience);
     driver = new ReplicaDriver(self.member(), replica, storage.snapshots(), commits, halt);
-    proposals = new Proposals(engine.node(), replica);
+    var rounds = new ScheduledThreadPoolExecutor(1, new DefaultThreadFactory("raft-rounds", true));
+    parts.push(rounds::shutdown);
+    proposals = new Proposals(engine.node(), replica, rounds);
     compactor = new Compactor(options, engine, driver, sender);
     succession = new Succession(self.member(), engine, pulses);
     changes = new MemberChanges(engine, peers, pulses);

@@ -1,8 +1,5 @@
 package io.fenceline.raft;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Node;
 import com.alipay.sofa.jraft.Status;
@@ -10,8 +7,6 @@ import com.alipay.sofa.jraft.entity.Task;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -31,20 +26,13 @@ final class Proposals {
 
   private static final int MAX_OPEN_ROUNDS = 2;
 
-  /** On a fast network and disk, each entry would otherwise still be a round of its own. */
-  private static final long SPACING_NANOS = MICROSECONDS.toNanos(2_000);
-
   private final Node node;
   private final Replica replica;
-  private final ScheduledExecutorService timer;
   private final AtomicLong openBytes = new AtomicLong();
   private final List<Open> nextRound = new ArrayList<>();
   private int openRounds;
-  private long nextRoundNanos = System.nanoTime();
-  private boolean timerSet;
 
-  Proposals(Node node, Replica replica, ScheduledExecutorService timer) {
-    this.timer = timer;
+  Proposals(Node node, Replica replica) {
     this.node = node;
     this.replica = replica;
   }
@@ -72,31 +60,10 @@ final class Proposals {
     startRoundIfRoom();
   }
 
-  private synchronized void timerFired() {
-    timerSet = false;
-    startRoundIfRoom();
-  }
-
   private void startRoundIfRoom() {
-    if (openRounds == MAX_OPEN_ROUNDS || nextRound.isEmpty() || timerSet) {
+    if (openRounds == MAX_OPEN_ROUNDS || nextRound.isEmpty()) {
       return;
     }
-    long waitNanos = nextRoundNanos - System.nanoTime();
-    if (waitNanos <= 0) {
-      startRound();
-      return;
-    }
-    try {
-      var _ = timer.schedule(this::timerFired, waitNanos, NANOSECONDS);
-      timerSet = true;
-    } catch (RejectedExecutionException _) {
-      // The log is closing, and the library will turn the round down.
-      startRound();
-    }
-  }
-
-  private void startRound() {
-    nextRoundNanos = System.nanoTime() + SPACING_NANOS;
     List<Open> round = List.copyOf(nextRound);
     nextRound.clear();
     openRounds++;

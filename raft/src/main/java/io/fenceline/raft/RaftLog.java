@@ -16,7 +16,6 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -99,9 +98,7 @@ public final class RaftLog implements ReplicatedLog {
     Gatekeeper gatekeeper = new Gatekeeper(self, gate, engine, peers, directory, patience);
     pulses = new Pulses(self, options.clock(), engine, peers, gate, disk, patience);
     driver = new ReplicaDriver(self.member(), replica, storage.snapshots(), commits, halt);
-    var rounds = new ScheduledThreadPoolExecutor(1, new DefaultThreadFactory("raft-rounds", true));
-    parts.push(rounds::shutdown);
-    proposals = new Proposals(engine.node(), replica, rounds);
+    proposals = new Proposals(engine.node(), replica);
     compactor = new Compactor(options, engine, driver, sender);
     succession = new Succession(self.member(), engine, pulses);
     changes = new MemberChanges(engine, peers, pulses);

@@ -1,15 +1,15 @@
-"""A host with its agent and components, and the faults of the files that they share."""
+"""A host with its agent and components, and the faults of what they share."""
 
 import json
 import os
 import shutil
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 
 from .machine import Machine, Setting
 
-PAGE = 4096
-CELL = 4
+ZEROED_BYTES = 32 << 10
 JVM = (
     "-Xmx64m",
     "-XX:+UseSerialGC",
@@ -25,7 +25,8 @@ class Host(Machine):
         self._shared = Path(json.loads(config.read_text())["directory"])
         self._kept: dict[Path, bytes] = {}
         shutil.rmtree(self._shared, ignore_errors=True)  # As a reboot does to a tmpfs.
-        self._agent = self.supervise_fenceline("agent", config)
+        self._agent_words: list[str | Path] = ["agent", "--standby", "--config", config]
+        self._agent = self.supervise_fenceline("agent", *self._agent_words)
         java, address = self._compile(), sink.rsplit(":", 1)
         self._components = [
             self.supervise(str(i), *java, self._shared, f"{setting.name}.{i}", *address)
@@ -56,50 +57,32 @@ class Host(Machine):
         for component in self._components:
             component.pause(float(seconds))
 
-    def do_remove_table(self) -> None:
-        (self._shared / "table").unlink()
+    def do_add_standby(self) -> None:
+        self.supervise_fenceline("standby", *self._agent_words)
 
     def do_keep(self) -> None:
-        """Copies the table and the slots, for a later step to write back in place."""
-        files = [self._shared / "table", *self._shared.glob("slots/*.slot")]
-        self._kept = {file: content for file in files if (content := _read(file))}
+        """Copies the directory's files, as a backup would."""
+        files = [file for file in self._shared.rglob("*") if file.is_file()]
+        self._kept = {file: file.read_bytes() for file in files}
 
-    def do_put_back_table(self) -> str:
-        return self._put_back("table")
+    def do_put_back(self) -> str:
+        """Writes them back in place, under the running agent and guards."""
+        for file, content in self._kept.items():
+            with open(os.open(file, os.O_WRONLY | os.O_CREAT), "wb") as opened:
+                opened.write(content)
+        return f"({len(self._kept)} files)"
 
-    def do_put_back_slots(self) -> str:
-        return self._put_back("*.slot")
+    def do_remove_files(self) -> None:
+        for file in self._shared.iterdir():
+            file.unlink(missing_ok=True)
 
-    def do_put_back_cells(self) -> str:
-        """Leaves the header, and the cells that were not in use, since zeroes are easy to notice."""
-        table = self._shared / "table"
-        old, count = self._kept[table], 0
-        with table.open("r+b", buffering=0) as file:
-            now = file.read()
-            for page in range(PAGE, min(len(old), len(now)), PAGE):
-                if old[page : page + PAGE] == now[page : page + PAGE]:
-                    continue
-                for at in range(page, page + PAGE, CELL):
-                    cell = old[at : at + CELL]
-                    if any(cell) and cell != now[at : at + CELL]:
-                        os.pwrite(file.fileno(), cell, at)
-                        count += 1
-        return f"({count} cells)"
-
-    def _put_back(self, pattern: str) -> str:
-        count = 0
-        for path in (path for path in self._kept if path.match(pattern)):
-            try:
-                with path.open("r+b", buffering=0) as file:
-                    file.write(self._kept[path])
-                count += 1
-            except FileNotFoundError:
-                pass  # Its component has ended since.
-        return f"({count} files)"
-
-
-def _read(file: Path) -> bytes:
-    try:
-        return file.read_bytes()
-    except FileNotFoundError:
-        return b""
+    def do_zero_cells(self) -> str:
+        """Faulty memory: the newest grants' cells, which the load uses, read as zeroes."""
+        for descriptor in Path(f"/proc/{self._agent.pid()}/fd").iterdir():
+            with suppress(FileNotFoundError):
+                if "fenceline-table-" in os.readlink(descriptor):
+                    with descriptor.open("r+b") as table:
+                        table.seek(-ZEROED_BYTES, os.SEEK_END)
+                        table.write(bytes(ZEROED_BYTES))
+                    return "(done)"
+        return "(the agent has no table)"

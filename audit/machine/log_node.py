@@ -24,7 +24,7 @@ class LogNode(Machine):
         self._address: str = config["api_listen"]
         self._data = home / config["data"]
         self._kept = home / "kept"
-        self.supervise_fenceline("log", home / "node.json")
+        self.supervise_fenceline("log", "log", "--config", home / "node.json")
 
     def leads(self) -> bool:
         api = Api(self.setting.cluster / "client.json")

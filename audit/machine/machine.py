@@ -31,9 +31,8 @@ class Machine:
         self._programs.append(Program(command, log, self.setting.clock))
         return self._programs[-1]
 
-    def supervise_fenceline(self, command: str, config: Path) -> Program:
-        launcher = self.setting.checkout / "bin/fenceline"
-        return self.supervise(command, launcher, command, "--config", config)
+    def supervise_fenceline(self, label: str, *words: str | Path) -> Program:
+        return self.supervise(label, self.setting.checkout / "bin/fenceline", *words)
 
     def leads(self) -> bool:
         return False

@@ -32,6 +32,11 @@ class Program:
             self._resume_at = None
             self._process.send_signal(signal.SIGCONT)
 
+    def pid(self) -> int:
+        if self._process is None:
+            raise ProcessLookupError(f"{self._log.stem} is not running")
+        return self._process.pid
+
     def kill(self, down_s: float) -> None:
         if self._process is not None:
             self._process.kill()

@@ -33,6 +33,20 @@ These choices were weighed on paper; only the chosen ones were built.
 
 ## A target that is missed
 The first guard in an empty JVM adds 11 MB of private memory, against a target of 2 MB, while a second adds
-0.1 MB. So the cost is what the JVM loads and generates once. I suspect the foreign-function API's method
-handles most, and all system calls share one handle for that reason, but I have not broken the figure down.
-An AOT cache takes off only 2 MB.
+0.1 MB. So the cost is what the JVM loads and generates once. An AOT cache takes off only 2 MB.
+
+Of the 11 MB, 9.3 come with the JVM's first foreign call, here `clock_gettime`; all the rest of the guard adds 1.6 MB.
+I expected classes and metaspace to be most of that, as about 900 classes load. They are about 2 MB. The largest part is
+scratch: linking a call generates bytecode, which makes the JDK's `StackMapGenerator.processBlock` hot, and compiling that
+one method takes 6.6 MB of arena (`-XX:CompileCommand=memstat`), which `malloc` then keeps.
+
+| tried, one run each | adds |
+| --- | --- |
+| nothing | 10.9 MB |
+| no specialised bindings (`DowncallLinker.USE_SPEC=false`) | 11.3 MB |
+| that method excluded from compilation | 6.1 MB |
+| `-XX:TrimNativeHeapInterval=1000` | 5.6 MB |
+| the interpreter alone | 4.4 MB |
+
+The guard could call `malloc_trim` itself. It does not: that locks the allocator of a process that is not ours, exists only
+in glibc, and would still miss the target. Only JNI would meet it, at the price of native code in the jar.

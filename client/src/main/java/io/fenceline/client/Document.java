@@ -4,14 +4,23 @@ import io.fenceline.receipt.Component;
 import io.fenceline.receipt.Receipt;
 import java.util.List;
 
-/**
- * A successful reply, or one line of it.
- *
- * @param fenced a receipt's list, if a call stream brought that apart from the rest
- */
-record Document(byte[] json, List<Component> fenced) {
+/** A successful reply, or one line of it. */
+final class Document {
+  private final byte[] json;
+  private final List<Component> fenced;
+
   Document(byte[] json) {
     this(json, List.of());
+  }
+
+  /** A receipt whose {@code fenced} list a call stream brought apart from the rest. */
+  Document(byte[] json, List<Component> fenced) {
+    this.json = json;
+    this.fenced = fenced;
+  }
+
+  byte[] json() {
+    return json;
   }
 
   <T> T as(Class<T> type) {

@@ -18,6 +18,9 @@ final class Intake {
   /** Work in flight above which revokes are refused. */
   private static final int REVOKE_ROOM = 60_000;
 
+  /** Further room for small ones, so that a flood of batches shuts no patient out. */
+  private static final int SMALL_REVOKE_ROOM = 20_000;
+
   /** Grants and queries are refused earlier, which leaves revokes the rest. */
   private static final int OTHER_ROOM = 30_000;
 
@@ -72,8 +75,7 @@ final class Intake {
     }
     if (asking.isBulk() && waiting.size() < WAITING_BATCHES) {
       waiting.add(asking);
-    } else if (asking.isBulk()
-        || otherInFlight + asking.weight() > (revoke ? REVOKE_ROOM : OTHER_ROOM)) {
+    } else if (asking.isBulk() || otherInFlight + asking.weight() > roomFor(asking)) {
       refuse.accept(asking);
     } else {
       otherInFlight += asking.weight();
@@ -100,6 +102,13 @@ final class Intake {
         return;
       }
     }
+  }
+
+  private static int roomFor(Asking asking) {
+    if (!asking.request().hasRevoke()) {
+      return OTHER_ROOM;
+    }
+    return asking.weight() > BULK_ABOVE ? REVOKE_ROOM : REVOKE_ROOM + SMALL_REVOKE_ROOM;
   }
 
   private boolean hasRoomFor(Asking batch, long nowNanos) {

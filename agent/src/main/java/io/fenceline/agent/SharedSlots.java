@@ -112,8 +112,7 @@ final class SharedSlots implements Slots, AutoCloseable {
 
   private void read(Slot slot, List<Found> found) {
     try {
-      AgentSlot contents =
-          new AgentSlot(slot.shared.memory(), slot.id, notice.generation(), slot.shared.inode());
+      AgentSlot contents = new AgentSlot(slot.shared.memory(), slot.id, notice.generation());
       if (!slot.shared.isBacked(contents.bytesInUse())) {
         throw new DamagedFileException("the slot is shorter than its entries");
       }

@@ -57,14 +57,13 @@ final class SharedTable implements AutoCloseable {
     long generation = new SecureRandom().nextLong();
     try (Descriptor fresh = Descriptor.anonymous(Handout.label(Handout.TABLE_LABEL, generation))) {
       return new SharedTable(
-          fresh,
-          empty -> TableWriter.create(empty.memory(), empty::allocate, generation, empty.inode()));
+          fresh, empty -> TableWriter.create(empty.memory(), empty::allocate, generation));
     }
   }
 
   /** Nobody watched the cells while no agent ran, so they are checked before the first lease. */
   private static TableWriter adopt(SharedMemory memory) throws IOException {
-    TableWriter writer = TableWriter.adopt(memory.memory(), memory::allocate, memory.inode());
+    TableWriter writer = TableWriter.adopt(memory.memory(), memory::allocate);
     try {
       writer.scrub(Integer.MAX_VALUE);
     } catch (DamagedFileException e) {

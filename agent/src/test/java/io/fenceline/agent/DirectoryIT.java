@@ -129,7 +129,7 @@ class DirectoryIT extends OnLiveHost {
     Path old = Files.createDirectories(scratch.resolve("old/slots")).getParent();
     Descriptor file = Descriptor.open(Files.createFile(old.resolve("table")), Access.WRITE);
     try (SharedMemory table = new SharedMemory(file, TableLayout.MAPPED_BYTES, true)) {
-      TableWriter.create(table.memory(), table::allocate, 42, 0);
+      TableWriter.create(table.memory(), table::allocate, 42);
       Files.createFile(old.resolve("slots/0000000000000001.slot"));
     }
     try (Guard guard = Guard.open(GuardOptions.of(old, "g", "test", "tests"))) {

@@ -41,13 +41,8 @@ final class Attachment implements AutoCloseable {
     bell = new Bell(tableFile.memory());
     timer = new KernelTimer(options.clock());
     GuardSlot slot =
-        new GuardSlot(
-            slotFile.memory(),
-            slotFile::allocate,
-            id,
-            table.generation(),
-            slotFile.inode(),
-            options);
+        new GuardSlot(slotFile.memory(), slotFile::allocate, id, table.generation(), options);
+
     core = new GuardCore(table, slot, timer, options.clock(), options.abortLead(), HOOKS);
     doze = new Doze(tableFile.memory(), table.generation(), slotFile.memory(), id, waiters);
   }

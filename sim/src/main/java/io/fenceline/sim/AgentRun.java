@@ -90,7 +90,7 @@ final class AgentRun implements Slots {
       try {
         if (!opened.contains(slot)) {
           long generation = table.table().generation();
-          found.add(new Opened(slot, new AgentSlot(slot.memory(), slot.id(), generation, 0)));
+          found.add(new Opened(slot, new AgentSlot(slot.memory(), slot.id(), generation)));
           opened.add(slot);
         }
       } catch (IOException _) {
@@ -109,13 +109,13 @@ final class AgentRun implements Slots {
   private TableWriter openTable() throws IOException {
     try {
       if (host.table != null) {
-        return TableWriter.adopt(host.table.memory, (_, _) -> {}, 0);
+        return TableWriter.adopt(host.table.memory, (_, _) -> {});
       }
     } catch (DamagedFileException e) {
       time.trace(() -> host + " builds its table anew: " + e.getMessage());
     }
     host.table = new TableFile();
-    return TableWriter.create(host.table.memory, (_, _) -> {}, time.random.nextLong(), 0);
+    return TableWriter.create(host.table.memory, (_, _) -> {}, time.random.nextLong());
   }
 
   private void retireTable(DamagedFileException cause) {

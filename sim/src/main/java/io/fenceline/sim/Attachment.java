@@ -52,7 +52,7 @@ final class Attachment implements KillTimer {
     core =
         new GuardCore(
             table,
-            new GuardSlot(slot.memory(), (_, _) -> {}, slot.id(), table.generation(), 0, who),
+            new GuardSlot(slot.memory(), (_, _) -> {}, slot.id(), table.generation(), who),
             this,
             program,
             who.abortLead(),

@@ -69,11 +69,11 @@ abstract class OnMemoryHost {
 
   @BeforeEach
   void start() throws IOException {
-    start(TableWriter.create(memory, ANY_SIZE, 42, 1));
+    start(TableWriter.create(memory, ANY_SIZE, 42));
   }
 
   void restartAgent() throws IOException {
-    start(TableWriter.adopt(memory, ANY_SIZE, 1));
+    start(TableWriter.adopt(memory, ANY_SIZE));
   }
 
   private void start(TableWriter writer) {
@@ -175,9 +175,9 @@ abstract class OnMemoryHost {
 
     Component() throws IOException {
       GuardOptions options = GuardOptions.of(Path.of(""), "c" + id, "test", "tests");
-      GuardSlot own = new GuardSlot(slotMemory, ANY_SIZE, id, 42, id, options);
+      GuardSlot own = new GuardSlot(slotMemory, ANY_SIZE, id, 42, options);
       guard = new GuardCore(table.table(), own, this, clock, options.abortLead(), Runnable::run);
-      slot = new AgentSlot(slotMemory, id, 42, id);
+      slot = new AgentSlot(slotMemory, id, 42);
       components.add(this);
     }
 

@@ -17,14 +17,14 @@ public final class AgentSlot {
   private final long id;
   private final List<String> texts;
 
-  public AgentSlot(MemorySegment memory, long id, long generation, long inode) throws IOException {
+  public AgentSlot(MemorySegment memory, long id, long generation) throws IOException {
     SlotLayout.FORMAT.check(memory);
     this.memory = memory;
     this.id = id;
     byte[] raw = SlotLayout.rawTexts(memory);
     texts = IntStream.range(0, 4).mapToObj(i -> SlotLayout.text(raw, i)).toList();
-    if (Words.get(memory, SlotLayout.BINDING) != SlotLayout.binding(id, generation, inode, raw)) {
-      throw new DamagedFileException("the slot is damaged, a copy, or for another generation");
+    if (Words.get(memory, SlotLayout.BINDING) != SlotLayout.binding(id, generation, raw)) {
+      throw new DamagedFileException("the slot is damaged, or for another generation");
     }
     try {
       texts.forEach(text -> Texts.check("a text in the slot", text));

@@ -22,12 +22,7 @@ public final class GuardSlot {
 
   /** Fills in zeroed memory. */
   public GuardSlot(
-      MemorySegment memory,
-      TableWriter.Storage storage,
-      long id,
-      long generation,
-      long inode,
-      GuardOptions who)
+      MemorySegment memory, TableWriter.Storage storage, long id, long generation, GuardOptions who)
       throws IOException {
     this.memory = memory;
     this.storage = storage;
@@ -38,7 +33,7 @@ public final class GuardSlot {
     Words.put(
         memory,
         SlotLayout.BINDING,
-        SlotLayout.binding(id, generation, inode, SlotLayout.rawTexts(memory)));
+        SlotLayout.binding(id, generation, SlotLayout.rawTexts(memory)));
     write(SlotLayout.ACKNOWLEDGED, 0);
     write(SlotLayout.ASKED, 0);
     write(SlotLayout.ENTRIES_USED, 0);

@@ -3,7 +3,6 @@ package io.fenceline.guard.host;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.nio.file.Files;
 
 /**
  * A mapped table or slot. The mapping is longer than what is allocated, which is how it grows under
@@ -41,10 +40,6 @@ public final class SharedMemory implements AutoCloseable {
 
   public Descriptor descriptor() {
     return descriptor;
-  }
-
-  public long inode() throws IOException {
-    return (long) Files.getAttribute(descriptor.path(), "unix:ino");
   }
 
   /** Whether that many bytes can be touched. */

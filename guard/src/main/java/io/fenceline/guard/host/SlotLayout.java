@@ -18,7 +18,7 @@ public final class SlotLayout {
 
   static final Format FORMAT = new Format("slot", 0x4c534c46, 1);
 
-  /** Ties the slot to its name, its inode, its table's generation and its texts. */
+  /** Ties the slot to its id, its table's generation and its texts. */
   static final long BINDING = 8;
 
   // The guard writes this cache line.
@@ -75,7 +75,7 @@ public final class SlotLayout {
     return new String(raw, index * TEXT_BYTES + 1, length, UTF_8);
   }
 
-  static long binding(long id, long generation, long inode, byte[] rawTexts) {
-    return Words.hash(Words.hash(Words.hash(id, generation), inode), Arrays.hashCode(rawTexts));
+  static long binding(long id, long generation, byte[] rawTexts) {
+    return Words.hash(Words.hash(id, generation), Arrays.hashCode(rawTexts));
   }
 }

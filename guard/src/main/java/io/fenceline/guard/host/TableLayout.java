@@ -15,7 +15,6 @@ public final class TableLayout {
 
   static final long GENERATION = 8;
   static final long GENERATION_CHECK = 16;
-  static final long BINDING = 24;
   static final long INCARNATION = 32;
   static final long CLUSTER = 40;
   static final long CLUSTER_CHECK = 48;

@@ -73,16 +73,11 @@ public final class TableWriter {
     setState(Table.State.SERVING);
   }
 
-  /**
-   * Starts an empty generation in zeroed memory.
-   *
-   * @param binding identifies this boot and this very file
-   */
-  public static TableWriter create(
-      MemorySegment memory, Storage storage, long generation, long binding) throws IOException {
+  /** Starts an empty generation in zeroed memory. */
+  public static TableWriter create(MemorySegment memory, Storage storage, long generation)
+      throws IOException {
     storage.allocate(0, TableLayout.HEADER_BYTES);
     Words.put(memory, TableLayout.GENERATION, generation);
-    Words.put(memory, TableLayout.BINDING, Words.hash(generation, binding));
     long[] zeroes = {
       TableLayout.GENERATION_CHECK,
       TableLayout.INCARNATION,
@@ -105,12 +100,7 @@ public final class TableWriter {
   }
 
   /** Takes over from an earlier agent, as the generation's next incarnation. */
-  public static TableWriter adopt(MemorySegment memory, Storage storage, long binding)
-      throws IOException {
-    if (Words.get(memory, TableLayout.BINDING)
-        != Words.hash(new Table(memory).generation(), binding)) {
-      throw new DamagedFileException("the table is a copy, or is from before a reboot");
-    }
+  public static TableWriter adopt(MemorySegment memory, Storage storage) throws IOException {
     return new TableWriter(memory, storage);
   }
 

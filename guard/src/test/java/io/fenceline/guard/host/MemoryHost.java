@@ -22,7 +22,7 @@ final class MemoryHost implements Clock, KillTimer {
 
   final MemorySegment tableMemory = Arena.ofAuto().allocate(TableLayout.bytesFor(2 * GRANTS), 8);
   final MemorySegment slotMemory = Arena.ofAuto().allocate(SlotLayout.MAPPED_BYTES, 8);
-  final TableWriter writer = TableWriter.create(tableMemory, ANY_SIZE, 0x1234_5678_9abcL, 1);
+  final TableWriter writer = TableWriter.create(tableMemory, ANY_SIZE, 0x1234_5678_9abcL);
   final Table table = writer.table();
   final GuardCore guard;
   final AgentSlot slot;
@@ -41,9 +41,9 @@ final class MemoryHost implements Clock, KillTimer {
     writer.grow(GRANTS, 2);
     GuardOptions options =
         GuardOptions.of(Path.of(""), "name", "kind", "owner").withAbortLead(abortLead);
-    GuardSlot own = new GuardSlot(slotMemory, ANY_SIZE, 9, table.generation(), 1, options);
+    GuardSlot own = new GuardSlot(slotMemory, ANY_SIZE, 9, table.generation(), options);
     guard = new GuardCore(table, own, this, this, options.abortLead(), Runnable::run);
-    slot = new AgentSlot(slotMemory, 9, table.generation(), 1);
+    slot = new AgentSlot(slotMemory, 9, table.generation());
   }
 
   static Ticket ticket(int grant, int stamp) {

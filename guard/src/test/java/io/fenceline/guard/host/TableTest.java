@@ -124,14 +124,14 @@ class TableTest {
     int old = stored(5);
     host.revoke(5);
     store(5, old);
-    TableWriter next = TableWriter.adopt(memory, ANY_SIZE, 1);
+    TableWriter next = TableWriter.adopt(memory, ANY_SIZE);
     assertThatThrownBy(() -> next.scrub(2 * GRANTS)).hasMessageContaining("sum");
   }
 
   @Test
   void nextAgentAcceptsACellRaisedJustBeforeACrash() throws IOException {
     host.writer.raise(5, 1_000);
-    TableWriter next = TableWriter.adopt(memory, ANY_SIZE, 1);
+    TableWriter next = TableWriter.adopt(memory, ANY_SIZE);
     next.scrub(2 * GRANTS);
     next.scrub(2 * GRANTS);
     assertThat(next.table().epoch(5)).isEqualTo(1_000);
@@ -145,16 +145,9 @@ class TableTest {
     host.revoke(1);
     memory.set(JAVA_LONG, TableLayout.POSITION, published);
 
-    TableWriter next = TableWriter.adopt(memory, ANY_SIZE, 1);
+    TableWriter next = TableWriter.adopt(memory, ANY_SIZE);
     assertThat(List.of(next.position(), next.digest())).containsExactly(position, digest);
     assertThat(next.incarnation()).isEqualTo(2);
-  }
-
-  @Test
-  void tableOfAnotherBootOrFileIsNotAdopted() {
-    assertThatThrownBy(() -> TableWriter.adopt(memory, ANY_SIZE, 2))
-        .isInstanceOf(DamagedFileException.class)
-        .hasMessageContaining("reboot");
   }
 
   @Test
@@ -163,7 +156,7 @@ class TableTest {
       long sound = memory.get(JAVA_LONG, offset);
       if (sound != 0) {
         memory.set(JAVA_LONG, offset, sound ^ 4);
-        assertThatThrownBy(() -> TableWriter.adopt(memory, ANY_SIZE, 1))
+        assertThatThrownBy(() -> TableWriter.adopt(memory, ANY_SIZE))
             .as("at %d", offset)
             .isInstanceOf(DamagedFileException.class);
         memory.set(JAVA_LONG, offset, sound);

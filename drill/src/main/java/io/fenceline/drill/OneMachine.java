@@ -29,7 +29,7 @@ record OneMachine(Path file, Path out, LeaseTerms lease, TuningOptions tuning) {
       List.of("-XX:+UseZGC", "-Xmx1g", "-XX:SoftMaxHeapSize=256m", QUICK_COMPILER);
 
   /** Left alone, each node's heap grows as if it had the machine to itself. */
-  private static final List<String> LOG_JVM = List.of("-Xmx4g", "-XX:SoftMaxHeapSize=2g");
+  private static final List<String> LOG_JVM = List.of("-Xmx4g");
 
   /** With fewer, the nodes' optimising compilers starve the nodes for longer than a run lasts. */
   private static final int CORES_TO_OPTIMISE_A_NODE = 4;

@@ -51,6 +51,7 @@ public final class LogNode implements Service, AutoCloseable {
   private final AgentServer agents;
   private final Closer parts;
   private final Gauges gauges = new Gauges();
+  private final HeapGoal heap = new HeapGoal();
   private final CatchUp catchUp = new CatchUp();
   private final AtomicBoolean stopped = new AtomicBoolean();
   private long lastChoresNanos = System.nanoTime();
@@ -239,6 +240,7 @@ public final class LogNode implements Service, AutoCloseable {
     }
     lastChoresNanos = System.nanoTime();
     gauges.update(core.ownStatus(), core.oldestOpenNanos());
+    heap.fit(state.ledger().grantCount());
     agents.dropWithdrawn();
   }
 

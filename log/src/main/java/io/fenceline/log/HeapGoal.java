@@ -1,0 +1,28 @@
+package io.fenceline.log;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import com.sun.management.VMOption;
+import java.lang.management.ManagementFactory;
+
+/**
+ * Tells the collector how much heap to aim for. Left alone, ZGC fills a quarter of the machine with
+ * garbage, and whichever thread first touches a new page waits while the kernel finds it. The goal
+ * is no limit, and one that the operator set stands.
+ */
+final class HeapGoal {
+  private static final String OPTION = "SoftMaxHeapSize";
+  private static final long BASE_BYTES = 1L << 30;
+  private static final long BYTES_PER_GRANT = 2 * Integer.BYTES;
+
+  private final HotSpotDiagnosticMXBean jvm =
+      ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+
+  void fit(int grants) {
+    VMOption.Origin origin = jvm.getVMOption(OPTION).getOrigin();
+    if (origin != VMOption.Origin.VM_CREATION && origin != VMOption.Origin.ENVIRON_VAR) {
+      long bytes =
+          Math.min(Runtime.getRuntime().maxMemory(), BASE_BYTES + BYTES_PER_GRANT * grants);
+      jvm.setVMOption(OPTION, Long.toString(bytes));
+    }
+  }
+}

@@ -32,10 +32,15 @@ record Population(String prefix, int size, int apps) {
     return Targets.grant(prefix + "-" + number / 3, app(number), "scope-" + number % 3);
   }
 
-  /** A run of the grants in a fixed order that has nothing to do with the order of loading. */
+  /** The number of the grant at a place in a fixed order, unrelated to the order of loading. */
+  int shuffle(long place) {
+    return (int) (place * SHUFFLE % size);
+  }
+
+  /** A run of the grants in the shuffled order. */
   List<Target> shuffled(long first, long count) {
     return LongStream.range(first, Math.min(first + count, size))
-        .mapToObj(i -> grant(i * SHUFFLE % size))
+        .mapToObj(i -> grant(shuffle(i)))
         .toList();
   }
 
@@ -51,7 +56,7 @@ record Population(String prefix, int size, int apps) {
             throw new IllegalStateException("some grants were not granted");
           }
         };
-    ClosedLoop.Result result = ClosedLoop.forCalls(Math.ceilDiv(size, Wire.MAX_BATCH), 4, call);
+    ClosedLoop.Result result = ClosedLoop.forCalls(Math.ceilDiv(size, Wire.MAX_BATCH), 8, call);
     return Report.perSecond(size, result.elapsedNanos());
   }
 

@@ -6,11 +6,11 @@ import com.google.common.hash.Hashing;
 import io.fenceline.receipt.Revoke;
 import io.fenceline.receipt.Target;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -92,7 +92,7 @@ final class Postings {
   }
 
   void add(Chunk chunk) {
-    Set<Integer> seen = new HashSet<>();
+    Set<Integer> seen = HashSet.newHashSet(2 * chunk.revokes().size());
     for (Revoke revoke : chunk.revokes()) {
       for (int term : termsOf(revoke.target())) {
         if (seen.add(term)) {
@@ -111,19 +111,25 @@ final class Postings {
   }
 
   Packer pack(Packer out) {
-    return pack(out, IntStream.range(0, size).boxed().toList());
+    return pack(out, IntStream.range(0, size).toArray());
   }
 
   void store(int era, Recorder.Sink sink) {
-    IntStream.range(0, size)
-        .boxed()
-        .collect(Collectors.groupingBy(i -> Math.floorMod(terms[i], BUCKETS)))
-        .forEach((bucket, pairs) ->
-            sink.put(key(era, bucket, positions[size - 1]), pack(new Packer(), pairs).finish()));
+    IntStream.Builder[] buckets = new IntStream.Builder[BUCKETS];
+    Arrays.setAll(buckets, _ -> IntStream.builder());
+    for (int i = 0; i < size; i++) {
+      buckets[Math.floorMod(terms[i], BUCKETS)].accept(i);
+    }
+    for (int bucket = 0; bucket < BUCKETS; bucket++) {
+      int[] pairs = buckets[bucket].build().toArray();
+      if (pairs.length > 0) {
+        sink.put(key(era, bucket, positions[size - 1]), pack(new Packer(), pairs).finish());
+      }
+    }
   }
 
-  private Packer pack(Packer out, List<Integer> pairs) {
-    out.number(pairs.size());
+  private Packer pack(Packer out, int[] pairs) {
+    out.number(pairs.length);
     long previous = 0;
     for (int i : pairs) {
       out.number(terms[i]).number(positions[i] - previous);

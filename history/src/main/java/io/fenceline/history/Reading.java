@@ -36,7 +36,14 @@ final class Reading implements AutoCloseable {
         .chunks
         .ceiling(position)
         .filter(holds)
-        .or(() -> Optional.of(chunkFrom(position)).filter(holds));
+        .or(() -> recent.rereadChunks.ceiling(position).filter(holds))
+        .or(() -> Optional.of(reread(position)).filter(holds));
+  }
+
+  private Chunk reread(long position) {
+    Chunk chunk = chunkFrom(position);
+    recent.rereadChunks.put(chunk.last(), chunk);
+    return chunk;
   }
 
   /** The first stored chunk that reaches a position, which must be within the head. */

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The newest records, ready for use, so that a fresh receipt needs no read of the store. */
 final class Recent {
-  /** The last values put, by key. One thread puts and any may get. */
+  /** The last values put, by key. Any thread may call. */
   static final class Window<T> {
     private final ConcurrentSkipListMap<Long, T> values = new ConcurrentSkipListMap<>();
     private final Deque<Long> ages = new ArrayDeque<>();
@@ -22,7 +22,7 @@ final class Recent {
       this.limit = limit;
     }
 
-    void put(long key, T value) {
+    synchronized void put(long key, T value) {
       values.put(key, value);
       ages.add(key);
       if (ages.size() > limit) {
@@ -36,7 +36,12 @@ final class Recent {
     }
   }
 
+  /** Of small requests only: copying a batch's revokes would be most of the collector's work. */
   final Window<Chunk> chunks = new Window<>(2_048);
+
+  /** Chunks that were read back from the store, since a batch's receipts are read in a row. */
+  final Window<Chunk> rereadChunks = new Window<>(64);
+
   final Window<StoredSeal> seals = new Window<>(512);
 
   /** These share nearly all of their memory. */

@@ -172,7 +172,9 @@ final class Recorder {
       if (postings.isFull()) {
         closePostings(sink);
       }
-      recent.chunks.put(chunk.last(), chunk);
+      if (revokes.size() <= Chunk.MAX_REVOKES) {
+        recent.chunks.put(chunk.last(), chunk);
+      }
     }
     long last = revokes.getLast().id();
     open.add(Range.closedOpen(request.getFirst(), last + 1));

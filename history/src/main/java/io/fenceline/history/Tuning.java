@@ -40,6 +40,10 @@ final class Tuning {
           .setWriteBufferSize(16 * MIB)
           .setMaxWriteBufferNumber(4)
           .setMaxBackgroundJobs(4)
+          // Each snapshot adds a small file that spans all keys, to be merged with the first level.
+          .setMaxBytesForLevelBase(32 * MIB)
+          .setTargetFileSizeBase(32 * MIB)
+          .setAvoidUnnecessaryBlockingIO(true)
           .setMaxOpenFiles(64)
           .setBytesPerSync(MIB)
           .setAvoidFlushDuringShutdown(true)

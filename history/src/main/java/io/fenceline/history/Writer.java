@@ -4,9 +4,12 @@ import com.google.protobuf.ByteString;
 import io.fenceline.protocol.pb.Event;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -28,6 +31,9 @@ final class Writer {
 
   private static final int EVENT_WEIGHT = 8;
 
+  /** Keeps a seal's waiters from waiting for the large batches that came after it. */
+  private static final int MERGED_WEIGHT = 512;
+
   final Waiters forEvents = new Waiters();
   final Waiters forSeals = new Waiters();
 
@@ -42,6 +48,10 @@ final class Writer {
   private final Semaphore room = new Semaphore(QUEUE_WEIGHT);
   private final AtomicInteger saving = new AtomicInteger();
   private final AtomicBoolean closed = new AtomicBoolean();
+
+  /** Appends that may share one write, so that a backlog gets cheaper as it grows. */
+  private volatile Queue<List<Event>> queued = new ConcurrentLinkedQueue<>();
+
   private volatile Store store;
   private volatile @Nullable HistoryException stopped;
 
@@ -68,14 +78,16 @@ final class Writer {
 
   void append(List<Event> events) {
     List<Event> own = List.copyOf(events);
-    int weight = (int) Math.min(QUEUE_WEIGHT, own.stream().mapToLong(Writer::weight).sum());
+    int weight = (int) Math.min(QUEUE_WEIGHT, weight(own));
     room.acquireUninterruptibly(weight);
-    var _ = submit(() -> vital(() -> write(own))).whenComplete((_, _) -> room.release(weight));
+    Queue<List<Event>> queue = queued;
+    queue.add(own);
+    var _ = submit(() -> vital(() -> write(queue))).whenComplete((_, _) -> room.release(weight));
   }
 
   CompletableFuture<Void> save(Path snapshot) {
     CompletableFuture<Store> marked = new CompletableFuture<>();
-    return submit(
+    return between(
             () -> {
               vital(store::markSavePoint);
               marked.complete(acquire());
@@ -85,14 +97,14 @@ final class Writer {
   }
 
   CompletableFuture<Void> saveExactly(Path snapshot) {
-    return submit(() -> {
+    return between(() -> {
       vital(store::markSavePoint);
       store.checkpoint(snapshot);
     });
   }
 
   CompletableFuture<Void> load(Path snapshot) {
-    return submit(() -> {
+    return between(() -> {
       Store old = store;
       store = Store.restore(directory, snapshot);
       old.release();
@@ -123,7 +135,15 @@ final class Writer {
     }
   }
 
-  private void write(List<Event> events) throws RocksDBException {
+  private void write(Queue<List<Event>> queue) throws RocksDBException {
+    List<Event> events = new ArrayList<>();
+    for (long weight = 0; weight < MERGED_WEIGHT && !queue.isEmpty(); ) {
+      weight += weight(queue.element());
+      events.addAll(queue.remove());
+    }
+    if (events.isEmpty()) {
+      return;
+    }
     store.append(events);
     for (Event event : events) {
       event
@@ -159,6 +179,12 @@ final class Writer {
     }
   }
 
+  /** Runs a step after every append so far and before any later one. */
+  private CompletableFuture<Void> between(Step step) {
+    queued = new ConcurrentLinkedQueue<>();
+    return submit(step);
+  }
+
   private CompletableFuture<Void> submit(Step step) {
     try {
       return CompletableFuture.runAsync(
@@ -189,7 +215,11 @@ final class Writer {
     forSeals.fail(cause);
   }
 
-  private static long weight(Event event) {
+  private static long weight(List<Event> events) {
+    return events.stream().mapToLong(Writer::weightOf).sum();
+  }
+
+  private static long weightOf(Event event) {
     long exceptions =
         event.getSealed().getSealsList().stream()
             .mapToLong(seal -> seal.getFencedCount() + seal.getExpiredTablesCount())

@@ -43,6 +43,8 @@ final class RocksStore implements Store, AutoCloseable {
           .setMemtableWholeKeyFiltering(true)
           // A large write-back would hold up the log's own syncs on the same disk.
           .setBytesPerSync(1 << 20)
+          // Or whichever read was the last to use a compacted file would wait while it is deleted.
+          .setAvoidUnnecessaryBlockingIO(true)
           .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
           // Patients are read at random, and the kernel's cache holds far more of them.
           .setTableFormatConfig(

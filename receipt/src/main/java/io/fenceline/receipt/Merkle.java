@@ -16,13 +16,13 @@ public final class Merkle {
   private Merkle() {}
 
   public static byte[] leaf(byte[] entry) {
-    MessageDigest sha = Sha256.start();
+    MessageDigest sha = Sha256.OF_THREAD.get();
     sha.update((byte) 0);
     return sha.digest(entry);
   }
 
   public static byte[] node(byte[] left, byte[] right) {
-    MessageDigest sha = Sha256.start();
+    MessageDigest sha = Sha256.OF_THREAD.get();
     sha.update((byte) 1);
     sha.update(left);
     return sha.digest(right);

@@ -7,6 +7,9 @@ import java.security.NoSuchAlgorithmException;
 public final class Sha256 {
   public static final int BYTES = 32;
 
+  /** For a hash that one method begins and ends. Making a digest costs as much as using it. */
+  static final ThreadLocal<MessageDigest> OF_THREAD = ThreadLocal.withInitial(Sha256::start);
+
   private Sha256() {}
 
   public static MessageDigest start() {

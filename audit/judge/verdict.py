@@ -43,6 +43,7 @@ def coverage(record: Record) -> Json:
             kind: Counter(call["status"] for call in events[kind])
             for kind in ("revoke", "grant", "lookup")
         },
+        "revoke calls on streams": sum(call["streamed"] for call in events["revoke"]),
         "replayed revokes": sum(bool(call.get("repeated")) for call in events["revoke"]),
         "gaps in acceptance over 1 s, as start and length": [
             (round((a - record.start["at"]) / 1e6), round((b - a) / 1e6, 1))

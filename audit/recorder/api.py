@@ -24,8 +24,9 @@ class Api:
     def __init__(self, profile: Path) -> None:
         config = json.loads(profile.read_text())
         self.nodes: list[str] = config["nodes"]
-        self._tls = ssl.create_default_context(cafile=profile.parent / config["authority"])
-        self._token = (profile.parent / config["token_file"]).read_text().strip()
+        self.tls = ssl.create_default_context(cafile=profile.parent / config["authority"])
+        token = (profile.parent / config["token_file"]).read_text().strip()
+        self.authorization = {"Authorization": f"Bearer {token}"}
         self._idle: dict[str, list[http.client.HTTPSConnection]] = {n: [] for n in self.nodes}
         self._busy: dict[str, set[object]] = {n: set() for n in self.nodes}
 
@@ -40,27 +41,31 @@ class Api:
         try:
             connection = self._idle[node].pop()
         except IndexError:
-            connection = http.client.HTTPSConnection(node, context=self._tls)
+            connection = http.client.HTTPSConnection(node, context=self.tls)
         connection.timeout = timeout_s
-        self._busy[node].add(connection)
         try:
             if connection.sock:
                 connection.sock.settimeout(timeout_s)
-            headers = headers | {
-                "Authorization": f"Bearer {self._token}",
-                "Content-Type": "application/json",
-            }
+            headers = headers | self.authorization | {"Content-Type": "application/json"}
             data = None if body is None else json.dumps(body).encode()
-            connection.request("GET" if data is None else "POST", path, data, headers)
-            response = connection.getresponse()
-            yield response
-            response.read()
+            with self.occupying(node):
+                connection.request("GET" if data is None else "POST", path, data, headers)
+                response = connection.getresponse()
+                yield response
+                response.read()
             self._idle[node].append(connection)
         except (OSError, http.client.HTTPException, json.JSONDecodeError) as failure:
             connection.close()
             raise NoAnswer(repr(failure)) from failure
+
+    @contextmanager
+    def occupying(self, node: str) -> Iterator[None]:
+        call = object()
+        self._busy[node].add(call)
+        try:
+            yield
         finally:
-            self._busy[node].discard(connection)
+            self._busy[node].discard(call)
 
     def call(
         self, node: str, path: str, body: Json | None = None, timeout_s: float = 3

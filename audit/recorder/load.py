@@ -4,25 +4,29 @@ import json
 import random
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
 from .api import Api, NoAnswer, insist
+from .stream import Streams
 from .tape import Json, Tape, now_us, receipt_digests
 
 PATIENTS = 3000
 APPS = 5
 THREADS = 250
 WAITERS = 30
+STREAMED_SHARE = 0.5
 BATCH = 10_000
 GIVE_UP_AFTER_END_US = 60_000_000
+Answers = Iterator[tuple[int, Json]]
 
 
 class Load:
     def __init__(self, api: Api, tape: Tape, name: str, offer: Callable[[str], None]) -> None:
         self._api = api
+        self._streams = Streams(api)
         self._tape = tape
         self._name = name
         self._offer = offer
@@ -72,24 +76,42 @@ class Load:
                 return
 
     def _attempt(self, key: str, targets: list[Json]) -> bool:
+        node = self._api.any_node(self._rng)
+        single = len(targets) == 1
+        streamed = single and self._rng.random() < STREAMED_SHARE
+        event: Json = {"key": key, "targets": targets, "sent": now_us(), "status": 0}
+        replies = (self._revoke_by_line if streamed else self._revoke_by_request)(
+            node, key, targets
+        )
+        complete = False
+        with suppress(NoAnswer):
+            for status, reply in replies:
+                if not event["status"]:
+                    event |= (reply if status == 200 else {}) | {"got": now_us(), "status": status}
+                elif status == 200:
+                    complete = self._saw(reply) if single else self._saw_range(reply)
+        self._tape.write("revoke", node=node, streamed=streamed, **event)
+        if event["status"] == 200 and not complete:
+            self._await(event["first"])
+        return bool(event["status"] == 200)
+
+    def _revoke_by_request(self, node: str, key: str, targets: list[Json]) -> Answers:
+        """Gives a refusal, or the acceptance and then the outcome."""
         single = len(targets) == 1
         path = "/v1/revokes?wait=60ms" if single else "/v1/revokes/batch?wait=60ms"
         body = targets[0] if single else {"targets": targets}
         headers = {"Idempotency-Key": key, "Accept": "application/jsonl"}
-        node = self._api.any_node(self._rng)
-        event: Json = {"key": key, "targets": targets, "sent": now_us(), "status": 0}
-        complete = False
-        with suppress(NoAnswer), self._api.open(node, path, body, headers, 2) as response:
-            reply = json.loads(response.readline())
-            event |= {"got": now_us(), "status": response.status}
+        with self._api.open(node, path, body, headers, 2) as response:
+            yield response.status, json.loads(response.readline())
             if response.status == 200:
-                event |= reply
-                outcome = json.loads(response.readline())
-                complete = self._saw(outcome) if single else self._saw_range(outcome)
-        self._tape.write("revoke", node=node, **event)
-        if event["status"] == 200 and not complete:
-            self._await(event["first"])
-        return bool(event["status"] == 200)
+                yield 200, json.loads(response.readline())
+
+    def _revoke_by_line(self, node: str, key: str, targets: list[Json]) -> Answers:
+        with self._streams.call(node, f"revoke {key}", targets[0], 2) as next_answer:
+            status, reply = next_answer()
+            yield status, reply
+            if status == 200:
+                yield next_answer()
 
     def _await(self, receipt_id: int) -> None:
         """Some callers stay, to learn the moment at which a slow receipt completes."""
@@ -120,7 +142,10 @@ class Load:
 
     def _ask(self, kind: str, path: str, body: Json) -> tuple[int, Json]:
         node, sent = self._api.any_node(self._rng), now_us()
-        status, reply = self._api.call(node, path, body, 2)
+        if self._rng.random() < STREAMED_SHARE:
+            status, reply = self._ask_by_line(node, kind, body)
+        else:
+            status, reply = self._api.call(node, path, body, 2)
         state = {key: reply[key] for key in ("epoch", "ticket") if key in reply}
         self._tape.write(
             kind, node=node, asked=body, sent=sent, got=now_us(), status=status, **state
@@ -128,6 +153,11 @@ class Load:
         if "ticket" in reply:
             self._offer(reply["ticket"])
         return status, reply
+
+    def _ask_by_line(self, node: str, kind: str, body: Json) -> tuple[int, Json]:
+        with suppress(NoAnswer), self._streams.call(node, kind, body, 2) as next_answer:
+            return next_answer()
+        return 0, {}
 
     def _checkpoint(self) -> None:
         status, reply = self._api.call(self._api.any_node(self._rng), "/v1/checkpoint")

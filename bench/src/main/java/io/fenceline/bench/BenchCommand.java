@@ -20,6 +20,7 @@ import picocli.CommandLine.ScopeType;
       EtcdPeak.class,
       FleetHostsCommand.class,
       FleetRevokerCommand.class,
+      FleetRelayCommand.class,
       EtcdMemberCommand.class,
       EtcdWatchersCommand.class,
       EtcdRevokerCommand.class,

@@ -66,6 +66,16 @@ class SealsTest extends OnOneNode {
   }
 
   @Test
+  void aLateSubscribeOnAnAbandonedLinkTakesNoLeaseFromTheLiveOne() {
+    var abandoned = node.connect("a", 1, 1);
+    var live = host("a", 1);
+    abandoned.say(FromAgent.newBuilder().setSubscribe(Subscribe.getDefaultInstance()));
+    node.core.closed(abandoned);
+    renew(live, 0, 0);
+    assertThat(live.heard).anyMatch(ToAgent::hasLease);
+  }
+
+  @Test
   void anOpenEffectHoldsOnlyItsOwnRevoke() {
     var a = host("a", 1);
     node.revoke(LABS, NOTES, OTHER);

@@ -279,8 +279,9 @@ public final class AgentCore {
       return amendAtNanos;
     }
     // The log turns down an agent that lags, so there is no point in asking before then.
-    boolean caughtUp = table.position() >= catchUpTo;
-    boolean renew = caughtUp && now >= lease.renewAtNanos();
+    // Requests to a silent node would pile up on the way, and all arrive stale at once.
+    boolean mayAsk = table.position() >= catchUpTo && nodes.hearsFeeder(now);
+    boolean renew = mayAsk && now >= lease.renewAtNanos();
     report(renew);
     if (renew) {
       nodes.asked(now);
@@ -291,7 +292,7 @@ public final class AgentCore {
     if (now >= amendAtNanos) {
       amend(now);
     }
-    return caughtUp ? lease.renewAtNanos() : Times.NEVER;
+    return mayAsk ? lease.renewAtNanos() : Times.NEVER;
   }
 
   private void report(boolean evenIfUnchanged) {

@@ -25,6 +25,9 @@ final class Nodes {
   private static final long FIRST_PATIENCE_NANOS = 1_000 * MILLIS;
   private static final long MAX_PATIENCE_NANOS = 4_000 * MILLIS;
 
+  /** A returning fleet gets its leases first, and moves to the nodes that it belongs on later. */
+  private static final long SETTLE_NANOS = 1_000 * MILLIS;
+
   /** A node that let the agent down is its last choice for this long, and longer each time. */
   private static final long SHUN_NANOS = 10_000 * MILLIS;
 
@@ -59,6 +62,7 @@ final class Nodes {
   private final List<Node> nodes;
   private @Nullable Node feeder;
 
+  private long chosenNanos = LONG_AGO;
   private long progressNanos = LONG_AGO;
   private boolean loadingTable;
   private long target;
@@ -78,6 +82,10 @@ final class Nodes {
   /** The feeder's last word about itself; empty if there is no feeder. */
   NodeState feederState() {
     return feeder == null ? NodeState.getDefaultInstance() : feeder.state;
+  }
+
+  boolean hearsFeeder(long nowNanos) {
+    return feeder != null && feeder.inTouch(nowNanos);
   }
 
   NodeState state(int node) {
@@ -148,7 +156,8 @@ final class Nodes {
     }
     Node current = feeder;
     boolean failing = current == null || isFailing(current, nowNanos, position);
-    if (current != null && !failing && (current.state.getPreferred() || loadingTable)) {
+    boolean settling = loadingTable || nowNanos - chosenNanos < SETTLE_NANOS;
+    if (current != null && !failing && (current.state.getPreferred() || settling)) {
       return false;
     }
     Node best = bestOther(nowNanos);
@@ -164,6 +173,7 @@ final class Nodes {
       patienceNanos = Math.min(2 * patienceNanos, MAX_PATIENCE_NANOS);
     }
     feeder = best;
+    chosenNanos = nowNanos;
     unansweredSinceNanos = NEVER;
     fed(nowNanos, false);
     noteTarget(nowNanos);

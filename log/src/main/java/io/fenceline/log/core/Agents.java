@@ -1,5 +1,7 @@
 package io.fenceline.log.core;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Multimap;
 import io.fenceline.log.Limits;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.Registry.TableKey;
@@ -14,7 +16,6 @@ import io.fenceline.protocol.pb.NodeState;
 import io.fenceline.protocol.pb.Refusal;
 import io.fenceline.protocol.pb.Roster;
 import io.fenceline.protocol.pb.ToAgent;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +57,9 @@ final class Agents {
   private final ClockPoll clocks;
   private final Feeder feeder;
   private final Map<Link, Session> sessions = new LinkedHashMap<>();
-  private final Map<TableKey, Subscriber> subscribed = new HashMap<>();
+
+  /** A late Subscribe on a link that the agent has given up must not displace the live one. */
+  private final Multimap<TableKey, Subscriber> subscribed = ArrayListMultimap.create(0, 1);
 
   Agents(Ledger ledger, Consumer<AgentMessage> toLeader, ClockPoll clocks, long nowNanos) {
     this.ledger = ledger;
@@ -101,8 +104,7 @@ final class Agents {
   }
 
   void sendRoster(TableKey table) {
-    Subscriber subscriber = subscribed.get(table);
-    if (subscriber != null) {
+    for (Subscriber subscriber : subscribed.get(table)) {
       Roster roster = ledger.registry().roster(table);
       subscriber.guards(roster.getMembersCount());
       subscriber.link().send(ToAgent.newBuilder().setRoster(roster).build());
@@ -111,9 +113,10 @@ final class Agents {
 
   /** A lease is of no use before the feed has reached its position, so the two go together. */
   void sendLease(TableKey table, Lease lease) {
-    Subscriber subscriber = subscribed.get(table);
-    if (subscriber != null && subscriber.link().writable()) {
-      feeder.sendWithFeed(subscriber, ToAgent.newBuilder().setLease(lease).build());
+    for (Subscriber subscriber : subscribed.get(table)) {
+      if (subscriber.link().writable()) {
+        feeder.sendWithFeed(subscriber, ToAgent.newBuilder().setLease(lease).build());
+      }
     }
   }
 

@@ -84,7 +84,8 @@ of 50 to 127, `FailoverIT` then failed two runs of three, with stalls of 1.3 to 
   20% reordering on all five, nothing was accepted for the whole 14 s. The election timeout is a fixed
   400 ms. Stale work was refused throughout.
 - **A Kafka producer can deliver late.** Kafka has no time limit that a sender could rely on.
-- **A withdrawn host** can still reach a node that is replaying. It is dropped once that node gets to the withdrawal.
+- **A withdrawn host** can still connect to a node that is replaying, which feeds it only what came before the withdrawal.
+  The leader now checks the credential of whatever is passed on, so it gets no lease and reports nothing.
 
 ## Read, and found to match
 The start gate and log store against Raft's rules; RocksDB's checkpoints, range deletes and

@@ -21,16 +21,25 @@ Receipt ids already claim an order for the revokes, and an epoch pins a read bet
 call gets the earliest position that real time allows, in one pass. That judges 300,000 calls across all
 keys at once, where a general search would take each key apart and miss app and patient revokes.
 
+## Wrong clocks, and a true one
+A clock seam in the product would test only the seam. So each machine changes its kernel's tick with `adjtimex`,
+which moves `CLOCK_BOOTTIME`, the kill timer and every timeout together, and whose limits happen to be 0.9 and 1.1.
+Its plan runs on `CLOCK_MONOTONIC_RAW`, which the tick does not touch, and it logs the rate that it measures.
+The recorder's clock is left alone, and the judge refuses a record in which that moved against the raw one.
+The sink counts a receiver's limit as a clock of 0.9 would.
+
 ## Does the judge see anything?
-`audit/doctor.py` plants 21 faults in a clean record, one at a time, and all are caught.
-For a real leak, I wrote ten-second-old cells over one running host's table, which the assumptions rule
-out (38bb8d6, 40 s). The judge found three effects up to 0.38 s after their receipts, all on that host.
+`audit/doctor.py` plants 32 faults in a clean record, one at a time, and all are caught. A second reading of the
+first 21 found each sound, and found two holes in the judge. A `last_stale` in the year 2100 passed, since nothing
+happened after it. And a revoke's deadline ran from its own answer, so a lost answer hid a late effect; it now runs
+from the first answer to that or any later revoke. Nine other findings had never been shown to fire.
 
-`audit/check` was in `bin/test` for a few minutes. On a machine with a load above 100 it was not
-reliable: one planted fault was placed too late to count, which is fixed, and with three copies at once,
-two had one *recovers* finding each. I did not keep those two records; the third showed everything stalled for 47 s.
+For a real leak, I wrote three-second-old cells over a running host's table on 1a87701, when that was a file
+(the plan of da6f5ae, 40 s). **The first try found nothing:** an agent checks a table of a few thousand grants in under
+a second. With 200,000 idle grants added, the judge found four stale effects, the last 6.6 s after acceptance. The
+recorder now always fills the table first.
 
-## The runs
+## The first six runs
 Five log nodes, four hosts with six component processes each, and the recorder, each on a virtual
 machine of its own with 4 cores. 667 revoke requests a second were offered, to every node.
 
@@ -61,7 +70,7 @@ over a load of 220 s. It now sends half as many grants and lookups. Run 4 then a
 second, but run 5 only 557, with 790 to 1,000 while it caught up. Its effects were slower too, which points at
 the recorder's machine; I did not establish that.
 
-## Faults found
+## Faults found with those runs
 The runs found no violation. These three came from reading, and the first two were then shown by a failing test.
 
 | fault | fix | test |
@@ -76,25 +85,30 @@ My first fix for withdrawals also made followers catch up after every election. 
 of 50 to 127, `FailoverIT` then failed two runs of three, with stalls of 1.3 to 2.6 s against 0.9 to
 1.9 s without it. I could not tell that from noise, so now only a start or 2 s without a leader counts.
 
-## Judged, and left
-- **Old cells or slots put back under a running agent.** Checking faster does not help, since the revoke's
-  deadline has usually passed already. Only a proof on every read would. Whoever can do it can forge a
-  cell as well, so it is now a stated assumption.
-- **A bad network between the log nodes stops the log.** With 60 to 180 ms of delay each way, 4% loss and
-  20% reordering on all five, nothing was accepted for the whole 14 s. The election timeout is a fixed
-  400 ms. Stale work was refused throughout.
-- **A Kafka producer can deliver late.** Kafka has no time limit that a sender could rely on.
-- **A withdrawn host** can still connect to a node that is replaying, which feeds it only what came before the withdrawal.
-  The leader now checks the credential of whatever is passed on, so it gets no lease and reports nothing.
+## Read against what it relies on
+A second reader, who wrote none of the product, read the guard, agent, log, Raft layer and integrations whole, the
+history's stores and the API's endpoints. That found these faults, and the fixes were then read in turn.
 
-## Read, and found to match
-The start gate and log store against Raft's rules; RocksDB's checkpoints, range deletes and
-`deleteFilesInRanges`, which could uncover old entries but for the newer tombstone written just before
-it; `timer_create` and `flock`; the two fences between slot and table; PostgreSQL's idle timeout; the
-consumer's seeks and commits. That was from knowledge of those libraries, and not line by line against
-their source.
+| fault | how it was known | fix |
+| --- | --- | --- |
+| RocksDB forgives a last record that is short, but not one that fails its checksum. Nodes write the same entry together, so one power cut could make a majority set all their data aside | `log_reader.cc`; a torn record on three stopped nodes, after which the log would not start | 7073216 |
+| Linux frees a killed process's memory before it closes its sockets, so a large frozen exporter could send after the bound | From `SIGKILL` to the peer's reset: 1, 84, 254 and 411 ms at 0, 1, 4 and 8 GiB, one run each on a busy VM | 5999108 |
+| A table sent its rows before any look at the lease, so a cut-off host went on copying revoked data into the heap and WAL | Reading | 321c0ff |
+| The PostgreSQL driver quotes a failed batch's values in its exception | `BatchResultHandler` | 321c0ff |
+| The driver's autosave would restart the server's timer; a failed seek could let a consumer commit past a job | From memory of both libraries, and not reproduced | 321c0ff |
+| A withdrawn host could renew through a node that was replaying | Reading | 6be01bb |
+
+Three caveats in the docs were wrong results under default settings, and are gone: old cells put back under a running
+agent (88d81bf), a Kafka send with no deadline (e576b6e), and a repeated `revoke --file` that did nothing (f31dd39).
+
+| read | against | found to match |
+| --- | --- | --- |
+| Log store, commit notices, vote and gate | SOFAJRaft 1.4.1's source: `NodeImpl`'s append, vote and step-down paths, `LogManagerImpl`, `BallotBox`, `Replicator`'s answers, snapshot storage | A follower answers only after its sync, or for entries that are committed already. A snapshot that is ahead of the disk's log resets it at a start. A vote is stored before it is sent |
+| The guarded commit | PostgreSQL's `postgres.c`, in one stored version | The timer runs before the answer leaves, and one that fires as the commit arrives is still seen |
+| Slot and table | The Java memory model, from memory | Each side writes, fences fully and then reads. Plain reads serve only screening, where an old value is safe |
+| `timer_create`, `flock`, descriptors in Unix sockets; RocksDB's checkpoints and range deletes; Kafka's timestamp check and idempotence | Memory only. No source jar was to be had for Kafka 4.4.0 or the PostgreSQL driver | No mismatch |
 
 ## Not checked here
-Clock rates, which these machines cannot change; a fleet of 4,000; membership changes, the archive and
-the integrations under faults. A power loss here drops unsynced writes, but tears no block. A refusal
-for an expired lease is never held against the product, except that all hosts must work again at the end.
+A fleet of 4,000; membership changes, the archive and the integrations under faults. A power loss on these machines drops
+unsynced writes, but tears no block. A refusal for an expired lease is never held against the product, except that all
+hosts must work again at the end.

@@ -148,7 +148,7 @@ public final class AgentCore {
     if (node == nodes.feeder() && (state.getTerm() != before.getTerm() || !before.getInTouch())) {
       askAgain();
     }
-    nodes.introduced(node, state);
+    nodes.introduced(node, state, table.position());
   }
 
   private void onFeed(int node, Feed feed, long now) throws IOException, BadMessage {
@@ -337,7 +337,7 @@ public final class AgentCore {
   /** A log that has gone back says nothing, as it takes itself for a node that lags. */
   private String rewoundLog(long now) {
     NodeState feeder = nodes.feederState();
-    boolean behind = feeder.getInTouch() && feeder.getPosition() < table.position();
+    boolean behind = feeder.getInTouch() && nodes.feederWasBehind();
     return behind && lease.leftNanos(now) == 0 && now - subscribedNanos > RESEND_NANOS
         ? BadMessage.rewound(feeder.getPosition(), table.position()).from(feeder.getNode())
         : "";

@@ -37,6 +37,7 @@ final class Nodes {
     final int number;
     NodeState state = NodeState.getDefaultInstance();
     boolean introduced;
+    boolean behind;
     boolean otherHistory;
     long heardNanos = LONG_AGO;
     long busyUntilNanos = LONG_AGO;
@@ -113,7 +114,13 @@ final class Nodes {
     nodes.get(node).heardNanos = nowNanos;
   }
 
-  void introduced(int node, NodeState state) {
+  /** Whether the feeder's last word put it behind what the table held at that moment. */
+  boolean feederWasBehind() {
+    return feeder != null && feeder.behind;
+  }
+
+  void introduced(int node, NodeState state, long tablePosition) {
+    nodes.get(node).behind = state.getPosition() < tablePosition;
     nodes.get(node).state = state;
     nodes.get(node).introduced = true;
   }

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 
 /**
@@ -23,20 +22,23 @@ final class Feeder {
    */
   static final int SUBSCRIBERS_PER_ROUND = 64;
 
-  private static final int ROUNDS_PER_LAP = Integer.getInteger("fenceline.lap", 16);
-  private static final int LEAST = Integer.getInteger("fenceline.least", 64);
+  /** Beyond this, rounds grow instead, so that every agent hears within a renewal's period. */
+  private static final int MOST_ROUNDS_PER_LAP = Integer.getInteger("fenceline.lap", 16);
 
-  /**
-   * Spacing rounds here keeps the hosts in step; if each agent spaced its own, every receipt would
-   * wait for whichever host had just begun its pause.
-   */
-  private static final long MOST_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final int USUAL_FOLLOWERS = 4;
 
-  private static final long LEAST_SPACING_NANOS = 500_000;
+  /** A large batch goes out over several rounds, and leaves the network room for Raft. */
+  private static final int BYTES_PER_ROUND = 2 << 20;
 
-  // A round is followed by a pause in proportion to its cost, to this node or to the largest host.
-  private static final long NANOS_PER_SUBSCRIBER = 4_000_000 / SUBSCRIBERS_PER_ROUND;
+  // A round is followed by a pause in proportion to its cost: to the nodes, whose packets grow with
+  // the agents, or to the host that has most guards to wake. Spacing rounds here keeps the hosts in
+  // step; if each agent spaced its own, every receipt would wait for one that had just begun a
+  // pause.
+  private static final long NANOS_PER_AGENT = Long.getLong("fenceline.agentMicros", 150) * 1_000;
+  private static final long MOST_NANOS_FOR_AGENTS = 4_000_000;
   private static final long NANOS_PER_GUARD = 20_000;
+  private static final long LEAST_SPACING_NANOS = 500_000;
+  private static final long MOST_SPACING_NANOS = 5_000_000;
 
   private final Ledger ledger;
   private final BiConsumer<Link, String> otherHistory;
@@ -127,32 +129,50 @@ final class Feeder {
 
   /** Returns the round's cost. */
   private long serveTurns(long nowNanos) {
-    int share = Math.max(LEAST, Math.ceilDiv(turns.size(), ROUNDS_PER_LAP));
-    turnsOwed = Math.max(0, turnsOwed - share);
+    int fleet = Math.max(turns.size(), ledger.registry().tables().size());
     Extent whole = Extent.of(ledger);
     Map<Long, Stretch> encoded = new HashMap<>();
-    int served = Math.min(share, turns.size());
+    int bytes = 0;
     int mostGuards = 0;
-    for (int i = 0; i < served; i++) {
+    for (int left = share(fleet); left > 0 && bytes < BYTES_PER_ROUND; left--) {
       Subscriber subscriber = turns.removeFirst();
-      if (!ledger.recent().reaches(subscriber.position())) {
+      turnsOwed--;
+      if (ledger.recent().reaches(subscriber.position())) {
+        turns.addLast(subscriber);
+        bytes += serve(subscriber, whole, encoded);
+        mostGuards = Math.max(mostGuards, subscriber.guards());
+      } else {
         transfers.add(subscriber, nowNanos);
-        continue;
-      }
-      turns.addLast(subscriber);
-      mostGuards = Math.max(mostGuards, subscriber.guards());
-      if (!subscriber.has(whole) && subscriber.link().writable()) {
-        encoded
-            .computeIfAbsent(
-                subscriber.position(), after -> new Stretch(ledger, after, whole.position()))
-            .sendTo(subscriber);
-      }
-      if (!subscriber.has(whole)) {
-        ledgerChanged();
       }
     }
-    return Math.max(
-        Math.min(served, SUBSCRIBERS_PER_ROUND) * NANOS_PER_SUBSCRIBER,
-        mostGuards * NANOS_PER_GUARD);
+    turnsOwed = Math.clamp(turnsOwed, 0, turns.size());
+    long forAgents = Math.min(fleet * NANOS_PER_AGENT, MOST_NANOS_FOR_AGENTS);
+    return Math.max(forAgents, mostGuards * NANOS_PER_GUARD);
+  }
+
+  /**
+   * A receipt waits for the slowest node's lap. So a node with few of a large fleet's agents takes
+   * about as long, and does not load them for nothing.
+   */
+  private int share(int fleet) {
+    int busiest = Math.max(turns.size(), fleet / USUAL_FOLLOWERS);
+    int rounds = Math.clamp(Math.ceilDiv(busiest, SUBSCRIBERS_PER_ROUND), 1, MOST_ROUNDS_PER_LAP);
+    return Math.ceilDiv(turns.size(), rounds);
+  }
+
+  /** Returns the bytes sent. */
+  private int serve(Subscriber subscriber, Extent whole, Map<Long, Stretch> encoded) {
+    int bytes = 0;
+    if (!subscriber.has(whole) && subscriber.link().writable()) {
+      Stretch stretch =
+          encoded.computeIfAbsent(
+              subscriber.position(), after -> new Stretch(ledger, after, whole.position()));
+      stretch.sendTo(subscriber);
+      bytes = stretch.bytes();
+    }
+    if (!subscriber.has(whole)) {
+      ledgerChanged();
+    }
+    return bytes;
   }
 }

@@ -13,7 +13,17 @@
       <id>fenceline</id>
       <url>${fenceline.repository}</url>
     </repository>
+    <repository>
+      <id>cache</id>
+      <url>${cache.repository}</url>
+    </repository>
   </repositories>
+  <pluginRepositories>
+    <pluginRepository>
+      <id>cache</id>
+      <url>${cache.repository}</url>
+    </pluginRepository>
+  </pluginRepositories>
   <dependencies>
     <dependency>
       <groupId>io.fenceline</groupId>

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.OutputType;
+import org.openqa.selenium.WebDriverException;
 import org.openqa.selenium.WindowType;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
@@ -169,6 +170,8 @@ class ConsoleIT {
   private static void shows(String selector, String... texts) {
     Awaitility.await()
         .atMost(Duration.ofSeconds(20))
+        // A script fails if it meets the reload after a refused sign-in.
+        .ignoreExceptionsInstanceOf(WebDriverException.class)
         .untilAsserted(() -> assertThat(text(selector)).contains(texts));
   }
 

@@ -57,7 +57,7 @@ class ReleaseIT {
     }
   }
 
-  /** Builds it with an empty local repository, so that only the release can supply the guard. */
+  /** Builds it with an empty local repository, and sees that the release supplied the guard. */
   private String buildNewProject(Shell shell) throws Exception {
     shell.run(List.of("cp", "-r", CONSUMER.toString(), "project")).expect(0);
     shell
@@ -69,16 +69,28 @@ class ReleaseIT {
                 "--file=project",
                 "-Dmaven.repo.local=" + shell.file("repository"),
                 "-Dfenceline.repository=" + RELEASE.resolve("maven").toUri(),
+                "-Dcache.repository=" + localRepository(),
                 "-Dfenceline.version=" + version,
                 "compiler:compile"))
         .expect(0);
     try (Stream<Path> files = Files.walk(shell.file("repository/io/fenceline"))) {
-      List<Path> jars = files.filter(file -> file.toString().endsWith(".jar")).toList();
+      List<Path> all = files.toList();
+      assertThat(all)
+          .filteredOn(file -> file.endsWith("_remote.repositories"))
+          .isNotEmpty()
+          .allSatisfy(origins -> assertThat(origins).content().doesNotContain(">cache="));
+      List<Path> jars = all.stream().filter(file -> file.toString().endsWith(".jar")).toList();
       assertThat(jars).as("the guard and what it brings").hasSize(2);
       return Stream.concat(Stream.of(shell.file("project/target/classes")), jars.stream())
           .map(Path::toString)
           .collect(Collectors.joining(File.pathSeparator));
     }
+  }
+
+  /** Where this build's libraries lie. It has all that Maven needs, so nothing is downloaded. */
+  private static String localRepository() {
+    String junit = Test.class.getProtectionDomain().getCodeSource().getLocation().toString();
+    return junit.substring(0, junit.lastIndexOf("/org/junit/"));
   }
 
   @Test

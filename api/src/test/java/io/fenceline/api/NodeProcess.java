@@ -12,6 +12,11 @@ record NodeProcess(Process process) implements AutoCloseable {
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-Xmx2g",
+                // As bin/fenceline log runs.
+                "-XX:+UseZGC",
+                "-XX:CICompilerCount=2",
+                "-XX:FreqInlineSize=50",
+                "-XX:InlineSmallCode=500",
                 "-cp",
                 System.getProperty("java.class.path"),
                 NodeProcess.class.getName(),

@@ -35,7 +35,12 @@ import org.jspecify.annotations.Nullable;
 /** One log node, and its faults. Started again with the same directories, it carries on. */
 public final class LogPart implements Part {
   /** As {@code bin/fenceline log} runs. */
-  private static final List<String> NODE_JVM = List.of("-XX:+UseZGC");
+  private static final List<String> NODE_JVM =
+      List.of(
+          "-XX:+UseZGC",
+          "-XX:CICompilerCount=2",
+          "-XX:FreqInlineSize=50",
+          "-XX:InlineSmallCode=500");
 
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 

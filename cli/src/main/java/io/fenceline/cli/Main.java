@@ -7,6 +7,7 @@ import java.io.PrintWriter;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
+import java.util.List;
 import java.util.Set;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -23,31 +24,35 @@ import picocli.CommandLine.TypeConversionException;
     sortOptions = false,
     sortSynopsis = false,
     usageHelpWidth = 100,
-    scope = ScopeType.INHERIT,
-    subcommands = {
-      DemoCommand.class,
-      UpCommand.class,
-      DownCommand.class,
-      StatusCommand.class,
-      GrantCommand.class,
-      RevokeCommand.class,
-      ReceiptCommands.class,
-      VerifyCommand.class,
-      CheckpointCommand.class,
-      InitCommand.class,
-      LogCommand.class,
-      AgentCommand.class,
-      SidecarCommand.class,
-      CredentialCommands.class,
-      TokenCommands.class,
-      KeyCommands.class,
-      NodeCommands.class,
-      BackupCommand.class,
-      RestoreCommand.class,
-      ArchiveCommand.class,
-      HelpCommand.class
-    })
+    scope = ScopeType.INHERIT)
 public final class Main {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          UpCommand.class,
+          DownCommand.class,
+          StatusCommand.class,
+          GrantCommand.class,
+          RevokeCommand.class,
+          ReceiptCommands.class,
+          VerifyCommand.class,
+          CheckpointCommand.class,
+          InitCommand.class,
+          LogCommand.class,
+          AgentCommand.class,
+          SidecarCommand.class,
+          CredentialCommands.class,
+          TokenCommands.class,
+          KeyCommands.class,
+          NodeCommands.class,
+          BackupCommand.class,
+          RestoreCommand.class,
+          ArchiveCommand.class,
+          HelpCommand.class);
+
+  private static final Set<String> EVERYDAY_CALLS =
+      Set.of("status", "grant", "revoke", "receipt", "checkpoint");
+
   private static final String FOOTER =
       """
         drill       Runs a workload with faults on real processes, and judges it.
@@ -69,12 +74,18 @@ public final class Main {
           "vertx.logger-delegate-factory-class-name",
           "io.vertx.core.logging.SLF4JLogDelegateFactory");
     }
+    if (args.length > 0 && EVERYDAY_CALLS.contains(args[0])) {
+      // A second key share would cost each handshake 30 ms, and every node takes this one.
+      System.setProperty("jdk.tls.namedGroups", "x25519");
+      HeadStart.begin();
+    }
     PrintWriter out = new PrintWriter(System.out, true, UTF_8);
     System.exit(run(out, new PrintWriter(System.err, true, UTF_8), args));
   }
 
   static int run(PrintWriter out, PrintWriter err, String... args) {
     CommandLine command = new CommandLine(new Main());
+    commandsFor(args).forEach(command::addSubcommand);
     command.getCommandSpec().usageMessage().footer(FOOTER.lines().toArray(String[]::new));
     return command
         .setOut(out)
@@ -85,6 +96,16 @@ public final class Main {
         .setParameterExceptionHandler(Failures::ofUsage)
         .setExecutionExceptionHandler(Failures::ofCommand)
         .execute(args);
+  }
+
+  /** The command that is named, or else all. Reading every one's options takes 150 ms. */
+  private static List<Class<?>> commandsFor(String[] args) {
+    List<Class<?>> named =
+        COMMANDS.stream()
+            .filter(type -> args.length > 0 && !type.equals(HelpCommand.class))
+            .filter(type -> type.getAnnotation(Command.class).name().equals(args[0]))
+            .toList();
+    return named.isEmpty() ? COMMANDS : named;
   }
 
   private static Instant instant(String text) {

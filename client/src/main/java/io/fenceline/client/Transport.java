@@ -1,5 +1,7 @@
 package io.fenceline.client;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -52,7 +54,16 @@ final class Transport implements AutoCloseable {
   public void close() {
     quick.close();
     bulk.close();
-    var _ = vertx.close();
+    Future<Void> closed = vertx.close();
+    if (!Context.isOnVertxThread()) {
+      // A JVM that exits while a thread is still in epoll first waits 300 ms for it.
+      closed
+          .toCompletionStage()
+          .toCompletableFuture()
+          .completeOnTimeout(null, 300, MILLISECONDS)
+          .exceptionally(_ -> null)
+          .join();
+    }
   }
 
   private Context newLoop() {

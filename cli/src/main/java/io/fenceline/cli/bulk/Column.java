@@ -15,7 +15,7 @@ enum Column {
     return switch (heading.toLowerCase(Locale.ROOT).replaceAll("[^\\p{L}\\p{N}]", "")) {
       case "patient", "patientid" -> Optional.of(PATIENT);
       case "app", "appid", "application", "applicationid" -> Optional.of(APP);
-      case "scope" -> Optional.of(SCOPE);
+      case "scope", "scopeid" -> Optional.of(SCOPE);
       case "epoch" -> Optional.of(EPOCH);
       default -> Optional.empty();
     };

@@ -1,0 +1,52 @@
+package io.fenceline.cli;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.fenceline.client.Wire;
+import io.fenceline.receipt.Receipt;
+import io.vertx.core.Vertx;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.spec.AlgorithmParameterSpec;
+import java.security.spec.ECGenParameterSpec;
+import java.security.spec.NamedParameterSpec;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.TrustManager;
+
+/**
+ * Has other cores set up JSON, TLS and Vert.x while the arguments are parsed. The results are
+ * thrown away, as is any failure, which the command meets again if it matters.
+ */
+final class HeadStart {
+  private HeadStart() {}
+
+  static void begin() {
+    start(() -> Wire.decode("null".getBytes(US_ASCII), Receipt.class));
+    start(() -> keyPair("EC", new ECGenParameterSpec("secp256r1")));
+    start(() -> keyPair("XDH", NamedParameterSpec.X25519));
+    start(HeadStart::tlsEngine);
+    start(() -> Vertx.vertx().close());
+  }
+
+  private static KeyPair keyPair(String algorithm, AlgorithmParameterSpec curve)
+      throws GeneralSecurityException {
+    KeyPairGenerator generator = KeyPairGenerator.getInstance(algorithm);
+    generator.initialize(curve);
+    return generator.generateKeyPair();
+  }
+
+  private static SSLEngine tlsEngine() throws GeneralSecurityException {
+    SSLContext tls = SSLContext.getInstance("TLSv1.3");
+    tls.init(new KeyManager[0], new TrustManager[0], null);
+    return tls.createSSLEngine();
+  }
+
+  private static void start(Callable<?> task) {
+    Thread.ofPlatform().daemon().name("head-start").start(new FutureTask<>(task));
+  }
+}

@@ -1,4 +1,4 @@
-# Run with: promtool test rules alerts.test.yml
+# ./check runs these.
 rule_files: [alerts.yml]
 evaluation_interval: 5s
 tests:
@@ -34,3 +34,23 @@ tests:
       - expr: count(ALERTS{alertname="FencelineNoLeader", alertstate="firing"})
         eval_time: 70s
         exp_samples: [{ labels: "{}", value: 1 }]
+  - name: lasting trouble raises its alarm, and only once it has lasted
+    interval: 5s
+    input_series:
+      - { series: 'fenceline_node_leads{instance="n1"}', values: 1x200 }
+      - { series: 'fenceline_hosts_expired{instance="n1"}', values: 1x200 }
+      - { series: 'fenceline_nodes_in_trouble{instance="n1"}', values: 1x200 }
+      - { series: 'fenceline_archive_troubles{instance="n1"}', values: 1x200 }
+      - { series: 'fenceline_node_in_touch{instance="n2"}', values: 0x200 }
+      - { series: 'up{job="fenceline", instance="n3"}', values: 0x200 }
+      - { series: 'fenceline_api_requests_total{endpoint="POST /v1/revokes", status="503"}', values: 0+1x200 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 30s, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 16m
+        exp_samples:
+          - { labels: '{alertname="FencelineHostFenced"}', value: 1 }
+          - { labels: '{alertname="FencelineNodeClockOrDisk"}', value: 1 }
+          - { labels: '{alertname="FencelineNodeCannotConfirm"}', value: 2 }
+          - { labels: '{alertname="FencelineRevokesRefused"}', value: 1 }
+          - { labels: '{alertname="FencelineArchiveTrouble"}', value: 1 }

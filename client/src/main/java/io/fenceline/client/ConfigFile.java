@@ -2,6 +2,7 @@ package io.fenceline.client;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -16,14 +17,15 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
- * A JSON configuration file of format version 1, in which comments are allowed. Every fault is an
- * {@link IllegalArgumentException} that names the file and the key.
+ * A JSON configuration file of format version 1, in which comments and trailing commas are allowed.
+ * Every fault is an {@link IllegalArgumentException} that names the file and the key.
  */
 public final class ConfigFile {
   private static final int VERSION = 1;
   private static final ObjectMapper JSON =
       JsonMapper.builder()
           .enable(JsonParser.Feature.ALLOW_COMMENTS, JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
+          .enable(JsonReadFeature.ALLOW_TRAILING_COMMA)
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .build();
 
@@ -95,6 +97,10 @@ public final class ConfigFile {
   }
 
   private void check(List<String> keys) {
+    if (!root.isObject()) {
+      throw new IllegalArgumentException(
+          root.isMissingNode() ? "it is empty" : "it must hold one JSON object");
+    }
     if (number("version") != VERSION) {
       throw new IllegalArgumentException(
           "it has format version " + number("version") + ", and this build reads only " + VERSION);

@@ -128,7 +128,7 @@ final class Cluster implements AutoCloseable {
     parts.close();
   }
 
-  private Path table(String host) {
+  Path table(String host) {
     return files.directory().resolve("run").resolve(host);
   }
 }

@@ -62,12 +62,17 @@ class ConsoleIT {
               .mapToObj(i -> kind + "-" + i)
               .toList();
       AGENTS.add(cluster.startAgent("host-" + host));
-      worker =
-          cluster
-              .openGuards("host-" + host, kind, OWNERS.get(host % OWNERS.size()), names)
-              .getLast();
+      String owner = OWNERS.get(host % OWNERS.size());
+      if (host == HOSTS - 1) {
+        worker = cluster.openGuards("host-" + host, kind, owner, names).getLast();
+      } else {
+        cluster.closing(IdleGuards.start(cluster.table("host-" + host), kind, owner, names));
+      }
     }
     client = cluster.client(cluster.files.profile());
+    Awaitility.await()
+        .atMost(Duration.ofMinutes(2))
+        .until(() -> await(client.status()).countComponents() == HOSTS * GUARDS);
     browser = chromium();
     cluster.closing(browser::quit);
   }
@@ -116,6 +121,7 @@ class ConsoleIT {
             return performance.now() - start;
             """);
     System.out.println("redrawing " + HOSTS * GUARDS + " components took " + millis + " ms");
+    System.out.println("the slowest request of each kind, in ms: " + slowestRequests());
     assertThat(browser.findElements(By.cssSelector("#components tr"))).hasSize(101);
     browser.findElement(By.id("filter")).sendKeys(name);
     assertThat(browser.findElements(By.cssSelector("#components tr"))).hasSize(1);
@@ -158,6 +164,18 @@ class ConsoleIT {
     shows("#components", "importer-");
     shows("#complete-note", "needs the role audit");
     assertThat(text("body")).doesNotContain("hidden-patient");
+  }
+
+  private static Object slowestRequests() {
+    return browser.executeScript(
+        """
+        const slowest = {};
+        for (const { name, duration } of performance.getEntriesByType("resource")) {
+          const kind = name.match(/v1.\\w+/)?.[0] ?? "files";
+          slowest[kind] = Math.max(slowest[kind] ?? 0, Math.round(duration));
+        }
+        return slowest;
+        """);
   }
 
   private static void signIn(String token) throws Exception {

@@ -18,9 +18,12 @@ let version = -1;
 let fetchedAt = -Infinity;
 let ifNoMembers = "";
 
-/** Fetches the registry if it has changed, but not at every step of a churn. @param {Status} status */
+/**
+ * Fetches the registry if it has changed, but not at every step of a churn, and says whether it tried.
+ * @param {Status} status
+ */
 export async function refreshRegistry(status) {
-  if (status.registry_version === version || performance.now() - fetchedAt < REGISTRY_REFRESH_MILLIS) return;
+  if (status.registry_version === version || performance.now() - fetchedAt < REGISTRY_REFRESH_MILLIS) return false;
   fetchedAt = performance.now();
   try {
     const registry = await api.registry();
@@ -30,6 +33,7 @@ export async function refreshRegistry(status) {
   } catch (error) {
     ifNoMembers = messageOf(error);
   }
+  return true;
 }
 
 /** @param {Status} status */

@@ -10,6 +10,10 @@ import { startReceipts } from "./receipts.js";
 const REFRESH_MILLIS = 1000;
 const main = /** @type {HTMLElement} */ (document.querySelector("main"));
 
+/** @type {api.Status} */
+let latest;
+let fetchingDetails = false;
+
 async function refresh() {
   const status = await api.status();
   const confirmed = status.leader !== undefined;
@@ -18,9 +22,16 @@ async function refresh() {
   const leader = confirmed ? ` · leader ${status.leader}` : "";
   show("cluster", `cluster ${status.cluster} · node ${status.node}${leader} · ${count(status.grants)} grants`);
   drawPace(status);
-  if (confirmed) await Promise.all([refreshRegistry(status), sampleReceipts(status)]);
+  latest = status;
   drawFleet(status);
-  byId("filter").oninput = () => drawComponents(status);
+  if (confirmed && !fetchingDetails) fetchDetails(status);
+}
+
+/** A receipt is held for seconds at most, so the fleet's view never waits for these. @param {api.Status} status */
+async function fetchDetails(status) {
+  fetchingDetails = true;
+  await Promise.allSettled([refreshRegistry(status).then((tried) => tried && drawFleet(latest)), sampleReceipts(status)]);
+  fetchingDetails = false;
 }
 
 /** @param {boolean} good @param {string} text */
@@ -57,6 +68,7 @@ byId("sign-in").onsubmit = (event) => {
   sessionStorage.setItem("token", /** @type {HTMLInputElement} */ (byId("token")).value.trim());
   start();
 };
+byId("filter").oninput = () => drawComponents(latest);
 byId("sign-out").onclick = () => signOut("");
 show("sign-in-error", sessionStorage.getItem("why") ?? "");
 startReceipts();

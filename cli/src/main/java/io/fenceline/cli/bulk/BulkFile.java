@@ -2,8 +2,9 @@ package io.fenceline.cli.bulk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.common.io.ByteArrayDataOutput;
+import com.google.common.io.ByteStreams;
 import io.fenceline.receipt.Target;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -96,13 +97,14 @@ public final class BulkFile {
   }
 
   private static String digest(List<Row> batch) {
-    Hasher hasher = Hashing.sha256().newHasher();
+    ByteArrayDataOutput bytes = ByteStreams.newDataOutput();
     for (Row row : batch) {
       Target target = row.target();
-      String text = String.join("\n", target.patient(), target.app(), target.scope(), "");
-      hasher.putString(text, UTF_8).putInt(row.epoch());
+      String text = target.patient() + '\n' + target.app() + '\n' + target.scope() + '\n';
+      bytes.write(text.getBytes(UTF_8));
+      bytes.writeInt(Integer.reverseBytes(row.epoch()));
     }
-    return hasher.hash().toString();
+    return Hashing.sha256().hashBytes(bytes.toByteArray()).toString();
   }
 
   /** Returns how many rows are bad. */

@@ -1,5 +1,6 @@
 package io.fenceline.cli.bulk;
 
+import com.google.common.base.CharMatcher;
 import java.util.Locale;
 import java.util.Optional;
 
@@ -10,9 +11,12 @@ enum Column {
   SCOPE,
   EPOCH;
 
+  private static final CharMatcher LETTERS_AND_DIGITS =
+      CharMatcher.forPredicate(Character::isLetterOrDigit);
+
   /** Takes a heading as people write it: "Patient ID", "app_id" and "Application" all count. */
   static Optional<Column> named(String heading) {
-    return switch (heading.toLowerCase(Locale.ROOT).replaceAll("[^\\p{L}\\p{N}]", "")) {
+    return switch (LETTERS_AND_DIGITS.retainFrom(heading.toLowerCase(Locale.ROOT))) {
       case "patient", "patientid" -> Optional.of(PATIENT);
       case "app", "appid", "application", "applicationid" -> Optional.of(APP);
       case "scope", "scopeid" -> Optional.of(SCOPE);

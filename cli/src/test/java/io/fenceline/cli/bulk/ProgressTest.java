@@ -55,6 +55,17 @@ class ProgressTest {
   }
 
   @Test
+  void resumesAFileOfTheFirstRelease() throws IOException {
+    String digest = "a8e57407d756bc100a6611c6d0d26f736e0f22bccb9af43aae5e972e79ff608a";
+    Files.writeString(
+        path, "fenceline-progress 1 cluster=c1 rows=" + digest + " run=first\nbatch=0 first=7\n");
+    try (Progress progress = Progress.open(path, rows, "c1", false)) {
+      assertThat(progress.firstReceipt(0)).hasValue(7);
+      assertThat(progress.idempotencyKey(1)).isEqualTo("file-" + digest + "-first-1");
+    }
+  }
+
+  @Test
   void aFinishedRunIsNotResumed() throws IOException {
     try (Progress progress = Progress.open(path, rows, "c1", false)) {
       assertThat(progress.isResumed()).isTrue();

@@ -1,6 +1,7 @@
 package io.fenceline.api;
 
 import static io.fenceline.client.FencelineClient.await;
+import static java.util.Comparator.comparing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -72,11 +73,12 @@ class CallStreamTest {
     held.answer().complete(accepted(1));
 
     assertThat(held.request().getRevoke().getIdempotencyKey()).isEqualTo("key-3");
-    assertThat(reply.get().raw().body().lines())
+    // Only the lines of one call come in a fixed order.
+    assertThat(reply.get().raw().body().lines().sorted(comparing(line -> line.charAt(0))))
         .satisfiesExactly(
+            line -> assertThat(line).startsWith("0 problem ").doesNotContain("secret"),
             line -> assertThat(line).startsWith("1 problem ").contains("invalid"),
             line -> assertThat(line).startsWith("2 problem ").contains("forbidden"),
-            line -> assertThat(line).startsWith("0 problem ").doesNotContain("secret"),
             line -> assertThat(line).startsWith("3 accepted "),
             line -> assertThat(line).startsWith("3 done ").contains("\"complete\""));
     assertThat(node.service().held).isEmpty();

@@ -32,7 +32,7 @@ record OneMachine(Path file, Path out, LeaseTerms lease, TuningOptions tuning) {
   private static final List<String> LOG_JVM = List.of("-Xmx4g");
 
   /** With fewer, the nodes' optimising compilers starve the nodes for longer than a run lasts. */
-  private static final int CORES_TO_OPTIMISE_A_NODE = 4;
+  private static final int CORES_TO_OPTIMISE_A_NODE = 2;
 
   private static final int PORTS_PER_PART = Site.Port.values().length;
   private static final int EXIT_SECONDS = 10;

@@ -1,9 +1,17 @@
 package io.fenceline.api;
 
+import io.fenceline.client.Accepted;
+import io.fenceline.client.FencedChange;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Profile;
 import io.fenceline.client.Targets;
+import io.fenceline.client.Wire;
 import io.fenceline.protocol.Credential;
+import io.fenceline.receipt.Component;
+import io.fenceline.receipt.Counts;
+import io.fenceline.receipt.Moment;
+import io.fenceline.receipt.Receipt;
+import io.fenceline.receipt.Target;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -32,6 +40,14 @@ record Rehearsal(Profile self) implements Runnable {
 
   @Override
   public void run() {
+    Wire.prepareToEncode(
+        Accepted.class,
+        Receipt.class,
+        Moment.class,
+        Target.class,
+        Counts.class,
+        Component.class,
+        FencedChange.class);
     try (FencelineClient client = FencelineClient.open(self)) {
       for (int round = 0; round < ROUNDS; round++) {
         // A lookup goes through the log. A revoke of a blank patient goes up to it, and is refused.

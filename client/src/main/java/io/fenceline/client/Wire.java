@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** What the client and the server agree on in version 1 of the HTTP API. */
 public final class Wire {
@@ -57,6 +58,14 @@ public final class Wire {
 
   public static boolean isIdempotencyKey(String text) {
     return KEY.matcher(text).matches();
+  }
+
+  /** Studies these types now, which would otherwise hold up the first reply that has one. */
+  public static void prepareToEncode(Class<?>... types) {
+    Stream.of(types)
+        .forEach(type -> {
+          var _ = JSON.writerFor(type);
+        });
   }
 
   /** The JSON of one of the API's records, on one line. */

@@ -1,5 +1,10 @@
 package io.fenceline.raft;
 
+import java.util.Comparator;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
 /**
  * When a node campaigns. Nodes take turns by rank, so that votes seldom split. A split vote is
  * retried at once, but each further failure doubles the waits, since slow disks need more time.
@@ -22,6 +27,16 @@ record ElectionPace(int pollMillis, int voteMillis) {
 
   /** The part of a turn that goes into the poll, which keeps nodes apart once all are due. */
   private static final int POLL_TURN_MILLIS = 25;
+
+  /** By name, but with nodes that are warming up later, and the leader that was lost at the end. */
+  static int rank(
+      Member self, Set<Member> members, @Nullable Member lost, Predicate<Member> warming) {
+    Comparator<Member> order =
+        Comparator.<Member, Boolean>comparing(member -> member.equals(lost))
+            .thenComparing(warming::test)
+            .thenComparing(Member::name);
+    return (int) members.stream().filter(other -> order.compare(other, self) < 0).count();
+  }
 
   /**
    * @param rank 0 for the node that goes first

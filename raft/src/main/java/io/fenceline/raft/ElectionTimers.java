@@ -22,11 +22,13 @@ final class ElectionTimers {
   private final Member self;
   private final Engine engine;
   private final Peers peers;
+  private final Pulses pulses;
   private final Patience patience;
   private @Nullable Member lastLeader;
   private long pacedTerm = -1;
 
-  ElectionTimers(Member self, Engine engine, Peers peers, Patience patience) {
+  ElectionTimers(Member self, Engine engine, Peers peers, Pulses pulses, Patience patience) {
+    this.pulses = pulses;
     this.patience = patience;
     this.self = self;
     this.engine = engine;
@@ -52,23 +54,15 @@ final class ElectionTimers {
     }
     LogEnd last = engine.logEnd();
     long term = engine.term();
-    ElectionPace pace = ElectionPace.of(rank(), term - last.term(), silentMillis, extraMillis);
+    int rank =
+        ElectionPace.rank(self, engine.recentMembership().all(), lastLeader, pulses::isWarming);
+    ElectionPace pace = ElectionPace.of(rank, term - last.term(), silentMillis, extraMillis);
     setPeriod(POLL, pace.pollMillis());
     // A new period restarts the timer, and patience changes all the time.
     if (term != pacedTerm) {
       pacedTerm = term;
       setPeriod(VOTE, pace.voteMillis());
     }
-  }
-
-  /** By name, with the leader that has just been lost at the end. */
-  private int rank() {
-    int rank = 0;
-    for (Member other : engine.recentMembership().all()) {
-      boolean ahead = self.equals(lastLeader) || other.name().compareTo(self.name()) < 0;
-      rank += ahead && !other.equals(lastLeader) ? 1 : 0;
-    }
-    return rank;
   }
 
   private void setPeriod(VarHandle field, int millis) {

@@ -28,6 +28,7 @@ final class Pulses {
 
   private static final long LATELY_NANOS = 10_000_000_000L;
 
+  private static final long WARMING_NANOS = 30_000_000_000L;
   private static final int TIMEOUT_MILLIS = 5_000;
   private static final long REACHABLE_NANOS = 1_000_000_000;
 
@@ -44,6 +45,7 @@ final class Pulses {
   private final Map<Member, Heard> heard = new ConcurrentHashMap<>();
   private final Set<Member> asking = ConcurrentHashMap.newKeySet();
   private volatile RateWatch.Verdict ownRate = RateWatch.Verdict.POSSIBLE;
+  private final long startedNanos = System.nanoTime();
   private volatile long readNanos;
   private int turn;
 
@@ -148,6 +150,7 @@ final class Pulses {
         .setEarliestMicros(time.earliestMicros())
         .setLatestMicros(time.latestMicros())
         .setLearned(gate.isLearned())
+        .setWarming(isWarming(self.member()))
         .setSyncedIndex(engine.syncedIndex())
         .setTrouble(Objects.requireNonNullElse(ownTrouble(), ""))
         .build();
@@ -162,6 +165,15 @@ final class Pulses {
     Interval time =
         ClusterTime.now(nowNanos, own, readings, engine.recentMembership().current().size());
     return time.toMoment();
+  }
+
+  /** Whether a member has started so lately that it would be slow to take over. */
+  boolean isWarming(Member member) {
+    if (member.equals(self.member())) {
+      return System.nanoTime() - startedNanos < WARMING_NANOS;
+    }
+    Heard answer = heard.get(member);
+    return answer != null && answer.pulse().getWarming();
   }
 
   /** Why this node should give up the lead now, if there is a reason. */

@@ -138,7 +138,7 @@ public final class RaftLog implements ReplicatedLog {
   private void startJobs(Gatekeeper gatekeeper, LogStore store) {
     halt.spawn("raft-gate", gatekeeper::openGate);
     halt.repeat("raft-pulse", pulses::periodMillis, pulses::askNext);
-    ElectionTimers timers = new ElectionTimers(self.member(), engine, peers, patience);
+    ElectionTimers timers = new ElectionTimers(self.member(), engine, peers, pulses, patience);
     halt.repeat("raft-timers", ElectionTimers.PERIOD_MILLIS, () -> timers.adjust(driver.leader()));
     halt.repeat("raft-compactor", WATCH_MILLIS, compactor::poll);
     halt.repeat(

@@ -2,6 +2,8 @@ package io.fenceline.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +22,16 @@ class ElectionPaceTest {
   void followersTakeTurnsFromTheElectionTimeout() {
     assertThat(IntStream.range(0, 4).map(rank -> firstCampaignMillis(rank, 0)))
         .containsExactly(400, 480, 560, 640);
+  }
+
+  @Test
+  void aNodeThatHasJustStartedGoesAfterTheOthersAndTheLostLeaderLast() {
+    List<Member> nodes =
+        IntStream.range(0, 4).mapToObj(i -> new Member("n" + i, "host:" + i)).toList();
+
+    assertThat(nodes)
+        .map(node -> ElectionPace.rank(node, Set.copyOf(nodes), nodes.get(1), nodes.get(0)::equals))
+        .containsExactly(2, 3, 0, 1);
   }
 
   @Test

@@ -51,9 +51,13 @@ final class OneNode implements ReplicatedLog, Clock {
   private long term = 1;
 
   OneNode(Path directory) throws IOException {
+    this(directory, 64);
+  }
+
+  OneNode(Path directory, int recentRevokes) throws IOException {
     store = new RocksStore(directory);
     writes = new WriteBehind(store);
-    ledger = new Ledger(writes, events::add, new Ledger.Retention(64, 4));
+    ledger = new Ledger(writes, events::add, new Ledger.Retention(recentRevokes, 4));
     var meters = new SimpleMeterRegistry();
     var random = new SplittableRandom(directory.getFileName().toString().hashCode());
     core =

@@ -1,0 +1,128 @@
+package io.fenceline.log;
+
+import static io.fenceline.log.OneNode.target;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.protocol.pb.Feed;
+import io.fenceline.protocol.pb.FromAgent;
+import io.fenceline.protocol.pb.Join;
+import io.fenceline.protocol.pb.Renew;
+import io.fenceline.protocol.pb.Subscribe;
+import io.fenceline.protocol.pb.Target;
+import io.fenceline.protocol.pb.ToAgent;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One node that feeds hundreds of agents, and whose feed reaches far back. */
+class LargeFleetTest {
+  private static final int AT_ONCE = 32;
+
+  private OneNode node;
+
+  @BeforeEach
+  void start(@TempDir Path directory) throws IOException {
+    node = new OneNode(directory, 100_000);
+    node.elect();
+  }
+
+  @AfterEach
+  void stop() {
+    node.close();
+  }
+
+  @Test
+  void aLeaseGoesInOnePacketWithTheFeedThatItNeeds() {
+    List<OneNode.Agent> fleet = subscribe(640);
+    node.pass(50);
+    OneNode.Agent last = fleet.getLast();
+    last.say(FromAgent.newBuilder().setJoin(Join.getDefaultInstance()));
+    node.pass(50);
+    long position = revoke(1);
+    last.say(FromAgent.newBuilder().setRenew(Renew.getDefaultInstance()));
+    node.pass(50);
+
+    assertThat(fleet).allMatch(agent -> through(agent) == position);
+    assertThat(last.packets)
+        .filteredOn(packet -> packet.stream().anyMatch(ToAgent::hasLease))
+        .singleElement()
+        .satisfies(packet -> assertThat(packet.getLast().getFeed().getThrough()).isOne());
+  }
+
+  @Test
+  void aReturningFleetIsAdmittedAsFastAsItConfirms() {
+    long position = revoke(10_000);
+    List<OneNode.Agent> fleet = subscribe(100);
+    node.pass(100);
+    assertThat(fleet).filteredOn(agent -> through(agent) > 0).hasSize(AT_ONCE);
+
+    for (OneNode.Agent agent : fleet.subList(0, 10)) {
+      node.core.received(
+          agent, FromAgent.newBuilder().setRenew(Renew.getDefaultInstance()).build());
+    }
+    node.pass(100);
+    assertThat(fleet).filteredOn(agent -> through(agent) > 0).hasSize(AT_ONCE + 10);
+
+    node.pass(1_500);
+    assertThat(fleet)
+        .as("agents that never confirm hold nobody up for good")
+        .allMatch(agent -> through(agent) == position);
+  }
+
+  @Test
+  void aCatchUpLeavesNoGapAndMeetsTheLiveFeed() {
+    revoke(10_000);
+    OneNode.Agent agent = subscribe(1).getFirst();
+    long position = revoke(7);
+    node.pass(50);
+
+    long reached = 0;
+    int changes = 0;
+    for (Feed feed : feeds(agent)) {
+      assertThat(feed.getAfter()).isEqualTo(reached);
+      reached = feed.getThrough();
+      changes += feed.getEpochsCount();
+    }
+    assertThat(reached).isEqualTo(position).isEqualTo(changes);
+    assertThat(feeds(agent).getLast().getDigest()).isEqualTo(node.ledger.recent().digest());
+  }
+
+  @Test
+  void aServingAgentIsNotHeldUpByThoseThatCatchUp() {
+    OneNode.Agent serving = subscribe(1).getFirst();
+    revoke(10_000);
+    node.pass(50);
+    subscribe(500);
+    node.pass(10);
+    long position = revoke(1);
+    node.pass(5);
+    assertThat(through(serving)).isEqualTo(position);
+  }
+
+  private List<OneNode.Agent> subscribe(int count) {
+    var agents = IntStream.range(0, count).mapToObj(i -> node.connect("h" + i, i, 1)).toList();
+    var subscribe = FromAgent.newBuilder().setSubscribe(Subscribe.getDefaultInstance()).build();
+    agents.forEach(agent -> node.core.received(agent, subscribe));
+    return agents;
+  }
+
+  /** Returns the last one's position. */
+  private long revoke(int count) {
+    node.revoke(
+        IntStream.range(0, count).mapToObj(i -> target("p" + i, "a", "s")).toArray(Target[]::new));
+    return node.ledger.position();
+  }
+
+  private static long through(OneNode.Agent agent) {
+    return feeds(agent).stream().mapToLong(Feed::getThrough).max().orElse(0);
+  }
+
+  private static List<Feed> feeds(OneNode.Agent agent) {
+    return agent.heard(ToAgent::hasFeed, ToAgent::getFeed);
+  }
+}

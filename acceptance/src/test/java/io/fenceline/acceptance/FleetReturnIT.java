@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.Targets;
 import io.fenceline.guard.Guard;
-import io.fenceline.guard.Refused;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestHost;

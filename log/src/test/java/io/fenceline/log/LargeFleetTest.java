@@ -12,7 +12,9 @@ import io.fenceline.protocol.pb.Target;
 import io.fenceline.protocol.pb.ToAgent;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -93,6 +95,21 @@ class LargeFleetTest {
   }
 
   @Test
+  void gapsNameTheSameCellsInOrder() {
+    revoke(10_000);
+    node.revoke(target("", "a", ""), target("p7", "a", "s"));
+    revoke(5_000);
+    OneNode.Agent plain = subscribe(1).getFirst();
+    OneNode.Agent brief = node.connect("brief", 7, 1);
+    brief.say(FromAgent.newBuilder().setSubscribe(Subscribe.newBuilder().setTakesGaps(true)));
+    node.pass(50);
+
+    assertThat(feeds(plain)).allMatch(feed -> feed.getGapsCount() == 0);
+    assertThat(feeds(brief).getFirst().getCellsList()).isEmpty();
+    assertThat(table(brief)).isEqualTo(table(plain)).containsEntry(-1, 1).containsEntry(7, 3);
+  }
+
+  @Test
   void aServingAgentIsNotHeldUpByThoseThatCatchUp() {
     OneNode.Agent serving = subscribe(1).getFirst();
     revoke(10_000);
@@ -116,6 +133,18 @@ class LargeFleetTest {
     node.revoke(
         IntStream.range(0, count).mapToObj(i -> target("p" + i, "a", "s")).toArray(Target[]::new));
     return node.ledger.position();
+  }
+
+  private static Map<Integer, Integer> table(OneNode.Agent agent) {
+    Map<Integer, Integer> table = new HashMap<>();
+    for (Feed feed : feeds(agent)) {
+      int cell = -feed.getAppCount();
+      for (int i = 0; i < feed.getEpochsCount(); i++) {
+        cell = feed.getGapsCount() > 0 ? cell + feed.getGaps(i) : feed.getCells(i);
+        table.merge(cell, feed.getEpochs(i), Math::max);
+      }
+    }
+    return table;
   }
 
   private static long through(OneNode.Agent agent) {

@@ -158,9 +158,13 @@ public final class AgentCore {
       }
       return;
     }
+    long before = table.position();
     if (TableFeed.apply(feed, table)) {
-
-      tenants.scan(feed);
+      if (feed.getGapsCount() > 0) {
+        tenants.scanBlind(before);
+      } else {
+        tenants.scan(feed);
+      }
       nodes.fed(now, false);
     }
     if (feed.getThrough() == table.position()) {
@@ -259,7 +263,10 @@ public final class AgentCore {
     send(
         FromAgent.newBuilder()
             .setSubscribe(
-                Subscribe.newBuilder().setPosition(table.position()).setDigest(table.digest())));
+                Subscribe.newBuilder()
+                    .setPosition(table.position())
+                    .setDigest(table.digest())
+                    .setTakesGaps(true)));
   }
 
   private void askAgain() {

@@ -26,6 +26,10 @@ final class TableFeed {
     for (int i = 0; i < feed.getCellsCount(); i++) {
       table.raise(feed.getCells(i), feed.getEpochs(i));
     }
+    for (int i = 0, cell = -feed.getAppCount(); i < feed.getGapsCount(); i++) {
+      cell += feed.getGaps(i);
+      table.raise(cell, feed.getEpochs(i));
+    }
     table.advance(feed.getThrough(), feed.getDigest());
     return true;
   }
@@ -53,14 +57,24 @@ final class TableFeed {
     int changes = feed.getCellsCount();
     require(
         feed.getAfter() >= 0 && feed.getThrough() >= feed.getAfter(), "a feed that runs backwards");
+    int gaps = feed.getGapsCount();
     require(
-        feed.getOffsetsCount() == changes && feed.getEpochsCount() == changes,
+        feed.getOffsetsCount() == changes
+            && feed.getEpochsCount() == Math.max(changes, gaps)
+            && Math.min(changes, gaps) == 0,
         "a feed whose lists differ in length");
+    long lastCell = -feed.getAppCount();
+    for (int i = 0; i < gaps; i++) {
+      lastCell += Integer.toUnsignedLong(feed.getGaps(i));
+      require(lastCell < feed.getGrantCount(), "a cell that is not in use");
+    }
+    for (int i = 0; i < feed.getEpochsCount(); i++) {
+      require(feed.getEpochs(i) >= 0, "an epoch above 2^31");
+    }
     for (int i = 0; i < changes; i++) {
       int cell = feed.getCells(i);
       require(
           cell < feed.getGrantCount() && cell >= -feed.getAppCount(), "a cell that is not in use");
-      require(feed.getEpochs(i) >= 0, "an epoch above 2^31");
       int offset = feed.getOffsets(i);
       require(
           offset > 0 && offset <= feed.getThrough() - feed.getAfter(), "a change outside its feed");

@@ -176,6 +176,18 @@ class LeasesTest extends OnMemoryHost {
     component.begin(1).check();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {GRANTS, -1})
+  void gapThatLeavesTheTableChangesNothing(int gap) throws Exception {
+    Component component = enrolled();
+    Feed.Builder feed = Feed.newBuilder().setThrough(2).setGrantCount(GRANTS);
+    feed.addGaps(1).addEpochs(1).addGaps(gap).addEpochs(1);
+    agent.received(0, ToAgent.newBuilder().setFeed(feed).build());
+    assertThat(agent.status().trouble()).contains("a cell that is not in use");
+    assertThat(table.position()).isZero();
+    component.begin(1).check();
+  }
+
   @Test
   void agentThatALaterIncarnationHasShutOutGivesUpItsTable() throws Exception {
     enrolled();

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.agent.FakeLog;
 import io.fenceline.guard.Permit;
+import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.TablePart;
 import io.fenceline.protocol.pb.ToAgent;
 import java.util.ArrayList;
@@ -151,6 +152,20 @@ class ReportsTest extends OnMemoryHost {
     assertThat(component.hasLease()).isFalse();
     run(500);
     assertThat(component.outcome(revoke)).isEqualTo(LEASE_EXPIRED);
+  }
+
+  @Test
+  void feedWithGapsHoldsItsRevokesForAnEffectThatItMadeStale() throws Exception {
+    Component component = enrolled();
+    Permit permit = component.begin(7);
+    Feed.Builder feed = Feed.newBuilder().setThrough(50).setDigest(50).setGrantCount(GRANTS);
+    feed.addGaps(2).addEpochs(1).addGaps(5).addEpochs(3);
+    deliver(0, ToAgent.newBuilder().setFeed(feed).build());
+    run(10);
+    assertThat(List.of(component.outcome(1), component.outcome(50))).containsOnly(PENDING);
+    permit.close();
+    run(2);
+    assertThat(component.outcome(50)).isEqualTo(ACKNOWLEDGED);
   }
 
   @Test

@@ -10,7 +10,6 @@ import io.fenceline.log.ledger.Ledger;
 import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.pb.TablePart;
 import io.fenceline.protocol.pb.ToAgent;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,9 +17,7 @@ import org.jspecify.annotations.Nullable;
  * table. A returning fleet all needs the same ones, so the latest are kept.
  */
 final class Backlog {
-  /** The feed is cut at multiples of this position, so that all subscribers fall into step. */
-  static final int BLOCK_REVOKES = 4_096;
-
+  private static final int MOST_BLOCK_REVOKES = 4_096;
   private static final long KEPT_BYTES = 16 << 20;
 
   /** Transfers that start within this time of each other share their pages. */
@@ -34,14 +31,16 @@ final class Backlog {
     }
   }
 
+  private record Block(long after, long upTo, boolean withGaps) {}
+
   private record Page(Edition edition, int number) {}
 
   private final Ledger ledger;
-  private final Cache<Long, Stretch> blocks =
+  private final Cache<Block, Stretch> blocks =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
           .maximumWeight(KEPT_BYTES)
-          .<Long, Stretch>weigher((_, block) -> block.bytes())
+          .<Block, Stretch>weigher((_, block) -> block.bytes())
           .build();
   private final Cache<Page, byte[]> pages =
       CacheBuilder.newBuilder()
@@ -62,18 +61,18 @@ final class Backlog {
     return encodedBytes;
   }
 
+  /** The feed is cut at multiples of this position, so that all subscribers fall into step. */
+  static int blockRevokes(Ledger ledger) {
+    return Math.clamp(ledger.recent().capacity() / 8, 1, MOST_BLOCK_REVOKES);
+  }
+
   /** The feed from a position that it reaches, to the end of that block or of the ledger. */
-  Stretch block(long after) {
-    long end = (after / BLOCK_REVOKES + 1) * BLOCK_REVOKES;
-    Supplier<Stretch> encode =
-        () -> {
-          Stretch block = new Stretch(ledger, after, end);
-          encodedBytes += block.bytes();
-          return block;
-        };
-    return end > ledger.position()
-        ? encode.get()
-        : blocks.asMap().computeIfAbsent(after, _ -> encode.get());
+  Stretch block(long after, boolean withGaps) {
+    int size = blockRevokes(ledger);
+    Block block = new Block(after, (after / size + 1) * size, withGaps);
+    return block.upTo() > ledger.position()
+        ? encode(block)
+        : blocks.asMap().computeIfAbsent(block, this::encode);
   }
 
   /** An edition that the feed can go on from. */
@@ -111,6 +110,15 @@ final class Backlog {
       part.addEpochs(ledger.apps().revokes(app));
     }
     return encode(of, part.setLast(end == of.extent().appCount()));
+  }
+
+  private Stretch encode(Block block) {
+    Stretch stretch =
+        block.withGaps()
+            ? Stretch.withGaps(ledger, block.after(), block.upTo())
+            : Stretch.inOrder(ledger, block.after(), block.upTo());
+    encodedBytes += stretch.bytes();
+    return stretch;
   }
 
   private byte[] encode(Edition of, TablePart.Builder part) {

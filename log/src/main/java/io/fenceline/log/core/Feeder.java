@@ -112,7 +112,7 @@ final class Feeder {
       return;
     }
     unchecked.remove(subscriber);
-    if (ledger.recent().contradicts(position, subscriber.firstDigest())) {
+    if (ledger.recent().contradicts(position, subscriber.request().getDigest())) {
       String reason = "the log holds other revokes up to position " + position;
       otherHistory.accept(subscriber.link(), reason);
     } else if (Transfer.isNeeded(ledger, position)) {
@@ -166,7 +166,7 @@ final class Feeder {
     if (!subscriber.has(whole) && subscriber.link().writable()) {
       Stretch stretch =
           encoded.computeIfAbsent(
-              subscriber.position(), after -> new Stretch(ledger, after, whole.position()));
+              subscriber.position(), after -> Stretch.inOrder(ledger, after, whole.position()));
       stretch.sendTo(subscriber);
       bytes = stretch.bytes();
     }

@@ -18,14 +18,14 @@ final class Subscriber {
   }
 
   private final Link link;
-  private final long firstDigest;
+  private final Subscribe request;
   private Extent sent;
   private byte[] held = NOTHING;
   private int guards;
 
   Subscriber(Link link, Subscribe subscribe) {
     this.link = link;
-    firstDigest = subscribe.getDigest();
+    request = subscribe;
     sent = new Extent(subscribe.getPosition(), -1, -1);
   }
 
@@ -37,9 +37,8 @@ final class Subscriber {
     return sent.position();
   }
 
-  /** The digest of the position that it subscribed from. */
-  long firstDigest() {
-    return firstDigest;
+  Subscribe request() {
+    return request;
   }
 
   /** How many components its host has. */

@@ -26,17 +26,17 @@ final class Transfer {
   /** Whether a subscriber at this position needs a transfer, and not just its turn at the feed. */
   static boolean isNeeded(Ledger ledger, long position) {
     return !ledger.recent().reaches(position)
-        || ledger.recent().changesAfter(position) > Backlog.BLOCK_REVOKES;
+        || ledger.recent().changesAfter(position) > Backlog.blockRevokes(ledger);
   }
 
   Subscriber subscriber() {
     return subscriber;
   }
 
-  /** Roughly: a change takes seven bytes of the feed, and a cell one byte of the table. */
+  /** Roughly: a change takes four bytes of the feed, and a cell one byte of the table. */
   long bytesLeft() {
     return ledger.recent().reaches(subscriber.position())
-        ? 7 * ledger.recent().changesAfter(subscriber.position())
+        ? 4 * ledger.recent().changesAfter(subscriber.position())
         : ledger.grantCount();
   }
 
@@ -47,7 +47,7 @@ final class Transfer {
   /** Returns the bytes sent. */
   int sendNext(long nowNanos) {
     if (edition == null && ledger.recent().reaches(subscriber.position())) {
-      Stretch block = backlog.block(subscriber.position());
+      Stretch block = backlog.block(subscriber.position(), subscriber.request().getTakesGaps());
       block.sendTo(subscriber);
       return block.bytes();
     }

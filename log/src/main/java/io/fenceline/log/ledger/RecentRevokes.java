@@ -28,6 +28,10 @@ public final class RecentRevokes {
     digests[slot(position)] = digest;
   }
 
+  public int capacity() {
+    return capacity;
+  }
+
   public long position() {
     return position;
   }

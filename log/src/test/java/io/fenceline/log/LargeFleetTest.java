@@ -61,7 +61,7 @@ class LargeFleetTest {
     long position = revoke(10_000);
     List<OneNode.Agent> fleet = subscribe(100);
     node.pass(100);
-    assertThat(fleet).filteredOn(agent -> through(agent) > 0).hasSize(AT_ONCE);
+    assertThat(fleet).filteredOn(agent -> through(agent) == position).hasSize(AT_ONCE);
 
     for (OneNode.Agent agent : fleet.subList(0, 10)) {
       node.core.received(
@@ -74,6 +74,16 @@ class LargeFleetTest {
     assertThat(fleet)
         .as("agents that never confirm hold nobody up for good")
         .allMatch(agent -> through(agent) == position);
+  }
+
+  @Test
+  void aCatchUpEndsWithoutWaitingForATurn() {
+    subscribe(1_000);
+    long position = revoke(10_000);
+    node.pass(500);
+    OneNode.Agent late = node.connect("late", -1, 1);
+    late.say(FromAgent.newBuilder().setSubscribe(Subscribe.getDefaultInstance()));
+    assertThat(through(late)).isEqualTo(position);
   }
 
   @Test

@@ -66,13 +66,18 @@ final class Backlog {
     return Math.clamp(ledger.recent().capacity() / 8, 1, MOST_BLOCK_REVOKES);
   }
 
-  /** The feed from a position that it reaches, to the end of that block or of the ledger. */
+  /**
+   * The feed from a position that it reaches, to the end of that block or of the ledger. With gaps
+   * it starts where the block does, which an agent takes as a repeat.
+   */
   Stretch block(long after, boolean withGaps) {
     int size = blockRevokes(ledger);
-    Block block = new Block(after, (after / size + 1) * size, withGaps);
-    return block.upTo() > ledger.position()
-        ? encode(block)
-        : blocks.asMap().computeIfAbsent(block, this::encode);
+    long start = after / size * size;
+    long upTo = Math.min(start + size, ledger.position());
+    boolean whole =
+        withGaps && ledger.recent().reaches(start) && ledger.recent().fitsOneMessage(start, upTo);
+    Block block = new Block(whole ? start : after, upTo, withGaps);
+    return blocks.asMap().computeIfAbsent(block, this::encode);
   }
 
   /** An edition that the feed can go on from. */

@@ -5,7 +5,7 @@ import io.fenceline.log.ledger.Cells;
 import io.fenceline.log.ledger.Ledger;
 import org.jspecify.annotations.Nullable;
 
-/** Brings one subscriber from far behind to near the ledger's position, a message at a time. */
+/** Brings one subscriber from far behind to the ledger's position, a message at a time. */
 final class Transfer {
   private final Ledger ledger;
   private final Backlog backlog;
@@ -41,7 +41,7 @@ final class Transfer {
   }
 
   boolean isDone() {
-    return edition == null && !isNeeded(ledger, subscriber.position());
+    return edition == null && subscriber.position() == ledger.position();
   }
 
   /** Returns the bytes sent. */

@@ -48,6 +48,11 @@ public final class RecentRevokes {
         && changesAfter(after) <= capacity;
   }
 
+  /** Whether {@link #between} would get all the way. */
+  public boolean fitsOneMessage(long after, long upTo) {
+    return changesAfter(after) - changesAfter(upTo) < CHANGES_PER_MESSAGE;
+  }
+
   /** Whether this history is known to differ from the one that had that digest there. */
   public boolean contradicts(long at, long itsDigest) {
     return reaches(at) && digests[slot(at)] != itsDigest;

@@ -5,18 +5,25 @@ A breach team saves a list from a spreadsheet, runs it in a hurry, loses the con
 A second revoke is not harmless: it ends a grant that the patient has given anew in between. And a
 misread row is worse than a refused one, since it comes back with a complete receipt for the wrong thing.
 
-## Never acting twice
+## Resuming, or revoking anew
 | option | flaw |
 | --- | --- |
 | A local progress file only | A crash between acceptance and the write repeats a batch |
 | Idempotency keys from the rows only | The log forgets a key after 20 million later ones, about a day of normal traffic |
-| **Both** | Two mechanisms, each covering the other's gap |
+| Both (the first release) | The same list, meant again a month later, did nothing and exited with 0 |
+| No memory: always revoke anew | Simplest, but an interrupted million rows get two receipts each, and end consents given in between |
+| **A progress file with a random run id in each key, deleted after the summary** | If the file is lost, rows are revoked twice |
 
-Keys come from the parsed rows and not the file's bytes, so saving the file another way is the same run.
-The price is the opposite hazard: the same list, meant again a month later, does nothing. So the summary
-says that rows were not revoked again, and `--again` starts a new run. The progress file first named the
-cluster by its public key. That was wrong, since a restore keeps the key and changes the history; it now
-uses the cluster's id. Grants need none of this, because each names the epoch that it expects.
+The first release guarded against the wrong harm. A second revoke ends a consent, which the patient can give again; a
+skipped one leaves data flowing behind a summary that says it has stopped. It did print a warning and had `--again`,
+but scripts read exit statuses. Now every doubt falls on the side of revoking.
+
+Deleting the file does not cure the whole fault, since a run can also be resumed a month after its interruption. So rows
+from before are looked up, and any that is granted again, or cannot be looked up, makes the status 4. A single revoke with
+a used `--key` had the same fault. Grants need none of this: each names its epoch, and one that was revoked since is named.
+
+The progress file first named the cluster by its public key. That was wrong, since a restore changes the history and
+did not change the key; it now uses the cluster's id.
 
 ## Refusing instead of guessing
 - The API reads a target with only an app as the whole app. In a spreadsheet that is two empty cells, so
@@ -25,7 +32,8 @@ uses the cluster's id. Grants need none of this, because each names the epoch th
   then be a new run, and would revoke them twice.
 - 112 generated variants of two samples (other delimiters, titles, encodings, damaged cells) found no
   misread. They found epochs written as `1.0` or in exponent form refused, which are now read, and a
-  JSON array refused with a message about CSV alone.
+  JSON array refused with a message about CSV alone. Another 84, and 69 of the three configuration files, found no
+  misread either: only a trailing comma refused, and an empty file reported as lacking its version.
 
 ## Speed, on a million rows
 All on nine cores of a busy machine, one run each, so small differences mean nothing.
@@ -38,3 +46,6 @@ All on nine cores of a busy machine, one run each, so small differences mean not
 
 A repeated run, which only reads receipts, took 21 s, so I guessed that reading them was holding up the
 rows behind. It was not: alone, acceptance still ran at about 70,000 rows a second, one batch at a time.
+
+A profile of the check then showed a third of its time in compiling one pattern for each row, to ask whether the row
+repeats the header, and a fifth in feeding the digest a few bytes at a time. Both passes paid for that.

@@ -17,8 +17,23 @@ shipped. The JVM can make one by itself on any first run, but that run might be 
 nothing useful, or an urgent revoke. So only a successful `up` or `status` makes it, and it is renamed into
 place. It lies beside the jars, so a rebuild removes it.
 
-Two seconds is still slow for a command. A second, lighter HTTP client for the command alone might help,
-but would be a second copy of failover, and was not tried. Anything that revokes often should use the API or a file.
+## From 1.6 s to 0.8 s
+The next guesses were an ahead-of-time cache and a lighter HTTP client. A timeline of class initialisation by thread showed
+that neither was the main cost. These are wall times on 8 cores, the middle of four to six runs.
+
+| step | one revoke |
+| --- | --- |
+| The class archive alone | 1.6 to 1.7 s |
+| The ahead-of-time cache instead | 1.4 s |
+| With it, only the named subcommand's options read, and the client waiting for its threads to end | 1.04 s |
+| And JSON, TLS and Vert.x set up on other cores meanwhile | 0.81 s |
+| **The same with the class archive instead** | 0.85 s |
+| With the cache, one key share in the handshake | 0.1 s less |
+
+About 0.25 s passed after the answer was printed: the JVM waits at exit for threads that are in native code, and the event loops
+were still closing. The cache's lead all but vanished once loading ran in parallel, and it cannot hold picocli, whose class files are too
+old, so the archive stays. Setting up in parallel also won on two cores, 0.74 against 0.92 s. A second HTTP client
+would be a second copy of failover, and would still pay for TLS in a cold JVM, so it was not tried. `--help` takes 0.5 s.
 
 ## When to rebuild
 File times are useless once a tree has been copied. The launcher compares a hash of the sources with one

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.client.Targets;
 import io.fenceline.data.Batches;
 import io.fenceline.data.Ticketed;
 import io.fenceline.data.Tickets;
@@ -29,6 +30,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.MemberDescription;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -124,6 +126,29 @@ class GuardedQueueIT {
       }
     }
     assertThat(events).containsExactly("a", "1 REVOKED");
+  }
+
+  @Test
+  void aRevokeAbortsItsOwnJobAndNotThoseAroundIt() throws Exception {
+    producer.sendAll(
+        Stream.of("a", "b", "c").map(id -> job(cluster.grant(id, topic), id)).toList());
+    Guard.HandOver<ConsumerRecord<String, String>, InterruptedException> handler =
+        record -> {
+          if (record.value().equals("b")) {
+            cluster.revoke("a", topic);
+            events.add("b goes on");
+            var _ = cluster.client().revoke(Targets.grant("b", TestCluster.APP, topic));
+            Thread.sleep(Duration.ofMinutes(1));
+          }
+          events.add(record.value() + (Thread.interrupted() ? " interrupted" : ""));
+        };
+    try (var consumer = consumer(guard)) {
+      while (events.size() < 4) {
+        consumer.poll(TICK, handler);
+      }
+    }
+    assertThat(events).containsExactly("a", "b goes on", "1 REVOKED", "c");
+    assertThat(committed()).isEqualTo(3);
   }
 
   @ParameterizedTest

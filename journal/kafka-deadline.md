@@ -1,0 +1,42 @@
+# A deadline for a Kafka send
+
+## The problem
+The producer checked a job and handed it to Kafka's client, and the docs said that Kafka cannot turn down a late write.
+So a paused producer, a slow network or a stalled broker could copy revoked data into a topic minutes after the receipt.
+That statement was wrong: it came from looking only at what a client can call back.
+
+## The trial
+One broker of Kafka 4.4 was stopped, a record was sent, and the broker was resumed 2.5 s later. Each option had a limit of
+1 s and three tries. The topic was then read with no guard.
+
+| option | record stored | seen by `read_committed` |
+| --- | --- | --- |
+| Nothing | 3 | 3 |
+| `delivery.timeout.ms`, and closing the producer by force as an abort hook would | 3 | 3 |
+| A transaction with `transaction.timeout.ms`, committed after the stall | 3 | 2 |
+| **`message.timestamp.before.max.ms` on the topic** | 0 | 0 |
+
+Nothing that the sender does recalls bytes in the broker's socket, and neither would the kernel timer. A transaction, which
+was my first guess because it is the answer for PostgreSQL, fails twice: its records are in the log before the commit, and a
+commit 1.5 s past the timeout went through. The topic's rule is the only check that the broker makes as it appends.
+
+## Whose clock
+The rule compares a record's timestamp with the broker's wall clock. A producer whose clock is 10 s ahead would get 11 s,
+and safety may not depend on the hosts' wall clocks. So the timestamp is a reading of the brokers' own clock from before the
+check. These sources were weighed on paper.
+
+| source | verdict |
+| --- | --- |
+| The error for a refused record, which prints the range that the broker allows | Exact for each partition, but it means parsing prose, and each probe is a failed request in the broker's metrics |
+| One reading, moved on by the producer's clock | With rates 10% off each way, it loses the whole second in five |
+| **An empty record in a `LogAppendTime` topic, used for 200 ms** | Only documented behaviour. It costs a topic, five tiny records a second from a busy producer, and the assumption that brokers agree within 200 ms |
+
+## What follows from it
+- **A hiccup of over 1 s now fails a send,** where Kafka's client used to ride it out. The producer checks again and resends, so
+  `send` had to wait for its answer; a future that nobody looked at would have lost the job. It resends the whole batch,
+  since resending only the failures could put an older value of a key last.
+- **The window is 1 s, and the permit 1.4 s.** A longer permit would not fit in what an election leaves of a lease.
+- **An unconfigured topic is refused and not altered,** as the rule binds its other producers too. This breaks programs
+  written for the first release, but the alternative was a default that breaks the promise.
+- Kafka reports one late record as `InvalidTimestampException`, but several as it reports any invalid record. So the
+  producer resends by the reading's age and not by the error's type.

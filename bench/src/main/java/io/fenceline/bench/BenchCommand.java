@@ -20,7 +20,6 @@ import picocli.CommandLine.ScopeType;
       EtcdPeak.class,
       FleetHostsCommand.class,
       FleetRevokerCommand.class,
-      FleetRelayCommand.class,
       EtcdMemberCommand.class,
       EtcdWatchersCommand.class,
       EtcdRevokerCommand.class,

@@ -57,9 +57,6 @@ final class FleetHostsCommand implements Callable<Integer> {
   @Option(names = "--cold", description = "Start the agents then too, instead of at once.")
   boolean cold;
 
-  @Option(names = "--relay-port", description = "Go through this machine's fleet-relay.")
-  int relayPort;
-
   @Override
   public Integer call() throws Exception {
     ClusterFiles files = ClusterFiles.open(cluster);
@@ -86,13 +83,7 @@ final class FleetHostsCommand implements Callable<Integer> {
   }
 
   private List<AgentOptions> hosts(ClusterFiles files) throws IOException {
-    var direct = files.configs().stream().map(c -> Addresses.resolve(c.agentListen())).toList();
-    var logs =
-        relayPort == 0
-            ? direct
-            : IntStream.range(0, direct.size())
-                .mapToObj(i -> Addresses.resolve("127.0.0.1:" + (relayPort + i)))
-                .toList();
+    var logs = files.configs().stream().map(c -> Addresses.resolve(c.agentListen())).toList();
     AgentThreads threads = new AgentThreads(Runtime.getRuntime().availableProcessors());
     Authority authority = Authority.load(cluster.resolve("secrets"));
     return IntStream.range(index * agents, (index + 1) * agents)

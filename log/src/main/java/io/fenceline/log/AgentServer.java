@@ -9,7 +9,6 @@ import io.fenceline.protocol.Credential;
 import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.Identity;
 import io.fenceline.protocol.Tls;
-import io.fenceline.protocol.Trunk;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.Refusal;
 import io.fenceline.protocol.pb.ToAgent;
@@ -77,24 +76,16 @@ final class AgentServer implements AutoCloseable {
       String name = kind.name().toLowerCase(Locale.ROOT);
       messages.put(kind, meters.counter("fenceline.agent.messages", "kind", name));
     }
-    var link =
-        Framing.pipeline(
-            Tls.server(credential),
-            FromAgent.getDefaultInstance(),
-            MAX_MESSAGE_BYTES,
-            Connection::new);
-    if (Boolean.getBoolean("fenceline.relays")) {
-      var direct = Addresses.resolve(address);
-      AgentLink.server(threads)
-          .childHandler(Trunk.server(link))
-          .bind(direct.getAddress(), direct.getPort() + Trunk.PORT_OFFSET)
-          .syncUninterruptibly();
-    }
     ChannelFuture bound =
         AgentLink.server(threads)
             .childOption(
                 ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(1 << 19, 1 << 20))
-            .childHandler(link)
+            .childHandler(
+                Framing.pipeline(
+                    Tls.server(credential),
+                    FromAgent.getDefaultInstance(),
+                    MAX_MESSAGE_BYTES,
+                    Connection::new))
             .bind(Addresses.resolve(address))
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {

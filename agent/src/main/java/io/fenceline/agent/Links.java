@@ -144,6 +144,9 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
       if (!ended) {
         anyReceived = true;
         redial.heard(node, System.nanoTime());
+        if (message.hasNodeState()) {
+          redial.toldInTouch(node, message.getNodeState().getInTouch());
+        }
         listener.received(node, message);
       }
     }

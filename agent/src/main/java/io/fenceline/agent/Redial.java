@@ -2,6 +2,7 @@ package io.fenceline.agent;
 
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * When to give a connection up, and when to try another. In a silent cut-off, TCP's own retries
@@ -46,6 +47,10 @@ final class Redial {
   private final RandomGenerator random;
   private final Phase[] phases;
   private final long[] sinceNanos;
+  private final boolean[] lonely;
+
+  /** The attempts that were made only to find any node at all. */
+  private final boolean[] probes;
 
   private boolean started;
   private int turn;
@@ -58,23 +63,35 @@ final class Redial {
     this.random = random;
     phases = new Phase[nodes];
     sinceNanos = new long[nodes];
+    lonely = new boolean[nodes];
+    probes = new boolean[nodes];
     Arrays.fill(phases, Phase.IDLE);
     turn = random.nextInt(nodes);
   }
 
   /** Some bytes have arrived, such as part of a handshake or of a long message. */
   void stirred(int node, long nowNanos) {
-    if (phases[node] == Phase.HASTY || phases[node] == Phase.PATIENT) {
+    if (isUnanswered(node)) {
       phases[node] = Phase.ANSWERING;
-      // A second handshake would only slow a node that the whole fleet is returning to.
+      // A second handshake would only slow a log that the whole fleet is returning to.
       gapFromNanos = nowNanos + CUT_OFF_GAP_NANOS;
+      for (int other = 0; other < phases.length; other++) {
+        if (isUnanswered(other) && probes[other]) {
+          dialler.hangUp(other);
+        }
+      }
     }
     sinceNanos[node] = nowNanos;
   }
 
   void heard(int node, long nowNanos) {
+    stirred(node, nowNanos);
     phases[node] = Phase.UP;
-    sinceNanos[node] = nowNanos;
+  }
+
+  /** A node without the majority is no reason to stop looking for one that has it. */
+  void toldInTouch(int node, boolean inTouch) {
+    lonely[node] = !inTouch;
   }
 
   void ended(int node) {
@@ -94,8 +111,7 @@ final class Redial {
       }
     }
     started = true;
-    if (nowNanos - gapFromNanos
-        >= jitter * (any(Phase.UP) ? SERVED_GAP_NANOS : CUT_OFF_GAP_NANOS)) {
+    if (nowNanos - gapFromNanos >= jitter * (isServed() ? SERVED_GAP_NANOS : CUT_OFF_GAP_NANOS)) {
       dialNext(nowNanos);
     }
   }
@@ -110,6 +126,7 @@ final class Redial {
         // With fewer than three nodes, a patient attempt would leave too few to try.
         boolean patient =
             phases.length >= 3 ? !wasPatient && !any(Phase.PATIENT) : random.nextInt(16) == 0;
+        probes[node] = !any(Phase.UP);
         dial(node, patient || any(Phase.UP) ? Phase.PATIENT : Phase.HASTY, nowNanos);
         return;
       }
@@ -132,6 +149,15 @@ final class Redial {
     gapFromNanos = nowNanos;
     jitter = random.nextDouble(0.7, 1.3);
     dialler.dial(node);
+  }
+
+  private boolean isUnanswered(int node) {
+    return phases[node] == Phase.HASTY || phases[node] == Phase.PATIENT;
+  }
+
+  private boolean isServed() {
+    return IntStream.range(0, phases.length)
+        .anyMatch(node -> phases[node] == Phase.UP && !lonely[node]);
   }
 
   private boolean any(Phase phase) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -91,6 +92,31 @@ class RedialTest {
     network.handshakeMillis = 3_000;
     network.run(60_000);
     assertThat(network.up()).isEqualTo(nodes);
+  }
+
+  @Test
+  void theFirstAnswerEndsTheAttemptsThatTcpWouldRetry() {
+    Network network = new Network(5, 1);
+    network.run(1_000);
+    network.cutOff();
+    network.run(20_000);
+    network.cutOff = false;
+    // Every open attempt repeats its SYN, and they would get through one after another.
+    Arrays.setAll(network.answersAtMillis, node -> network.nowMillis + 100L * node);
+    network.run(1_000);
+    assertThat(network.up()).isOne();
+  }
+
+  @Test
+  void nodesWithoutTheMajorityDoNotSlowTheSearch() {
+    Network network = new Network(5, 1);
+    network.run(1_000);
+    network.cutOff();
+    network.run(20_000);
+    network.cutOff = false;
+    IntStream.range(0, 5).forEach(node -> network.redial.toldInTouch(node, false));
+    network.run(2_500);
+    assertThat(network.up()).isGreaterThanOrEqualTo(3);
   }
 
   @Test

@@ -58,7 +58,7 @@ class FeedTest extends OnOneNode {
   @Test
   void wholeTablesGoOutAFewAtATimeAndAStalledOneGivesUpItsTurn() {
     IntStream.range(0, 100).forEach(_ -> node.revoke(OTHER));
-    var stalled = IntStream.range(0, 32).mapToObj(i -> node.connect("h", i, 1)).toList();
+    var stalled = IntStream.range(0, 64).mapToObj(i -> node.connect("h", i, 1)).toList();
     for (var agent : stalled) {
       agent.writable = false;
       agent.say(FromAgent.newBuilder().setSubscribe(Subscribe.getDefaultInstance()));

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** One node that feeds hundreds of agents, and whose feed reaches far back. */
 class LargeFleetTest {
-  private static final int AT_ONCE = 32;
+  private static final int AT_ONCE = 64;
 
   private OneNode node;
 
@@ -59,7 +59,7 @@ class LargeFleetTest {
   @Test
   void aReturningFleetIsAdmittedAsFastAsItConfirms() {
     long position = revoke(10_000);
-    List<OneNode.Agent> fleet = subscribe(100);
+    List<OneNode.Agent> fleet = subscribe(200);
     node.pass(100);
     assertThat(fleet).filteredOn(agent -> through(agent) == position).hasSize(AT_ONCE);
 
@@ -122,13 +122,14 @@ class LargeFleetTest {
   @Test
   void aServingAgentIsNotHeldUpByThoseThatCatchUp() {
     OneNode.Agent serving = subscribe(1).getFirst();
-    revoke(10_000);
+    IntStream.range(0, 6).forEach(_ -> revoke(10_000));
     node.pass(50);
-    subscribe(500);
+    List<OneNode.Agent> behind = subscribe(500);
     node.pass(10);
     long position = revoke(1);
     node.pass(5);
     assertThat(through(serving)).isEqualTo(position);
+    assertThat(through(behind.getFirst())).isBetween(1L, position - 1);
   }
 
   private List<OneNode.Agent> subscribe(int count) {

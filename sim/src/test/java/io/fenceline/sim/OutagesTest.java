@@ -97,15 +97,15 @@ class OutagesTest {
     List<Worker> serving = world.workers();
     assertWorkingFor(SECONDS, serving);
     heard.clear();
-    IntStream.range(0, HOSTS).forEach(_ -> listenTo(world.addHost(1)));
+    IntStream.range(0, 2 * HOSTS).forEach(_ -> listenTo(world.addHost(1)));
     for (int i = 0; i < 10; i++) {
       Receipt receipt = scene.revoke(OTHER);
       assertWorkingFor(200 * MILLIS, serving);
       assertThat(receipt.complete()).isTrue();
     }
-    assertThat(count(message -> message.getTablePart().getLast())).isBetween(HOSTS, 2 * HOSTS);
+    assertThat(count(message -> message.getTablePart().getLast())).isBetween(2 * HOSTS, 3 * HOSTS);
     assertThat(world.workers())
-        .hasSize(2 * HOSTS)
+        .hasSize(3 * HOSTS)
         .allMatch(worker -> scene.attempt(worker, scene.job) == REVOKED);
   }
 

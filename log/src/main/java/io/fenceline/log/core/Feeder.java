@@ -22,8 +22,8 @@ final class Feeder {
    */
   static final int SUBSCRIBERS_PER_ROUND = 64;
 
-  /** Beyond this, rounds grow instead, so that every agent hears within a renewal's period. */
-  private static final int MOST_ROUNDS_PER_LAP = Integer.getInteger("fenceline.lap", 16);
+  /** Beyond this, rounds grow instead, and a lap stays near 64 ms. */
+  private static final int MOST_ROUNDS_PER_LAP = 16;
 
   private static final int USUAL_FOLLOWERS = 4;
 
@@ -34,7 +34,7 @@ final class Feeder {
   // the agents, or to the host that has most guards to wake. Spacing rounds here keeps the hosts in
   // step; if each agent spaced its own, every receipt would wait for one that had just begun a
   // pause.
-  private static final long NANOS_PER_AGENT = Long.getLong("fenceline.agentMicros", 150) * 1_000;
+  private static final long NANOS_PER_AGENT = 150_000;
   private static final long MOST_NANOS_FOR_AGENTS = 4_000_000;
   private static final long NANOS_PER_GUARD = 20_000;
   private static final long LEAST_SPACING_NANOS = 500_000;

@@ -18,14 +18,14 @@ import java.util.function.Consumer;
  * delivers, and leases and Raft's messages never queue behind more than the window.
  */
 final class Transfers {
-  private static final int WINDOW_BYTES = Integer.getInteger("fenceline.window", 8) << 20;
+  private static final int WINDOW_BYTES = 16 << 20;
 
-  /** So from 4 to 32 transfers run at once. */
+  /** So from 4 to 64 transfers run at once. */
   private static final int LEAST_ROOM = 256 << 10;
 
-  private static final int MOST_ROOM = 2 << 20;
+  private static final int MOST_ROOM = 4 << 20;
 
-  private static final int SENT_BYTES_PER_ROUND = WINDOW_BYTES / 4;
+  private static final int SENT_BYTES_PER_ROUND = 2 << 20;
 
   /** Encoding runs on the core's thread, where it delays the hosts that are serving. */
   private static final int ENCODED_BYTES_PER_ROUND = 192 << 10;

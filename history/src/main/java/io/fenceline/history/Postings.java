@@ -91,15 +91,18 @@ final class Postings {
         .toList();
   }
 
-  void add(Chunk chunk) {
+  /** Each of a chunk's terms once. */
+  static int[] termsOf(Chunk chunk) {
     Set<Integer> seen = HashSet.newHashSet(2 * chunk.revokes().size());
+    IntStream.Builder terms = IntStream.builder();
     for (Revoke revoke : chunk.revokes()) {
       for (int term : termsOf(revoke.target())) {
         if (seen.add(term)) {
-          add(term, chunk.last());
+          terms.accept(term);
         }
       }
     }
+    return terms.build().toArray();
   }
 
   boolean isFull() {
@@ -147,7 +150,7 @@ final class Postings {
     }
   }
 
-  private void add(int term, long position) {
+  void add(int term, long position) {
     terms[size] = term;
     positions[size++] = position;
   }

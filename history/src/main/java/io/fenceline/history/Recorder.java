@@ -163,12 +163,13 @@ final class Recorder {
     if (revokes.isEmpty()) {
       return;
     }
-    LongFunction<byte[]> salts = era().founding().salts();
-    for (List<Revoke> part : Lists.partition(revokes, Chunk.MAX_REVOKES)) {
-      Chunk chunk = new Chunk(tree.size(), List.copyOf(part));
-      part.forEach(revoke -> addLeaf(Leaves.revoke(revoke, salts.apply(revoke.id())), sink));
-      sink.put(key(Key.Kind.REVOKES, chunk.last()), chunk.pack());
-      postings.add(chunk);
+    for (Encoded encoded : Encoded.chunks(revokes, tree.size(), era().founding())) {
+      Chunk chunk = encoded.chunk;
+      encoded.leaves.forEach(leaf -> addLeaf(leaf, sink));
+      sink.put(key(Key.Kind.REVOKES, chunk.last()), encoded.packed);
+      for (int term : encoded.terms) {
+        postings.add(term, chunk.last());
+      }
       if (postings.isFull()) {
         closePostings(sink);
       }

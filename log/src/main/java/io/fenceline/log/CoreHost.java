@@ -10,6 +10,7 @@ import io.fenceline.protocol.pb.PeerMessage;
 import io.fenceline.raft.Replica;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +25,9 @@ import org.slf4j.LoggerFactory;
 /** Carries everything that the replicated log and the agents bring onto the core's thread. */
 final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CoreHost.class);
+
+  /** Such an entry is applied while the next is prepared, and not held back until all are. */
+  private static final int LARGE_ENTRY_BYTES = 16 << 10;
 
   private final WorkingState state;
   private final CoreThread thread;
@@ -59,10 +63,24 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
     return thread.submit(() -> question.apply(core()));
   }
 
-  /** The log reads and decodes its next entries while these are applied, and no further ahead. */
+  /** The log prepares its next entries while these are applied, and no further ahead. */
   @Override
   public void apply(List<Entry> entries) {
-    List<Committed> decoded = entries.stream().map(Committed::decode).toList();
+    List<Committed> ready = new ArrayList<>();
+    for (Entry entry : entries) {
+      boolean large = entry.data().remaining() > LARGE_ENTRY_BYTES;
+      ready.add(Committed.decode(entry, state::readAhead));
+      if (large) {
+        handOver(ready);
+        ready = new ArrayList<>();
+      }
+    }
+    if (!ready.isEmpty()) {
+      handOver(ready);
+    }
+  }
+
+  private void handOver(List<Committed> decoded) {
     thread.await(applying);
     CompletableFuture<?> applied = new CompletableFuture<>();
     applying = applied;

@@ -4,6 +4,8 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.fenceline.history.History;
 import io.fenceline.log.ledger.Ledger;
+import io.fenceline.log.ledger.ReadAhead;
+import io.fenceline.protocol.pb.LogEntry;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
@@ -20,7 +22,7 @@ import org.rocksdb.NativeLibraryLoader;
 /**
  * A node's ledger and history on disk, and their snapshots. None of it outlives the process: each
  * start begins empty, or from a restored backup, then loads the log's latest snapshot. The core
- * thread makes every call.
+ * thread makes every call, unless a method says otherwise.
  */
 final class WorkingState implements AutoCloseable {
   private static final String LEDGER = "ledger";
@@ -36,6 +38,7 @@ final class WorkingState implements AutoCloseable {
   private RocksStore store;
   private WriteBehind writes;
   private volatile Ledger ledger;
+  private boolean closed;
 
   WorkingState(Path directory, String node, Consumer<Throwable> onFatal) throws IOException {
     Files.createDirectories(directory);
@@ -64,6 +67,11 @@ final class WorkingState implements AutoCloseable {
   /** Any thread may call, but only to read the ledger's settings. */
   Ledger ledger() {
     return ledger;
+  }
+
+  /** For the thread that loads snapshots. Reading a closed store would crash the process. */
+  synchronized ReadAhead readAhead(LogEntry entry) {
+    return closed ? ReadAhead.NONE : ledger.readAhead(entry);
   }
 
   History history() {
@@ -131,6 +139,9 @@ final class WorkingState implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    synchronized (this) {
+      closed = true;
+    }
     saver.close();
     history.close();
     writes.close();

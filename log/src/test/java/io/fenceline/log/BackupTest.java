@@ -3,6 +3,7 @@ package io.fenceline.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.log.ledger.Ledger;
+import io.fenceline.log.ledger.ReadAhead;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.LogEntry;
 import io.fenceline.protocol.pb.Target;
@@ -59,7 +60,7 @@ class BackupTest extends OnOneNode {
   }
 
   private Answer apply(WorkingState state, LogEntry entry) {
-    return state.ledger().apply(++index, entry, true);
+    return state.ledger().apply(++index, entry, ReadAhead.NONE, true);
   }
 
   private LogEntry founding() throws IOException {

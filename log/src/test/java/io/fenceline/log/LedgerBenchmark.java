@@ -9,6 +9,7 @@ import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.fenceline.log.ledger.Ledger;
+import io.fenceline.log.ledger.ReadAhead;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Event;
 import io.fenceline.protocol.pb.Founded;
@@ -58,7 +59,11 @@ final class LedgerBenchmark {
     writes = new WriteBehind(store);
     ledger = new Ledger(writes, next -> event = next, Ledger.Retention.DEFAULT);
     var founded = Founded.newBuilder().setCluster(1).setSecret(ByteString.copyFrom(new byte[32]));
-    ledger.apply(++index, LogEntry.newBuilder().setVersion(1).setFound(founded).build(), true);
+    ledger.apply(
+        ++index,
+        LogEntry.newBuilder().setVersion(1).setFound(founded).build(),
+        ReadAhead.NONE,
+        true);
   }
 
   public static void main(String[] args) throws IOException {
@@ -182,7 +187,7 @@ final class LedgerBenchmark {
       throw new IllegalStateException(e);
     }
     long start = System.nanoTime();
-    Answer answer = ledger.apply(++index, entry, true);
+    Answer answer = ledger.apply(++index, entry, ledger.readAhead(entry), true);
     applyNanos = System.nanoTime() - start;
     return answer;
   }

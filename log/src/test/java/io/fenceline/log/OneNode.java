@@ -120,7 +120,7 @@ final class OneNode implements ReplicatedLog, Clock {
   }
 
   void apply(Replica.Entry entry) {
-    core.apply(Committed.decode(entry));
+    core.apply(Committed.decode(entry, ledger::readAhead));
   }
 
   CompletableFuture<Reply> offer(Request request) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.log.ledger.Cells;
+import io.fenceline.log.ledger.ReadAhead;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.GrantState;
 import io.fenceline.protocol.pb.LogEntry;
@@ -35,7 +36,7 @@ class StoredCellsTest extends OnOneNode {
     SplittableRandom random = new SplittableRandom(1);
     try (WorkingState state = open("node")) {
       LogEntry founding = LogEntry.parseFrom(node.entries.getFirst().data().duplicate());
-      state.ledger().apply(++index, founding, false);
+      state.ledger().apply(++index, founding, ReadAhead.NONE, false);
       for (int first = 0; first < GRANTS; first += Limits.BATCH_ITEMS) {
         revoke(state, expected, IntStream.range(first, GRANTS).limit(Limits.BATCH_ITEMS));
       }
@@ -87,7 +88,7 @@ class StoredCellsTest extends OnOneNode {
   private Answer apply(WorkingState state, Request request) {
     var entry = LogEntry.newBuilder().setVersion(1);
     entry.setRequest(OrderedRequest.newBuilder().setRequest(request));
-    return state.ledger().apply(++index, entry.build(), true);
+    return state.ledger().apply(++index, entry.build(), state.readAhead(entry.build()), true);
   }
 
   private void restart(WorkingState state, String name) throws IOException {

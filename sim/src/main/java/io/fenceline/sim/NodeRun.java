@@ -142,7 +142,9 @@ final class NodeRun implements ReplicatedLog {
   private void apply(Consensus.Entry entry) {
     Object proposal = proposals.remove(entry.proposal()) ? entry.proposal() : null;
     core.apply(
-        Committed.decode(new Replica.Entry(applied, ByteBuffer.wrap(entry.data()), proposal)));
+        Committed.decode(
+            new Replica.Entry(applied, ByteBuffer.wrap(entry.data()), proposal),
+            ledger::readAhead));
   }
 
   private void stepDown() {

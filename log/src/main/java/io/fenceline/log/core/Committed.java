@@ -1,15 +1,18 @@
 package io.fenceline.log.core;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.fenceline.log.ledger.ReadAhead;
 import io.fenceline.protocol.pb.LogEntry;
 import io.fenceline.raft.Replica;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A committed entry, decoded. Decoding needs no state, so any thread may do it. */
-public record Committed(long index, LogEntry entry, @Nullable Object proposal) {
-  public static Committed decode(Replica.Entry entry) {
+/** A committed entry, made ready to apply. Any thread may do that. */
+public record Committed(long index, LogEntry entry, ReadAhead ahead, @Nullable Object proposal) {
+  public static Committed decode(Replica.Entry entry, Function<LogEntry, ReadAhead> reader) {
     try {
-      return new Committed(entry.index(), LogEntry.parseFrom(entry.data()), entry.proposal());
+      LogEntry decoded = LogEntry.parseFrom(entry.data());
+      return new Committed(entry.index(), decoded, reader.apply(decoded), entry.proposal());
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("log entry " + entry.index() + " cannot be read", e);
     }

@@ -98,10 +98,7 @@ public final class Core {
   }
 
   public void apply(Committed entry) {
-    Answer answer =
-        ledger.holds(entry.index())
-            ? null
-            : apply(entry.index(), entry.entry(), entry.proposal() != null);
+    Answer answer = ledger.holds(entry.index()) ? null : applyNew(entry);
     if (entry.proposal() instanceof Leader.Proposal proposal) {
       proposal.appliedOrAbandoned().accept(answer);
     }
@@ -229,11 +226,13 @@ public final class Core {
     return ledger.firstOpen() > ledger.position() ? 0 : nanos;
   }
 
-  private Answer apply(long index, LogEntry entry, boolean answered) {
+  private Answer applyNew(Committed committed) {
+    LogEntry entry = committed.entry();
     long positionBefore = ledger.position();
     TableRow evicted =
         entry.hasEvictTable() ? ledger.registry().table(entry.getEvictTable()) : null;
-    Answer answer = ledger.apply(index, entry, answered);
+    Answer answer =
+        ledger.apply(committed.index(), entry, committed.ahead(), committed.proposal() != null);
     // Read after the entry was committed, and so after every lease in it was asked for.
     long nowNanos = clock.bootNanos();
     if (entry.hasRenewals()) {

@@ -2,16 +2,16 @@ package io.fenceline.log.ledger;
 
 import io.fenceline.protocol.pb.AppRow;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Every app's number and revokes. There are few enough to keep in memory. */
 public final class Apps {
   private final Rows rows;
   private final List<AppRow> byNumber = new ArrayList<>();
-  private final Map<String, AppRow> byName = new HashMap<>();
+  private final Map<String, AppRow> byName = new ConcurrentHashMap<>();
 
   Apps(Rows rows) {
     this.rows = rows;
@@ -27,6 +27,7 @@ public final class Apps {
     return byNumber.get(number).getRevokes();
   }
 
+  /** Any thread may call. */
   @Nullable AppRow find(String name) {
     return byName.get(name);
   }

@@ -46,7 +46,7 @@ final class Grants {
   List<GrantState> grant(List<GrantItem> items, boolean answered) throws Rejected {
     List<Target> targets = items.stream().map(GrantItem::getTarget).toList();
     Patients patients = new Patients(rows, targets);
-    checkRoom(patients, targets);
+    checkRoom(patients, targets, ReadAhead.NONE);
     List<GrantState> states = new ArrayList<>();
     for (int i = 0; i < items.size(); i++) {
       boolean granted = grant(patients.of(i), targets.get(i), items.get(i).getEpoch());
@@ -78,14 +78,17 @@ final class Grants {
   }
 
   /** Gives each target the next position. */
-  List<RevokedItem> revoke(List<Target> targets, long acceptedMicros) throws Rejected {
-    Patients patients = new Patients(rows, targets);
-    checkRoom(patients, targets);
+  List<RevokedItem> revoke(List<Target> targets, ReadAhead ahead, long acceptedMicros)
+      throws Rejected {
+    Patients patients = new Patients(rows, targets, ahead);
+    checkRoom(patients, targets, ahead);
     List<RevokedItem> items = new ArrayList<>(targets.size());
     for (int i = 0; i < targets.size(); i++) {
       Target target = targets.get(i);
       RevokedItem.Builder item = RevokedItem.newBuilder().setTarget(target);
-      if (target.getPatient().isEmpty()) {
+      if (ahead.has(i)) {
+        item.setEpoch(revokeGrant(ahead.number(i), ahead.base(i), ahead.app(i))).setKnown(true);
+      } else if (target.getPatient().isEmpty()) {
         revokeApp(target.getApp(), item);
       } else if (target.getApp().isEmpty()) {
         revokePatient(patients.of(i), item);
@@ -111,7 +114,8 @@ final class Grants {
     patient.countRevoke();
     item.setEpoch(patient.revokes());
     for (int i = 0; i < patient.size(); i++) {
-      if (raise(patient, i).hasGrantedIn()) {
+      raise(patient.get(i).getNumber());
+      if (patient.get(i).hasGrantedIn()) {
         item.setKnown(true);
       }
     }
@@ -119,14 +123,19 @@ final class Grants {
 
   private void revokeGrant(Patient patient, Target target, RevokedItem.Builder item) {
     AppRow app = apps.findOrAdd(target.getApp());
-    GrantRow grant = raise(patient, findOrAdd(patient, app, target.getScope()));
-    item.setEpoch(epoch(patient, grant, app)).setKnown(grant.hasGrantedIn());
+    GrantRow grant = patient.get(findOrAdd(patient, app, target.getScope()));
+    item.setEpoch(revokeGrant(grant.getNumber(), grant.getBase(), grant.getApp()));
+    item.setKnown(grant.hasGrantedIn());
   }
 
-  private GrantRow raise(Patient patient, int index) {
-    GrantRow grant = patient.get(index);
-    recent.change(grant.getNumber(), cells.raise(grant.getNumber()));
-    return grant;
+  /** Returns its new epoch. */
+  private int revokeGrant(int number, int base, int app) {
+    raise(number);
+    return epoch(base + cells.get(number), apps.revokes(app));
+  }
+
+  private void raise(int number) {
+    recent.change(number, cells.raise(number));
   }
 
   private int findOrAdd(Patient patient, AppRow app, String scope) {
@@ -161,12 +170,19 @@ final class Grants {
 
   private int epoch(Patient patient, @Nullable GrantRow grant, @Nullable AppRow app) {
     int own = grant == null ? patient.revokes() : grant.getBase() + cells.get(grant.getNumber());
-    return head.getEpochFloor() + own + (app == null ? 0 : app.getRevokes());
+    return epoch(own, app == null ? 0 : app.getRevokes());
+  }
+
+  private int epoch(int ownAndPatientRevokes, int appRevokes) {
+    return head.getEpochFloor() + ownAndPatientRevokes + appRevokes;
   }
 
   /** A limit stops requests that need a new number once it is reached; one batch may pass it. */
-  private void checkRoom(Patients patients, List<Target> targets) throws Rejected {
+  private void checkRoom(Patients patients, List<Target> targets, ReadAhead ahead) throws Rejected {
     for (int i = 0; i < targets.size(); i++) {
+      if (ahead.has(i)) {
+        continue;
+      }
       Target target = targets.get(i);
       AppRow app = apps.find(target.getApp());
       if (app == null && !target.getApp().isEmpty() && apps.count() >= Limits.APPS) {

@@ -135,17 +135,22 @@ public final class Ledger {
     return index <= head.getAppliedIndex();
   }
 
+  /** Does an entry's slowest part before its turn. Any thread may call. */
+  public ReadAhead readAhead(LogEntry entry) {
+    return ReadAhead.of(entry.getRequest().getRequest().getRevoke().getTargetsList(), rows, apps);
+  }
+
   /**
    * Applies a committed entry. Only a request's answer says anything.
    *
    * @param answered whether anyone waits for the answer. If not, it lists no grants.
    */
-  public Answer apply(long index, LogEntry entry, boolean answered) {
+  public Answer apply(long index, LogEntry entry, ReadAhead ahead, boolean answered) {
     checkVersion("a log entry", entry.getVersion());
     Answer.Builder answer = Answer.newBuilder();
     switch (entry.getKindCase()) {
       case FOUND -> found(entry.getFound());
-      case REQUEST -> request(entry.getRequest(), answer, answered);
+      case REQUEST -> request(entry.getRequest(), ahead, answer, answered);
       case REGISTRY -> registry.apply(entry.getRegistry());
       case SEALS -> seal(entry.getSeals());
       case EVICT_TABLE -> {
@@ -249,7 +254,8 @@ public final class Ledger {
     emit(Event.newBuilder().setFounded(founded));
   }
 
-  private void request(OrderedRequest ordered, Answer.Builder answer, boolean answered) {
+  private void request(
+      OrderedRequest ordered, ReadAhead ahead, Answer.Builder answer, boolean answered) {
     Request request = ordered.getRequest();
     try {
       switch (request.getKindCase()) {
@@ -258,7 +264,7 @@ public final class Ledger {
         case LOOKUP ->
             answer.addAllGrants(
                 answered ? grants.lookup(request.getLookup().getTargetsList()) : List.of());
-        case REVOKE -> revoke(request.getRevoke(), ordered.getOrdered(), answer);
+        case REVOKE -> revoke(request.getRevoke(), ahead, ordered.getOrdered(), answer);
         case SETTING -> set(request.getSetting());
         case SYNC -> {}
         case KIND_NOT_SET -> throw new IllegalStateException("a request is of an unknown kind");
@@ -268,7 +274,8 @@ public final class Ledger {
     }
   }
 
-  private void revoke(RevokeRequest request, Moment accepted, Answer.Builder answer)
+  private void revoke(
+      RevokeRequest request, ReadAhead ahead, Moment accepted, Answer.Builder answer)
       throws Rejected {
     OptionalLong earlier = keys.earlier(request);
     if (earlier.isPresent()) {
@@ -276,7 +283,8 @@ public final class Ledger {
       return;
     }
     long first = position() + 1;
-    List<RevokedItem> items = grants.revoke(request.getTargetsList(), accepted.getLatestMicros());
+    List<RevokedItem> items =
+        grants.revoke(request.getTargetsList(), ahead, accepted.getLatestMicros());
     keys.remember(request, first);
     head.setPosition(recent.position()).setDigest(recent.digest());
     open.add(positions(first, position()));

@@ -10,18 +10,25 @@ import java.util.stream.Stream;
 /** The rows of the patients that one request names, each read once. */
 final class Patients {
   /** Reading rows is most of a large request's work, and needs no order. */
-  private static final int PARALLEL_ABOVE = 128;
+  static final int PARALLEL_ABOVE = 128;
 
   private final Rows rows;
   private final List<Patient> distinct = new ArrayList<>();
   private final Patient[] byItem;
 
   Patients(Rows rows, List<Target> targets) {
+    this(rows, targets, ReadAhead.NONE);
+  }
+
+  /** Leaves out the items that were read ahead. */
+  Patients(Rows rows, List<Target> targets, ReadAhead ahead) {
     this.rows = rows;
     byItem = new Patient[targets.size()];
     Map<String, Patient> byName = HashMap.newHashMap(targets.size());
     for (int i = 0; i < byItem.length; i++) {
-      byItem[i] = byName.computeIfAbsent(targets.get(i).getPatient(), this::add);
+      if (!ahead.has(i)) {
+        byItem[i] = byName.computeIfAbsent(targets.get(i).getPatient(), this::add);
+      }
     }
     all().forEach(patient -> patient.read(rows));
   }

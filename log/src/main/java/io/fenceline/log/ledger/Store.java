@@ -19,10 +19,7 @@ public interface Store {
   @SuppressWarnings("ArrayRecordComponent")
   record DeleteRange(byte[] from, byte[] to) implements Change {}
 
-  /**
-   * The key's value, or null. Between writes, several threads may call at once. The ledger never
-   * asks for a deleted key.
-   */
+  /** The key's value, or null. Any thread may call. The ledger never asks for a deleted key. */
   byte @Nullable [] get(byte[] key);
 
   /** Visits the value of every key that starts with this byte, in key order. */

@@ -51,6 +51,7 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
   private @Nullable Identity peer;
   private @Nullable Future<?> ticker;
   private boolean tooSlowToOpen;
+  private boolean peerInflates;
 
   Connection(Predicate<String> withdrawn, Patience patience) {
     this.withdrawn = withdrawn;
@@ -75,13 +76,17 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
       return false;
     }
     queuedBytes.addAndGet(cost);
-    byte[] frame =
-        Framing.frame(Frame.newBuilder().setCall(call).setKind(kind).setBody(body).build());
+    Frame frame =
+        Frame.newBuilder().setCall(call).setKind(kind).setBody(body).setInflates(true).build();
     // Always by way of the queue, or a write on the connection's own thread could overtake others.
     return execute(() ->
         channel()
-            .writeAndFlush(Unpooled.wrappedBuffer(frame))
+            .writeAndFlush(Unpooled.wrappedBuffer(encode(frame)))
             .addListener(written -> queuedBytes.addAndGet(-cost)));
+  }
+
+  private byte[] encode(Frame frame) {
+    return Framing.frame(peerInflates ? Deflation.deflate(frame) : frame);
   }
 
   /** Runs a task later on the connection's thread. Returns false if the node is closing. */
@@ -148,13 +153,14 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
 
   @Override
   protected final void channelRead0(ChannelHandlerContext context, Frame frame) throws Exception {
+    peerInflates = frame.getInflates();
     if (peer == null || frame.getKind() == Kind.KIND_KEEPALIVE) {
       return;
     }
     if (frame.getKind() == Kind.KIND_REFUSAL && frame.getCall() == 0) {
       reject(peer.name() + " says that " + frame.getBody().toStringUtf8());
     } else {
-      received(peer, frame);
+      received(peer, Deflation.inflate(frame));
     }
   }
 

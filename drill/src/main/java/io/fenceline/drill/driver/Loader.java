@@ -1,13 +1,17 @@
 package io.fenceline.drill.driver;
 
+import static io.fenceline.client.FencelineClient.await;
+
+import com.google.common.collect.Lists;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
-import io.fenceline.client.Granted;
 import io.fenceline.client.Wire;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,6 +22,7 @@ final class Loader {
 
   private final FencelineClient client;
   private final Tickets tickets;
+  private final Map<String, Integer> grantOfApp = new ConcurrentHashMap<>();
   private final AtomicInteger next = new AtomicInteger();
   private final AtomicInteger loaded = new AtomicInteger();
 
@@ -28,10 +33,11 @@ final class Loader {
 
   CompletableFuture<Void> start() {
     return CompletableFuture.allOf(
-        Stream.generate(
-                () -> CompletableFuture.runAsync(this::load, Thread.ofPlatform().daemon()::start))
-            .limit(BATCHES_AT_ONCE)
-            .toArray(CompletableFuture<?>[]::new));
+            Stream.generate(() ->
+                    CompletableFuture.runAsync(this::load, Thread.ofPlatform().daemon()::start))
+                .limit(BATCHES_AT_ONCE)
+                .toArray(CompletableFuture<?>[]::new))
+        .thenRun(this::learnTickets);
   }
 
   int loaded() {
@@ -54,14 +60,40 @@ final class Loader {
         IntStream.range(first, end)
             .mapToObj(grant -> new Grant(tickets.targetOf(grant), 0))
             .toList();
-    Granted granted = FencelineClient.await(client.grantBatch(batch, true));
-    if (!granted.conflicts().isEmpty()) {
+    if (!await(client.grantBatch(batch, false)).conflicts().isEmpty()) {
       throw new IllegalStateException("the log turned down grants that were never revoked");
     }
-    for (int grant = first; grant < end; grant++) {
-      tickets.loaded(
-          grant, Ticket.parse(Objects.requireNonNull(granted.tickets().get(grant - first))));
+    for (int i = 0; i < batch.size(); i++) {
+      if (!grantOfApp.containsKey(batch.get(i).target().app())) {
+        grantOfApp.put(batch.get(i).target().app(), first + i);
+      }
     }
     loaded.addAndGet(end - first);
+  }
+
+  /** A batch's grants are numbered in a row, so its ends and one grant of each app tell all. */
+  private void learnTickets() {
+    int count = tickets.population().loaded();
+    List<Integer> firsts =
+        IntStream.iterate(0, i -> i < count, i -> i + Wire.MAX_BATCH).boxed().toList();
+    List<Integer> lasts =
+        firsts.stream().map(i -> Math.min(count, i + Wire.MAX_BATCH) - 1).toList();
+    List<Ticket> ofFirsts = lookUp(firsts);
+    List<Ticket> ofLasts = lookUp(lasts);
+    for (int i = 0; i < firsts.size(); i++) {
+      tickets.loaded(firsts.get(i), ofFirsts.get(i), lasts.get(i), ofLasts.get(i));
+    }
+    List<Integer> samples = List.copyOf(grantOfApp.values());
+    List<Ticket> ofSamples = lookUp(samples);
+    for (int i = 0; i < samples.size(); i++) {
+      tickets.sampled(samples.get(i), ofSamples.get(i));
+    }
+  }
+
+  private List<Ticket> lookUp(List<Integer> grants) {
+    return Lists.partition(grants.stream().map(tickets::targetOf).toList(), Wire.MAX_BATCH).stream()
+        .flatMap(targets -> await(client.lookUpBatch(targets)).stream())
+        .map(state -> Ticket.parse(Objects.requireNonNull(state.ticket())))
+        .toList();
   }
 }

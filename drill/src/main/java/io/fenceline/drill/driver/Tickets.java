@@ -8,8 +8,8 @@ import io.fenceline.receipt.Target;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
- * The latest ticket of every grant, in four bytes a loaded grant. The loader's threads fill it;
- * after that only the stage's thread may call.
+ * The latest ticket of every grant, in four bytes a loaded grant. The loader fills it; after that
+ * only the stage's thread may call.
  */
 @SuppressWarnings("BadInstanceof") // It names a value that may be null.
 final class Tickets {
@@ -51,16 +51,23 @@ final class Tickets {
     return cluster;
   }
 
-  void loaded(int grant, Ticket ticket) {
-    if (ticket.stamp() != 0) {
-      throw new IllegalStateException("the log gave a grant that was never revoked " + ticket);
+  /** Takes the tickets at both ends of a run of grants that the log numbered in a row. */
+  void loaded(int first, Ticket ofFirst, int last, Ticket ofLast) {
+    if (ofLast.grant() - ofFirst.grant() != last - first) {
+      throw new IllegalStateException("the log did not number a batch's grants in a row");
     }
-    int app = population.appOf(grant);
-    grantNumbers[grant] = ticket.grant();
-    if (appNumbers[app] != ticket.app() || cluster != ticket.cluster()) {
-      appNumbers[app] = ticket.app();
-      cluster = ticket.cluster();
+    for (int grant = first; grant <= last; grant++) {
+      grantNumbers[grant] = ofFirst.grant() + grant - first;
     }
+  }
+
+  /** Takes the app's number from the ticket of a loaded grant, and checks the rest of it. */
+  void sampled(int grant, Ticket ticket) {
+    if (ticket.stamp() != 0 || ticket.grant() != grantNumbers[grant]) {
+      throw new IllegalStateException("the log gave a grant that was just loaded " + ticket);
+    }
+    appNumbers[population.appOf(grant)] = ticket.app();
+    cluster = ticket.cluster();
   }
 
   /** Answers may come out of order, and the highest epoch stays. */

@@ -87,6 +87,25 @@ class EpochsTest extends OnOneNode {
   }
 
   @Test
+  void batchesThatFillTheLogLeaveRoomForASingleRevoke() {
+    Target[] batch = Collections.nCopies(9_990, LABS).toArray(Target[]::new);
+    for (int i = 0; i < 6; i++) {
+      assertThat(node.offer(revoking("", batch))).isNotDone();
+    }
+    assertThat(node.revoke(OTHER)).isEqualTo(6 * 9_990 + 1);
+  }
+
+  @Test
+  void whileSingleRevokesComeOnlyTwoBatchesGoAheadOfThem() {
+    Target[] batch = Collections.nCopies(Limits.BATCH_ITEMS, LABS).toArray(Target[]::new);
+    node.revoke(OTHER);
+    assertThat(node.offer(revoking("", batch))).isNotDone();
+    assertThat(node.offer(revoking("", batch))).isNotDone();
+    assertThat(node.offer(revoking("", batch)).resultNow().getRejection().getKind())
+        .isEqualTo(Rejection.Kind.KIND_OVERLOADED);
+  }
+
+  @Test
   void badTargetsAreNamed() {
     assertThatThrownBy(() -> Limits.check(revoking("", LABS, target("p1 ", "", ""))))
         .hasMessage("item 2: the patient starts or ends with white space");

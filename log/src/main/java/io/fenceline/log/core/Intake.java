@@ -21,6 +21,9 @@ final class Intake {
   /** Further room for small ones, so that a flood of batches shuts no patient out. */
   private static final int SMALL_REVOKE_ROOM = 20_000;
 
+  /** What large revokes get while small ones are about, which wait behind them: two batches. */
+  private static final int SHARED_REVOKE_ROOM = 25_000;
+
   /** Grants and queries are refused earlier, which leaves revokes the rest. */
   private static final int OTHER_ROOM = 30_000;
 
@@ -49,8 +52,12 @@ final class Intake {
           + request.getLookup().getTargetsCount();
     }
 
+    boolean isLarge() {
+      return weight() > BULK_ABOVE;
+    }
+
     boolean isBulk() {
-      return !request.hasRevoke() && weight() > BULK_ABOVE;
+      return !request.hasRevoke() && isLarge();
     }
   }
 
@@ -60,18 +67,23 @@ final class Intake {
   private int bulkInFlight;
   private int otherInFlight;
   private long quietFromNanos;
+  private long noSmallRevokesFromNanos;
 
   /** Whatever is admitted must later be {@link #settled}. */
   Intake(Consumer<Asking> admit, Consumer<Asking> refuse, long nowNanos) {
     this.admit = admit;
     this.refuse = refuse;
     this.quietFromNanos = nowNanos;
+    this.noSmallRevokesFromNanos = nowNanos;
   }
 
   void offer(Asking asking) {
     boolean revoke = asking.request().hasRevoke();
     if (revoke) {
       quietFromNanos = asking.sinceNanos() + QUIET_NANOS;
+    }
+    if (revoke && !asking.isLarge()) {
+      noSmallRevokesFromNanos = quietFromNanos;
     }
     if (asking.isBulk() && waiting.size() < WAITING_BATCHES) {
       waiting.add(asking);
@@ -104,11 +116,14 @@ final class Intake {
     }
   }
 
-  private static int roomFor(Asking asking) {
+  private int roomFor(Asking asking) {
     if (!asking.request().hasRevoke()) {
       return OTHER_ROOM;
     }
-    return asking.weight() > BULK_ABOVE ? REVOKE_ROOM : REVOKE_ROOM + SMALL_REVOKE_ROOM;
+    if (!asking.isLarge()) {
+      return REVOKE_ROOM + SMALL_REVOKE_ROOM;
+    }
+    return asking.sinceNanos() - noSmallRevokesFromNanos >= 0 ? REVOKE_ROOM : SHARED_REVOKE_ROOM;
   }
 
   private boolean hasRoomFor(Asking batch, long nowNanos) {

@@ -1,0 +1,52 @@
+# How the tests are run, and how luck was taken out of them
+
+## The problem
+
+One test took the first error from either end of a refused TLS handshake, and expected the client's.
+The server's came first once, and failed the whole build. The suite also took 11 min 37 s on 32 cores,
+most of them idle: Maven starts a module's tests only when those of all its dependencies have ended, so
+`raft`, `api`, `dist` and `acceptance` ran in a chain.
+
+## Running classes side by side
+
+| option | result |
+| --- | --- |
+| More Maven threads or forks | Not tried further. It had four of each, and neither breaks the chain. |
+| One Maven run a class, with compiling skipped | Tried on one class. It took 8.4 s for a 0.8 s test, and put class directories on the class path where users have jars. |
+| JUnit's console launcher on the built jars, four classes at a time | Chosen. A short class takes 1 to 2 s, and needs no network. |
+
+The price is that `bin/test` and `pom.xml` both name two JVM flags, one property and one variable.
+Settings for a single module moved into its tests, so `mvn verify` still runs the same thing.
+
+## What could fail by luck
+
+Tests that use threads, sockets, processes or clocks were read, and then run on 8 cores, two to four
+classes at a time, the short ones repeatedly and beside spinning processes.
+
+| luck | found by | now |
+| --- | --- | --- |
+| The first of two errors | the failed build | Both ends close, and each is judged by itself. 600 runs passed. |
+| The order of two calls' lines in one stream | one failure in three runs under load | Only the order within a call is asserted. |
+| A port was probed, and another process could take it before or between its server's runs | reading | `FreePorts` holds the UDP port of the same number. The kernel releases that lock, so there are no files to clean up. |
+| `kill -STOP` returns before the threads have stopped | reading | The helpers wait until `/proc` shows that all have. |
+| A script in the console's test could meet a reload | reading | The wait goes on, within the same limit. |
+| The release test downloaded Maven's plugins every time | reading | They come from the local cache, and the test checks that Fenceline's own files do not. |
+| `FailoverIT` shared its cores | a stall of 3.6 s, where 2 s is allowed | It runs alone. See below. |
+
+I expected the Raft tests to be the worst, since many assume that the leader stays. They passed four
+rounds of four at a time beside four spinning processes, and are unchanged.
+
+## FailoverIT measured the compiler
+
+It holds a failover to 2 s, a few seconds after three nodes and a client start. Even alone on 8 cores its
+slowest accept took 0.94 to 1.94 s over twelve failovers, and accepts took 400 to 900 ms before the fault.
+
+| guess | trial | slowest accept |
+| --- | --- | --- |
+| A shared disk | data on tmpfs | 1.65 and 1.58 s |
+| Compiling | nodes without the optimising compiler | 0.86 and 0.57 s |
+
+In the test's 3 s, the new leader's optimising compiler used 2.3 to 4.1 s of processor time. Turning it
+off in the test would have hidden what a user gets, so the test only has the machine to itself, and the
+cure was left to the product. Once the client sent its calls as lines of one request, six failovers
+took 0.48 to 1.39 s.

@@ -17,6 +17,11 @@
   <dependencies>
     <dependency>
       <groupId>io.fenceline</groupId>
+      <artifactId>fenceline-checker</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.fenceline</groupId>
       <artifactId>fenceline-cli</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -19,11 +19,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * A cut-off on real sockets, after which every host needs a long catch-up. It waits for each state
- * and times nothing: the simulator's OutagesTest holds the same logic to the targets.
+ * A cut-off on real sockets, of more hosts than a node lets catch up at once. It waits for each
+ * state and times nothing: the simulator's OutagesTest holds the same logic to the targets.
  */
 class FleetReturnIT {
-  private static final int HOSTS = 16;
+  private static final int HOSTS = 70;
 
   @Test
   void everyHostReturnsWithAllThatWasRevokedMeanwhile(@TempDir Path directory) throws Exception {

@@ -20,6 +20,7 @@ import picocli.CommandLine.ScopeType;
       EtcdPeak.class,
       FleetHostsCommand.class,
       FleetRevokerCommand.class,
+      FleetReturnCommand.class,
       EtcdMemberCommand.class,
       EtcdWatchersCommand.class,
       EtcdRevokerCommand.class,

@@ -6,13 +6,13 @@ import java.util.List;
 import java.util.Locale;
 
 /** Draws per-second figures as an SVG of stacked panels, with the faults shaded behind them. */
-final class Plot {
+public final class Plot {
   /** A figure for each second. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
-  record Curve(String label, double[] values) {}
+  public record Curve(String label, double[] values) {}
 
   /** Curves that share an axis. An infinite value is drawn at the top. */
-  record Panel(String title, boolean logarithmic, List<Curve> curves) {}
+  public record Panel(String title, boolean logarithmic, List<Curve> curves) {}
 
   private static final int WIDTH = 900;
   private static final int PANEL_HEIGHT = 250;
@@ -32,6 +32,10 @@ final class Plot {
     this.faults = faults;
     this.startMicros = startMicros;
     this.seconds = seconds;
+  }
+
+  public static String draw(Panel... panels) {
+    return draw(List.of(), 0, panels);
   }
 
   static String draw(List<Fault> faults, long startMicros, Panel... panels) {

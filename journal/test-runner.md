@@ -4,7 +4,7 @@
 
 One test took the first error from either end of a refused TLS handshake, and expected the client's.
 The server's came first once, and failed the whole build. The suite also took 11 min 37 s on 32 cores,
-most of them idle: Maven starts a module's tests only when those of all its dependencies have ended, so
+partly because Maven starts a module's tests only when those of all its dependencies have ended, so
 `raft`, `api`, `dist` and `acceptance` ran in a chain.
 
 ## Running classes side by side
@@ -39,7 +39,7 @@ rounds of four at a time beside four spinning processes, and are unchanged.
 ## FailoverIT measured the compiler
 
 It holds a failover to 2 s, a few seconds after three nodes and a client start. Even alone on 8 cores its
-slowest accept took 0.94 to 1.94 s over twelve failovers, and accepts took 400 to 900 ms before the fault.
+slowest accept took 0.94 to 1.94 s over twelve failovers, and some accepts took 350 to 900 ms before the fault.
 
 | guess | trial | slowest accept |
 | --- | --- | --- |
@@ -48,5 +48,5 @@ slowest accept took 0.94 to 1.94 s over twelve failovers, and accepts took 400 t
 
 In the test's 3 s, the new leader's optimising compiler used 2.3 to 4.1 s of processor time. Turning it
 off in the test would have hidden what a user gets, so the test only has the machine to itself, and the
-cure was left to the product. Once the client sent its calls as lines of one request, six failovers
+cure was left to the product. After several changes there, among them calls as lines of one request, six failovers
 took 0.48 to 1.39 s.

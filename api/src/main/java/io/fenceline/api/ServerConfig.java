@@ -119,16 +119,6 @@ public record ServerConfig(
         name, data, keys, peerListen, agentListen, apiListen, members, routes, joining, lease);
   }
 
-  public ServerConfig withData(Path data) {
-    return new ServerConfig(
-        name, data, keys, peerListen, agentListen, apiListen, members, routes, joining, lease);
-  }
-
-  public ServerConfig withListen(String peerListen, String agentListen, String apiListen) {
-    return new ServerConfig(
-        name, data, keys, peerListen, agentListen, apiListen, members, routes, joining, lease);
-  }
-
   /** Where the other members reach this node. */
   String peerAddress() {
     return Objects.requireNonNull(members.get(name));

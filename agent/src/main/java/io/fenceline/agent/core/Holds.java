@@ -33,10 +33,6 @@ final class Holds {
     boolean holdsAll() {
       return allAfter != NONE;
     }
-
-    boolean holdsAny() {
-      return holdsAll() || !listed.isEmpty();
-    }
   }
 
   /** One open ticket that is no longer current. */

@@ -49,3 +49,5 @@ rows behind. It was not: alone, acceptance still ran at about 70,000 rows a seco
 
 A profile of the check then showed a third of its time in compiling one pattern for each row, to ask whether the row
 repeats the header, and a fifth in feeding the digest a few bytes at a time. Both passes paid for that.
+Without them a dry run took 6.3, 8.3 and 7.0 s, against 6.7, 9.9 and 8.8 s in turn. The whole revoke did not get measurably
+quicker (13 to 17 s), so reading the file is not what limits it.

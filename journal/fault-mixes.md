@@ -18,6 +18,8 @@ The machines differed by several times in speed. No seed, workload or limit was 
 | 98d533a | 55 fresh: 820001-820055 | 53 | 2: 820019, 820044 | 0 |
 | 98d533a | 24 fresh, with both compilers: 930001-930024 | 24 | 0 | 0 |
 | bb6b8e2 | 820019 twelve times | 12 | 0 | 0 |
+| da6f5ae | 820044, once | 1 | 0 | 0 |
+| da6f5ae to 478c967, on eight cores of a shared machine | 9 fresh: 1100001-1100009 | 9 | 0 | 0 |
 
 ## What they found in the product
 
@@ -71,12 +73,10 @@ that overloaded it stays safe, and is slow to recover.
 ## What a mix can still break
 
 The generator keeps to the assumptions of the deadline: legal clock rates, and a minority of disks lost. It can
-make every clock wrong in the same direction, and a receipt's times [cannot then be true](host-witnesses.md#what-remains).
-
-820044 did so, and stands as broken. All five nodes ran at rate 0.9 for 5.5 s, and all three hosts for 3.8 s, so no
-clock was left less than 0.38 s slow. The checker found 626 receipts with false times, and 13 effects after the printed
-last stale moment. The ten that it gave as examples landed within 1.5 s of their revoke's sending, and no effect came
-after a client saw its receipt complete. The generator and the checker were left as they are.
+make every clock wrong in the same direction, as 820044 did: all five nodes ran at rate 0.9 for 5.5 s, and all three hosts
+for 3.8 s. The checker found 626 receipts with false times, and 13 effects after the printed last stale moment. That
+[was mended in the product](host-witnesses.md#when-every-clock-is-wrong), and the generator and the checker were left as they are.
+Only clocks that go wrong in step can still give false times.
 
 ## The simulator, on the same machines
 
@@ -85,6 +85,7 @@ after a client saw its receipt complete. The generator and the checker were left
 | 16c53fb | 0 to 100,007 | none |
 | 98d533a | 100,008 to 200,015 | 142902 |
 | 2f3d38f | the same again | none |
+| da6f5ae and e4ae8b5 | 300,000 to 315,999 | none |
 
 In 142902 a guard had more than 128 tickets open. A real slot then grows, but the simulator's did not, and the
 guard wrote past its end. The fake is now larger; the product was not changed.

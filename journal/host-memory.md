@@ -45,6 +45,17 @@ A new agent cannot ring a bell that it has not mapped, so a guard that goes 450 
 `heir.sock` ten times a second. A shared lock on the `table` file tells the agent whether anyone is there to wait for.
 
 ## What it costs
+`agent/bench Guard` at 100 million grants, files and memory alternately, three runs each on 8 cores of a shared machine.
+The differences are within the noise, except perhaps the first lease.
+
+| | files | memory |
+| --- | --- | --- |
+| A direct effect, over 15 passes | 1.22 to 1.68 µs | 1.25 to 1.84 µs |
+| From start to a first lease | 0.62 to 0.76 s | 0.72 to 0.90 s |
+| Taking in a whole table | 1.65 to 2.13 s | 1.65 to 1.96 s |
+
+- Stopping and starting an agent inside a running JVM, with 600 guards, took 0.5 to 1.0 s in 13 tries, and refused no job. The wait for a guard
+  is up to 0.5 s of that, which a new JVM's own start hides.
 - A host on which every process ends fetches its table again, where it used to find it on the tmpfs. That
   includes each restart of a component with an embedded agent. A checkpoint at an orderly stop would save it,
   and was left out: it is a second way to start, for a case that is no slower than a reboot.

@@ -53,7 +53,8 @@ All three came to light once it read open receipts, damaged files in more ways a
    Nothing in the slot had to go backwards for that. Both sides now check a count of the effects shown
    (4f169dc). The first two tries at the fix checked it too late, after a held revoke had been dropped.
 
-The third cannot be closed entirely. If the guard is frozen, and the running agent has not read the slot
+No check in the slot can close the third entirely. If the guard is frozen, and the running agent has not read the slot
 since the effect began, the older copy is just what a guard frozen a moment earlier would have left. The
 kernel timer still holds the bound then, but the receipt can be early. The simulator injects this fault
-and makes no allowance for it, so a rare seed may fail that way. None of the first 80,000 did.
+and makes no allowance for it, so a rare seed may fail that way. None of the first 80,000 did. On a real host
+a restore can no longer do this, since [slots are not files](host-memory.md).

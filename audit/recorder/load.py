@@ -18,6 +18,9 @@ APPS = 5
 THREADS = 250
 WAITERS = 30
 STREAMED_SHARE = 0.5
+# A batch this large takes other paths through the log than a small one.
+BULK_TARGETS = 5_000
+BULK_EVERY = 20_000
 BATCH = 10_000
 GIVE_UP_AFTER_END_US = 60_000_000
 Answers = Iterator[tuple[int, Json]]
@@ -37,6 +40,7 @@ class Load:
     def run(self, start_us: int, revokes_per_s: float, seconds: float) -> None:
         self._give_up_us = start_us + int(seconds * 1e6) + GIVE_UP_AFTER_END_US
         calls: list[Future[None]] = []
+        bulk_turn = self._rng.randrange(BULK_EVERY // 10, BULK_EVERY)
         with ThreadPoolExecutor(THREADS) as pool:
             for turn in range(int(revokes_per_s * seconds)):
                 time.sleep(max(0, start_us + turn * 1e6 / revokes_per_s - now_us()) / 1e6)
@@ -44,6 +48,9 @@ class Load:
                 if turn % 2 == 0:
                     other = (self._grant, self._look_up, self._grant)[turn % 3]
                     calls.append(pool.submit(other, self._any_grant()))
+                if turn % BULK_EVERY == bulk_turn:
+                    targets = [self._any_grant() for _ in range(BULK_TARGETS)]
+                    calls.append(pool.submit(self._revoke, f"{self._name}/bulk{turn}", targets))
                 if turn % 200 == 0:
                     calls.append(pool.submit(self._checkpoint))
         for call in calls:

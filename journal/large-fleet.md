@@ -34,7 +34,7 @@ credential, and no change to the agent. It merged packets and not contents: the 
 With one on each host machine, a follower sent 35,000 packets a second where it had sent 105,000. The median fell by 9 ms, p99
 did not move, and the log's processes used 7.5 cores against 7.3. **Direct fan-out stays.** It is inside the target by 86 ms,
 and a relay is one more process whose loss cuts off 250 hosts. It also puts all their handshakes on one thread of the node: on a
-starved machine, 600 agents behind one relay kept timing out and dialling again for over half a minute, where they connected directly in 5 s.
+starved machine, 600 agents behind one relay were still timing out and dialling again 20 s after the same number, connected directly, had all worked.
 A relay that shares contents would earn its place after long outages, where bytes are the limit: see [mass-return.md](mass-return.md).
 
 ## An agent for each host, or one in each component

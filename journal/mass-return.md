@@ -47,10 +47,15 @@ place was held for a lap. It now runs to the end (b128e8e), and has 64 places.
 ## Requests
 Sixteen agents peaked at 2.9 times the usual requests. An agent kept renewing into the outage until it hung up, and a network that holds
 packets delivered those six renewals together. It then moved to its assigned node in the same second. It now asks nothing of a
-silent node, and stays a second where it first lands.
+silent node, and stays a second where it first lands. In `small-cut-off`, where 8 a second is usual, the peak fell from
+25, 23 and 26 to 14, 13 and 14 (old and new alternately). All worked after 119 to 180 ms before, and 160 to 197 ms after.
 
 That last change made the simulated flapping link fail, by showing an older fault. A Subscribe that arrived late on an abandoned link
 displaced the live one, so that agent got no lease until it gave up on the node. Leases now go to every link of a table.
+
+## Ten minutes
+With 400,000 revokes made during a cut, 16 agents on one machine of 8 cores, shared with three log nodes, all worked after 1.4, 1.3
+and 1.3 s. That misses the target. They had all connected within the first second; the rest is probably the catch-up, in code that was running for the first time.
 
 ## A cold start
 On one machine of 8 cores, 500 new agents each needed a table of 500,000 grants while 20 others served. All worked after 11.7 s

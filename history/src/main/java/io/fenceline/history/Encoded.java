@@ -27,7 +27,8 @@ final class Encoded {
     List<List<Revoke>> parts = Lists.partition(revokes, Chunk.MAX_REVOKES);
     IntStream indexes = IntStream.range(0, parts.size());
     return (parts.size() > 1 ? indexes.parallel() : indexes)
-        .mapToObj(i -> new Chunk(firstLeaf + (long) i * Chunk.MAX_REVOKES, List.copyOf(parts.get(i))))
+        .mapToObj(
+            i -> new Chunk(firstLeaf + (long) i * Chunk.MAX_REVOKES, List.copyOf(parts.get(i))))
         .map(chunk -> new Encoded(chunk, founding))
         .toList();
   }

@@ -3,7 +3,6 @@ package io.fenceline.history;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableRangeSet;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -17,7 +16,6 @@ import io.fenceline.receipt.Revoke;
 import io.fenceline.receipt.Roster;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
 /**

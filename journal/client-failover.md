@@ -9,7 +9,7 @@ differences mean anything.
 
 Two ways were turned down on paper. A timeout on each request cannot tell a dead node from a receipt
 that rightly waits 4.4 s for a silent host. Hedging after 150 ms doubles the load exactly when the log is
-slow. So the client asks each node's `/readyz` every 50 ms or so while it has calls open, and moves calls
+slow. So the client asks each node's `/readyz` every 50 ms or so while its open calls make no progress, and moves calls
 when their node has been silent for 250 ms, loses touch or is deposed. The same probe finds the new
 leader and keeps the connections warm.
 

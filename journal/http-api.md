@@ -7,7 +7,7 @@ to 290), with three node processes, one agent and the client sharing 9 of its co
 ## One request, two lines
 
 Polling adds its period to the latency, and a second request to wait adds a round trip and a second
-request's work. So a revoke can be answered as JSON Lines: the acceptance, then the receipt. A single
+request's work. So a revoke can be answered as JSON Lines: the acceptance, then the receipt. The Java client has since moved to [call streams](call-streams.md). A single
 revoke never leaves its connection's event loop, except into the log. Batches, searches and full
 receipts are parsed and written on small pools of their own.
 

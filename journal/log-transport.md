@@ -24,8 +24,8 @@ that read those. The library tells followers of a commit only with the next entr
 | 1,000 on 5 nodes | 73 | 3.6 / 29 ms | 4.3 / 31 ms |
 | 100 on 5 nodes | 70 | 2.5 / 11 ms | 3.0 / 13 ms |
 
-At 100 a second a follower would otherwise be 10 ms behind; it is 0.5 ms. The notices double the
-leader's sends. At 1,000 entries a second on five nodes it used 1.3 to 1.5 cores, and the threads that
+At 100 a second a follower would otherwise be 10 ms behind; it is 0.5 ms. The notices doubled the
+leader's sends, so none is sent now while later entries are on their way. At 1,000 entries a second on five nodes it used 1.3 to 1.5 cores, and the threads that
 write to followers were the largest share. There was no election at a load average of 280.
 
 ## Failover
@@ -52,6 +52,34 @@ of which recovered within 0.9 s.
 The first rule for a stalled disk was to hand over after 400 ms. A test then lost its leader when the one
 disk under all three nodes stalled. Now the successor must have synced further than the leader, must not
 have stalled lately itself, and must stay so for 150 ms.
+
+## Slow networks and starved machines
+
+With 60 to 180 ms of delay and some loss, nothing was accepted for 14 s. Every limit was fixed: a heartbeat's answer was
+ignored after 200 ms, and a leader stepped down after 400. Longer limits for all would have broken the 1 s failover. So
+each node now adds twice the excess over 60 ms of a long round trip (the mean and four deviations, from the pulses) to the nearest
+nodes that make a majority. One slow node, or a failing leader, changes nothing.
+
+| five nodes, one run each | fixed | stretched |
+| --- | --- | --- |
+| that network, with 3% loss, for 30 s | 4 commits in turn, 30 new terms, a gap of 18.5 s | 97, none, 0.6 s |
+| at nice 19 on four cores beside 8 busy loops | nothing accepted in 40 s, 20 new terms | each within 3.5 s, none |
+| beside 16 | nothing, 14 new terms | **nothing, 11 new terms** |
+
+So starvation does explain a log with no leader for 30 s, and there is still a depth of it at which none is found.
+
+Two versions failed first. One kept the lost leader's last, quick round trip in the reckoning. The other set the vote's timer
+whenever the estimate moved, which restarted it, so that no vote ever timed out.
+
+A node that had restarted 10 s before once won an election by its name, and took 540 ms more to start serving. Nodes now
+take their turns last for 30 s after a start.
+
+## A torn write
+
+RocksDB forgives a last record that is too short, but not one that ends in zeros, and every node writes the same entry at the
+same moment. Its other recovery modes forgive damage anywhere, and skip the rest of a 32 KiB block, so comparing two of them
+cannot tell the cases apart. We read the file ourselves: a bad record is torn only if no later write starts behind it. A last
+write that was synced and then rotted looks the same, and the start gate treats it as any old disk.
 
 ## Bulk loads
 

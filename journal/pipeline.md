@@ -40,7 +40,7 @@ machine, the commit before the change passed once (median 87 ms), and two later 
 does not always collapse, and passing runs are weak evidence that the limit on streams is the cure.
 
 It was not. With the limit in place, a second run on an 8-core VM failed too: accepts took 9.2 s at the median, and the client
-gave up on 4,845 revokes. No deadline was broken. Too little CPU for the log is the suspect, and the cause has not been found.
+gave up on 4,845 revokes. No deadline was broken. The cause was [too little CPU for code that was not compiled yet](starved-nodes.md).
 
 ## A fair control
 A pipeline with no defence at all would bring deleted data back trivially. The control in the late-import run has

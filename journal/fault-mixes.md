@@ -19,7 +19,7 @@ The machines differed by several times in speed. No seed, workload or limit was 
 | 98d533a | 24 fresh, with both compilers: 930001-930024 | 24 | 0 | 0 |
 | bb6b8e2 | 820019 twelve times | 12 | 0 | 0 |
 | da6f5ae | 820044, once | 1 | 0 | 0 |
-| da6f5ae to eb1b2b4, on eight cores of a shared machine | 11 fresh: 1100001-1100011 | 11 | 0 | 0 |
+| da6f5ae to eb1b2b4, on eight cores of a shared machine | 13 fresh: 1100001-1100013 | 13 | 0 | 0 |
 
 ## What they found in the product
 

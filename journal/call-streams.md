@@ -36,5 +36,5 @@ thread took 26% of a core against 37%, and the client's 24% against 31%: less of
 the receipt's JSON remain.
 
 ## What failed
-A caller that never reads its HTTP/1.1 stream stops being read, as meant, but is not cut off after 10 s, since closing waits for the
-queued reply; 4b48a05 has a fix, which came too late to be measured. A caller with a plain request for each revoke still gets 40 kB receipts.
+A caller that never read its HTTP/1.1 stream stopped being read, as meant, but was never cut off, since closing waits for the
+queued reply. A caller with a plain request for each revoke still gets 40 kB receipts.

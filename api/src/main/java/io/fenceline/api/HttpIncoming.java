@@ -4,12 +4,14 @@ import static io.fenceline.client.Problem.Kind.TOO_SLOW;
 
 import io.fenceline.client.Wire;
 import io.fenceline.receipt.Receipt;
+import io.netty.channel.ChannelHandlerContext;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpVersion;
+import io.vertx.core.net.impl.ConnectionBase;
 import java.util.Optional;
 
 /** A call that is an HTTP request of its own. */
@@ -82,9 +84,13 @@ record HttpIncoming(HttpServerRequest request, Context loop) implements Incoming
   }
 
   void cutOff() {
-    var _ =
-        request.version() == HttpVersion.HTTP_2
-            ? request.response().reset()
-            : request.connection().close();
+    if (request.version() == HttpVersion.HTTP_2) {
+      var _ = request.response().reset();
+    } else if (request.connection() instanceof ConnectionBase connection) {
+      // Below HTTP and TLS, which would first wait for the caller to read what is queued.
+      var _ =
+          Optional.ofNullable(connection.channelHandlerContext().pipeline().firstContext())
+              .map(ChannelHandlerContext::close);
+    }
   }
 }

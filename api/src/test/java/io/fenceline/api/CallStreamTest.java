@@ -18,6 +18,8 @@ import io.fenceline.receipt.Outcome;
 import io.fenceline.receipt.Receipt;
 import io.vertx.core.buffer.Buffer;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.net.Socket;
 import java.net.http.HttpClient;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -109,6 +111,27 @@ class CallStreamTest {
     held.answer().complete(accepted(1));
     assertThat(await(earlier.accepted()).first()).isOne();
     assertThat(node.service().held).isEmpty();
+  }
+
+  /** Takes the 10 s that a reply has to leave. */
+  @Test
+  void aCallerThatNeverReadsIsCutOff() throws Exception {
+    String lines = "1 revoke key {\"x\":\"p\"}\n".repeat(1_000);
+    byte[] chunk = "%x\r\n%s\r\n".formatted(lines.length(), lines).getBytes(StandardCharsets.UTF_8);
+    try (Socket socket = http.socket()) {
+      OutputStream out = socket.getOutputStream();
+      String head =
+          "POST /v1/calls HTTP/1.1\r\nhost: x\r\ntransfer-encoding: chunked\r\nauthorization: Bearer ";
+      out.write((head + http.token() + "\r\n\r\n").getBytes(StandardCharsets.UTF_8));
+
+      assertThatThrownBy(
+              () -> {
+                while (true) {
+                  out.write(chunk);
+                }
+              })
+          .isInstanceOf(IOException.class);
+    }
   }
 
   @Test

@@ -97,14 +97,14 @@ final class CallStream {
   }
 
   private Future<Void> listen(HttpClientResponse response) {
-    unknownToNode = response.statusCode() == 404;
-    if (unknownToNode) {
-      return Future.failedFuture(new IOException("the node has no call streams"));
+    response.exceptionHandler(this::end);
+    if (response.statusCode() == 404) {
+      return response.end().onSuccess(_ -> unknownToNode = true);
     }
     if (response.statusCode() != 200) {
       return Replies.read(response, _ -> {});
     }
-    return response.exceptionHandler(this::end).handler(this::read).end();
+    return response.handler(this::read).end();
   }
 
   private void read(Buffer chunk) {

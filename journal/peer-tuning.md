@@ -37,7 +37,10 @@ that, acknowledging at once beats a timer. I expected watching the leader to sav
 
 That is the surprise. With etcd's limit of 128 operations in a transaction raised, its peak is more than
 twice the earlier figure, and above Fenceline's own target of 150,000. It has no receipts and the kindest
-keys, but it is the figure to compare with. Larger transactions were not tried.
+keys, but it is the figure to compare with.
+
+Later, on a quiet 32-core EPYC with transactions of 5,000, three runs each: conda-forge's 3.4.16 made 187,000 to 194,000 puts a
+second, and Debian's 3.4.23 made 213,000 to 239,000. The peak is now compared with the newer one.
 
 | Valkey I/O threads | connections | keys in an MGET | 2 million jobs |
 | --- | --- | --- | --- |

@@ -35,6 +35,13 @@ Tuning could not give the margin; fewer records could. It also saved 6 to 15 byt
 that a search reads one record for each 32,768 pairs of an era, where it made one seek: a search by grant over a
 million revokes went from 0.7 to 2 ms. Writes are on the main path and searches are not.
 
+## Batches
+With the ledger faster, three things showed in a profile of batches. They were changed together, so
+[the gain](ledger-storage.md#the-whole-path) is not known for each.
+- The newest 131,000 revokes were kept as objects, and young collections took 15% of all CPU time. With only small requests kept, they took 3%.
+- Salts, leaf hashes and packing depend on one chunk alone, so a batch's chunks are now encoded in parallel.
+- Summing up a batch unpacked each chunk once for each of its 64 receipts. The last chunks read are now kept.
+
 ## Snapshots without a pause
 The store has no write-ahead log, and its checkpoint runs on another thread, so it may contain later writes.
 Saving the writer's state in every batch would make any checkpoint whole, at several kilobytes a write. Instead

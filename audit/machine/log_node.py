@@ -38,6 +38,7 @@ class LogNode(Machine):
         time.sleep(STOP_S)
         shutil.rmtree(self._kept, ignore_errors=True)
         shutil.copytree(self._data, self._kept)
+        os.sync()  # Or a power loss would spoil the copy.
 
     def do_roll_back(self) -> None:
         self.do_empty()

@@ -108,7 +108,42 @@ agent (88d81bf), a Kafka send with no deadline (e576b6e), and a repeated `revoke
 | Slot and table | The Java memory model, from memory | Each side writes, fences fully and then reads. Plain reads serve only screening, where an old value is safe |
 | `timer_create`, `flock`, descriptors in Unix sockets; RocksDB's checkpoints and range deletes; Kafka's timestamp check and idempotence | Memory only. No source jar was to be had for Kafka 4.4.0 or the PostgreSQL driver | No mismatch |
 
+## The last run
+Commit 7f36e1f, with `audit/plans/eleven-machines.txt` and the seed `final-8841`, run once. Five log nodes and five hosts of
+six component processes each had a 3-core virtual machine apiece, and the recorder one with 6 cores. 667 revoke requests a
+second were offered for 250 s, eight of them with 5,000 targets. About half of the single calls went on streams.
+
+| what | count |
+| --- | --- |
+| revokes, from 166,756 requests | 210,200 |
+| grants and lookups answered, all in one order with the revokes | 124,768 |
+| effects, of which 68,653 came after their revoke's acceptance | 733,597 |
+| latest of those on the host at rate 0.9; on the others | 3.77 s; 3.44 s |
+| refusals as revoked; as lease expired | 89,331; 18,848 |
+| full receipts verified offline; checkpoints extended | 599; 768 |
+| longest gap in acceptance: all log nodes lost power; any other fault | 8.1 s; 0.7 s |
+| **violations** | **0** |
+
+| kind | faults |
+| --- | --- |
+| clock rates, measured as 0.8999 and 1.0998 | One log node and one host at each rate throughout. All five log nodes fast for 15 s, with the slow host cut off meanwhile |
+| clock steps | Four log nodes an hour back, and a host a day ahead |
+| network | Six splits, three of them one way; a host 1.5 s late; 40 to 100 ms of delay, loss and reordering on all log nodes |
+| log nodes | Power lost on all five; the leader killed twice and paused twice; one rolled back, one damaged, one replaced by a new machine; two slow disks |
+| hosts | Three powered off; agents killed six times and paused once; two frozen whole; components paused and killed; old files written back four times; all files removed twice; cells zeroed twice. Kill timers ended 98 processes |
+
+The damaged node was meant as a second roll-back. The power loss had spoiled the audit's unsynced copy of its disk, so it set that
+aside and fetched its data again. The copy is now synced.
+
+**The times were true but wide, so *last-stale* tested little here.** Only 6,333 receipts had an `accepted` narrower than a second,
+and the median was 27 s: it nearly always covered the wrong clocks, though these were mostly a minority. My guess is that the
+right clocks were not within the 2 ms that counts as agreement; I did not measure that. *Deadline* and *stopped* use no wall
+clock. A run of `audit/plans/one-machine.txt` on the same code, with a median width of 6 ms, had no violation either (6,128 revokes).
+
+A rolling upgrade from 1a87701 to 9fccc93 on one machine, at 400 revokes a second and ending in a kill of all three log
+nodes, also had none (30,576 revokes).
+
 ## Not checked here
-A fleet of 4,000; membership changes, the archive and the integrations under faults. A power loss on these machines drops
+A fleet of 4,000; membership changes, restores, the archive, the Java client and the integrations under faults. A power loss on these machines drops
 unsynced writes, but tears no block. A refusal for an expired lease is never held against the product, except that all
 hosts must work again at the end.

@@ -36,6 +36,11 @@ classes at a time, the short ones repeatedly and beside spinning processes.
 I expected the Raft tests to be the worst, since many assume that the leader stays. They passed four
 rounds of four at a time beside four spinning processes, and are unchanged.
 
+`ManyMachinesIT` needs its share of the machine. It kills every log node, and the drill ends about 42 s later.
+Alone on 8 cores the nodes were back in about 12 s. Beside both pipeline tests on the same 8 cores they took
+about 40 s, most of it in starting their JVMs, and the test failed with receipts still open. That is a
+third of the cores that `bin/test` allows a class, so the test is unchanged. A smaller machine may fail it.
+
 ## FailoverIT measured the compiler
 
 It holds a failover to 2 s, a few seconds after three nodes and a client start. Even alone on 8 cores its

@@ -15,10 +15,23 @@ and downtime is no special case. It costs a scan of the store, which will matter
 just before a revoke can commit behind a sweep's snapshot, so the purger sweeps again once the bound has passed.
 
 ## The 5% aim
-It was missed for jobs that do next to nothing: Kafka hands over a record in 1 to 2 µs, and parsing, screening and
-showing its ticket costs about as much. The cost is the price of a frozen worker's batch being visible to the
-agent, so it stayed. The first benchmark used long rounds, whose rates varied fivefold on a busy machine; short
-alternating pairs still vary too much to settle 5% for the exports.
+It is still missed for the queue. Whole runs in turn varied from 58% to 193% on a busy machine, and timed the joining of
+the group, which flattered the guard. Now both consumers stay open and take ten turns each, and three runs agree within 4 points on the queue.
+
+| with ÷ without, three runs each, in turn | first release | now |
+| --- | --- | --- |
+| JSON jobs, a permit a batch | 94, 94, 95% | 95, 94, 92% |
+| JSON jobs, a permit a job | 78, 80, 81% | 89, 88, 88% |
+| idle jobs, a permit a batch | 66, 62, 63% | 62, 64, 63% |
+| idle jobs, a permit a job | 38, 37, 40% | 48, 52, 50% |
+
+Half of a job's own permit was arming and disarming the kernel timer. `Series` opens the next permit before it closes the
+last, so the timer stays set. Sharing one permit between quick jobs would save more, but was rejected on paper: one patient's
+revoke would then abort another's job, and a frozen worker would hold receipts for jobs that it had not begun.
+
+For batches I expected a gain from parsing tickets straight from bytes and copying fewer lists, and measured none. The profile
+is flat: about 0.1 µs to parse, 0.06 to 0.07 µs each to screen, remove repeats and open the permit, and the rest in small
+pieces. Reaching 5% would take a shorter ticket, or one that is not screened before its check.
 
 ## Five storms
 All were 2 million messages on a machine that was busy with other work.

@@ -55,6 +55,11 @@ does not always collapse, and passing runs are weak evidence that the limit on s
 It was not. With the limit in place, a second run on an 8-core VM failed too: accepts took 9.2 s at the median, and the client
 gave up on 4,845 revokes. No deadline was broken. The cause was [too little CPU for code that was not compiled yet](starved-nodes.md).
 
+With the log's use of scarce CPU mended, three runs on 8 cores and one on 6 passed. The example's own side was the other
+suspect. Of 810 CPU seconds sampled in the 6-core run, the JVM with the log, the agents and the driver took 288, PostgreSQL 164,
+the eight workers 242 (79 of them compiling) and Kafka 65. No thread of theirs stood out as spinning, so the workload was left
+as it was.
+
 ## A fair control
 A pipeline with no defence at all would bring deleted data back trivially. The control in the late-import run has
 deletion markers, and is first shown to reject the import while they exist.

@@ -3,6 +3,7 @@ package io.fenceline.log.core;
 import io.fenceline.protocol.pb.Cause;
 import io.fenceline.protocol.pb.Fenced;
 import io.fenceline.protocol.pb.Laggard;
+import io.fenceline.protocol.pb.Member;
 import io.fenceline.protocol.pb.MemberRow;
 import io.fenceline.protocol.pb.Progress;
 import io.fenceline.protocol.pb.Report;
@@ -12,7 +13,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.stream.Collectors;
 
 /**
@@ -193,14 +194,17 @@ final class TableWatch {
   private void derive() {
     laggards = new ArrayList<>();
     if (report.getLaggardsCount() > 0) {
-      Set<Integer> known =
+      Map<Integer, Long> joinedAt =
           row.getMembersList().stream()
               .filter(member -> member.getJoinedVersion() <= report.getRosterVersion())
-              .map(member -> member.getMember().getComponent())
-              .collect(Collectors.toSet());
-      report.getLaggardsList().stream()
-          .filter(laggard -> known.contains(laggard.getComponent()))
-          .forEach(laggards::add);
+              .map(MemberRow::getMember)
+              .collect(Collectors.toMap(Member::getComponent, Member::getJoinedAt));
+      for (Laggard laggard : report.getLaggardsList()) {
+        Long joined = joinedAt.get(laggard.getComponent());
+        if (joined != null) {
+          laggards.add(since(joined, laggard));
+        }
+      }
     }
     long firstJoinedAt = Long.MAX_VALUE;
     for (MemberRow member : row.getMembersList()) {
@@ -221,6 +225,18 @@ final class TableWatch {
     }
     // Revokes from before the first member joined list nobody from this table.
     accountedThrough = Math.max(through, firstJoinedAt);
+  }
+
+  /**
+   * A member holds back no revoke from before it joined. A guard that is enrolled anew may still
+   * show a stale effect, but that effect's lease ran out before its old membership ended.
+   */
+  private static Laggard since(long joinedAt, Laggard laggard) {
+    return laggard.toBuilder()
+        .setAcknowledgedThrough(Math.max(joinedAt, laggard.getAcknowledgedThrough()))
+        .clearHeld()
+        .addAllHeld(laggard.getHeldList().stream().filter(held -> held > joinedAt).toList())
+        .build();
   }
 
   private static boolean pending(Laggard laggard) {

@@ -108,41 +108,41 @@ agent (88d81bf), a Kafka send with no deadline (e576b6e), and a repeated `revoke
 | Slot and table | The Java memory model, from memory | Each side writes, fences fully and then reads. Plain reads serve only screening, where an old value is safe |
 | `timer_create`, `flock`, descriptors in Unix sockets; RocksDB's checkpoints and range deletes; Kafka's timestamp check and idempotence | Memory only. No source jar was to be had for Kafka 4.4.0 or the PostgreSQL driver | No mismatch |
 
-## The last two runs
+## The last three runs
 Five log nodes and five hosts of six component processes each had a 3-core virtual machine apiece, and the recorder one with
 6 cores. 667 revoke requests a second were offered for 250 s, eight of them with 5,000 targets. About half of the single calls
-went on streams. Each plan was run once; the second run followed a last change to the API and the client.
+went on streams. Runs 8 and 9 each followed one more fix, to the API and to the sealing of receipts. No run was discarded.
 
-| | run 7 | run 8 |
-| --- | --- | --- |
-| commit | 7f36e1f | e6f9585 |
-| plan in `audit/plans`; seed | `eleven-machines`; `final-8841` | `true-clocks-first`; `final-2907` |
-| revokes, from 166,756 requests | 210,200 | 209,936 |
-| grants and lookups answered, all in one order with the revokes | 124,768 | 123,781 |
-| effects; those after their revoke's acceptance | 733,597; 68,653 | 775,740; 79,043 |
-| latest of those on a host at rate 0.9; on the others | 3.77 s; 3.44 s | 3.82 s; 3.44 s |
-| refusals as revoked; as lease expired | 89,331; 18,848 | 93,171; 17,533 |
-| full receipts verified offline; checkpoints extended | 599; 768 | 600; 756 |
-| gap in acceptance when all log nodes lost power | 8.1 s | 6.6 s |
-| longest other gap, while a majority was connected | 0.7 s | 0.5 s |
-| receipts whose `accepted` was narrower than a second | 6,333 | 91,715 |
-| **violations** | **0** | **0** |
+| | run 7 | run 8 | run 9 |
+| --- | --- | --- | --- |
+| commit | 7f36e1f | e6f9585 | f2e47c7 |
+| plan in `audit/plans`; seed | `eleven-machines`; `final-8841` | `true-clocks-first`; `final-2907` | `true-clocks-first`; `final-6153` |
+| revokes, from 166,756 requests | 210,200 | 209,936 | 209,962 |
+| grants and lookups answered, all in one order with the revokes | 124,768 | 123,781 | 123,929 |
+| effects; those after their revoke's acceptance | 733,597; 68,653 | 775,740; 79,043 | 710,843; 79,918 |
+| latest of those on a host at rate 0.9; on the others | 3.77 s; 3.44 s | 3.82 s; 3.44 s | 3.80 s; 3.44 s |
+| refusals as revoked; as lease expired | 89,331; 18,848 | 93,171; 17,533 | 94,166; 21,088 |
+| full receipts verified offline; checkpoints extended | 599; 768 | 600; 756 | 599; 769 |
+| gap in acceptance when all log nodes lost power | 8.1 s | 6.6 s | 6.6 s |
+| longest other gap, while a majority was connected | 0.7 s | 0.5 s | 0.5 s |
+| receipts whose `accepted` was narrower than a second | 6,333 | 91,715 | 113,495 |
+| **violations** | **0** | **0** | **0** |
 
-| faults | run 7 | run 8 |
+| faults | run 7 | runs 8 and 9 |
 | --- | --- | --- |
-| clock rates, measured as 0.8999 and 1.0996 to 1.0999 | A log node and a host at each rate throughout. All log nodes fast for 15 s, with the slow host cut off | For the last 100 s all log nodes fast and two hosts slow, which were also cut off and paused |
+| clock rates, measured as 0.8999 and 1.0993 to 1.0999 | A log node and a host at each rate throughout. All log nodes fast for 15 s, with the slow host cut off | For the last 100 s all log nodes fast and two hosts slow, which were also cut off and paused |
 | clock steps | Four log nodes an hour back, a host a day ahead | Two log nodes an hour ahead, a host a minute back |
-| network | Six splits, three of them one way; a host 1.5 s late; delay, loss and reordering on all log nodes | Six splits: two one way, a bridge, and one three ways |
+| network | Six splits, three of them one way; a host 1.5 s late; delay, loss and reordering on all log nodes | Seven splits: three one way, a bridge, and one three ways |
 | log nodes | Power lost on all; the leader killed twice and paused twice; one rolled back, one damaged, one replaced by a new machine; two slow disks | Power lost on all, and one rolled back as they started; the leader rolled back, killed twice and paused twice; all disks slow |
 | hosts | Three powered off; two frozen; agents and components killed and paused; old files written back four times; files removed and cells zeroed, twice each | All powered off with the log; one frozen, one replaced by a new machine; agents killed and paused; components paused; old files written back, and files removed |
 
 Two faults missed their aim. In run 7 the power loss spoiled the audit's unsynced copy of a disk, so a roll-back became damage; the
-copy is now synced. In run 8 the replacement delayed the splits after it by 33 s, and the last fell after the load and is not counted.
+copy is now synced. In run 8 the replacement delayed the splits after it by 33 s, and the last, a one-way split, fell after the load.
 
 **Receipts' times were true throughout, but often wide,** and a wide time tests *last-stale* little. In run 7 they nearly always
 covered the wrong clocks, though those were mostly a minority. The right clocks were probably not within the 2 ms that counts as
 agreement: with none upset, run 8's times were 30 ms wide. In run 8 they were also 6 s wide for about 35 s after the power loss, with
-every clock right. So a node saw a dispute as it started; I did not find why. *Deadline* and *stopped* use no wall clock.
+every clock right. So a node saw a dispute as it started; I did not find why. In run 9 that did not recur, but a few were as wide around a split. *Deadline* and *stopped* use no wall clock.
 
 A rolling upgrade from 1a87701 to 9fccc93 on one machine, at 400 revokes a second and ending in a kill of all three log
 nodes, had no violation either (30,576 revokes).

@@ -78,6 +78,14 @@ for 3.8 s. The checker found 626 receipts with false times, and 13 effects after
 [was mended in the product](host-witnesses.md#when-every-clock-is-wrong), and the generator and the checker were left as they are.
 Only clocks that go wrong in step can still give false times.
 
+## Three clean batches
+
+| commit | seeds | where | held |
+| --- | --- | --- | --- |
+| eb1b2b4 | 1200000 to 1200015 | an eight-core VM each | 16 of 16 |
+| e6f9585 | 1300000 to 1300049 | the same | 50 of 50 |
+| f2e47c7 | 1400000 to 1400049 | four at a time on 32 cores | 50 of 50 |
+
 ## The simulator, on the same machines
 
 | commit | seeds | failed |
@@ -86,6 +94,14 @@ Only clocks that go wrong in step can still give false times.
 | 98d533a | 100,008 to 200,015 | 142902 |
 | 2f3d38f | the same again | none |
 | da6f5ae and e4ae8b5 | 300,000 to 315,999 | none |
+| eb1b2b4 | 30,000, in six runs from 300,000 | none |
+| e6f9585 | 500,000 to 599,999 | 537317 |
+| f2e47c7 | 600,000 to 699,999 | none |
 
 In 142902 a guard had more than 128 tickets open. A real slot then grows, but the simulator's did not, and the
 guard wrote past its end. The fake is now larger; the product was not changed.
+
+In 537317 a receipt stayed open for 6.1 s. Two tables shared a host's name, so the log evicted one while its agent was down. The
+agent came back and enrolled its guard anew, with a stale effect still showing, and reported that effect as holding revokes from
+before the new membership. Those receipts do not list the new member, and the old one's lease was already out. The leader
+now ignores what a member holds from before it joined (f2e47c7).

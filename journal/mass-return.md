@@ -62,3 +62,9 @@ On one machine of 8 cores, 500 new agents each needed a table of 500,000 grants 
 with the window, and 12.1 s with its limits taken off. Neither had an election or cost a serving host its lease. Starting 500 agents in one
 process took 10 s of that, so the window had nothing to hold back, and this shows only that it does no harm.
 Much of an earlier 18 s, for 4,000 agents, was probably each agent spending 50 ms on encrypting its own key into a key store that never leaves memory.
+
+## At size, after those changes
+4,000 agents and 40,000 guards on 16 eight-core VMs, at f2e47c7, one run each. After a cut with a minute's revokes, 99% worked in 1.1 s,
+down from 2.9 s, with about 4,000 handshakes and not 20,000. With ten minutes' revokes it took 8.7 s, at a steady 600 agents a second or so,
+which fits the bytes being the limit. Relays that shared one catch-up among a machine's agents would cut that; the relays that
+were tried did not share it. A cold start in which every agent needed a table took 7.6 s.

@@ -55,3 +55,15 @@ I had guessed that large batches would win; small ones on many connections did. 
 ## What went wrong
 The first version printed a p99 of 0 for the overloaded run, since it took percentiles of the receipts
 that had completed. It now gives none unless all did.
+
+## Side by side corrects an earlier claim
+With 16 hosts of one party each, unpaired runs had put Fenceline 1.7 times ahead of etcd 3.4.16 (p99 21 against 36 ms). Run alternately on the
+same VMs with three nodes each, at f2e47c7 and against the faster 3.4.23 with `--pack-ms 3`, the lead is smaller:
+
+| p50 / p99 ms | run 1 | run 2 | run 3 |
+| --- | --- | --- | --- |
+| Fenceline | 13.4 / 24.6 | 11.9 / 20.6 | 11.4 / 19.2 |
+| etcd | 14.4 / 23.7 | 15.3 / 29.6 | 16.5 / 25.5 |
+
+Both commit twice, once for the revoke and once for what completes it. Twice etcd would need one of those off the path, and
+[each way of doing that](receipt-latency.md#what-is-left) weakens the receipt.

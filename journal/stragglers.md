@@ -43,3 +43,28 @@ done. The agent now polls and reports before it starts a round that overlaps the
 I expected the tail to be guards stuck on stolen processors. One host did lose a tenth of its time, and was the
 slowest for a third of the receipts, but its whole round was slow and not one guard's. The receipts over 50 ms came in
 a few bursts, in which acceptance and the reply were slow and gathering was not.
+
+## The result at full size
+Three runs of full-storm, with the [heap goal](heap-growth.md) and the cheaper API as well, on one set of 22 VMs. "Stolen" is the time
+that the hypervisor kept a machine waiting, over the time that it worked.
+
+| commit | stolen, median and worst machine | complete, p50 / p99 |
+| --- | --- | --- |
+| 7f36e1f | 7%, 27% | 20.8 / 50.2 |
+| e6f9585 | 3%, 8% | 16.7 / 37.0 |
+| f2e47c7 | 5%, 44% | 20.8 / 51.3 |
+
+The code before these changes gave 29 to 31 and 57 to 69 ms, but on other VMs, so that is not a clean comparison. The slow
+receipts are now mostly ones that were accepted in 5 to 10 ms and then waited for a host, and there were fewest in the run with least stolen
+time. Even that run had about twenty short spells of 40 to 110 ms. I did not trace them; the agents' own heaps, which are left alone, are a suspect.
+
+On one crowded machine the changes bought nothing that three runs can show. `box-storm` with a new seed, old (1a87701) and new
+(f2e47c7) alternately on a 32-core EPYC VM that ran nothing else; all six held:
+
+| | accepted, p99 | complete, p50 | complete, p99 | shown as fenced | jobs run, millions |
+| --- | --- | --- | --- | --- | --- |
+| old | 211, 45, 43 | 69, 39, 37 | 272, 101, 92 | 0.0001% | 1.61, 1.84, 1.87 |
+| new | 40, 40, 38 | 45, 44, 42 | 96, 92, 85 | 0.002 to 0.004% | 1.75, 1.73, 1.76 |
+
+The hypervisor disturbed the first old run. Against the other two, the new median is 5 ms **worse** and 6% fewer jobs ran. The
+cause is not known. The same old code had given 426 to 1,679 ms on a noisier day, which shows how little unpaired figures mean here.

@@ -24,6 +24,10 @@ final class Acquaintances extends X509ExtendedTrustManager {
 
   private record Verdict(boolean asServer, ByteString certificate) {}
 
+  private interface Validation {
+    void run() throws CertificateException;
+  }
+
   private final X509ExtendedTrustManager validator;
   private final Set<Verdict> valid =
       Collections.newSetFromMap(
@@ -41,19 +45,20 @@ final class Acquaintances extends X509ExtendedTrustManager {
   @Override
   public void checkClientTrusted(X509Certificate[] chain, String type, SSLEngine engine)
       throws CertificateException {
-    Verdict verdict = new Verdict(false, ByteString.copyFrom(chain[0].getEncoded()));
-    if (!valid.contains(verdict)) {
-      validator.checkClientTrusted(chain, type, engine);
-      valid.add(verdict);
-    }
+    validateOnce(false, chain[0], () -> validator.checkClientTrusted(chain, type, engine));
   }
 
   @Override
   public void checkServerTrusted(X509Certificate[] chain, String type, SSLEngine engine)
       throws CertificateException {
-    Verdict verdict = new Verdict(true, ByteString.copyFrom(chain[0].getEncoded()));
+    validateOnce(true, chain[0], () -> validator.checkServerTrusted(chain, type, engine));
+  }
+
+  private void validateOnce(boolean asServer, X509Certificate peer, Validation validation)
+      throws CertificateException {
+    Verdict verdict = new Verdict(asServer, ByteString.copyFrom(peer.getEncoded()));
     if (!valid.contains(verdict)) {
-      validator.checkServerTrusted(chain, type, engine);
+      validation.run();
       valid.add(verdict);
     }
   }

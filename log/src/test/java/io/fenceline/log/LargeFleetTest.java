@@ -3,6 +3,7 @@ package io.fenceline.log;
 import static io.fenceline.log.OneNode.target;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.protocol.UnpackedRun;
 import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.Join;
@@ -105,16 +106,16 @@ class LargeFleetTest {
   }
 
   @Test
-  void gapsNameTheSameCellsInOrder() {
+  void packedBlocksNameTheSameCells() {
     revoke(10_000);
     node.revoke(target("", "a", ""), target("p7", "a", "s"));
     revoke(5_000);
     OneNode.Agent plain = subscribe(1).getFirst();
     OneNode.Agent brief = node.connect("brief", 7, 1);
-    brief.say(FromAgent.newBuilder().setSubscribe(Subscribe.newBuilder().setTakesGaps(true)));
+    brief.say(FromAgent.newBuilder().setSubscribe(Subscribe.newBuilder().setTakesPacked(true)));
     node.pass(50);
 
-    assertThat(feeds(plain)).allMatch(feed -> feed.getGapsCount() == 0);
+    assertThat(feeds(plain)).noneMatch(Feed::hasPacked);
     assertThat(feeds(brief).getFirst().getCellsList()).isEmpty();
     assertThat(table(brief)).isEqualTo(table(plain)).containsEntry(-1, 1).containsEntry(7, 3);
   }
@@ -149,10 +150,12 @@ class LargeFleetTest {
   private static Map<Integer, Integer> table(OneNode.Agent agent) {
     Map<Integer, Integer> table = new HashMap<>();
     for (Feed feed : feeds(agent)) {
-      int cell = -feed.getAppCount();
       for (int i = 0; i < feed.getEpochsCount(); i++) {
-        cell = feed.getGapsCount() > 0 ? cell + feed.getGaps(i) : feed.getCells(i);
-        table.merge(cell, feed.getEpochs(i), Math::max);
+        table.merge(feed.getCells(i), feed.getEpochs(i), Math::max);
+      }
+      for (UnpackedRun run : UnpackedRun.of(feed.getPacked())) {
+        IntStream.range(0, run.size())
+            .forEach(i -> table.merge(run.cell(i), run.epoch(), Math::max));
       }
     }
     return table;

@@ -121,10 +121,6 @@ public final class AgentCore {
       case TABLE_PART -> onTablePart(node, message.getTablePart(), now);
       case ROSTER -> onRoster(message.getRoster());
       case LEASE -> onLease(node, message.getLease(), now);
-      case BUSY ->
-          nodes.busy(
-              node,
-              now + Math.clamp(message.getBusy().getRetryMillis() * MILLIS, 0, REFUSED_NANOS));
       default -> {}
     }
   }
@@ -160,7 +156,7 @@ public final class AgentCore {
     }
     long before = table.position();
     if (TableFeed.apply(feed, table)) {
-      if (feed.getGapsCount() > 0) {
+      if (feed.hasPacked()) {
         tenants.scanBlind(before);
       } else {
         tenants.scan(feed);
@@ -266,7 +262,7 @@ public final class AgentCore {
                 Subscribe.newBuilder()
                     .setPosition(table.position())
                     .setDigest(table.digest())
-                    .setTakesGaps(true)));
+                    .setTakesPacked(true)));
   }
 
   private void askAgain() {

@@ -2,9 +2,12 @@ package io.fenceline.agent.core;
 
 import io.fenceline.guard.host.TableLayout;
 import io.fenceline.guard.host.TableWriter;
+import io.fenceline.protocol.UnpackedRun;
 import io.fenceline.protocol.pb.Feed;
+import io.fenceline.protocol.pb.PackedCells;
 import io.fenceline.protocol.pb.TablePart;
 import java.io.IOException;
+import java.util.List;
 
 /**
  * Writes what the log sends into the table. A message is checked whole before any of it is used.
@@ -15,6 +18,7 @@ final class TableFeed {
   /** Applies a feed that starts at or before the table's position; true if the position moved. */
   static boolean apply(Feed feed, TableWriter table) throws IOException, BadMessage {
     check(feed);
+    List<UnpackedRun> runs = unpack(feed.getPacked(), feed.getGrantCount(), feed.getAppCount());
     if (feed.getThrough() == table.position() && feed.getDigest() != table.digest()) {
       throw new BadMessage(
           "its history differs from this host's at revoke " + table.position(), true);
@@ -26,10 +30,7 @@ final class TableFeed {
     for (int i = 0; i < feed.getCellsCount(); i++) {
       table.raise(feed.getCells(i), feed.getEpochs(i));
     }
-    for (int i = 0, cell = -feed.getAppCount(); i < feed.getGapsCount(); i++) {
-      cell += feed.getGaps(i);
-      table.raise(cell, feed.getEpochs(i));
-    }
+    raise(runs, table);
     table.advance(feed.getThrough(), feed.getDigest());
     return true;
   }
@@ -37,7 +38,9 @@ final class TableFeed {
   /** Applies one part of a whole table; true if the position moved. */
   static boolean apply(TablePart part, TableWriter table) throws IOException, BadMessage {
     check(part);
+    List<UnpackedRun> runs = unpack(part.getPacked(), part.getGrantCount(), part.getAppCount());
     table.grow(part.getGrantCount(), part.getAppCount());
+    raise(runs, table);
     for (int i = 0; i < part.getEpochsCount(); i++) {
       int epoch = part.getEpochs(i);
       int number = part.getFirst() + i;
@@ -52,22 +55,38 @@ final class TableFeed {
     return true;
   }
 
+  private static void raise(List<UnpackedRun> runs, TableWriter table) throws IOException {
+    for (UnpackedRun run : runs) {
+      for (int i = 0; i < run.size(); i++) {
+        table.raise(run.cell(i), run.epoch());
+      }
+    }
+  }
+
+  private static List<UnpackedRun> unpack(PackedCells packed, int grants, int apps)
+      throws BadMessage {
+    List<UnpackedRun> runs;
+    try {
+      runs = UnpackedRun.of(packed);
+    } catch (IllegalArgumentException e) {
+      throw new BadMessage("it sent " + e.getMessage(), false);
+    }
+    for (UnpackedRun run : runs) {
+      require(run.epoch() >= 0, "an epoch above 2^31");
+      require(
+          run.cell(0) >= -apps && run.cell(run.size() - 1) < grants, "a cell that is not in use");
+    }
+    return runs;
+  }
+
   private static void check(Feed feed) throws BadMessage {
     checkCounts(feed.getGrantCount(), feed.getAppCount());
     int changes = feed.getCellsCount();
     require(
         feed.getAfter() >= 0 && feed.getThrough() >= feed.getAfter(), "a feed that runs backwards");
-    int gaps = feed.getGapsCount();
     require(
-        feed.getOffsetsCount() == changes
-            && feed.getEpochsCount() == Math.max(changes, gaps)
-            && Math.min(changes, gaps) == 0,
+        feed.getOffsetsCount() == changes && feed.getEpochsCount() == changes,
         "a feed whose lists differ in length");
-    long lastCell = -feed.getAppCount();
-    for (int i = 0; i < gaps; i++) {
-      lastCell += Integer.toUnsignedLong(feed.getGaps(i));
-      require(lastCell < feed.getGrantCount(), "a cell that is not in use");
-    }
     for (int i = 0; i < feed.getEpochsCount(); i++) {
       require(feed.getEpochs(i) >= 0, "an epoch above 2^31");
     }

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.guard.host.DamagedFileException;
+import io.fenceline.protocol.CellPacker;
 import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.Refusal;
 import io.fenceline.protocol.pb.Roster;
 import io.fenceline.protocol.pb.ToAgent;
 import java.io.IOException;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -177,11 +179,13 @@ class LeasesTest extends OnMemoryHost {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {GRANTS, -1})
-  void gapThatLeavesTheTableChangesNothing(int gap) throws Exception {
+  @ValueSource(ints = {GRANTS, Integer.MAX_VALUE, -1})
+  void packedCellOutsideTheTableChangesNothing(int cell) throws Exception {
     Component component = enrolled();
     Feed.Builder feed = Feed.newBuilder().setThrough(2).setGrantCount(GRANTS);
-    feed.addGaps(1).addEpochs(1).addGaps(gap).addEpochs(1);
+    CellPacker packer = new CellPacker();
+    IntStream.of(1, cell).sorted().forEach(each -> packer.add(each, 1));
+    feed.setPacked(packer.pack());
     agent.received(0, ToAgent.newBuilder().setFeed(feed).build());
     assertThat(agent.status().trouble()).contains("a cell that is not in use");
     assertThat(table.position()).isZero();

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.agent.FakeLog;
 import io.fenceline.guard.Permit;
+import io.fenceline.protocol.CellPacker;
 import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.TablePart;
 import io.fenceline.protocol.pb.ToAgent;
@@ -155,11 +156,14 @@ class ReportsTest extends OnMemoryHost {
   }
 
   @Test
-  void feedWithGapsHoldsItsRevokesForAnEffectThatItMadeStale() throws Exception {
+  void packedFeedHoldsItsRevokesForAnEffectThatItMadeStale() throws Exception {
     Component component = enrolled();
     Permit permit = component.begin(7);
     Feed.Builder feed = Feed.newBuilder().setThrough(50).setDigest(50).setGrantCount(GRANTS);
-    feed.addGaps(2).addEpochs(1).addGaps(5).addEpochs(3);
+    CellPacker packer = new CellPacker();
+    packer.add(2, 1);
+    packer.add(7, 3);
+    feed.setPacked(packer.pack());
     deliver(0, ToAgent.newBuilder().setFeed(feed).build());
     run(10);
     assertThat(List.of(component.outcome(1), component.outcome(50))).containsOnly(PENDING);

@@ -7,9 +7,12 @@ import com.google.common.cache.CacheBuilder;
 import io.fenceline.log.core.Subscriber.Extent;
 import io.fenceline.log.ledger.Cells;
 import io.fenceline.log.ledger.Ledger;
+import io.fenceline.log.ledger.RecentRevokes;
 import io.fenceline.protocol.Framing;
+import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.TablePart;
 import io.fenceline.protocol.pb.ToAgent;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,67 +20,88 @@ import org.jspecify.annotations.Nullable;
  * table. A returning fleet all needs the same ones, so the latest are kept.
  */
 final class Backlog {
-  private static final int MOST_BLOCK_REVOKES = 4_096;
-  private static final long KEPT_BYTES = 16 << 20;
+  private static final int MOST_STEP_REVOKES = 4_096;
+
+  /** A longer block packs better, and holds up the core's thread for longer. */
+  private static final int STEPS_PER_BLOCK = 16;
+
+  /** A change has to be sorted, and a page's cell only read. */
+  private static final int WORK_PER_CHANGE = 4;
+
+  private static final long KEPT_BYTES = 32 << 20;
 
   /** Transfers that start within this time of each other share their pages. */
   private static final long EDITION_NANOS = SECONDS.toNanos(2);
 
   /** The whole table as of a position. Its pages may hold later revokes too. */
   record Edition(Extent extent, long digest) {
-    TablePart.Builder label(TablePart.Builder part) {
+    ToAgent label(TablePart.Builder part) {
       part.setPosition(extent.position()).setDigest(digest);
-      return part.setGrantCount(extent.grantCount()).setAppCount(extent.appCount());
+      part.setGrantCount(extent.grantCount()).setAppCount(extent.appCount());
+      return ToAgent.newBuilder().setTablePart(part).build();
     }
   }
 
-  private record Block(long after, long upTo, boolean withGaps) {}
+  private record Block(long after, long through, boolean packed) {}
 
-  private record Page(Edition edition, int number) {}
+  private record Page(Edition edition, int number, boolean packed) {}
 
   private final Ledger ledger;
-  private final Cache<Block, Stretch> blocks =
+  private final Cache<Record, byte[]> kept =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
           .maximumWeight(KEPT_BYTES)
-          .<Block, Stretch>weigher((_, block) -> block.bytes())
-          .build();
-  private final Cache<Page, byte[]> pages =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumWeight(KEPT_BYTES)
-          .<Page, byte[]>weigher((_, frame) -> frame.length)
+          .<Record, byte[]>weigher((_, frame) -> frame.length)
           .build();
   private @Nullable Edition edition;
   private long editionNanos;
-  private long encodedBytes;
+  private long work;
 
   Backlog(Ledger ledger) {
     this.ledger = ledger;
   }
 
-  /** How much it has had to encode so far, which is what it costs the core's thread. */
-  long encodedBytes() {
-    return encodedBytes;
+  /** What encoding has cost the core's thread so far, in cells of a page. */
+  long work() {
+    return work;
   }
 
   /** The feed is cut at multiples of this position, so that all subscribers fall into step. */
-  static int blockRevokes(Ledger ledger) {
-    return Math.clamp(ledger.recent().capacity() / 8, 1, MOST_BLOCK_REVOKES);
+  static int stepRevokes(Ledger ledger) {
+    return Math.clamp(ledger.recent().capacity() / 8, 1, MOST_STEP_REVOKES);
   }
 
-  /**
-   * The feed from a position that it reaches, to the end of that block or of the ledger. With gaps
-   * it starts where the block does, which an agent takes as a repeat.
-   */
-  Stretch block(long after, boolean withGaps) {
-    int size = blockRevokes(ledger);
-    long start = after / size * size;
-    long upTo = Math.min(start + size, ledger.position());
-    boolean whole =
-        withGaps && ledger.recent().reaches(start) && ledger.recent().fitsOneMessage(start, upTo);
-    Block block = new Block(whole ? start : after, upTo, withGaps);
-    return blocks.asMap().computeIfAbsent(block, this::encode);
+  /** Adds the next block of the feed, which must reach back to the subscriber's position. */
+  void addBlock(Subscriber subscriber) {
+    Block block = nextBlock(subscriber.position(), subscriber.request().getTakesPacked());
+    // The counts may have grown since the block was encoded.
+    subscriber.hold(frame(block, () -> encode(block)), new Extent(block.through(), -1, -1));
+  }
+
+  /** A packed block starts where its step does, which an agent takes as a repeat. */
+  private Block nextBlock(long after, boolean packed) {
+    RecentRevokes recent = ledger.recent();
+    long step = stepRevokes(ledger);
+    long size = packed ? STEPS_PER_BLOCK * step : step;
+    long wholeSteps = Math.min(after / size * size + size, recent.position() / step * step);
+    long upTo = wholeSteps > after ? wholeSteps : recent.position();
+    long start = after / step * step;
+    if (!packed || !recent.reaches(start) || recent.endOfMessage(start, upTo) <= after) {
+      start = after;
+    }
+    return new Block(start, recent.endOfMessage(start, upTo), packed);
+  }
+
+  private ToAgent encode(Block block) {
+    RecentRevokes recent = ledger.recent();
+    work +=
+        WORK_PER_CHANGE
+            * (recent.changesAfter(block.after()) - recent.changesAfter(block.through()));
+    Feed.Builder feed =
+        block.packed()
+            ? recent.packed(block.after(), block.through())
+            : recent.inOrder(block.after(), block.through());
+    return ToAgent.newBuilder().setFeed(Extent.of(ledger).label(feed)).build();
   }
 
   /** An edition that the feed can go on from. */
@@ -97,12 +121,20 @@ final class Backlog {
     return (long) next * Cells.PAGE_CELLS < of.extent().grantCount() ? next : -1;
   }
 
-  byte[] page(Edition of, int number) {
-    return pages
-        .asMap()
-        .computeIfAbsent(
-            new Page(of, number),
-            _ -> encode(of, ledger.cells().part(number, of.extent().grantCount())));
+  void addPage(Subscriber subscriber, Edition of, int number) {
+    Page page = new Page(of, number, subscriber.request().getTakesPacked());
+    subscriber.hold(frame(page, () -> encode(page)));
+  }
+
+  private ToAgent encode(Page page) {
+    int grants = page.edition().extent().grantCount();
+    work += Math.min(Cells.PAGE_CELLS, grants);
+    Cells cells = ledger.cells();
+    return page.edition()
+        .label(
+            page.packed()
+                ? cells.packed(page.number(), grants)
+                : cells.part(page.number(), grants));
   }
 
   /**
@@ -114,21 +146,11 @@ final class Backlog {
     for (int app = first; app < end; app++) {
       part.addEpochs(ledger.apps().revokes(app));
     }
-    return encode(of, part.setLast(end == of.extent().appCount()));
+    work += end - first;
+    return Framing.frame(of.label(part.setLast(end == of.extent().appCount())));
   }
 
-  private Stretch encode(Block block) {
-    Stretch stretch =
-        block.withGaps()
-            ? Stretch.withGaps(ledger, block.after(), block.upTo())
-            : Stretch.inOrder(ledger, block.after(), block.upTo());
-    encodedBytes += stretch.bytes();
-    return stretch;
-  }
-
-  private byte[] encode(Edition of, TablePart.Builder part) {
-    byte[] frame = Framing.frame(ToAgent.newBuilder().setTablePart(of.label(part)).build());
-    encodedBytes += frame.length;
-    return frame;
+  private byte[] frame(Record key, Supplier<ToAgent> encoder) {
+    return kept.asMap().computeIfAbsent(key, _ -> Framing.frame(encoder.get()));
   }
 }

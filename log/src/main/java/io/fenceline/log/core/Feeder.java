@@ -165,8 +165,7 @@ final class Feeder {
     int bytes = 0;
     if (!subscriber.has(whole) && subscriber.link().writable()) {
       Stretch stretch =
-          encoded.computeIfAbsent(
-              subscriber.position(), after -> Stretch.inOrder(ledger, after, whole.position()));
+          encoded.computeIfAbsent(subscriber.position(), after -> new Stretch(ledger, after));
       stretch.sendTo(subscriber);
       bytes = stretch.bytes();
     }

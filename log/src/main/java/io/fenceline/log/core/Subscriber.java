@@ -3,6 +3,7 @@ package io.fenceline.log.core;
 import com.google.common.primitives.Bytes;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.protocol.Framing;
+import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.Subscribe;
 import io.fenceline.protocol.pb.ToAgent;
 
@@ -14,6 +15,14 @@ final class Subscriber {
   record Extent(long position, int grantCount, int appCount) {
     static Extent of(Ledger ledger) {
       return new Extent(ledger.position(), ledger.grantCount(), ledger.apps().count());
+    }
+
+    Extent at(long earlier) {
+      return new Extent(earlier, grantCount, appCount);
+    }
+
+    Feed.Builder label(Feed.Builder feed) {
+      return feed.setGrantCount(grantCount).setAppCount(appCount);
     }
   }
 
@@ -54,25 +63,29 @@ final class Subscriber {
     return sent.equals(extent);
   }
 
-  /** Keeps a message to go in one packet with whatever is sent next. */
+  /** Keeps a message to go in one packet with the others, at the next {@link #flush}. */
   void hold(ToAgent message) {
-    held = Bytes.concat(held, Framing.frame(message));
+    hold(Framing.frame(message));
+  }
+
+  void hold(byte[] frames) {
+    held = held.length == 0 ? frames : Bytes.concat(held, frames);
+  }
+
+  /** Keeps frames that bring the table to an extent. */
+  void hold(byte[] frames, Extent reached) {
+    hold(frames);
+    sent = reached;
+  }
+
+  int heldBytes() {
+    return held.length;
   }
 
   void flush() {
     if (held.length > 0) {
-      send(NOTHING);
+      link.send(held);
+      held = NOTHING;
     }
-  }
-
-  void send(byte[] frames) {
-    link.send(held.length == 0 ? frames : Bytes.concat(held, frames));
-    held = NOTHING;
-  }
-
-  /** Sends frames that bring the table to an extent. */
-  void send(byte[] frames, Extent reached) {
-    send(frames);
-    sent = reached;
   }
 }

@@ -5,8 +5,11 @@ import io.fenceline.log.ledger.Cells;
 import io.fenceline.log.ledger.Ledger;
 import org.jspecify.annotations.Nullable;
 
-/** Brings one subscriber from far behind to the ledger's position, a message at a time. */
+/** Brings one subscriber from far behind to the ledger's position, a packet at a time. */
 final class Transfer {
+  /** Shorter messages are sent together. */
+  private static final int PACKET_BYTES = 16 << 10;
+
   private final Ledger ledger;
   private final Backlog backlog;
   private final Subscriber subscriber;
@@ -26,30 +29,43 @@ final class Transfer {
   /** Whether a subscriber at this position needs a transfer, and not just its turn at the feed. */
   static boolean isNeeded(Ledger ledger, long position) {
     return !ledger.recent().reaches(position)
-        || ledger.recent().changesAfter(position) > Backlog.blockRevokes(ledger);
+        || ledger.recent().changesAfter(position) > Backlog.stepRevokes(ledger);
   }
 
   Subscriber subscriber() {
     return subscriber;
   }
 
-  /** Roughly: a change takes four bytes of the feed, and a cell one byte of the table. */
+  /**
+   * Roughly, and packed: a change takes two bytes of the feed, and a cell two bits of the table.
+   */
   long bytesLeft() {
     return ledger.recent().reaches(subscriber.position())
-        ? 4 * ledger.recent().changesAfter(subscriber.position())
-        : ledger.grantCount();
+        ? 2 * ledger.recent().changesAfter(subscriber.position())
+        : ledger.grantCount() / 4;
   }
 
   boolean isDone() {
     return edition == null && subscriber.position() == ledger.position();
   }
 
-  /** Returns the bytes sent. */
-  int sendNext(long nowNanos) {
+  /**
+   * Sends a packet, and returns its bytes. It is a short one if the backlog's work reaches the
+   * limit.
+   */
+  int sendNext(long workLimit, long nowNanos) {
+    do {
+      addNext(nowNanos);
+    } while (!isDone() && subscriber.heldBytes() < PACKET_BYTES && backlog.work() < workLimit);
+    int bytes = subscriber.heldBytes();
+    subscriber.flush();
+    return bytes;
+  }
+
+  private void addNext(long nowNanos) {
     if (edition == null && ledger.recent().reaches(subscriber.position())) {
-      Stretch block = backlog.block(subscriber.position(), subscriber.request().getTakesGaps());
-      block.sendTo(subscriber);
-      return block.bytes();
+      backlog.addBlock(subscriber);
+      return;
     }
     if (edition == null) {
       edition = backlog.edition(nowNanos);
@@ -58,23 +74,21 @@ final class Transfer {
     }
     int page = nextApp > 0 ? -1 : backlog.nextPage(edition, nextPage);
     if (page < 0) {
-      return sendApps(edition);
+      addApps(edition);
+    } else {
+      nextPage = page + 1;
+      backlog.addPage(subscriber, edition, page);
     }
-    nextPage = page + 1;
-    byte[] frame = backlog.page(edition, page);
-    subscriber.send(frame);
-    return frame.length;
   }
 
-  private int sendApps(Edition of) {
+  private void addApps(Edition of) {
     byte[] frame = backlog.apps(of, nextApp);
     nextApp += Cells.PAGE_CELLS;
     if (nextApp < of.extent().appCount()) {
-      subscriber.send(frame);
+      subscriber.hold(frame);
     } else {
-      subscriber.send(frame, of.extent());
+      subscriber.hold(frame, of.extent());
       edition = null;
     }
-    return frame.length;
   }
 }

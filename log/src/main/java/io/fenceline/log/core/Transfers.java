@@ -2,6 +2,7 @@ package io.fenceline.log.core;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.fenceline.log.ledger.Cells;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.pb.TablePart;
@@ -28,7 +29,7 @@ final class Transfers {
   private static final int SENT_BYTES_PER_ROUND = 2 << 20;
 
   /** Encoding runs on the core's thread, where it delays the hosts that are serving. */
-  private static final int ENCODED_BYTES_PER_ROUND = 192 << 10;
+  private static final int WORK_PER_ROUND = 3 * Cells.PAGE_CELLS;
 
   private static final long ROUND_NANOS = MILLISECONDS.toNanos(4);
   private static final long STALLED_NANOS = MILLISECONDS.toNanos(3_000);
@@ -123,16 +124,14 @@ final class Transfers {
 
   /** Goes round the transfers, which keeps them near enough to each other to share encodings. */
   private void send(long nowNanos) {
-    long encodedLimit = backlog.encodedBytes() + ENCODED_BYTES_PER_ROUND;
+    long workLimit = backlog.work() + WORK_PER_ROUND;
     int sent = 0;
     int blocked = 0;
-    while (blocked < sending.size()
-        && sent < SENT_BYTES_PER_ROUND
-        && backlog.encodedBytes() < encodedLimit) {
+    while (blocked < sending.size() && sent < SENT_BYTES_PER_ROUND && backlog.work() < workLimit) {
       Place place = sending.pollFirstEntry().getValue();
       Subscriber subscriber = place.transfer.subscriber();
       if (subscriber.link().writable()) {
-        sent += place.transfer.sendNext(nowNanos);
+        sent += place.transfer.sendNext(workLimit, nowNanos);
         place.sinceNanos = nowNanos;
         blocked = 0;
       } else {
@@ -152,7 +151,7 @@ final class Transfers {
       remindedNanos = nowNanos;
       overdue(waiting, nowNanos - REMINDER_NANOS).stream()
           .filter(subscriber -> subscriber.link().writable())
-          .forEach(subscriber -> subscriber.send(REMINDER));
+          .forEach(subscriber -> subscriber.link().send(REMINDER));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.fenceline.log.ledger;
 
 import io.fenceline.log.Limits;
+import io.fenceline.protocol.CellPacker;
 import io.fenceline.protocol.pb.TablePart;
 
 /**
@@ -49,5 +50,16 @@ public final class Cells {
       part.addEpochs(cells[i]);
     }
     return part;
+  }
+
+  /** The same cells, packed. */
+  public TablePart.Builder packed(int page, int limit) {
+    int[] cells = pages[page];
+    int first = page * PAGE_CELLS;
+    CellPacker packer = new CellPacker();
+    for (int i = 0; i < Math.min(PAGE_CELLS, limit - first); i++) {
+      packer.add(first + i, cells[i]);
+    }
+    return TablePart.newBuilder().setPacked(packer.pack());
   }
 }

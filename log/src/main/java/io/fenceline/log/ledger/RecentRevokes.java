@@ -1,10 +1,12 @@
 package io.fenceline.log.ledger;
 
+import io.fenceline.protocol.CellPacker;
 import io.fenceline.protocol.pb.Feed;
+import java.util.Arrays;
 
 /** The latest revokes as changes of cells, in rings of fixed size. The feed is read from here. */
 public final class RecentRevokes {
-  private static final int CHANGES_PER_MESSAGE = 1 << 15;
+  private static final int CHANGES_PER_MESSAGE = 1 << 16;
 
   private final int capacity;
   private final long[] digests;
@@ -48,11 +50,6 @@ public final class RecentRevokes {
         && changesAfter(after) <= capacity;
   }
 
-  /** Whether {@link #between} would get all the way. */
-  public boolean fitsOneMessage(long after, long upTo) {
-    return changesAfter(after) - changesAfter(upTo) < CHANGES_PER_MESSAGE;
-  }
-
   /** Whether this history is known to differ from the one that had that digest there. */
   public boolean contradicts(long at, long itsDigest) {
     return reaches(at) && digests[slot(at)] != itsDigest;
@@ -64,21 +61,53 @@ public final class RecentRevokes {
   }
 
   /**
-   * As many revokes after a position that it {@link #reaches}, up to another, as suit a message.
+   * How far one message gets from a position that it {@link #reaches} towards another: one revoke
+   * at least, however many cells that changed.
    */
-  public Feed.Builder between(long after, long upTo) {
-    Feed.Builder feed = Feed.newBuilder().setAfter(after);
-    long through = after;
+  public long endOfMessage(long after, long upTo) {
+    long fits = Math.min(after + 1, upTo);
+    for (long beyond = upTo + 1; beyond - fits > 1; ) {
+      long middle = (fits + beyond) >>> 1;
+      if (changesAfter(after) - changesAfter(middle) <= CHANGES_PER_MESSAGE) {
+        fits = middle;
+      } else {
+        beyond = middle;
+      }
+    }
+    return fits;
+  }
+
+  /** The revokes after a position that it {@link #reaches}, up to another. */
+  public Feed.Builder inOrder(long after, long through) {
+    Feed.Builder feed = span(after, through);
     long change = changesThrough[slot(after)];
-    while (through < Math.min(upTo, position) && feed.getCellsCount() < CHANGES_PER_MESSAGE) {
-      through++;
-      for (; change < changesThrough[slot(through)]; change++) {
-        feed.addOffsets((int) (through - after))
+    for (long revoke = after + 1; revoke <= through; revoke++) {
+      for (; change < changesThrough[slot(revoke)]; change++) {
+        feed.addOffsets((int) (revoke - after))
             .addCells(cells[slot(change)])
             .addEpochs(epochs[slot(change)]);
       }
     }
-    return feed.setThrough(through).setDigest(digests[slot(through)]);
+    return feed;
+  }
+
+  /** The same revokes, as the last epoch of each cell that they changed. */
+  public Feed.Builder packed(long after, long through) {
+    long first = changesThrough[slot(after)];
+    long[] sorted = new long[(int) (changesThrough[slot(through)] - first)];
+    Arrays.setAll(sorted, i -> (long) cells[slot(first + i)] << 32 | epochs[slot(first + i)]);
+    Arrays.sort(sorted);
+    CellPacker packer = new CellPacker();
+    for (int i = 0; i < sorted.length; i++) {
+      if (i + 1 == sorted.length || sorted[i + 1] >> 32 != sorted[i] >> 32) {
+        packer.add((int) (sorted[i] >> 32), (int) sorted[i]);
+      }
+    }
+    return span(after, through).setPacked(packer.pack());
+  }
+
+  private Feed.Builder span(long after, long through) {
+    return Feed.newBuilder().setAfter(after).setThrough(through).setDigest(digests[slot(through)]);
   }
 
   /** Adds a change to the revoke that {@link #endRevoke} will close. */

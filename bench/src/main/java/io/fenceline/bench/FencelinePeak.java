@@ -92,9 +92,7 @@ final class FencelinePeak implements Callable<Integer> {
     return IntStream.range(0, count / batch * batch)
         .map(i ->
             population.shuffle(
-                i >= SAMPLE && random.nextDouble() < skew
-                    ? grants - (long) Math.pow(grants, random.nextDouble())
-                    : i))
+                i >= SAMPLE && random.nextDouble() < skew ? population.popularPlace(random) : i))
         .toArray();
   }
 

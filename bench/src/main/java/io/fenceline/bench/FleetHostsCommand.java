@@ -8,19 +8,19 @@ import io.fenceline.agent.AgentThreads;
 import io.fenceline.api.ClusterFiles;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.FencelineClient;
-import io.fenceline.client.Grant;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
-import io.fenceline.guard.Refused;
 import io.fenceline.protocol.Addresses;
 import io.fenceline.protocol.Authority;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,13 +31,16 @@ import picocli.CommandLine.Option;
     name = "fleet-hosts",
     description = "One machine's share of a large fleet. Counts the guards that can work.")
 final class FleetHostsCommand implements Callable<Integer> {
-  static final int SAMPLE_MILLIS = 100;
+  static final int SAMPLE_MILLIS = 20;
   private static final int STARTERS = 8;
+  private static final int FOLLOWED_AGENTS = 16;
 
-  @Mixin final Schedule schedule = new Schedule();
+  /** A guard that keeps its lease runs its effects in one of this many samples. */
+  private static final int SAMPLES_PER_CHECK = 10;
 
-  @Option(names = "--cluster", required = true, description = "A copy of what init made.")
-  Path cluster = Path.of("");
+  private static final int CHECKS_ON_RETURN = 4;
+
+  @Mixin final FleetPlan plan = new FleetPlan();
 
   @Option(names = "--directory", required = true, description = "For the hosts' tables and slots.")
   Path directory = Path.of("");
@@ -51,81 +54,122 @@ final class FleetHostsCommand implements Callable<Integer> {
   @Option(names = "--guards", description = "Guards for each agent.")
   int guardsPerAgent = 10;
 
-  @Option(names = "--start", required = true, description = Schedule.START_HELP)
-  long startEpochSeconds;
-
-  @Option(names = "--cold", description = "Start the agents then too, instead of at once.")
+  @Option(names = "--cold", description = "Start the agents at the start, instead of at once.")
   boolean cold;
 
   @Override
   public Integer call() throws Exception {
-    ClusterFiles files = ClusterFiles.open(cluster);
-    Ticket ticket;
-    try (FencelineClient client = FencelineClient.open(files.profile())) {
-      Grant kept = Grant.of("never-revoked", "bench", "records");
-      ticket = Ticket.parse(FencelineClient.await(client.grant(kept)));
-    }
-    List<AgentOptions> hosts = hosts(files);
+    ClusterFiles files = ClusterFiles.open(plan.cluster);
+    var logs = files.configs().stream().map(c -> Addresses.resolve(c.agentListen())).toList();
+    List<AgentOptions> hosts = hosts(logs);
     List<Guard> guards = new ArrayList<>();
     for (AgentOptions host : hosts) {
       for (int i = 0; i < guardsPerAgent; i++) {
         guards.add(Guard.open(GuardOptions.of(host.directory(), "worker-" + i, "cache", "bench")));
       }
     }
-    Instant start = Instant.ofEpochSecond(startEpochSeconds);
+    FleetStages stages = new FleetStages(plan);
+    Future<?> started = Background.start(() -> start(hosts, stages));
+    Future<List<FleetProbe.Cut>> cuts = Background.start(new FleetProbe(plan, logs)::watch);
+    FleetChecks checks = new FleetChecks(tickets(files), plan::nowMillis);
+
+    ObjectNode report = Report.of("fleet-hosts").put("agents", agents).put("guards", guards.size());
+    sample(guards, checks, report);
+    started.get();
+    checks.putInto(report);
+    stages.addTo(report.putArray("returns"));
+    ArrayNode cutList = report.putArray("cuts");
     if (cold) {
-      Schedule.sleepUntil(start);
+      cutList.addObject().put("began_ms", 0).put("healed_ms", 0);
     }
-    // They end with the process, as a host that is switched off would.
-    ClosedLoop.forCalls(agents, STARTERS, (_, n) -> Agent.start(hosts.get((int) n)));
-    System.out.println(sample(guards, ticket, start));
-    return 0;
+    for (FleetProbe.Cut cut : cuts.get()) {
+      cutList.addObject().put("began_ms", cut.beganMillis()).put("healed_ms", cut.healedMillis());
+    }
+    System.out.println(report);
+    plan.schedule.sleepUntilOver(plan.startEpochSeconds);
+    return checks.wrongRefusals() == 0 ? 0 : 1;
   }
 
-  private List<AgentOptions> hosts(ClusterFiles files) throws IOException {
-    var logs = files.configs().stream().map(c -> Addresses.resolve(c.agentListen())).toList();
+  private List<AgentOptions> hosts(List<InetSocketAddress> logs) throws IOException {
     AgentThreads threads = new AgentThreads(Runtime.getRuntime().availableProcessors());
-    Authority authority = Authority.load(cluster.resolve("secrets"));
+    Authority authority = Authority.load(plan.cluster.resolve("secrets"));
     return IntStream.range(index * agents, (index + 1) * agents)
         .parallel()
-        .mapToObj(number -> "host-" + startEpochSeconds + "-" + number)
+        .mapToObj(number -> "host-" + plan.startEpochSeconds + "-" + number)
         .map(name -> AgentOptions.of(directory.resolve(name), logs, authority.issueHost(name)))
         .map(host -> host.withThreads(threads))
         .toList();
   }
 
-  /** Runs one effect under each guard in every sample. A sample that comes too late counts -1. */
-  private ObjectNode sample(List<Guard> guards, Ticket ticket, Instant start)
-      throws InterruptedException {
-    ObjectNode report = Report.of("fleet-hosts").put("agents", agents).put("guards", guards.size());
-    ArrayNode working = report.putArray("working");
-    Schedule.sleepUntil(start);
-    long cpuBefore = Report.cpuNanos(ProcessHandle.current());
-    int seconds = schedule.warmupSeconds + schedule.seconds;
-    for (long millis = 0; millis < seconds * 1_000L; millis += SAMPLE_MILLIS) {
-      Schedule.sleepUntil(start.plusMillis(millis));
-      boolean late = Instant.now().isAfter(start.plusMillis(millis + SAMPLE_MILLIS));
-      working.add(late ? -1 : guards.stream().filter(guard -> works(guard, ticket)).count());
+  /** The agents end with the process, as a host that is switched off would. */
+  private ClosedLoop.Result start(List<AgentOptions> hosts, FleetStages stages) throws Exception {
+    if (cold) {
+      plan.sleepUntil(0);
     }
-    long cpuNanos = Report.cpuNanos(ProcessHandle.current()) - cpuBefore;
-    schedule.sleepUntilOver(startEpochSeconds);
-    return report.put("cores", Report.rounded(cpuNanos / 1e9 / seconds));
+    int stride = Math.ceilDiv(agents, FOLLOWED_AGENTS) | 1;
+    return ClosedLoop.forCalls(
+        agents,
+        STARTERS,
+        (_, n) -> {
+          Agent agent = Agent.start(hosts.get((int) n));
+          if (n % stride == 0) {
+            stages.follow(agent);
+          }
+        });
   }
 
-  private static boolean works(Guard guard, Ticket ticket) {
-    try {
-      if (!guard.awaitLease(Duration.ZERO)) {
-        return false;
+  /** Waits for the revoker to load the grants. */
+  private List<Ticket> tickets(ClusterFiles files) throws IOException, InterruptedException {
+    Population population = plan.population();
+    int count = FleetPlan.KEPT + plan.ticks();
+    try (FencelineClient client = FencelineClient.open(files.profile())) {
+      while (plan.nowMillis() < 0) {
+        if (population.areGranted(client, count)) {
+          return population.tickets(client, count);
+        }
+        Thread.sleep(Duration.ofSeconds(1));
       }
-      guard.run(ticket, _ -> {});
-      return true;
-    } catch (Refused refused) {
-      if (refused.reason() == Refused.Reason.REVOKED) {
-        throw new IllegalStateException("a ticket that nobody revoked was refused", refused);
-      }
-      return false;
-    } catch (InterruptedException e) {
-      throw new IllegalStateException(e);
     }
+    throw new IllegalStateException("the grants were not loaded by the start: give a later one");
+  }
+
+  /** A count holds from when its sample ended, so a slow sample can only lengthen a return. */
+  private void sample(List<Guard> guards, FleetChecks checks, ObjectNode report)
+      throws InterruptedException {
+    ArrayNode counts = report.putArray("working");
+    BitSet working = new BitSet();
+    plan.sleepUntil(0);
+    long cpuBefore = Report.cpuNanos(ProcessHandle.current());
+    int longestGap = 0;
+    for (int turn = 0; plan.nowMillis() < plan.millis(); turn++) {
+      int before = working.cardinality();
+      for (int i = 0; i < guards.size(); i++) {
+        boolean itsTurn = (i + turn) % SAMPLES_PER_CHECK == 0;
+        working.set(i, works(guards.get(i), checks, working.get(i), itsTurn));
+      }
+      int slot = (int) Math.ceilDiv(plan.nowMillis() + 1, SAMPLE_MILLIS);
+      longestGap = Math.max(longestGap, slot + 1 - counts.size());
+      while (counts.size() <= slot) {
+        counts.add(counts.size() < slot && turn > 0 ? before : working.cardinality());
+      }
+      plan.sleepUntil((long) slot * SAMPLE_MILLIS + SAMPLE_MILLIS / 2);
+    }
+    long cpuNanos = Report.cpuNanos(ProcessHandle.current()) - cpuBefore;
+    report.put("longest_sample_ms", longestGap * SAMPLE_MILLIS);
+    report.put("cores", Report.rounded(cpuNanos / 1e6 / plan.millis()));
+  }
+
+  private static boolean works(Guard guard, FleetChecks checks, boolean worked, boolean itsTurn)
+      throws InterruptedException {
+    if (worked && !itsTurn) {
+      return true;
+    }
+    boolean leased = guard.awaitLease(Duration.ZERO);
+    // A guard that says it has no lease is tried too, as it must then run nothing stale.
+    int tries = leased && !worked ? CHECKS_ON_RETURN : itsTurn ? 1 : 0;
+    for (int i = 0; i < tries; i++) {
+      checks.tryRevoked(guard);
+    }
+    return leased && checks.works(guard);
   }
 }

@@ -7,19 +7,18 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fenceline.api.ClusterFiles;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Revocation;
-import io.fenceline.client.Targets;
 import io.fenceline.receipt.Receipt;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 import picocli.CommandLine.Command;
@@ -31,24 +30,16 @@ import picocli.CommandLine.Option;
     name = "fleet-revoker",
     description = "Revokes against fleet-hosts that run elsewhere, and times the receipts.")
 final class FleetRevokerCommand implements Callable<Integer> {
-  /** Bulk revokes go round this many grants, which is a table of 2 MB. */
-  private static final int BULK_GRANTS = 500_000;
+  private static final int BULK_BATCH = 1_000;
+  private static final int BULK_CALLERS = 4;
 
-  private static final int BULK_BATCH = 5_000;
+  @Mixin final FleetPlan plan = new FleetPlan();
 
-  @Mixin final Schedule schedule = new Schedule();
-
-  @Option(names = "--cluster", required = true, description = "A copy of what init made.")
-  Path cluster = Path.of("");
-
-  @Option(names = "--rate", description = "Revokes a second.")
+  @Option(names = "--rate", description = "Revokes a second; at least 10.")
   int perSecond = 667;
 
   @Option(names = "--components", required = true, description = "Guards on all the machines.")
   int components;
-
-  @Option(names = "--start", required = true, description = Schedule.START_HELP)
-  long startEpochSeconds;
 
   @Option(names = "--bulk", description = "Revokes to make besides, in batches, and not timed.")
   int bulk;
@@ -56,89 +47,137 @@ final class FleetRevokerCommand implements Callable<Integer> {
   @Option(names = "--bulk-at", description = "When, in seconds after the start. May be negative.")
   int bulkAtSeconds;
 
-  private final Histogram acceptNanos = new ConcurrentHistogram(3);
-  private final Histogram completeNanos = new ConcurrentHistogram(3);
+  @Option(names = "--bulk-rate", description = "Bulk revokes a second.")
+  int bulkPerSecond = 40_000;
+
   private final LongAdder fenced = new LongAdder();
   private final LongAdder wrongSize = new LongAdder();
 
-  @Override
-  public Integer call() throws Exception {
-    ClusterFiles files = ClusterFiles.open(cluster);
-    List<String> nodes = files.profile().nodes();
-    try (FencelineClient client = FencelineClient.open(files.profile())) {
-      FutureTask<Long> batches = new FutureTask<>(() -> revokeInBulk(client));
-      Thread.ofPlatform().daemon().start(batches);
-      Schedule.sleepUntil(Instant.ofEpochSecond(startEpochSeconds));
-      LogLoad load = new LogLoad(client, nodes);
-      List<CompletableFuture<?>> receipts = new ArrayList<>();
-      long originNanos = System.nanoTime();
-      long unmeasured = (long) schedule.warmupSeconds * perSecond;
-      long measured = (long) schedule.seconds * perSecond;
-      for (long i = 0; i < unmeasured + measured; i++) {
-        long dueNanos = originNanos + i * 1_000_000_000L / perSecond;
-        while (dueNanos - System.nanoTime() > 0) {
-          LockSupport.parkNanos(dueNanos - System.nanoTime());
-        }
-        var revocation = client.revoke(Targets.grant("patient-" + i * 7919, "bench", "records"));
-        if (i >= unmeasured) {
-          receipts.add(time(revocation, dueNanos));
-        }
-        if (i % perSecond == 0) {
-          load.sample();
-        }
-      }
-      Instant giveUp = Instant.now().plus(Schedule.DRAIN);
-      while (!receipts.stream().allMatch(CompletableFuture::isDone)
-          && Instant.now().isBefore(giveUp)) {
-        Thread.sleep(Duration.ofMillis(50));
-      }
-      System.out.println(report(measured, load.series()).put("bulk_ended_s", batches.get()));
-      return completeNanos.getTotalCount() == measured && wrongSize.sum() == 0 ? 0 : 1;
+  /** One kind of wait: over the whole run, and the worst of those that fell due in each tick. */
+  private record Waits(Histogram nanos, AtomicLongArray worstMillis) {
+    Waits(int ticks) {
+      this(new ConcurrentHistogram(3), new AtomicLongArray(ticks));
+    }
+
+    void record(int tick, long dueNanos) {
+      long waited = System.nanoTime() - dueNanos;
+      worstMillis.accumulateAndGet(tick, waited / 1_000_000, Math::max);
+      nanos.recordValue(waited);
+    }
+
+    void putInto(ObjectNode report, String name) {
+      Report.putLatency(report, name + "_ms", nanos, MILLISECONDS);
+      addAll(report.putArray("worst_" + name + "_ms"), worstMillis);
     }
   }
 
-  /** Returns the second after the start in which the last batch was accepted. */
-  private long revokeInBulk(FencelineClient client)
+  @Override
+  public Integer call() throws Exception {
+    if (perSecond * FleetPlan.TICK_MILLIS < 1_000 || bulkPerSecond < 1) {
+      throw new IllegalArgumentException("--rate must be at least 10, and --bulk-rate at least 1");
+    }
+    ClusterFiles files = ClusterFiles.open(plan.cluster);
+    Population population = plan.population();
+    ObjectNode report = Report.of("fleet-revoker").put("components", components);
+    report.put("bound_ms", files.configs().getFirst().lease().boundMillis());
+    report.put("warmup_ms", plan.schedule.warmupSeconds * 1_000).put("grants", plan.grants);
+    try (FencelineClient client = FencelineClient.open(files.profile())) {
+      report.put("grants_loaded_per_s", population.load(client));
+      if (plan.nowMillis() > 0) {
+        throw new IllegalStateException("loading took until after the start: give a later one");
+      }
+      Future<Long> batches = Background.start(() -> revokeInBulk(client, population));
+      LogLoad load = new LogLoad(client, files.profile().nodes());
+      boolean allRight = revokeSteadily(client, population, load, report);
+      report.put("bulk", bulk).put("bulk_ended_s", Report.rounded(batches.get() / 1e3));
+      System.out.println(report.set("log_each_second", load.series()));
+      return allRight ? 0 : 1;
+    }
+  }
+
+  /** Returns whether every measured revoke got a complete receipt that lists the whole fleet. */
+  private boolean revokeSteadily(
+      FencelineClient client, Population population, LogLoad load, ObjectNode report)
+      throws InterruptedException {
+    Waits accepts = new Waits(plan.ticks());
+    Waits completes = new Waits(plan.ticks());
+    var markedAccepted =
+        new AtomicLongArray(LongStream.generate(() -> -1).limit(plan.ticks()).toArray());
+    long unmeasured = (long) plan.schedule.warmupSeconds * perSecond;
+    long measured = (long) plan.schedule.seconds * perSecond;
+    plan.sleepUntil(0);
+    long originNanos = System.nanoTime();
+    for (long i = 0; i < unmeasured + measured; i++) {
+      long dueNanos = originNanos + i * 1_000_000_000L / perSecond;
+      while (dueNanos - System.nanoTime() > 0) {
+        LockSupport.parkNanos(dueNanos - System.nanoTime());
+      }
+      int tick = tickOf(i);
+      boolean marked = i == 0 || tick > tickOf(i - 1);
+      Revocation<Receipt> revocation =
+          client.revoke(
+              marked
+                  ? FleetPlan.marked(population, tick)
+                  : plan.draw(population, ThreadLocalRandom.current()));
+      if (marked) {
+        var _ = revocation.accepted().thenRun(() -> markedAccepted.set(tick, plan.nowMillis()));
+      }
+      if (i >= unmeasured) {
+        var _ = revocation.accepted().thenRun(() -> accepts.record(tick, dueNanos));
+        var _ =
+            revocation
+                .complete()
+                .thenAccept(this::check)
+                .thenRun(() -> completes.record(tick, dueNanos));
+      }
+      if (i % perSecond == 0) {
+        load.sample();
+      }
+    }
+    while (completes.nanos().getTotalCount() < measured
+        && plan.nowMillis() < plan.millis() + Schedule.DRAIN.toMillis()) {
+      Thread.sleep(Duration.ofMillis(50));
+    }
+    long neverCompleted = measured - completes.nanos().getTotalCount();
+    report.put("revokes", measured).put("never_completed", neverCompleted);
+    report.put("receipts_of_wrong_size", wrongSize.sum());
+    report.put("fenced_share", fenced.sum() / ((double) measured * Math.max(1, components)));
+    accepts.putInto(report, "accept");
+    completes.putInto(report, "complete");
+    addAll(report.putArray("marked_accepted_ms"), markedAccepted);
+    return neverCompleted == 0 && wrongSize.sum() == 0;
+  }
+
+  private int tickOf(long revoke) {
+    return (int) (revoke * 1_000 / perSecond / FleetPlan.TICK_MILLIS);
+  }
+
+  /** Returns when the last batch was accepted, in milliseconds after the start. */
+  private long revokeInBulk(FencelineClient client, Population population)
       throws InterruptedException, ExecutionException {
-    Schedule.sleepUntil(Instant.ofEpochSecond(startEpochSeconds + bulkAtSeconds));
-    Population population = Population.of(BULK_GRANTS, 1);
     ClosedLoop.forCalls(
-        bulk / BULK_BATCH,
-        2,
+        Math.ceilDiv(bulk, BULK_BATCH),
+        BULK_CALLERS,
         (_, call) -> {
-          var targets = population.shuffled(call * BULK_BATCH % BULK_GRANTS, BULK_BATCH);
+          long first = call * BULK_BATCH;
+          plan.sleepUntil(bulkAtSeconds * 1_000L + first * 1_000 / bulkPerSecond);
+          var targets =
+              Stream.generate(() -> plan.draw(population, ThreadLocalRandom.current()))
+                  .limit(Math.min(BULK_BATCH, bulk - first))
+                  .toList();
           FencelineClient.await(client.revokeBatch(targets).accepted());
         });
-    return Instant.now().getEpochSecond() - startEpochSeconds;
+    return plan.nowMillis();
   }
 
-  private CompletableFuture<?> time(Revocation<Receipt> revocation, long dueNanos) {
-    var _ = revocation.accepted().thenRun(() -> acceptNanos.recordValue(since(dueNanos)));
-    return revocation
-        .complete()
-        .thenAccept(receipt -> {
-          completeNanos.recordValue(since(dueNanos));
-          fenced.add(receipt.counts().fenced());
-          if (receipt.counts().total() != components || receipt.counts().pending() != 0) {
-            wrongSize.increment();
-          }
-        });
+  private void check(Receipt receipt) {
+    fenced.add(receipt.counts().fenced());
+    if (receipt.counts().total() != components || receipt.counts().pending() != 0) {
+      wrongSize.increment();
+    }
   }
 
-  private ObjectNode report(long measured, ArrayNode load) {
-    ObjectNode report =
-        Report.of("fleet-revoker")
-            .put("components", components)
-            .put("revokes", measured)
-            .put("never_completed", measured - completeNanos.getTotalCount())
-            .put("receipts_of_wrong_size", wrongSize.sum())
-            .put("fenced_share", fenced.sum() / ((double) measured * Math.max(1, components)));
-    Report.putLatency(report, "accept_ms", acceptNanos, MILLISECONDS);
-    Report.putLatency(report, "complete_ms", completeNanos, MILLISECONDS);
-    return report.set("log_each_second", load);
-  }
-
-  private static long since(long nanos) {
-    return System.nanoTime() - nanos;
+  private static void addAll(ArrayNode list, AtomicLongArray values) {
+    IntStream.range(0, values.length()).mapToLong(values::get).forEach(list::add);
   }
 }

@@ -3,78 +3,115 @@ package io.fenceline.bench;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.fenceline.client.FencelineClient;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.DoubleStream;
 
-/** Reads the log nodes' metrics now and then, to show what a fleet asks of them. */
+/** Reads the log nodes' metrics each second, to show what a fleet asks of them. */
 final class LogLoad {
+  /** One node's counters. */
+  record Reading(
+      double renewals,
+      double resumes,
+      double handshakes,
+      double reports,
+      double cpuSeconds,
+      double term) {
+    static Reading parse(String metrics) {
+      List<String> lines = metrics.lines().toList();
+      String messages = "fenceline_agent_messages_total";
+      return new Reading(
+          sum(lines, messages, "\"renew\""),
+          sum(lines, messages, "\"subscribe\""),
+          sum(lines, messages, "\"hello\""),
+          sum(lines, messages, "\"report\""),
+          sum(lines, "process_cpu_time_ns_total", "") / 1e9,
+          sum(lines, "fenceline_term", ""));
+    }
+
+    private static double sum(List<String> lines, String name, String label) {
+      return lines.stream()
+          .filter(line -> line.startsWith(name) && line.contains(label))
+          .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
+          .sum();
+    }
+  }
+
   private final FencelineClient client;
-  private final List<String> nodes;
-  private final List<List<CompletableFuture<String>>> samples = new ArrayList<>();
+  private final Map<String, NavigableMap<Integer, Reading>> readings = new LinkedHashMap<>();
+  private volatile int samples;
 
   LogLoad(FencelineClient client, List<String> nodes) {
     this.client = client;
-    this.nodes = nodes;
+    nodes.forEach(node -> readings.put(node, new ConcurrentSkipListMap<>()));
   }
 
+  /** One thread calls this. An answer that comes after the next call is dropped. */
   void sample() {
-    samples.add(nodes.stream().map(client::metrics).toList());
+    int sample = samples;
+    samples = sample + 1;
+    readings.forEach((node, answers) -> {
+      var _ =
+          client
+              .metrics(node)
+              .thenAcceptAsync(text -> {
+                if (samples == sample + 1) {
+                  answers.put(sample, Reading.parse(text));
+                }
+              });
+    });
   }
 
-  /** What changed between each sample and the next; null where a node gave no answer. */
   ArrayNode series() {
+    return series(List.copyOf(readings.values()), samples);
+  }
+
+  /** What changed between each sample and the next. */
+  static ArrayNode series(List<NavigableMap<Integer, Reading>> nodes, int samples) {
     ArrayNode series = JsonNodeFactory.instance.arrayNode();
-    for (int i = 1; i < samples.size(); i++) {
-      if (!answered(i - 1) || !answered(i)) {
-        series.addNull();
-        continue;
-      }
-      Predicate<String> cpu = line -> line.startsWith("process_cpu_time_ns_total");
+    for (int i = 1; i < samples; i++) {
+      int sample = i;
       series
           .addObject()
-          .put("renewals", messages(i, "renew"))
-          .put("resumes", messages(i, "subscribe"))
-          .put("handshakes", messages(i, "hello"))
-          .put("reports", messages(i, "report"))
-          .put("busiest_cores", Report.rounded(growth(i, cpu).max().orElseThrow() / 1e9))
-          .put("all_cores", Report.rounded(growth(i, cpu).sum() / 1e9))
-          .put("new_terms", growth(i, line -> line.startsWith("fenceline_term")).max().orElse(0));
+          .put("nodes", nodes.stream().filter(node -> node.containsKey(sample)).count())
+          .put("renewals", Math.round(growth(nodes, i, Reading::renewals).sum()))
+          .put("resumes", Math.round(growth(nodes, i, Reading::resumes).sum()))
+          .put("handshakes", Math.round(growth(nodes, i, Reading::handshakes).sum()))
+          .put("reports", Math.round(growth(nodes, i, Reading::reports).sum()))
+          .put(
+              "busiest_cores",
+              Report.rounded(growth(nodes, i, Reading::cpuSeconds).max().orElse(0)))
+          .put("all_cores", Report.rounded(growth(nodes, i, Reading::cpuSeconds).sum()))
+          .put("new_terms", term(nodes, i - 1) == 0 ? 0 : term(nodes, i) - term(nodes, i - 1));
     }
     return series;
   }
 
-  private double messages(int sample, String kind) {
-    String label = '"' + kind + '"';
-    return growth(
-            sample,
-            line -> line.startsWith("fenceline_agent_messages_total") && line.contains(label))
-        .sum();
+  private static long term(List<NavigableMap<Integer, Reading>> nodes, int sample) {
+    return nodes.stream()
+        .flatMap(node -> node.headMap(sample, true).values().stream())
+        .mapToLong(reading -> (long) reading.term())
+        .max()
+        .orElse(0);
   }
 
-  private boolean answered(int sample) {
-    return samples.get(sample).stream()
-        .allMatch(text -> text.isDone() && !text.isCompletedExceptionally());
-  }
-
-  private DoubleStream growth(int sample, Predicate<String> lines) {
-    DoubleStream.Builder growth = DoubleStream.builder();
-    for (int node = 0; node < nodes.size(); node++) {
-      growth.add(sum(sample, node, lines) - sum(sample - 1, node, lines));
-    }
-    return growth.build();
-  }
-
-  private double sum(int sample, int node, Predicate<String> lines) {
-    return samples
-        .get(sample)
-        .get(node)
-        .resultNow()
-        .lines()
-        .filter(lines)
-        .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
-        .sum();
+  /** Spreads a node's growth over the samples that it missed. One that restarted has none. */
+  private static DoubleStream growth(
+      List<NavigableMap<Integer, Reading>> nodes, int sample, ToDoubleFunction<Reading> counter) {
+    return nodes.stream()
+        .mapToDouble(node -> {
+          var before = node.lowerEntry(sample);
+          var after = node.ceilingEntry(sample);
+          if (before == null || after == null) {
+            return 0;
+          }
+          double growth =
+              counter.applyAsDouble(after.getValue()) - counter.applyAsDouble(before.getValue());
+          return Math.max(0, growth) / (after.getKey() - before.getKey());
+        });
   }
 }

@@ -5,6 +5,7 @@ import static io.fenceline.client.FencelineClient.await;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
+import io.fenceline.client.GrantState;
 import io.fenceline.client.Targets;
 import io.fenceline.client.Wire;
 import io.fenceline.receipt.Target;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
+import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 
 /** Numbered grants, three to a patient, with names that no other run on the cluster has used. */
@@ -35,6 +37,11 @@ record Population(String prefix, int size, int apps) {
   /** The number of the grant at a place in a fixed order, unrelated to the order of loading. */
   int shuffle(long place) {
     return (int) (place * SHUFFLE % size);
+  }
+
+  /** A place in the shuffled order, on a power law that favours the last ones. */
+  long popularPlace(RandomGenerator random) {
+    return size - (long) Math.pow(size, random.nextDouble());
   }
 
   /** A run of the grants in the shuffled order. */
@@ -62,11 +69,22 @@ record Population(String prefix, int size, int apps) {
 
   /** The tickets of the first {@code count} grants in the shuffled order. */
   List<Ticket> tickets(FencelineClient client, int count) {
-    List<Ticket> tickets = new ArrayList<>();
+    return states(client, count).stream()
+        .map(state -> Ticket.parse(Objects.requireNonNull(state.ticket())))
+        .toList();
+  }
+
+  /** Whether the first {@code count} grants in the shuffled order all have tickets. */
+  boolean areGranted(FencelineClient client, int count) {
+    return states(client, count).stream().allMatch(state -> state.ticket() != null);
+  }
+
+  private List<GrantState> states(FencelineClient client, int count) {
+    List<GrantState> states = new ArrayList<>();
     for (int first = 0; first < Math.min(count, size); first += Wire.MAX_BATCH) {
-      await(client.lookUpBatch(shuffled(first, Math.min(Wire.MAX_BATCH, count - first))))
-          .forEach(state -> tickets.add(Ticket.parse(Objects.requireNonNull(state.ticket()))));
+      states.addAll(
+          await(client.lookUpBatch(shuffled(first, Math.min(Wire.MAX_BATCH, count - first)))));
     }
-    return tickets;
+    return states;
   }
 }

@@ -129,6 +129,19 @@ class OutagesTest {
     }
   }
 
+  @Test
+  void aDeadLeaderCausesNoBurstAndLeavesNoFleetInStep() {
+    long usual = requestsIn(SECONDS);
+    world.consensus.leadingNode().restartAfter(4 * SECONDS);
+    for (int second = 0; second < 8; second++) {
+      assertThat(requestsIn(SECONDS)).isLessThanOrEqualTo(3 * usual / 2);
+      assertThat(world.workers()).hasSize(HOSTS).allMatch(Worker::leased);
+    }
+    for (int slice = 0; slice < 10; slice++) {
+      assertThat(requestsIn(50 * MILLIS)).isLessThanOrEqualTo(HOSTS / 2);
+    }
+  }
+
   /** Makes more revokes than the feed reaches back. */
   private void outrunTheFeed() {
     world.client.revoke(Collections.nCopies(world.retention.recentRevokes() + 1, OTHER));

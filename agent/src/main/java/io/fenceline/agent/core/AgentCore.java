@@ -51,7 +51,7 @@ public final class AgentCore {
   private final Outbox outbox;
   private final Clock clock;
   private final Nodes nodes;
-  private final AgentLease lease = new AgentLease();
+  private final AgentLease lease;
   private final Tenants tenants;
 
   private Roster roster = Roster.getDefaultInstance();
@@ -70,7 +70,9 @@ public final class AgentCore {
     this.slots = slots;
     this.outbox = outbox;
     this.clock = clock;
-    nodes = new Nodes(nodeCount);
+    Stagger stagger = Stagger.of(table.table().generation());
+    nodes = new Nodes(nodeCount, stagger);
+    lease = new AgentLease(stagger);
     tenants = new Tenants(table, slots, lease, clock, pace);
     tenants.discover();
   }

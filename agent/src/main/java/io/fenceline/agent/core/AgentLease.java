@@ -17,10 +17,15 @@ final class AgentLease {
   private final Deque<Request> requests = new ArrayDeque<>();
   private final Deque<Lease> notYetUsable = new ArrayDeque<>();
   private final ClockCheck clockCheck = new ClockCheck();
+  private final Stagger stagger;
 
   private LeaseTerms terms = LeaseTerms.DEFAULT;
   private long askedNanos = Times.LONG_AGO;
   private long renewAtNanos = Times.LONG_AGO;
+
+  AgentLease(Stagger stagger) {
+    this.stagger = stagger;
+  }
 
   void setTerms(LeaseTerms value) {
     terms = value;
@@ -53,7 +58,7 @@ final class AgentLease {
 
   Renew.Builder request(long nowNanos, long position, long digest) {
     append(requests, new Request(nowNanos, position));
-    renewAtNanos = nowNanos + terms.leaseNanos() / RENEWALS_PER_LEASE;
+    renewAtNanos = stagger.nextBeat(nowNanos, terms.leaseNanos() / RENEWALS_PER_LEASE);
     return Renew.newBuilder().setRequest(nowNanos).setPosition(position).setDigest(digest);
   }
 

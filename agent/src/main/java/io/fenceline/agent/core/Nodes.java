@@ -28,6 +28,12 @@ final class Nodes {
   /** A returning fleet gets its leases first, and moves to the nodes that it belongs on later. */
   private static final long SETTLE_NANOS = 1_000 * MILLIS;
 
+  /** Agents that have the same reason to move do so over this long. */
+  private static final long SPREAD_NANOS = 1_000 * MILLIS;
+
+  /** The followers of a lost leader all find that out within this long of each other. */
+  private static final long ELECTION_NANOS = 300 * MILLIS;
+
   /** A node that let the agent down is its last choice for this long, and longer each time. */
   private static final long SHUN_NANOS = 10_000 * MILLIS;
 
@@ -40,6 +46,7 @@ final class Nodes {
     boolean behind;
     boolean otherHistory;
     long heardNanos = LONG_AGO;
+    long changedNanos = LONG_AGO;
     long busyUntilNanos = LONG_AGO;
     long shunnedUntilNanos = LONG_AGO;
     long shunNanos;
@@ -55,12 +62,28 @@ final class Nodes {
     }
 
     boolean inTouch(long nowNanos) {
+      return speaks(nowNanos) && state.getInTouch();
+    }
+
+    boolean speaks(long nowNanos) {
       long silentNanos = state.getQuiet() ? QUIET_SILENT_NANOS : SILENT_NANOS;
-      return introduced && state.getInTouch() && nowNanos - heardNanos < silentNanos;
+      return introduced && nowNanos - heardNanos < silentNanos;
+    }
+
+    void said(NodeState next) {
+      if (!introduced
+          || next.getInTouch() != state.getInTouch()
+          || next.getTerm() != state.getTerm()
+          || (next.getInTouch() && next.getPreferred() != state.getPreferred())) {
+        changedNanos = heardNanos;
+      }
+      state = next;
+      introduced = true;
     }
   }
 
   private final List<Node> nodes;
+  private final Stagger stagger;
   private @Nullable Node feeder;
 
   private long chosenNanos = LONG_AGO;
@@ -72,7 +95,8 @@ final class Nodes {
   private int unansweredNodes;
   private long patienceNanos = FIRST_PATIENCE_NANOS;
 
-  Nodes(int count) {
+  Nodes(int count, Stagger stagger) {
+    this.stagger = stagger;
     nodes = IntStream.range(0, count).mapToObj(Node::new).toList();
   }
 
@@ -121,8 +145,11 @@ final class Nodes {
 
   void introduced(int node, NodeState state, long tablePosition) {
     nodes.get(node).behind = state.getPosition() < tablePosition;
-    nodes.get(node).state = state;
-    nodes.get(node).introduced = true;
+    if (node == feeder() && state.getTerm() > feederState().getTerm()) {
+      // What a lost leader left unanswered is no fault of this node's.
+      unansweredSinceNanos = NEVER;
+    }
+    nodes.get(node).said(state);
   }
 
   void lost(int node) {
@@ -163,13 +190,11 @@ final class Nodes {
     }
     Node current = feeder;
     boolean failing = current == null || isFailing(current, nowNanos, position);
-    boolean settling = loadingTable || nowNanos - chosenNanos < SETTLE_NANOS;
-    if (current != null && !failing && (current.state.getPreferred() || settling)) {
+    if (current != null && !failing && (loadingTable || !isMisplaced(current))) {
       return false;
     }
     Node best = bestOther(nowNanos);
-    if (best == null
-        || !(failing || (best.state.getPreferred() && nowNanos >= best.shunnedUntilNanos))) {
+    if (best == null || !(failing || isTimeToJoin(best, nowNanos))) {
       return false;
     }
     if (current != null && failing) {
@@ -187,6 +212,17 @@ final class Nodes {
     return true;
   }
 
+  private static boolean isMisplaced(Node node) {
+    return node.state.getInTouch() && !node.state.getPreferred();
+  }
+
+  private boolean isTimeToJoin(Node node, long nowNanos) {
+    long fromNanos = Math.max(chosenNanos + SETTLE_NANOS, node.changedNanos);
+    return node.state.getPreferred()
+        && nowNanos >= node.shunnedUntilNanos
+        && nowNanos >= fromNanos + stagger.within(SPREAD_NANOS);
+  }
+
   private void noteTarget(long nowNanos) {
     targetSeenNanos = nowNanos;
     target = 0;
@@ -201,9 +237,19 @@ final class Nodes {
       return nowNanos - progressNanos > STALL_NANOS;
     }
     boolean lags = node.state.getPosition() < target && nowNanos - targetSeenNanos > LAG_NANOS;
-    return !node.inTouch(nowNanos)
+    return !node.speaks(nowNanos)
+        || (!node.state.getInTouch() && isLeftOut(node, nowNanos))
         || (position < target && (lags || stalled))
         || nowNanos - unansweredSinceNanos > patienceNanos;
+  }
+
+  /** Whether others have a leader that this node lacks, and are not just late to miss theirs. */
+  private boolean isLeftOut(Node node, long nowNanos) {
+    return nodes.stream()
+        .filter(other -> other.inTouch(nowNanos))
+        .anyMatch(other ->
+            other.state.getTerm() > node.state.getTerm()
+                || nowNanos - Math.max(node.changedNanos, other.changedNanos) > ELECTION_NANOS);
   }
 
   private @Nullable Node bestOther(long nowNanos) {
@@ -213,6 +259,7 @@ final class Nodes {
         .max(
             // Among shunned nodes, the one shunned first, so that all are tried in turn.
             Comparator.<Node>comparingLong(node -> -Math.max(nowNanos, node.shunnedUntilNanos))
+                .thenComparingLong(node -> node.state.getTerm())
                 .thenComparing(node -> node.state.getPreferred())
                 .thenComparingLong(node -> node.state.getPosition()))
         .orElse(null);

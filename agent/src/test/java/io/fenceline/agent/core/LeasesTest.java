@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fenceline.guard.host.DamagedFileException;
 import io.fenceline.protocol.CellPacker;
 import io.fenceline.protocol.pb.Feed;
+import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.Refusal;
 import io.fenceline.protocol.pb.Roster;
 import io.fenceline.protocol.pb.ToAgent;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -106,6 +109,30 @@ class LeasesTest extends OnMemoryHost {
     inbound = (_, _) -> true;
     run(10_200);
     assertThat(agent.status().feeder()).isEqualTo("n0");
+  }
+
+  @Test
+  void agentStaysWithItsNodeWhileTheFollowersMissTheLeaderOneByOne() throws Exception {
+    Component component = enrolled();
+    List<FromAgent> sent = new ArrayList<>();
+    outbound = (_, message) -> sent.add(message);
+    run(100);
+    nodeStates = (node, state) -> state.setInTouch(node != 0);
+    run(200);
+    nodeStates = (node, state) -> state.setInTouch(false).setTerm(9);
+    run(200);
+    nodeStates = (_, state) -> state.setTerm(9);
+    assertLeasedThroughout(component, 3_000);
+    assertThat(sent).noneMatch(FromAgent::hasSubscribe);
+  }
+
+  @Test
+  void agentLeavesAtOnceANodeThatMissedAnElection() throws Exception {
+    enrolled();
+    run(100);
+    nodeStates = (node, state) -> state.setInTouch(node != 0).setTerm(node == 0 ? 8 : 9);
+    run(5);
+    assertThat(agent.status().feeder()).isNotEqualTo("n0");
   }
 
   @Test

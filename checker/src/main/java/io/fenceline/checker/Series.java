@@ -9,8 +9,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** The measured run, second by second. */
@@ -52,7 +54,7 @@ final class Series {
     }
     columns.put(Column.QUEUE_DEPTH, sum(history, Metric.QUEUE_DEPTH, ""));
     columns.put(Column.CPU_CORES, sum(history, Metric.CPU_CORES, ""));
-    columns.put(Column.LOG_REQUESTS_PER_S, sum(history, Metric.LOG_REQUESTS_PER_S, ""));
+    columns.put(Column.LOG_REQUESTS_PER_S, logRequests(history));
     for (String role : List.of("log", "agent", "components", "drill")) {
       double[] cores = sum(history, Metric.CPU_CORES, role + "/");
       meanCoresByRole.put(role, Arrays.stream(cores).average().orElse(0));
@@ -93,6 +95,28 @@ final class Series {
 
   private long secondOf(Stamp at) {
     return Math.floorDiv(at.micros() - startMicros, 1_000_000);
+  }
+
+  /**
+   * A node's reading is its rate since the one before, so it also stands for the seconds between
+   * them. Carried forward, it would count a dead node's agents again beside their new node.
+   */
+  private double[] logRequests(History history) {
+    Map<String, TreeMap<Long, Double>> nodes = new HashMap<>();
+    for (var reading : history.all(Gauge.class)) {
+      if (reading.line().metric() == Metric.LOG_REQUESTS_PER_S) {
+        nodes
+            .computeIfAbsent(reading.line().source(), _ -> new TreeMap<>())
+            .merge(secondOf(reading.at()), reading.line().value(), Math::max);
+      }
+    }
+    return LongStream.range(0, seconds)
+        .mapToDouble(second ->
+            nodes.values().stream()
+                .map(readings -> readings.ceilingEntry(second))
+                .mapToDouble(next -> next == null ? 0 : next.getValue())
+                .sum())
+        .toArray();
   }
 
   private double[] sum(History history, Metric metric, String sourcePrefix) {

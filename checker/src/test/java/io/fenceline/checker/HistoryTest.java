@@ -139,6 +139,17 @@ class HistoryTest {
   }
 
   @Test
+  void aDeadNodesRequestsAreNotCountedAgainAtTheNodeThatTakesOver() throws Exception {
+    story.add(new Gauge(at(1_500), Metric.LOG_REQUESTS_PER_S, "dies", 64));
+    story.add(new Gauge(at(1_500), Metric.LOG_REQUESTS_PER_S, "takes-over", 0));
+    story.add(new Gauge(at(3_010), Metric.LOG_REQUESTS_PER_S, "takes-over", 96));
+    assertThat(story.summary().get("log_requests_peak_per_s").asInt()).isEqualTo(96);
+    assertThat(Files.readAllLines(out.resolve("series.csv")).subList(2, 6))
+        .map(row -> row.substring(row.lastIndexOf(',') + 1))
+        .containsExactly("64", "96", "96", "0");
+  }
+
+  @Test
   void linesReadBackAsWritten() {
     Line line = receipt(4, 1, 9, 7, 1, IdSet.of(9, 0, 1, 2, 2, 5));
     StringBuilder text = new StringBuilder();

@@ -123,7 +123,7 @@ public final class Plan {
     int nodes = workload.logNodes();
     int candidates =
         switch (fault.target()) {
-          case LEADER -> 1;
+          case LEADER -> Math.min(fault.count(), nodes);
           case FOLLOWER -> nodes - 1;
           default -> nodes;
         };

@@ -1,6 +1,7 @@
 package io.fenceline.drill.workload;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * One occurrence of a fault, with its victims as far as the seed decides them.
@@ -31,9 +32,10 @@ public record Strike(
     }
 
     public List<Integer> under(int leader) {
+      Stream<Integer> followers = order.stream().filter(node -> node != leader);
       return switch (target) {
-        case LEADER -> List.of(leader);
-        case FOLLOWER -> order.stream().filter(node -> node != leader).limit(count).toList();
+        case LEADER -> Stream.concat(Stream.of(leader), followers).limit(count).toList();
+        case FOLLOWER -> followers.limit(count).toList();
         default -> order;
       };
     }

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** Real log nodes and agents in this JVM, with TLS, disks and the default lease. */
 public final class TestCluster implements AutoCloseable {
@@ -25,7 +26,7 @@ public final class TestCluster implements AutoCloseable {
   private final FencelineClient client;
   private final List<Integer> agentPorts = new ArrayList<>();
   private final List<Server> servers = new ArrayList<>();
-  private final List<TestHost> hosts = new ArrayList<>();
+  private final List<TestHost> hosts = new CopyOnWriteArrayList<>();
 
   /** Founds a cluster of nodes named n1, n2 and so on. */
   public TestCluster(Path directory, int nodes) throws IOException {

@@ -53,6 +53,12 @@ public final class TestHost {
     wires.forEach(Wire::hold);
   }
 
+  /** Holds all traffic but that with one log node, counted from 0. */
+  public void reachOnly(int node) {
+    cutOff();
+    wires.get(node).heal();
+  }
+
   public void heal() {
     wires.forEach(Wire::heal);
   }

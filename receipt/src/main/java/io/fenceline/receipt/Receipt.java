@@ -110,30 +110,16 @@ public record Receipt(
   }
 
   public Receipt with(@Nullable List<Component> components, @Nullable Proof proof) {
-    return new Receipt(
-        format,
-        cluster,
-        id,
-        state,
-        target,
-        epoch,
-        known,
-        requester,
-        requested,
-        accepted,
-        boundMillis,
-        lastStale,
-        completed,
-        registryVersion,
-        counts,
-        fenced,
-        expiredHosts,
-        components,
-        proof);
+    return copy(fenced, components, proof);
   }
 
   /** The same with another {@code fenced} list, for a transport that sends that list apart. */
   public Receipt withFenced(List<Component> fenced) {
+    return copy(fenced, components, proof);
+  }
+
+  private Receipt copy(
+      List<Component> fenced, @Nullable List<Component> components, @Nullable Proof proof) {
     return new Receipt(
         format,
         cluster,

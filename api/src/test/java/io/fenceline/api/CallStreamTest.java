@@ -20,39 +20,23 @@ import io.vertx.core.buffer.Buffer;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;
-import java.net.http.HttpClient;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Calls as lines of one request, from a plain HTTPS client and from the Java client. */
 @Timeout(60)
-class CallStreamTest {
-  private Cluster cluster;
-  private HeldNode node;
-  private Http http;
-
+class CallStreamTest extends OnHeldNode {
   @BeforeEach
-  void start(@TempDir Path directory) throws Exception {
-    cluster = new Cluster(directory, 1);
-    node = cluster.closing(HeldNode.start(cluster.files.config("n1")));
+  void lead() {
     node.service().leads = true;
-    http = Http.to(cluster.files, "n1", HttpClient.Version.HTTP_2);
-  }
-
-  @AfterEach
-  void stop() throws IOException {
-    cluster.close();
   }
 
   @Test

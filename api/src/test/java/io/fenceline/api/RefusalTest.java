@@ -15,41 +15,20 @@ import io.fenceline.client.Targets;
 import io.fenceline.protocol.pb.Answer;
 import java.io.IOException;
 import java.net.Socket;
-import java.net.http.HttpClient;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.slf4j.LoggerFactory;
 
 /** What a node turns away, and what it does while it lags or is overloaded. */
 @Timeout(60)
-class RefusalTest {
+class RefusalTest extends OnHeldNode {
   private static final String GRANT = "{'patient':'p','app':'a','scope':'s'}";
-
-  private Cluster cluster;
-  private HeldNode node;
-  private Http http;
-
-  @BeforeEach
-  void start(@TempDir Path directory) throws Exception {
-    cluster = new Cluster(directory, 1);
-    node = cluster.closing(HeldNode.start(cluster.files.config("n1")));
-    http = Http.to(cluster.files, "n1", HttpClient.Version.HTTP_2);
-  }
-
-  @AfterEach
-  void stop() throws IOException {
-    cluster.close();
-  }
 
   @Test
   void theDocumentListsExactlyTheEndpointsWithTheirRolesAndParameters() {

@@ -55,7 +55,6 @@ final class CallStream {
   private List<Component> lastFenced = List.of();
   private long lastCall;
   private @Nullable Throwable failure;
-  private boolean unknownToNode;
 
   /** Runs {@code heard} whenever the node says something. */
   CallStream(Context loop, Future<HttpClientRequest> unsent, Runnable heard) {
@@ -70,11 +69,6 @@ final class CallStream {
 
   boolean hasEnded() {
     return failure != null;
-  }
-
-  /** Whether the node is of a version that has no call streams. */
-  boolean isUnknownToNode() {
-    return unknownToNode;
   }
 
   /** Runs {@code answered} once, at the first reply or the failure. Fails if it is refused. */
@@ -98,9 +92,6 @@ final class CallStream {
 
   private Future<Void> listen(HttpClientResponse response) {
     response.exceptionHandler(this::end);
-    if (response.statusCode() == 404) {
-      return response.end().onSuccess(_ -> unknownToNode = true);
-    }
     if (response.statusCode() != 200) {
       return Replies.read(response, _ -> {});
     }

@@ -139,7 +139,7 @@ final class Link {
           unanswered -= weight;
           answered.run();
         };
-    if (exchange.line() != null && (stream == null || !stream.isUnknownToNode())) {
+    if (exchange.line() != null) {
       return openStream().send(exchange, begun, reader);
     }
     return request(requireNonNull(connections).pick(), exchange)

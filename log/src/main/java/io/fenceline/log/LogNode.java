@@ -200,7 +200,7 @@ public final class LogNode implements Service, AutoCloseable {
   }
 
   private Moment now() {
-    return witnesses.check(log.now(), clock.bootNanos());
+    return witnesses.check(log::now);
   }
 
   private CompletableFuture<Reply> call(Call.Builder builder) {

@@ -16,15 +16,16 @@ import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.GrantRequest;
 import io.fenceline.protocol.pb.GrantState;
 import io.fenceline.protocol.pb.Hello;
-import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.Reply;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.protocol.pb.Seal;
 import io.fenceline.protocol.pb.Target;
 import io.fenceline.protocol.pb.ToAgent;
+import io.fenceline.raft.Interval;
 import io.fenceline.raft.Replica;
 import io.fenceline.raft.ReplicatedLog;
+import io.fenceline.raft.Stamp;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -67,7 +68,7 @@ final class OneNode implements ReplicatedLog, Clock {
                 this,
                 this,
                 witnesses,
-                this::now,
+                () -> now().time().toMoment(),
                 random,
                 LeaseTerms.DEFAULT,
                 meters,
@@ -226,11 +227,8 @@ final class OneNode implements ReplicatedLog, Clock {
   }
 
   @Override
-  public Moment now() {
-    return Moment.newBuilder()
-        .setEarliestMicros(wallMicros())
-        .setLatestMicros(wallMicros())
-        .build();
+  public Stamp now() {
+    return new Stamp(bootNanos(), new Interval(wallMicros(), wallMicros()));
   }
 
   @Override

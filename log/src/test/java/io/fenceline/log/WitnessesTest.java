@@ -12,6 +12,7 @@ import io.fenceline.protocol.pb.Testimony;
 import io.fenceline.protocol.pb.ToAgent;
 import io.fenceline.protocol.pb.Witness;
 import io.fenceline.raft.Interval;
+import io.fenceline.raft.Stamp;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -91,6 +92,27 @@ class WitnessesTest {
 
     Interval time = printed(node.witnesses, 0);
     assertThat(time.latestMicros() - time.earliestMicros()).isLessThan(421_000);
+  }
+
+  /** A node's first stamp loads classes, and hosts go on answering meanwhile. */
+  @Test
+  void aThreadThatIsHeldUpWhileItStampsSeesADisputeOnlyIfThereIsOne() {
+    Interval time = printedSlowly(0);
+    assertThat(time.latestMicros() - time.earliestMicros()).isLessThan(1_000);
+
+    time = printedSlowly(51_000);
+    assertThat(time.latestMicros() - time.earliestMicros()).isGreaterThan(6_000_000);
+  }
+
+  private Interval printedSlowly(long nodesErrorMicros) {
+    hear(node.witnesses, 0, 0, 0);
+    return Interval.of(
+        node.witnesses.check(() -> {
+          Stamp stamp = stamp(nodesErrorMicros);
+          node.pass(200);
+          hear(node.witnesses, 0, 0, 0);
+          return stamp;
+        }));
   }
 
   private void hear(Witnesses witnesses, long... errorsMicros) {
@@ -199,8 +221,12 @@ class WitnessesTest {
   }
 
   private Interval printed(Witnesses witnesses, long nodesErrorMicros) {
-    long micros = trueMicros() + nodesErrorMicros;
-    return Interval.of(witnesses.check(new Interval(micros, micros).toMoment(), node.bootNanos()));
+    return Interval.of(witnesses.check(() -> stamp(nodesErrorMicros)));
+  }
+
+  private Stamp stamp(long errorMicros) {
+    long micros = trueMicros() + errorMicros;
+    return new Stamp(node.bootNanos(), new Interval(micros, micros));
   }
 
   private long trueMicros() {

@@ -2,7 +2,6 @@ package io.fenceline.raft;
 
 import com.google.protobuf.ByteString;
 import io.fenceline.base.Clock;
-import io.fenceline.protocol.pb.Moment;
 import io.fenceline.raft.ClusterTime.Anchor;
 import io.fenceline.raft.ClusterTime.Reading;
 import io.fenceline.raft.pb.Kind;
@@ -156,7 +155,7 @@ final class Pulses {
         .build();
   }
 
-  Moment now() {
+  Stamp now() {
     readNanos = System.nanoTime();
     List<Reading> readings = new ArrayList<>();
     heard.values().forEach(answer -> readings.add(answer.reading()));
@@ -164,7 +163,7 @@ final class Pulses {
     Interval own = anchor.read(nowNanos, clock.wallMicros());
     Interval time =
         ClusterTime.now(nowNanos, own, readings, engine.recentMembership().current().size());
-    return time.toMoment();
+    return new Stamp(nowNanos, time);
   }
 
   /** Whether a member has started so lately that it would be slow to take over. */

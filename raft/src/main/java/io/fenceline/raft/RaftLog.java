@@ -4,7 +4,6 @@ import static java.util.Comparator.comparing;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
-import io.fenceline.protocol.pb.Moment;
 import io.fenceline.raft.pb.Kind;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -189,7 +188,7 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
-  public Moment now() {
+  public Stamp now() {
     return pulses.now();
   }
 

@@ -1,6 +1,5 @@
 package io.fenceline.raft;
 
-import io.fenceline.protocol.pb.Moment;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +23,7 @@ public interface ReplicatedLog extends AutoCloseable {
   long term();
 
   /** The time on which a majority of the nodes agree. */
-  Moment now();
+  Stamp now();
 
   /** Every member, as this node sees it. */
   List<NodeView> nodes();

@@ -130,7 +130,7 @@ class FailoverTest {
 
   private static void assertTrueTime(Node node, long widestMicros) {
     long beforeMicros = Clock.system().wallMicros();
-    Moment now = node.log.now();
+    Moment now = node.log.now().time().toMoment();
     assertThat(now.getEarliestMicros()).isLessThanOrEqualTo(Clock.system().wallMicros());
     assertThat(now.getLatestMicros()).isGreaterThanOrEqualTo(beforeMicros);
     assertThat(now.getLatestMicros() - now.getEarliestMicros()).isLessThan(widestMicros);

@@ -116,7 +116,7 @@ final class NodeMain implements Replica {
       long term = leadingTerm;
       if (term > 0 && rate > 0) {
         log.propose(term, ByteBuffer.allocate(entryBytes).putLong(dueNanos).array(), this);
-        Moment now = log.now();
+        Moment now = log.now().time().toMoment();
         widthMicros.recordValue(now.getLatestMicros() - now.getEarliestMicros());
       }
     }

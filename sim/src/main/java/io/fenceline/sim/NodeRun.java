@@ -7,10 +7,11 @@ import io.fenceline.log.core.Committed;
 import io.fenceline.log.core.Core;
 import io.fenceline.log.core.Witnesses;
 import io.fenceline.log.ledger.Ledger;
-import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.PeerMessage;
+import io.fenceline.raft.Interval;
 import io.fenceline.raft.Replica;
 import io.fenceline.raft.ReplicatedLog;
+import io.fenceline.raft.Stamp;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -171,7 +172,7 @@ final class NodeRun implements ReplicatedLog {
                 this,
                 program,
                 new Witnesses(),
-                this::now,
+                () -> now().time().toMoment(),
                 random,
                 world.terms,
                 meters,
@@ -223,12 +224,12 @@ final class NodeRun implements ReplicatedLog {
 
   /** The narrowest true interval, which leaves a receipt's times no room to be wrong. */
   @Override
-  public Moment now() {
+  public Stamp now() {
     program.mayBeHeldUp();
-    return Moment.newBuilder()
-        .setEarliestMicros(Math.floorDiv(time.now(), Timeline.MICROS))
-        .setLatestMicros(Math.ceilDiv(time.now(), Timeline.MICROS))
-        .build();
+    long nanos = time.now();
+    return new Stamp(
+        node.machine.bootNanos(),
+        new Interval(Math.floorDiv(nanos, Timeline.MICROS), Math.ceilDiv(nanos, Timeline.MICROS)));
   }
 
   @Override

@@ -7,11 +7,13 @@ import io.fenceline.protocol.pb.Witness;
 import io.fenceline.raft.ClusterTime;
 import io.fenceline.raft.ClusterTime.Reading;
 import io.fenceline.raft.Interval;
+import io.fenceline.raft.Stamp;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -40,13 +42,25 @@ public final class Witnesses {
   private volatile List<Heard> latest = List.of();
   private final AtomicLong doubtEndsNanos = new AtomicLong(Long.MIN_VALUE);
 
-  /** The time to print in a receipt, given the time on which the log nodes agreed just now. */
-  public Moment check(Moment nodes, long nowNanos) {
-    List<Interval> hosts = current(nowNanos).map(heard -> heard.reading().at(nowNanos)).toList();
-    if (ClusterTime.isDisputed(Interval.of(nodes), hosts)) {
+  /**
+   * The time to print in a receipt. The thread may be held up anywhere, so the hosts are compared
+   * with the nodes as of the stamp's own moment, and only by readings from before it.
+   *
+   * @param nodesNow gives the time on which the log nodes agree
+   */
+  public Moment check(Supplier<Stamp> nodesNow) {
+    List<Heard> earlier = latest;
+    Stamp nodes = nodesNow.get();
+    long nowNanos = nodes.bootNanos();
+    List<Interval> hosts =
+        earlier.stream()
+            .filter(heard -> heard.counts(nowNanos))
+            .map(heard -> heard.reading().at(nowNanos))
+            .toList();
+    if (ClusterTime.isDisputed(nodes.time(), hosts)) {
       doubtEndsNanos.accumulateAndGet(nowNanos + DOUBT_NANOS, Math::max);
     }
-    Interval time = ClusterTime.witnessed(Interval.of(nodes), hosts);
+    Interval time = ClusterTime.witnessed(nodes.time(), hosts);
     boolean doubted = nowNanos < doubtEndsNanos.get();
     return (doubted ? ClusterTime.withDrift(time, DOUBT_NANOS) : time).toMoment();
   }

@@ -51,7 +51,11 @@ abstract class Database {
   }
 
   static GuardedTable<Note> open(Guard owner, int port) throws SQLException {
-    var database = new PGSimpleDataSource();
+    return open(owner, port, new PGSimpleDataSource());
+  }
+
+  static GuardedTable<Note> open(Guard owner, int port, PGSimpleDataSource database)
+      throws SQLException {
     database.setUrl(TestPostgres.url(port, "component"));
     return new GuardedTable<>(owner, database, "notes", Note.class);
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.reflect.Reflection;
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Ticketed;
 import io.fenceline.guard.Guard;
@@ -13,6 +14,7 @@ import io.fenceline.testkit.Wire;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.BitSet;
@@ -23,7 +25,10 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.ds.PGSimpleDataSource;
+import org.postgresql.jdbc.AutoSave;
 
 /** Each test holds a write up somewhere, completes a revoke, and then lets the write go on. */
 class LateCommitIT extends Database {
@@ -97,6 +102,39 @@ class LateCommitIT extends Database {
     }
   }
 
+  /** The driver closes discarded statements ahead of whatever it sends next. */
+  @Test
+  void aCommitHeldBehindTheDriversOwnMessageFails() throws Exception {
+    var rows = List.of(row("stray", 1));
+    try (Wire wire = new Wire(postgres.port())) {
+      GuardedTable<Note> remote = open(guard, wire.port(), new Discarding());
+      wire.holdAfter("C\\x00{3}\\x09SS_\\d\\x00");
+      Future<BitSet> write = inBackground(() -> remote.putAll(rows));
+      await().until(wire::isHolding);
+      cluster.revoke("stray", "labs");
+      wire.heal();
+      assertThatThrownBy(write::get)
+          .cause()
+          .isInstanceOfSatisfying(
+              SQLException.class, late -> assertThat(late.getSQLState()).isEqualTo("25P03"));
+    }
+    awaitNoComponentSession();
+    assertThat(stored()).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ALWAYS", "CONSERVATIVE"})
+  void aConnectionWithAutosaveCommitsNothing(AutoSave autosave) throws Exception {
+    var database = new PGSimpleDataSource();
+    database.setAutosave(autosave);
+    GuardedTable<Note> table = open(guard, postgres.port(), database);
+
+    assertThatThrownBy(() -> table.put(row("autosave", 1)))
+        .hasMessageContaining("autosave must be 'never'");
+    awaitNoComponentSession();
+    assertThat(stored()).isZero();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"STOP", "KILL"})
   void aCommitFromAFrozenOrDeadSenderFails(String signal, @TempDir Path logs) throws Exception {
@@ -140,6 +178,27 @@ class LateCommitIT extends Database {
       own.awaitLease(Duration.ofMinutes(1));
       open(own, Integer.parseInt(arguments[1]))
           .put(Ticketed.of(Ticket.parse(arguments[2]), new Note(1, "late")));
+    }
+  }
+
+  /** Discards a prepared statement just before the commit is sent, as the garbage collector can. */
+  @SuppressWarnings("serial") // It is never stored.
+  private static final class Discarding extends PGSimpleDataSource {
+    @Override
+    public Connection getConnection() throws SQLException {
+      setPrepareThreshold(1);
+      setPreparedStatementCacheQueries(0);
+      Connection real = super.getConnection();
+      PreparedStatement forgotten = real.prepareStatement("SELECT 1");
+      forgotten.execute();
+      return Reflection.newProxy(
+          Connection.class,
+          (_, method, arguments) -> {
+            if (method.getName().equals("setNetworkTimeout")) {
+              forgotten.close();
+            }
+            return method.invoke(real, arguments);
+          });
     }
   }
 

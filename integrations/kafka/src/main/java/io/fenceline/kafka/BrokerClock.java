@@ -1,5 +1,6 @@
 package io.fenceline.kafka;
 
+import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_CONFIG;
 import static org.apache.kafka.common.config.TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG;
 import static org.apache.kafka.common.config.TopicConfig.RETENTION_MS_CONFIG;
 import static org.apache.kafka.common.config.TopicConfig.SEGMENT_MS_CONFIG;
@@ -88,9 +89,15 @@ final class BrokerClock {
         new NewTopic(TOPIC, 1, (short) Math.min(brokers, MOST_REPLICAS))
             .configs(
                 Map.of(
-                    MESSAGE_TIMESTAMP_TYPE_CONFIG, "LogAppendTime",
-                    RETENTION_MS_CONFIG, KEEP_MILLIS,
-                    SEGMENT_MS_CONFIG, KEEP_MILLIS));
+                    MESSAGE_TIMESTAMP_TYPE_CONFIG,
+                    "LogAppendTime",
+                    // The brokers' default may be compaction, which refuses a record with no key.
+                    CLEANUP_POLICY_CONFIG,
+                    "delete",
+                    RETENTION_MS_CONFIG,
+                    KEEP_MILLIS,
+                    SEGMENT_MS_CONFIG,
+                    KEEP_MILLIS));
     try {
       admin.createTopics(List.of(topic)).all().get();
     } catch (ExecutionException e) {

@@ -163,7 +163,7 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
   private ConsumerRecords<K, V> fetch(Duration timeout) {
     records.clear();
     finished = 0;
-    // A seek can fail, as on an interrupt. They are then all made again by the next call.
+    // With group.protocol=consumer an interrupt fails a seek. The next call makes them all again.
     rewinds.forEach(consumer::seek);
     rewinds.clear();
     if (!paused) {
@@ -261,6 +261,13 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
   private void noteProgress(ConsumerRecords<K, V> polled) {
     for (ConsumerRecord<K, V> record : records.subList(finished, records.size())) {
       rewinds.putIfAbsent(partitionOf(record), record.offset());
+    }
+    // Kafka's next offsets also pass over transaction markers, but an interceptor can drop them.
+    for (TopicPartition partition : polled.partitions()) {
+      List<ConsumerRecord<K, V>> fetched = polled.records(partition);
+      if (!fetched.isEmpty()) {
+        resumeAt.put(partition, new OffsetAndMetadata(fetched.getLast().offset() + 1));
+      }
     }
     resumeAt.putAll(polled.nextOffsets());
     rewinds.forEach((partition, offset) -> resumeAt.put(partition, new OffsetAndMetadata(offset)));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Maps;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.Targets;
 import io.fenceline.data.Batches;
@@ -17,10 +18,12 @@ import io.fenceline.testkit.TestHost;
 import io.fenceline.testkit.TestKafka;
 import io.fenceline.testkit.Wait;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -33,12 +36,17 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.MemberDescription;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerInterceptor;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.serialization.Serializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -197,6 +205,74 @@ class GuardedQueueIT {
     assertThat(committed()).isEqualTo(1);
   }
 
+  /** With this protocol a seek waits for another thread, so an interrupt makes it fail. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRewindThatFailsLosesNoJob(boolean goOn) throws Exception {
+    int partitions = 8;
+    admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(partitions))).all().get();
+    Ticket ticket = cluster.grant("rewind", topic);
+    List<String> values = IntStream.range(0, partitions).mapToObj(Integer::toString).toList();
+    producer.sendAll(
+        IntStream.range(0, partitions)
+            .mapToObj(i -> Ticketed.of(ticket, new ProducerRecord<>(topic, i, "key", "" + i)))
+            .toList());
+    var protocol = Map.of("group.protocol", "consumer");
+    GuardedConsumer.BatchHandler<String, String, IOException> interrupted =
+        _ -> {
+          Thread.currentThread().interrupt();
+          throw new InterruptedIOException();
+        };
+
+    try (var consumer = consumer(guard, protocol)) {
+      assertThatThrownBy(
+              () -> {
+                while (true) {
+                  consumer.pollBatch(TICK, interrupted);
+                }
+              })
+          .isInstanceOfAny(InterruptedIOException.class, InterruptException.class);
+      assertThatThrownBy(() -> consumer.pollBatch(TICK, interrupted))
+          .isInstanceOfAny(InterruptedIOException.class, InterruptException.class);
+      assertThat(Thread.interrupted()).isTrue();
+      if (goOn) {
+        pollUntil(consumer, guard, true, () -> events.size() >= partitions);
+      }
+    }
+    try (var successor = consumer(guard, protocol)) {
+      pollUntil(successor, guard, true, () -> events.size() >= partitions);
+    }
+    assertThat(events).containsExactlyInAnyOrderElementsOf(values);
+  }
+
+  @Test
+  void jobsAreCommittedBehindAnInterceptorThatDropsTheNextOffsets() throws Exception {
+    Ticket ticket = cluster.grant("intercepted", topic);
+    producer.sendAll(List.of(job(ticket, "a"), job(ticket, "b")));
+    try (var consumer = consumer(guard, Map.of("interceptor.classes", Copying.class.getName()))) {
+      pollUntil(consumer, guard, true, () -> events.size() >= 2);
+    }
+    assertThat(committed()).isEqualTo(2);
+  }
+
+  /** As interceptors are written for Kafka 3. */
+  public static final class Copying implements ConsumerInterceptor<String, String> {
+    @Override
+    @SuppressWarnings({"deprecation", "removal"})
+    public ConsumerRecords<String, String> onConsume(ConsumerRecords<String, String> polled) {
+      return new ConsumerRecords<>(Maps.asMap(polled.partitions(), polled::records));
+    }
+
+    @Override
+    public void onCommit(Map<TopicPartition, OffsetAndMetadata> offsets) {}
+
+    @Override
+    public void configure(Map<String, ?> config) {}
+
+    @Override
+    public void close() {}
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aRecordWithoutTicketsStopsTheConsumerJustBeforeIt(boolean batch) throws Exception {
@@ -323,10 +399,20 @@ class GuardedQueueIT {
   }
 
   private GuardedConsumer<String, String> consumer(Guard owner) {
+    return consumer(owner, Map.of());
+  }
+
+  private GuardedConsumer<String, String> consumer(Guard owner, Map<String, ?> more) {
     var strings = new StringDeserializer();
-    var config =
+    Map<String, Object> config = new HashMap<>(more);
+    config.putAll(
         Map.of(
-            "bootstrap.servers", kafka.address(), "group.id", topic, "max.poll.interval.ms", 3_000);
+            "bootstrap.servers",
+            kafka.address(),
+            "group.id",
+            topic,
+            "max.poll.interval.ms",
+            3_000));
     return new GuardedConsumer<>(owner, config, strings, strings, List.of(topic), new Log());
   }
 

@@ -47,7 +47,7 @@ require_maven() {
 source_fingerprint() {
   (
     cd "$FENCELINE_HOME" || exit
-    git ls-files -z --cached --others --exclude-standard -- '*pom.xml' '*/src/main/*' |
+    git ls-files -z --cached --others --exclude-standard -- '*pom.xml' '*/src/main/*' 'bin/*.options' |
       sort -zu | xargs -0 sha1sum 2>/dev/null | sha1sum
   )
 }

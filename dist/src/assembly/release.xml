@@ -13,6 +13,7 @@
         <include>LICENSE</include>
         <include>bin/fenceline</include>
         <include>bin/common.sh</include>
+        <include>bin/log-node.options</include>
         <include>docs/**</include>
         <include>deploy/**</include>
         <include>workloads/**</include>

@@ -12,11 +12,7 @@ record NodeProcess(Process process) implements AutoCloseable {
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-Xmx2g",
-                // As bin/fenceline log runs.
-                "-XX:+UseZGC",
-                "-XX:CICompilerCount=2",
-                "-XX:FreqInlineSize=50",
-                "-XX:InlineSmallCode=500",
+                "@../bin/log-node.options",
                 "-cp",
                 System.getProperty("java.class.path"),
                 NodeProcess.class.getName(),

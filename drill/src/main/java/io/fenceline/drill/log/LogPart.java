@@ -1,5 +1,8 @@
 package io.fenceline.drill.log;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.Resources;
 import io.fenceline.api.ServerConfig;
 import io.fenceline.checker.IdSet;
 import io.fenceline.checker.Line.Ending;
@@ -34,14 +37,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One log node, and its faults. Started again with the same directories, it carries on. */
 public final class LogPart implements Part {
-  /** As {@code bin/fenceline log} runs. */
-  private static final List<String> NODE_JVM =
-      List.of(
-          "-XX:+UseZGC",
-          "-XX:CICompilerCount=2",
-          "-XX:FreqInlineSize=50",
-          "-XX:InlineSmallCode=500");
-
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
   private final Stage stage;
@@ -70,7 +65,7 @@ public final class LogPart implements Part {
     Files.deleteIfExists(configFile);
     config(home.resolve("data")).write(configFile);
     ProcessBuilder command =
-        Jvm.of(NODE_JVM, LogNodeMain.class, stage.output("node.log"))
+        Jvm.of(nodeOptions(), LogNodeMain.class, stage.output("node.log"))
             .with(site.tuning().logJvm())
             .command(configFile, skewFile);
     node = new Supervised(stage, "the log node", () -> command, ending -> {});
@@ -143,6 +138,13 @@ public final class LogPart implements Part {
       case PAUSE_IN_EFFECT, JOIN, RETIRE ->
           throw new IllegalStateException(strike + " cannot hit a log node");
     };
+  }
+
+  /** Those of {@code bin/fenceline log}, whose file the build copies into this jar. */
+  private static List<String> nodeOptions() throws IOException {
+    return Resources.readLines(Resources.getResource("log-node.options"), UTF_8).stream()
+        .filter(line -> line.startsWith("-"))
+        .toList();
   }
 
   private ServerConfig config(Path data) throws IOException {

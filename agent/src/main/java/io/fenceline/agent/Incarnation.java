@@ -42,7 +42,7 @@ final class Incarnation implements Links.Listener, AutoCloseable {
     this.onFailure = onFailure;
     troubles = new TroubleLog(options.directory());
     premises = new Premises(new HostDirectory(options.directory()), estate);
-    links = new Links(options.logs(), tls, loop, this);
+    links = new Links(options, tls, loop, this);
     core =
         new AgentCore(
             premises.table.writer,
@@ -130,9 +130,12 @@ final class Incarnation implements Links.Listener, AutoCloseable {
 
   AgentStatus status() {
     AgentStatus status = core.status();
-    boolean cutOff = status.nodesInTouch() == 0 && status.trouble().isEmpty();
+    if (!status.trouble().isEmpty()) {
+      return status;
+    }
     String detail = links.lastFailure().isEmpty() ? "" : " (" + links.lastFailure() + ")";
-    return cutOff ? status.withTrouble("no log node is in touch" + detail) : status;
+    boolean cutOff = status.nodesInTouch() == 0;
+    return status.withTrouble(cutOff ? "no log node is in touch" + detail : links.relayTrouble());
   }
 
   boolean anyDeparting() {

@@ -1,10 +1,15 @@
 package io.fenceline.agent;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.fenceline.agent.core.Outbox;
+import io.fenceline.protocol.Addresses;
 import io.fenceline.protocol.AgentLink;
 import io.fenceline.protocol.Framing;
+import io.fenceline.protocol.Parcel;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.ToAgent;
+import io.fenceline.protocol.pb.ToRelay;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -12,14 +17,15 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The connections to the log's nodes. Its event loop's thread owns it. */
-final class Links implements Outbox, Redial.Dialler, AutoCloseable {
+final class Links implements Outbox, Redial.Dialler, RelayLink.Listener, AutoCloseable {
   private static final int MAX_MESSAGE_BYTES = 16 << 20;
   private static final int MAX_UNSENT_BYTES = 1 << 20;
 
@@ -41,10 +47,14 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
   private final Listener listener;
   private final Redial redial;
   private final @Nullable Link[] links;
+  private final @Nullable RelayLink relay;
   private String lastFailure = "";
 
-  Links(List<InetSocketAddress> addresses, SslContext tls, EventLoop loop, Listener listener) {
-    this.addresses = addresses;
+  Links(AgentOptions options, SslContext tls, EventLoop loop, Listener listener) {
+    addresses = options.logs();
+    InetSocketAddress relayAddress = options.relay();
+    relay =
+        relayAddress == null ? null : new RelayLink(relayAddress, options.credential(), loop, this);
     this.tls = tls;
     this.listener = listener;
     links = new Link[addresses.size()];
@@ -54,7 +64,52 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
 
   /** Closes silent connections and opens new ones. Call it every few tens of milliseconds. */
   void tend() {
-    redial.tend(System.nanoTime());
+    long now = System.nanoTime();
+    if (relay != null) {
+      for (Link link : open()) {
+        if (link.inbox.isOverdue(now)) {
+          relay.shun("it sent nothing in time");
+        }
+        // What the node has sent since is of no use without the parcels, so start afresh.
+        if (link.inbox.isWaiting() && !relay.isUp()) {
+          link.fail(relay.trouble());
+        }
+      }
+      relay.tend(now);
+    }
+    redial.tend(now);
+  }
+
+  /** Why the agent's relay is not in use, or empty. */
+  String relayTrouble() {
+    return relay == null ? "" : relay.trouble();
+  }
+
+  @Override
+  public void parcel(Parcel parcel) {
+    for (Link link : open()) {
+      link.take(parcel);
+      link.passedOn();
+    }
+  }
+
+  @Override
+  public void lacks(ByteString name) {
+    open().stream()
+        .filter(link -> link.inbox.wants(name))
+        .findFirst()
+        .ifPresent(link -> send(link.node, FromAgent.newBuilder().setFetch(name).build()));
+    flush();
+  }
+
+  private void tellRelay(ToRelay.Builder message) {
+    if (relay != null) {
+      relay.send(message);
+    }
+  }
+
+  private List<Link> open() {
+    return Arrays.stream(links).filter(Objects::nonNull).toList();
   }
 
   /** Why a connection last failed, or empty. */
@@ -72,12 +127,7 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
                 Framing.pipeline(tls, ToAgent.getDefaultInstance(), MAX_MESSAGE_BYTES, () -> link))
             .connect(addresses.get(node));
     link.channel = connected.channel();
-    var _ =
-        connected.addListener(result -> {
-          if (!result.isSuccess()) {
-            link.fail(String.valueOf(result.cause().getMessage()));
-          }
-        });
+    Channels.onFailure(connected, link::fail);
   }
 
   @Override
@@ -98,8 +148,14 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
       link.fail("it takes no more messages");
     } else {
       link.unflushed = true;
-      var _ = link.channel.write(message);
+      var _ = link.channel.write(message.hasSubscribe() ? mentionRelay(message) : message);
     }
+  }
+
+  private FromAgent mentionRelay(FromAgent subscribe) {
+    FromAgent.Builder message = subscribe.toBuilder();
+    message.getSubscribeBuilder().setHasRelay(relay != null && relay.isUp());
+    return message.build();
   }
 
   /** Sends off what {@link #send} was given, in one packet for each node. */
@@ -114,15 +170,15 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
 
   @Override
   public void close() {
-    for (Link link : links) {
-      if (link != null) {
-        link.end();
-      }
+    open().forEach(Link::end);
+    if (relay != null) {
+      relay.close();
     }
   }
 
-  private final class Link extends SimpleChannelInboundHandler<ToAgent> {
+  private final class Link extends SimpleChannelInboundHandler<ToAgent> implements Inbox.Port {
     private final int node;
+    private final Inbox inbox = new Inbox(this);
     private @Nullable Channel channel;
     private boolean greeted;
     private boolean unflushed;
@@ -140,13 +196,40 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ToAgent message) {
+    protected void channelRead0(ChannelHandlerContext context, ToAgent message)
+        throws InvalidProtocolBufferException {
+      if (ended) {
+        return;
+      }
+      redial.heard(node, System.nanoTime());
+      if (message.hasNodeState()) {
+        redial.toldInTouch(node, message.getNodeState().getInTouch());
+      }
+      if (message.hasParcel()) {
+        tellRelay(ToRelay.newBuilder().setParcel(message.getParcel()));
+        parcel(new Parcel(message.getParcel()));
+      } else {
+        inbox.add(message);
+      }
+    }
+
+    void take(Parcel parcel) {
+      try {
+        inbox.add(parcel);
+      } catch (InvalidProtocolBufferException e) {
+        fail("it named a parcel that is no message");
+      }
+    }
+
+    @Override
+    public void wantFromRelay(ByteString name) {
+      tellRelay(ToRelay.newBuilder().setWant(name));
+    }
+
+    @Override
+    public void deliver(ToAgent message) {
       if (!ended) {
         anyReceived = true;
-        redial.heard(node, System.nanoTime());
-        if (message.hasNodeState()) {
-          redial.toldInTouch(node, message.getNodeState().getInTouch());
-        }
         listener.received(node, message);
       }
     }
@@ -156,6 +239,10 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
       if (!ended) {
         redial.stirred(node, System.nanoTime());
       }
+      passedOn();
+    }
+
+    void passedOn() {
       if (!ended && anyReceived) {
         anyReceived = false;
         listener.receivedAll();
@@ -175,8 +262,7 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
     void fail(String why) {
       if (!ended) {
         end();
-        lastFailure =
-            addresses.get(node).getHostString() + ":" + addresses.get(node).getPort() + ": " + why;
+        lastFailure = Addresses.format(addresses.get(node)) + ": " + why;
         redial.ended(node);
         listener.disconnected(node);
       }
@@ -185,11 +271,7 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
     void end() {
       ended = true;
       links[node] = null;
-      if (channel != null) {
-        // From below TLS, whose goodbye would wait for a peer that may be gone.
-        ChannelHandlerContext belowTls = channel.pipeline().context(SslHandler.class);
-        var _ = belowTls == null ? channel.close() : belowTls.close();
-      }
+      Channels.hangUp(channel);
     }
   }
 }

@@ -31,7 +31,7 @@ final class Standby implements Links.Listener {
   Standby(AgentOptions options, SslContext tls, EventLoop loop) {
     this.options = options;
     this.loop = loop;
-    links = new Links(options.logs(), tls, loop, this);
+    links = new Links(options, tls, loop, this);
     troubles = new TroubleLog(options.directory());
   }
 

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -56,6 +57,9 @@ final class FleetHostsCommand implements Callable<Integer> {
 
   @Option(names = "--cold", description = "Start the agents at the start, instead of at once.")
   boolean cold;
+
+  @Option(names = "--relay", description = "The address of these agents' relay, if they have one.")
+  @Nullable String relay;
 
   @Override
   public Integer call() throws Exception {
@@ -97,7 +101,8 @@ final class FleetHostsCommand implements Callable<Integer> {
         .parallel()
         .mapToObj(number -> "host-" + plan.startEpochSeconds + "-" + number)
         .map(name -> AgentOptions.of(directory.resolve(name), logs, authority.issueHost(name)))
-        .map(host -> host.withThreads(threads))
+        .map(host ->
+            host.withThreads(threads).withRelay(relay == null ? null : Addresses.parse(relay)))
         .toList();
   }
 

@@ -40,6 +40,7 @@ public final class Main {
           InitCommand.class,
           LogCommand.class,
           AgentCommand.class,
+          RelayCommand.class,
           SidecarCommand.class,
           CredentialCommands.class,
           TokenCommands.class,
@@ -66,7 +67,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
-    if (args.length == 0 || !Set.of("log", "agent", "sidecar").contains(args[0])) {
+    if (args.length == 0 || !Set.of("log", "agent", "relay", "sidecar").contains(args[0])) {
       // Short commands say what they have to say themselves, and start sooner without a logger.
       System.setProperty("slf4j.provider", "org.slf4j.helpers.NOP_FallbackServiceProvider");
       System.setProperty("slf4j.internal.verbosity", "ERROR");

@@ -3,6 +3,8 @@ package io.fenceline.log;
 import static io.fenceline.log.OneNode.target;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.fenceline.protocol.Parcel;
 import io.fenceline.protocol.UnpackedRun;
 import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.FromAgent;
@@ -13,6 +15,7 @@ import io.fenceline.protocol.pb.Target;
 import io.fenceline.protocol.pb.ToAgent;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +24,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One node that feeds hundreds of agents, and whose feed reaches far back. */
 class LargeFleetTest {
@@ -111,13 +116,45 @@ class LargeFleetTest {
     node.revoke(target("", "a", ""), target("p7", "a", "s"));
     revoke(5_000);
     OneNode.Agent plain = subscribe(1).getFirst();
-    OneNode.Agent brief = node.connect("brief", 7, 1);
-    brief.say(FromAgent.newBuilder().setSubscribe(Subscribe.newBuilder().setTakesPacked(true)));
-    node.pass(50);
+    OneNode.Agent brief = resume("brief", Subscribe.newBuilder().setTakesPacked(true));
 
     assertThat(feeds(plain)).noneMatch(Feed::hasPacked);
     assertThat(feeds(brief).getFirst().getCellsList()).isEmpty();
     assertThat(table(brief)).isEqualTo(table(plain)).containsEntry(-1, 1).containsEntry(7, 3);
+  }
+
+  /** The feed reaches 100,000 changes back, so the longer outage needs the whole table. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 11})
+  void parcelsCompleteTheMessagesThatAnAgentWithoutARelayGets(int batches) throws IOException {
+    IntStream.range(0, batches).forEach(batch -> revoke(batch * 10_000, 10_000));
+    OneNode.Agent direct = resume("direct", Subscribe.newBuilder().setTakesPacked(true));
+    OneNode.Agent relayed =
+        resume("relayed", Subscribe.newBuilder().setTakesPacked(true).setHasRelay(true));
+
+    List<ToAgent> completed = new ArrayList<>();
+    for (ToAgent message : cells(relayed)) {
+      ToAgent.Builder whole = message.toBuilder().clearRest();
+      if (!message.getRest().isEmpty()) {
+        relayed.say(FromAgent.newBuilder().setFetch(message.getRest()));
+        Parcel parcel = new Parcel(relayed.heard(ToAgent::hasParcel, ToAgent::getParcel).getLast());
+        assertThat(parcel.name()).isEqualTo(message.getRest());
+        whole.mergeFrom(parcel.content());
+      }
+      completed.add(whole.build());
+    }
+    assertThat(completed).isEqualTo(cells(direct)).isNotEqualTo(cells(relayed));
+    assertThat(completed.getFirst().hasTablePart()).isEqualTo(batches > 10);
+    assertThat(table(direct))
+        .hasSize(batches * 10_000)
+        .allSatisfy((_, epoch) -> assertThat(epoch).isOne());
+  }
+
+  @Test
+  void aFetchOfAnUnknownParcelEndsTheLink() {
+    OneNode.Agent agent = subscribe(1).getFirst();
+    agent.say(FromAgent.newBuilder().setFetch(new Parcel(ByteString.EMPTY).name()));
+    assertThat(agent.closed).isTrue();
   }
 
   @Test
@@ -140,20 +177,40 @@ class LargeFleetTest {
     return agents;
   }
 
+  private OneNode.Agent resume(String host, Subscribe.Builder subscribe) {
+    OneNode.Agent agent = node.connect(host, 7, 1);
+    agent.say(FromAgent.newBuilder().setSubscribe(subscribe));
+    node.pass(50);
+    return agent;
+  }
+
+  private static List<ToAgent> cells(OneNode.Agent agent) {
+    return agent.heard(message -> message.hasFeed() || message.hasTablePart(), message -> message);
+  }
+
   /** Returns the last one's position. */
   private long revoke(int count) {
+    return revoke(0, count);
+  }
+
+  private long revoke(int first, int count) {
     node.revoke(
-        IntStream.range(0, count).mapToObj(i -> target("p" + i, "a", "s")).toArray(Target[]::new));
+        IntStream.range(first, first + count)
+            .mapToObj(i -> target("p" + i, "a", "s"))
+            .toArray(Target[]::new));
     return node.ledger.position();
   }
 
   private static Map<Integer, Integer> table(OneNode.Agent agent) {
     Map<Integer, Integer> table = new HashMap<>();
-    for (Feed feed : feeds(agent)) {
+    for (ToAgent message : cells(agent)) {
+      Feed feed = message.getFeed();
       for (int i = 0; i < feed.getEpochsCount(); i++) {
         table.merge(feed.getCells(i), feed.getEpochs(i), Math::max);
       }
-      for (UnpackedRun run : UnpackedRun.of(feed.getPacked())) {
+      for (UnpackedRun run :
+          UnpackedRun.of(
+              message.hasFeed() ? feed.getPacked() : message.getTablePart().getPacked())) {
         IntStream.range(0, run.size())
             .forEach(i -> table.merge(run.cell(i), run.epoch(), Math::max));
       }

@@ -28,12 +28,16 @@ final class Acquaintances extends X509ExtendedTrustManager {
     void run() throws CertificateException;
   }
 
+  private final boolean hostsServe;
   private final X509ExtendedTrustManager validator;
   private final Set<Verdict> valid =
       Collections.newSetFromMap(
           CacheBuilder.newBuilder().maximumSize(MOST_REMEMBERED).<Verdict, Boolean>build().asMap());
 
-  Acquaintances(X509Certificate authority) throws GeneralSecurityException, IOException {
+  /** Only a log node may serve, unless {@code hostsServe}. */
+  Acquaintances(X509Certificate authority, boolean hostsServe)
+      throws GeneralSecurityException, IOException {
+    this.hostsServe = hostsServe;
     KeyStore anchors = KeyStore.getInstance(KeyStore.getDefaultType());
     anchors.load(null, null);
     anchors.setCertificateEntry("authority", authority);
@@ -51,7 +55,11 @@ final class Acquaintances extends X509ExtendedTrustManager {
   @Override
   public void checkServerTrusted(X509Certificate[] chain, String type, SSLEngine engine)
       throws CertificateException {
-    validateOnce(true, chain[0], () -> validator.checkServerTrusted(chain, type, engine));
+    if (hostsServe) {
+      checkClientTrusted(chain, type, engine);
+    } else {
+      validateOnce(true, chain[0], () -> validator.checkServerTrusted(chain, type, engine));
+    }
   }
 
   private void validateOnce(boolean asServer, X509Certificate peer, Validation validation)

@@ -55,4 +55,13 @@ public final class AgentLink {
         .option(ChannelOption.SO_LINGER, 0)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
   }
+
+  /** For a connection that is mostly idle: TCP ends it within 10 s of the peer's machine going. */
+  public static Bootstrap probing(Bootstrap client) {
+    return client
+        .option(ChannelOption.SO_KEEPALIVE, true)
+        .option(EpollChannelOption.TCP_KEEPIDLE, 5)
+        .option(EpollChannelOption.TCP_KEEPINTVL, 1)
+        .option(EpollChannelOption.TCP_KEEPCNT, 5);
+  }
 }

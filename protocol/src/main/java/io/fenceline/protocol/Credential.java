@@ -14,7 +14,7 @@ public final class Credential {
   public static final String CERTIFICATE_FILE = "certificate.pem";
   public static final String KEY_FILE = "key.pem";
 
-  /** What a certificate's holder may be. Only a log node's certificate can serve. */
+  /** What a certificate's holder may be. Only a log node's certificate can serve as the log. */
   public enum Role {
     NODE,
     HOST

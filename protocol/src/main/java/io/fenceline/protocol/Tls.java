@@ -32,16 +32,24 @@ public final class Tls {
     return build(
         SslContextBuilder.forServer(credential.key(), credential.certificate())
             .clientAuth(ClientAuth.REQUIRE),
-        credential);
+        credential,
+        false);
   }
 
   /** Accepts any log node, whatever address was dialled: no other certificate may serve. */
   public static SslContext client(Credential credential) {
-    return build(
-        SslContextBuilder.forClient()
-            .keyManager(credential.key(), credential.certificate())
-            .endpointIdentificationAlgorithm(null),
-        credential);
+    return build(forClient(credential), credential, false);
+  }
+
+  /** Accepts any certificate from the authority, since a relay is trusted with nothing. */
+  public static SslContext relayClient(Credential credential) {
+    return build(forClient(credential), credential, true);
+  }
+
+  private static SslContextBuilder forClient(Credential credential) {
+    return SslContextBuilder.forClient()
+        .keyManager(credential.key(), credential.certificate())
+        .endpointIdentificationAlgorithm(null);
   }
 
   /**
@@ -60,13 +68,14 @@ public final class Tls {
     }
   }
 
-  private static SslContext build(SslContextBuilder builder, Credential credential) {
+  private static SslContext build(
+      SslContextBuilder builder, Credential credential, boolean hostsServe) {
     try {
       return builder
           // The store never leaves memory, and PKCS12 would spend 50 ms on encrypting the key.
           .keyStoreType("JKS")
           .sslProvider(SslProvider.OPENSSL)
-          .trustManager(new Acquaintances(credential.authority()))
+          .trustManager(new Acquaintances(credential.authority(), hostsServe))
           .protocols("TLSv1.3")
           .ciphers(List.of("TLS_AES_128_GCM_SHA256"))
           .build();

@@ -13,7 +13,7 @@ class AcquaintancesTest {
   @Test
   void aVerdictHoldsOnlyForThatCertificateInThatPart() throws Exception {
     Authority authority = Authority.create();
-    Acquaintances trust = new Acquaintances(authority.certificate());
+    Acquaintances trust = new Acquaintances(authority.certificate(), false);
     X509Certificate[] host = {authority.issueHost("h1").certificate()};
     X509Certificate[] namesake = {Authority.create().issueHost("h1").certificate()};
 

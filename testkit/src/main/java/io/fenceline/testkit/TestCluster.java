@@ -9,12 +9,15 @@ import io.fenceline.base.Ticket;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.Targets;
+import io.fenceline.protocol.Credential;
 import io.fenceline.receipt.Receipt;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** Real log nodes and agents in this JVM, with TLS, disks and the default lease. */
 public final class TestCluster implements AutoCloseable {
@@ -46,9 +49,18 @@ public final class TestCluster implements AutoCloseable {
 
   /** Starts a new host's agent, and waits until it holds a lease. */
   public TestHost addHost(String name) throws IOException, InterruptedException {
-    TestHost host = new TestHost(directory.resolve(name), files.issueHost(name), agentPorts);
+    return addHost(name, null);
+  }
+
+  public TestHost addHost(String name, @Nullable InetSocketAddress relay)
+      throws IOException, InterruptedException {
+    TestHost host = new TestHost(directory.resolve(name), issueHost(name), agentPorts, relay);
     hosts.add(host);
     return host;
+  }
+
+  public Credential issueHost(String name) throws IOException {
+    return files.issueHost(name);
   }
 
   public List<ServerConfig> nodes() throws IOException {

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A host's agent, which reaches the log through wires that can be cut. */
 public final class TestHost {
@@ -22,14 +23,18 @@ public final class TestHost {
   private final AgentOptions options;
   private Agent agent;
 
-  TestHost(Path directory, Credential credential, List<Integer> logPorts)
+  TestHost(
+      Path directory,
+      Credential credential,
+      List<Integer> logPorts,
+      @Nullable InetSocketAddress relay)
       throws IOException, InterruptedException {
     List<InetSocketAddress> logs = new ArrayList<>();
     for (int port : logPorts) {
       wires.add(new Wire(port));
       logs.add(new InetSocketAddress(InetAddress.getLoopbackAddress(), wires.getLast().port()));
     }
-    options = AgentOptions.of(directory, logs, credential);
+    options = AgentOptions.of(directory, logs, credential).withRelay(relay);
     agent = start(options);
   }
 
@@ -46,6 +51,11 @@ public final class TestHost {
       throw new IOException(name + " got no lease");
     }
     return guard;
+  }
+
+  /** What its agent knows to be wrong, or empty. */
+  public String trouble() {
+    return agent.status().trouble();
   }
 
   /** Holds all traffic between this host and the log. */

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One agent's configuration file.
@@ -20,16 +21,21 @@ import java.util.Map;
  * @param directory shared with the host's guards
  * @param logs the agent-link addresses of the log's nodes
  * @param credential the directory with the host's credential
+ * @param relay the address of the host's relay, if it has one
  */
-public record AgentConfig(Path directory, List<String> logs, Path credential, Pace pace) {
+public record AgentConfig(
+    Path directory, List<String> logs, Path credential, Pace pace, @Nullable String relay) {
   public static final String USUAL_DIRECTORY = "/run/fenceline";
 
   private static final List<String> KEYS =
-      List.of("directory", "logs", "credential", "round_spacing_millis", "grace_millis");
+      List.of("directory", "logs", "credential", "relay", "round_spacing_millis", "grace_millis");
 
   public AgentConfig {
     logs = List.copyOf(logs);
     logs.forEach(Addresses::parse);
+    if (relay != null) {
+      Addresses.parse(relay);
+    }
   }
 
   /** Where a host's file is kept, beside its credential. */
@@ -40,7 +46,7 @@ public record AgentConfig(Path directory, List<String> logs, Path credential, Pa
   /** For a host that dials every log node that the cluster's directory knows. */
   public static AgentConfig of(ClusterFiles files, String host, Path directory) throws IOException {
     List<String> logs = files.configs().stream().map(ServerConfig::agentListen).toList();
-    return new AgentConfig(directory, logs, files.hostDirectory(host), Pace.DEFAULT);
+    return new AgentConfig(directory, logs, files.hostDirectory(host), Pace.DEFAULT, null);
   }
 
   public static AgentConfig read(Path file) throws IOException {
@@ -54,7 +60,8 @@ public record AgentConfig(Path directory, List<String> logs, Path credential, Pa
                 keys.path("credential"),
                 new Pace(
                     millis(keys, "round_spacing_millis", Pace.DEFAULT.roundSpacing()),
-                    millis(keys, "grace_millis", Pace.DEFAULT.grace()))));
+                    millis(keys, "grace_millis", Pace.DEFAULT.grace())),
+                keys.has("relay") ? keys.text("relay") : null));
   }
 
   private static Duration millis(ConfigFile keys, String key, Duration otherwise) {
@@ -62,7 +69,7 @@ public record AgentConfig(Path directory, List<String> logs, Path credential, Pa
   }
 
   public AgentConfig withLogs(List<String> logs) {
-    return new AgentConfig(directory, logs, credential, pace);
+    return new AgentConfig(directory, logs, credential, pace, relay);
   }
 
   /** Leaves the usual pace out, so that the file follows a later release's. */
@@ -71,6 +78,9 @@ public record AgentConfig(Path directory, List<String> logs, Path credential, Pa
     values.put("directory", directory);
     values.put("logs", logs);
     values.put("credential", credential);
+    if (relay != null) {
+      values.put("relay", relay);
+    }
     if (!pace.equals(Pace.DEFAULT)) {
       values.put("round_spacing_millis", pace.roundSpacing().toMillis());
       values.put("grace_millis", pace.grace().toMillis());
@@ -81,6 +91,7 @@ public record AgentConfig(Path directory, List<String> logs, Path credential, Pa
   public AgentOptions options() throws IOException {
     return AgentOptions.of(
             directory, logs.stream().map(Addresses::parse).toList(), Credential.load(credential))
-        .withPace(pace);
+        .withPace(pace)
+        .withRelay(relay == null ? null : Addresses.parse(relay));
   }
 }

@@ -87,6 +87,7 @@ final class Agents {
       case SUBSCRIBE -> subscribe(session, new Subscriber(link, message.getSubscribe()));
       case UNSUBSCRIBE -> unsubscribe(session);
       case JOIN, AMEND, RENEW, REPORT -> forward(session, message);
+      case FETCH -> feeder.fetch(link, message.getFetch());
       case CLOCK_ANSWER -> clocks.answered(link.host(), message.getClockAnswer(), nowNanos);
       case HELLO, KIND_NOT_SET -> refuse(link, "that message has no place here", false);
     }

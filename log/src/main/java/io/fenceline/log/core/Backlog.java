@@ -2,16 +2,17 @@ package io.fenceline.log.core;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
+import com.google.protobuf.ByteString;
 import io.fenceline.log.core.Subscriber.Extent;
 import io.fenceline.log.ledger.Cells;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.RecentRevokes;
 import io.fenceline.protocol.Framing;
+import io.fenceline.protocol.Latest;
 import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.TablePart;
 import io.fenceline.protocol.pb.ToAgent;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,12 +48,8 @@ final class Backlog {
   private record Page(Edition edition, int number, boolean packed) {}
 
   private final Ledger ledger;
-  private final Cache<Record, byte[]> kept =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumWeight(KEPT_BYTES)
-          .<Record, byte[]>weigher((_, frame) -> frame.length)
-          .build();
+  private final Map<Record, Encoded> kept = Latest.weighing(KEPT_BYTES, Encoded::bytes);
+  private final Map<ByteString, ByteString> parcels = Latest.weighing(KEPT_BYTES, ByteString::size);
   private @Nullable Edition edition;
   private long editionNanos;
   private long work;
@@ -75,7 +72,8 @@ final class Backlog {
   void addBlock(Subscriber subscriber) {
     Block block = nextBlock(subscriber.position(), subscriber.request().getTakesPacked());
     // The counts may have grown since the block was encoded.
-    subscriber.hold(frame(block, () -> encode(block)), new Extent(block.through(), -1, -1));
+    subscriber.hold(
+        frame(subscriber, block, () -> encode(block)), new Extent(block.through(), -1, -1));
   }
 
   /** A packed block starts where its step does, which an agent takes as a repeat. */
@@ -123,7 +121,7 @@ final class Backlog {
 
   void addPage(Subscriber subscriber, Edition of, int number) {
     Page page = new Page(of, number, subscriber.request().getTakesPacked());
-    subscriber.hold(frame(page, () -> encode(page)));
+    subscriber.hold(frame(subscriber, page, () -> encode(page)));
   }
 
   private ToAgent encode(Page page) {
@@ -150,7 +148,13 @@ final class Backlog {
     return Framing.frame(of.label(part.setLast(end == of.extent().appCount())));
   }
 
-  private byte[] frame(Record key, Supplier<ToAgent> encoder) {
-    return kept.asMap().computeIfAbsent(key, _ -> Framing.frame(encoder.get()));
+  /** A parcel that a subscriber was lately told the name of. */
+  @Nullable ByteString parcel(ByteString name) {
+    return parcels.get(name);
+  }
+
+  private byte[] frame(Subscriber subscriber, Record key, Supplier<ToAgent> encoder) {
+    Encoded encoded = kept.computeIfAbsent(key, _ -> new Encoded(encoder.get()));
+    return subscriber.request().getHasRelay() ? encoded.brief(parcels) : encoded.whole();
   }
 }

@@ -1,5 +1,6 @@
 package io.fenceline.log.core;
 
+import com.google.protobuf.ByteString;
 import io.fenceline.log.core.Subscriber.Extent;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.protocol.pb.ToAgent;
@@ -73,6 +74,10 @@ final class Feeder {
   /** Its agent asks for a lease, which it does only once it has caught up. */
   void renewing(Subscriber subscriber) {
     transfers.confirm(subscriber);
+  }
+
+  void fetch(Link link, ByteString name) {
+    transfers.fetch(link, name);
   }
 
   /** Sends a message with the feed that the subscriber is waiting for, or now if there is none. */

@@ -2,6 +2,7 @@ package io.fenceline.log.core;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.protobuf.ByteString;
 import io.fenceline.log.ledger.Cells;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.protocol.Framing;
@@ -26,6 +27,10 @@ final class Transfers {
 
   private static final int MOST_ROOM = 4 << 20;
 
+  /** An agent with a relay is sent little more than the names of its parcels. */
+  private static final int RELAYED_ROOM = 16 << 10;
+
+  private static final int PACKETS_PER_ROUND = 128;
   private static final int SENT_BYTES_PER_ROUND = 2 << 20;
 
   /** Encoding runs on the core's thread, where it delays the hosts that are serving. */
@@ -85,6 +90,16 @@ final class Transfers {
     release(unconfirmed, subscriber);
   }
 
+  /** Sends a parcel that an agent's relay lacks. Without it, the link is of no more use. */
+  void fetch(Link link, ByteString name) {
+    ByteString parcel = backlog.parcel(name);
+    if (parcel != null && link.writable()) {
+      link.send(ToAgent.newBuilder().setParcel(parcel).build());
+    } else {
+      link.close();
+    }
+  }
+
   boolean isIdle() {
     return waiting.isEmpty() && sending.isEmpty();
   }
@@ -115,7 +130,10 @@ final class Transfers {
   private void admit(long nowNanos) {
     while (!waiting.isEmpty() && roomTaken < WINDOW_BYTES) {
       Place place = waiting.pollFirstEntry().getValue();
-      place.room = Math.clamp(place.transfer.bytesLeft(), LEAST_ROOM, MOST_ROOM);
+      place.room =
+          place.transfer.subscriber().request().getHasRelay()
+              ? RELAYED_ROOM
+              : Math.clamp(place.transfer.bytesLeft(), LEAST_ROOM, MOST_ROOM);
       place.sinceNanos = nowNanos;
       roomTaken += place.room;
       sending.put(place.transfer.subscriber(), place);
@@ -127,12 +145,17 @@ final class Transfers {
     long workLimit = backlog.work() + WORK_PER_ROUND;
     int sent = 0;
     int blocked = 0;
-    while (blocked < sending.size() && sent < SENT_BYTES_PER_ROUND && backlog.work() < workLimit) {
+    int packets = 0;
+    while (blocked < sending.size()
+        && packets < PACKETS_PER_ROUND
+        && sent < SENT_BYTES_PER_ROUND
+        && backlog.work() < workLimit) {
       Place place = sending.pollFirstEntry().getValue();
       Subscriber subscriber = place.transfer.subscriber();
       if (subscriber.link().writable()) {
         sent += place.transfer.sendNext(workLimit, nowNanos);
         place.sinceNanos = nowNanos;
+        packets++;
         blocked = 0;
       } else {
         blocked++;

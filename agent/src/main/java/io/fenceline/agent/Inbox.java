@@ -1,0 +1,106 @@
+package io.fenceline.agent;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.fenceline.protocol.Parcel;
+import io.fenceline.protocol.pb.ToAgent;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Completes the messages from one node that name a parcel. What comes out is what the node would
+ * have sent to an agent without a relay, and the cells come in the same order: a table's last part
+ * says that all before it have been written.
+ */
+final class Inbox {
+  private static final long MILLIS = 1_000_000;
+  private static final long MOST_PATIENCE_NANOS = 1_000 * MILLIS;
+
+  /** So a relay that drips its parcels is given up too. */
+  private static final long PATIENCE_PER_PARCEL_NANOS = 50 * MILLIS;
+
+  /** More than this between two calls of {@link #isOverdue} was this process's own pause. */
+  private static final long MOST_COUNTED_NANOS = 100 * MILLIS;
+
+  /** Where things go. No method calls back into the inbox. */
+  interface Port {
+    void wantFromRelay(ByteString name);
+
+    void deliver(ToAgent message);
+  }
+
+  private final Port port;
+  private final Deque<ToAgent> held = new ArrayDeque<>();
+  private final Deque<ByteString> unasked = new ArrayDeque<>();
+  private final Set<ByteString> wanted = new HashSet<>();
+  private final Map<ByteString, ByteString> arrived = new HashMap<>();
+  private long patienceNanos = MOST_PATIENCE_NANOS;
+  private long checkedNanos;
+
+  Inbox(Port port) {
+    this.port = port;
+  }
+
+  void add(ToAgent message) throws InvalidProtocolBufferException {
+    boolean named = !message.getRest().isEmpty();
+    boolean hasCells = message.hasFeed() || message.hasTablePart();
+    if (!named && (held.isEmpty() || !hasCells)) {
+      port.deliver(message);
+      return;
+    }
+    held.addLast(message);
+    if (named) {
+      unasked.addLast(message.getRest());
+      release();
+    }
+  }
+
+  /** A parcel that is not wanted is ignored, as one that has been changed is. */
+  void add(Parcel parcel) throws InvalidProtocolBufferException {
+    if (wanted.remove(parcel.name())) {
+      arrived.put(parcel.name(), parcel.content());
+      patienceNanos = Math.min(patienceNanos + PATIENCE_PER_PARCEL_NANOS, MOST_PATIENCE_NANOS);
+      release();
+    }
+  }
+
+  boolean wants(ByteString name) {
+    return wanted.contains(name);
+  }
+
+  private void release() throws InvalidProtocolBufferException {
+    while (!held.isEmpty() && isComplete(held.getFirst())) {
+      ToAgent message = held.removeFirst();
+      ByteString rest = arrived.remove(message.getRest());
+      port.deliver(
+          rest == null ? message : message.toBuilder().clearRest().mergeFrom(rest).build());
+    }
+    // A name that comes twice is asked for again once its first message has gone.
+    while (!unasked.isEmpty()
+        && wanted.size() + arrived.size() < Parcel.MOST_WANTED
+        && !arrived.containsKey(unasked.getFirst())
+        && wanted.add(unasked.getFirst())) {
+      port.wantFromRelay(unasked.removeFirst());
+    }
+  }
+
+  private boolean isComplete(ToAgent message) {
+    return message.getRest().isEmpty() || arrived.containsKey(message.getRest());
+  }
+
+  boolean isWaiting() {
+    return !held.isEmpty();
+  }
+
+  /** Call it every few tens of milliseconds. */
+  boolean isOverdue(long nowNanos) {
+    long waitedNanos = Math.clamp(nowNanos - checkedNanos, 0, MOST_COUNTED_NANOS);
+    checkedNanos = nowNanos;
+    patienceNanos = isWaiting() ? patienceNanos - waitedNanos : MOST_PATIENCE_NANOS;
+    return patienceNanos < 0;
+  }
+}

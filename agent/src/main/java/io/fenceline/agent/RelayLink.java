@@ -1,0 +1,141 @@
+package io.fenceline.agent;
+
+import com.google.protobuf.ByteString;
+import io.fenceline.agent.relay.Relay;
+import io.fenceline.protocol.Addresses;
+import io.fenceline.protocol.AgentLink;
+import io.fenceline.protocol.Credential;
+import io.fenceline.protocol.Framing;
+import io.fenceline.protocol.Parcel;
+import io.fenceline.protocol.Tls;
+import io.fenceline.protocol.pb.FromRelay;
+import io.fenceline.protocol.pb.ToRelay;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslContext;
+import java.net.InetSocketAddress;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connection to an agent's relay. It is kept open while idle, so that it costs no handshake
+ * when the log returns. Its event loop's thread owns it.
+ */
+final class RelayLink implements AutoCloseable {
+  private static final long REDIAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** After letting the agent down, a relay is not used for this long, or up to twice that. */
+  private static final long SHUN_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** Who hears from the relay. */
+  interface Listener {
+    void parcel(Parcel parcel);
+
+    void lacks(ByteString name);
+  }
+
+  private final InetSocketAddress address;
+  private final SslContext tls;
+  private final Bootstrap bootstrap;
+  private final Listener listener;
+  private @Nullable Connection connection;
+  private long dialAtNanos = System.nanoTime();
+  private String trouble = "";
+
+  RelayLink(InetSocketAddress address, Credential credential, EventLoop loop, Listener listener) {
+    this.address = address;
+    this.listener = listener;
+    tls = Tls.relayClient(credential);
+    bootstrap = AgentLink.probing(AgentLink.client(loop));
+  }
+
+  boolean isUp() {
+    return connection != null && connection.welcomed;
+  }
+
+  /** Why the relay is not in use, or empty. */
+  String trouble() {
+    return trouble;
+  }
+
+  void tend(long nowNanos) {
+    if (connection == null && nowNanos - dialAtNanos >= 0) {
+      Connection dialled = new Connection();
+      connection = dialled;
+      ChannelFuture connected =
+          bootstrap
+              .handler(
+                  Framing.pipeline(
+                      tls, FromRelay.getDefaultInstance(), Relay.MAX_MESSAGE_BYTES, () -> dialled))
+              .connect(address);
+      dialled.channel = connected.channel();
+      Channels.onFailure(connected, why -> dialled.fail(why, REDIAL_NANOS));
+    }
+  }
+
+  /** Does nothing unless the link {@link #isUp}. */
+  void send(ToRelay.Builder message) {
+    if (connection != null && connection.channel != null && connection.welcomed) {
+      var _ = connection.channel.writeAndFlush(message.build());
+    }
+  }
+
+  void shun(String why) {
+    if (connection != null) {
+      connection.fail(why, SHUN_NANOS);
+    }
+  }
+
+  @Override
+  public void close() {
+    shun("the agent has stopped");
+  }
+
+  private final class Connection extends SimpleChannelInboundHandler<FromRelay> {
+    private @Nullable Channel channel;
+    private boolean welcomed;
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FromRelay message) {
+      if (connection != this) {
+        return;
+      }
+      if (message.getVersion() == Relay.VERSION) {
+        welcomed = true;
+        trouble = "";
+      } else if (!welcomed) {
+        String versions = "it speaks version %d, and this agent version %d";
+        fail(versions.formatted(message.getVersion(), Relay.VERSION), SHUN_NANOS);
+      } else if (message.hasParcel()) {
+        listener.parcel(new Parcel(message.getParcel()));
+      } else if (message.hasLacks()) {
+        listener.lacks(message.getLacks());
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      fail("it closed the connection", REDIAL_NANOS);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      fail(String.valueOf(cause.getMessage()), REDIAL_NANOS);
+    }
+
+    void fail(String why, long restNanos) {
+      if (connection == this) {
+        connection = null;
+        trouble = "no relay at " + Addresses.format(address) + ": " + why;
+        dialAtNanos =
+            System.nanoTime() + ThreadLocalRandom.current().nextLong(restNanos, 2 * restNanos);
+        Channels.hangUp(channel);
+      }
+    }
+  }
+}

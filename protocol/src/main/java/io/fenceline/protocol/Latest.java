@@ -1,0 +1,22 @@
+package io.fenceline.protocol;
+
+import com.google.common.cache.CacheBuilder;
+import java.util.Map;
+import java.util.function.ToIntFunction;
+
+/** Maps that forget what was used longest ago. */
+public final class Latest {
+  /** Roughly what an entry takes besides its value, so that small ones cannot pile up. */
+  private static final int ENTRY_BYTES = 256;
+
+  private Latest() {}
+
+  public static <K, V> Map<K, V> weighing(long mostBytes, ToIntFunction<V> bytes) {
+    return CacheBuilder.newBuilder()
+        .concurrencyLevel(1)
+        .maximumWeight(mostBytes)
+        .<K, V>weigher((_, value) -> ENTRY_BYTES + bytes.applyAsInt(value))
+        .build()
+        .asMap();
+  }
+}

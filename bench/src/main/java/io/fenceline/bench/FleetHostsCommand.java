@@ -142,19 +142,24 @@ final class FleetHostsCommand implements Callable<Integer> {
   private void sample(List<Guard> guards, FleetChecks checks, ObjectNode report)
       throws InterruptedException {
     ArrayNode counts = report.putArray("working");
+    ArrayNode stops = report.putArray("stopped");
     BitSet working = new BitSet();
     plan.sleepUntil(0);
     long cpuBefore = Report.cpuNanos(ProcessHandle.current());
     int longestGap = 0;
     for (int turn = 0; plan.nowMillis() < plan.millis(); turn++) {
       int before = working.cardinality();
+      int stopped = 0;
       for (int i = 0; i < guards.size(); i++) {
         boolean itsTurn = (i + turn) % SAMPLES_PER_CHECK == 0;
-        working.set(i, works(guards.get(i), checks, working.get(i), itsTurn));
+        boolean works = works(guards.get(i), checks, working.get(i), itsTurn);
+        stopped += working.get(i) && !works ? 1 : 0;
+        working.set(i, works);
       }
       int slot = (int) Math.ceilDiv(plan.nowMillis() + 1, SAMPLE_MILLIS);
       longestGap = Math.max(longestGap, slot + 1 - counts.size());
       while (counts.size() <= slot) {
+        stops.add(counts.size() < slot ? 0 : stopped);
         counts.add(counts.size() < slot && turn > 0 ? before : working.cardinality());
       }
       plan.sleepUntil((long) slot * SAMPLE_MILLIS + SAMPLE_MILLIS / 2);

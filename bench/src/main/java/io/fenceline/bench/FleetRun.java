@@ -76,15 +76,10 @@ record FleetRun(JsonNode revoker, List<JsonNode> machines) {
     int stoppedAgain = 0;
     for (JsonNode machine : machines) {
       int first = healedOn(machine, cut) / SAMPLE_MILLIS;
-      int most = 0;
-      int fall = 0;
       for (int i = 0; i < working.length; i++) {
-        int count = machine.required("working").path(first + i).asInt();
-        working[i] += count;
-        most = Math.max(most, count);
-        fall = Math.max(fall, most - count);
+        working[i] += machine.required("working").path(first + i).asInt();
+        stoppedAgain += machine.required("stopped").path(first + i).asInt();
       }
-      stoppedAgain += fall;
     }
     long guards = total("guards");
     Double all = secondsUntil(working, (double) guards);

@@ -86,6 +86,13 @@ class FleetRunTest {
     ObjectNode report = Report.of("fleet-hosts").put("guards", 100).put("checks", 1);
     report.put("refused_as_revoked", 1).put("wrong_refusals", 0).putArray("returns");
     fill(report.putArray("working"), FleetHostsCommand.SAMPLE_MILLIS, working);
+    fill(
+        report.putArray("stopped"),
+        FleetHostsCommand.SAMPLE_MILLIS,
+        ms ->
+            Math.max(
+                0,
+                working.applyAsInt(ms - FleetHostsCommand.SAMPLE_MILLIS) - working.applyAsInt(ms)));
     fill(report.putArray("marked_last_ran_ms"), FleetPlan.TICK_MILLIS, _ -> 0);
     ArrayNode cuts = report.putArray("cuts");
     for (int i = 0; i < cutsAndHeals.length; i += 2) {

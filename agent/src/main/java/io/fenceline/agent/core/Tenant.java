@@ -204,7 +204,7 @@ final class Tenant {
     Holds.Held held = holds.held(limits.lapsedNanos());
     Cause cause = held.holdsAll() ? Cause.CAUSE_UNSPECIFIED : cause(limits);
     long vouched = vouched(held, cause);
-    if (Math.max(vouched, member.getJoinedAt()) >= through && held.listed().isEmpty()) {
+    if (vouched >= through && held.listed().isEmpty()) {
       return null;
     }
     return Laggard.newBuilder()

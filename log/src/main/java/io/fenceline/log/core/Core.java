@@ -382,7 +382,9 @@ public final class Core {
               .build();
       // In a cold start the agents are connected long before they are in the registry.
       int size = Math.max(fleet.all().size(), agents.links().size());
-      var preferred = Placement.on(setting.node(), knownLeader, log.nodes(), size);
+      List<String> followers = Placement.liveFollowers(knownLeader, log.nodes());
+      agents.feeder().sharedAmong(followers.size());
+      var preferred = Placement.on(setting.node(), knownLeader, followers, size);
       agents.announce(state, changed, preferred, nowNanos);
     }
   }

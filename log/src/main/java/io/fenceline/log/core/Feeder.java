@@ -26,8 +26,6 @@ final class Feeder {
   /** Beyond this, rounds grow instead, and a lap stays near 64 ms. */
   private static final int MOST_ROUNDS_PER_LAP = 16;
 
-  private static final int USUAL_FOLLOWERS = 4;
-
   /** A large batch goes out over several rounds, and leaves the network room for Raft. */
   private static final int BYTES_PER_ROUND = 2 << 20;
 
@@ -49,6 +47,7 @@ final class Feeder {
   private final SequencedSet<Subscriber> turns = new LinkedHashSet<>();
   private final Transfers transfers;
 
+  private int feedingNodes = 1;
   private int turnsOwed;
   private long nextRoundNanos;
 
@@ -86,6 +85,11 @@ final class Feeder {
     if (subscriber.position() >= ledger.position() || !turns.contains(subscriber)) {
       subscriber.flush();
     }
+  }
+
+  /** A large fleet is spread over so many nodes. */
+  void sharedAmong(int nodes) {
+    feedingNodes = Math.max(1, nodes);
   }
 
   void ledgerChanged() {
@@ -160,7 +164,7 @@ final class Feeder {
    * about as long, and does not load them for nothing.
    */
   private int share(int fleet) {
-    int busiest = Math.max(turns.size(), fleet / USUAL_FOLLOWERS);
+    int busiest = Math.max(turns.size(), fleet / feedingNodes);
     int rounds = Math.clamp(Math.ceilDiv(busiest, SUBSCRIBERS_PER_ROUND), 1, MOST_ROUNDS_PER_LAP);
     return Math.ceilDiv(turns.size(), rounds);
   }

@@ -13,17 +13,19 @@ final class Placement {
 
   private Placement() {}
 
+  static List<String> liveFollowers(String leader, List<NodeView> nodes) {
+    return nodes.stream()
+        .filter(NodeView::reachable)
+        .map(NodeView::name)
+        .filter(name -> !name.equals(leader))
+        .toList();
+  }
+
   /**
-   * Whether a generation belongs on {@code self}. A large fleet is spread over the live followers
-   * by rendezvous hashing, so that an election moves only the agents that it must.
+   * Whether a generation belongs on {@code self}. A large fleet is spread over the followers by
+   * rendezvous hashing, so that an election moves only the agents that it must.
    */
-  static LongPredicate on(String self, String leader, List<NodeView> nodes, int tables) {
-    List<String> followers =
-        nodes.stream()
-            .filter(NodeView::reachable)
-            .map(NodeView::name)
-            .filter(name -> !name.equals(leader))
-            .toList();
+  static LongPredicate on(String self, String leader, List<String> followers, int tables) {
     if (tables <= TABLES_FED_BY_LEADER || followers.isEmpty()) {
       return _ -> self.equals(leader);
     }

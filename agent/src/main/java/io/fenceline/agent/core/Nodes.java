@@ -66,8 +66,15 @@ final class Nodes {
     }
 
     boolean speaks(long nowNanos) {
-      long silentNanos = state.getQuiet() ? QUIET_SILENT_NANOS : SILENT_NANOS;
-      return introduced && nowNanos - heardNanos < silentNanos;
+      return introduced && nowNanos - heardNanos < silentNanos();
+    }
+
+    boolean spokeLately(long nowNanos) {
+      return nowNanos - heardNanos < silentNanos() / 2;
+    }
+
+    private long silentNanos() {
+      return state.getQuiet() ? QUIET_SILENT_NANOS : SILENT_NANOS;
     }
 
     void said(NodeState next) {
@@ -253,8 +260,11 @@ final class Nodes {
   }
 
   private @Nullable Node bestOther(long nowNanos) {
+    // In a cut-off the others are about to count as silent too, and trying each would shun them
+    // all.
+    boolean maybeCutOff = feeder != null && !feeder.speaks(nowNanos);
     return nodes.stream()
-        .filter(node -> node.number != feeder())
+        .filter(node -> node.number != feeder() && (!maybeCutOff || node.spokeLately(nowNanos)))
         .filter(node -> node.inTouch(nowNanos) && nowNanos >= node.busyUntilNanos)
         .max(
             // Among shunned nodes, the one shunned first, so that all are tried in turn.

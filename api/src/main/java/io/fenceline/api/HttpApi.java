@@ -28,6 +28,13 @@ import java.util.stream.Stream;
 /** A node's HTTPS API: its threads, its listeners and its endpoints. */
 final class HttpApi implements AutoCloseable {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+  /**
+   * More close the connection. Some callers reset each upload that is refused, and under overload
+   * the library's 7 a second would cost them the answers to those that were accepted.
+   */
+  private static final int MAX_RESETS_PER_SECOND = 500;
+
   private static final int EVENT_LOOPS = Math.clamp(CORES / 2, 2, 4);
   private static final int STREAM_WINDOW_BYTES = 1 << 20;
   private static final int CONNECTION_WINDOW_BYTES = 2 << 20;
@@ -129,6 +136,8 @@ final class HttpApi implements AutoCloseable {
         .setEnabledSecureTransportProtocols(Set.of("TLSv1.3"))
         .setSslHandshakeTimeout(5)
         .setUseAlpn(true)
+        .setHttp2RstFloodMaxRstFramePerWindow(MAX_RESETS_PER_SECOND)
+        .setHttp2RstFloodWindowDuration(1)
         .setInitialSettings(
             new Http2Settings()
                 .setMaxConcurrentStreams(Wire.MAX_STREAMS)

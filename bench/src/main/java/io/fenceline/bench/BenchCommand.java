@@ -14,6 +14,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       FencelinePeak.class,
       FencelineApp.class,
+      FencelineOverload.class,
       FencelineChecks.class,
       FencelineGuardsCommand.class,
       EtcdReceipts.class,

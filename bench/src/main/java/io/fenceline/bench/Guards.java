@@ -29,6 +29,14 @@ final class Guards implements AutoCloseable {
     }
   }
 
+  long countWithoutLease() throws InterruptedException {
+    long count = 0;
+    for (Guard guard : guards) {
+      count += guard.awaitLease(Duration.ZERO) ? 0 : 1;
+    }
+    return count;
+  }
+
   Guard any() {
     if (guards.isEmpty()) {
       throw new IllegalArgumentException("this needs a guard here: give --shared");

@@ -3,6 +3,7 @@ package io.fenceline.bench;
 import io.fenceline.api.ClusterFiles;
 import io.fenceline.cli.local.LocalCluster;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Profile;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.VerificationException;
 import io.fenceline.receipt.Verifier;
@@ -38,6 +39,7 @@ final class Testbed implements AutoCloseable {
   }
 
   final Guards guards = new Guards();
+  final Profile profile;
   final FencelineClient client;
 
   private final @Nullable LocalCluster local;
@@ -57,7 +59,8 @@ final class Testbed implements AutoCloseable {
     }
     guards.awaitLeases();
     verifier = Verifier.parse(Files.readString(files.publicKeyFile()));
-    client = FencelineClient.open(files.profile().withPatience(Duration.ofMinutes(2)));
+    profile = files.profile().withPatience(Duration.ofMinutes(2));
+    client = FencelineClient.open(profile);
   }
 
   private LocalCluster startHere(Settings settings) throws IOException, InterruptedException {

@@ -1,0 +1,59 @@
+package io.fenceline.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
+
+/** Five times the peak, offered to a real node with an agent and guards. */
+@Isolated("it takes every core that it can get")
+class OverloadIT {
+  private static final String COMMAND =
+      "bench fenceline-overload --rate 750000 --nodes 1 --hosts 1 --guards 4"
+          + " --grants 100000 --singles 200 --warmup 4 --seconds 5";
+
+  @TempDir Path directory;
+
+  @Test
+  void theExcessIsRefusedWhileSingleRevokesAndLeasesGoOn() throws Exception {
+    JsonNode report = run();
+
+    assertThat(report.get("batches").fieldNames())
+        .toIterable()
+        .containsExactly(BareCaller.DONE, BareCaller.REFUSED);
+    assertThat(report.at("/singles/done/calls").asInt()).isEqualTo(5 * 200);
+    assertThat(report.at("/singles/done/ms/max").asDouble()).isLessThan(5_000);
+    assertThat(report.get("grants").fieldNames())
+        .toIterable()
+        .isSubsetOf(BareCaller.DONE, BareCaller.REFUSED);
+    assertThat(report.get("looks_without_lease").asInt()).isZero();
+  }
+
+  private JsonNode run() throws Exception {
+    List<String> words = new ArrayList<>(List.of(COMMAND.split(" ")));
+    words.addFirst(System.getProperty("fenceline.home") + "/bin/fenceline");
+    words.add("--scratch=" + directory);
+    Path output = directory.resolve("report.json");
+    Process bench =
+        new ProcessBuilder(words)
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .redirectOutput(output.toFile())
+            .start();
+    try {
+      assertThat(bench.waitFor(Duration.ofMinutes(3))).as("it ends").isTrue();
+    } finally {
+      bench.destroy();
+    }
+    System.out.println(Files.readString(output));
+    assertThat(bench.exitValue()).isZero();
+    return new JsonMapper().readTree(Files.readAllLines(output).getLast());
+  }
+}

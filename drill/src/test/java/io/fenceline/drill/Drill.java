@@ -22,6 +22,16 @@ record Drill(Process process, Path output) implements AutoCloseable {
     return new Drill(jvm.command(arguments).start(), output);
   }
 
+  /** Runs a workload on this machine, expects every promise to hold, and returns the summary. */
+  static JsonNode run(String name, Path out) throws IOException, InterruptedException {
+    try (Drill drill = start(out.resolveSibling("drill.log"), workload(name), "--out", out)) {
+      drill.expectExit(0);
+    }
+    JsonNode summary = summary(out);
+    assertThat(summary.at("/components_crashed").asInt()).isZero();
+    return summary;
+  }
+
   static JsonNode summary(Path out) throws IOException {
     return new JsonMapper().readTree(out.resolve("summary.json").toFile());
   }

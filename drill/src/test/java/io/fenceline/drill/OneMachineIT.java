@@ -82,13 +82,7 @@ class OneMachineIT {
   }
 
   private JsonNode run(String name) throws Exception {
-    Path log = directory.resolve("drill.log");
-    try (Drill drill = Drill.start(log, Drill.workload(name), "--out", out())) {
-      drill.expectExit(0);
-    }
-    JsonNode summary = Drill.summary(out());
-    assertThat(summary.at("/components_crashed").asInt()).isZero();
-    return summary;
+    return Drill.run(name, out());
   }
 
   private void forgetEffectsOfOneHost() throws Exception {

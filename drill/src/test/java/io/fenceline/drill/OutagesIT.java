@@ -1,0 +1,53 @@
+package io.fenceline.drill;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Outages of the log, with real processes. Tests share their machine, so each limit only tells a
+ * system that rode the fault out from one that waited for it to end.
+ */
+class OutagesIT {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  /**
+   * The disk stalls for 3 s. A countdown that each election restarted would end 15 s after the host
+   * fell silent.
+   */
+  @Test
+  void neitherAStalledDiskNorRepeatedElectionsKeepAReceiptOpen() throws Exception {
+    JsonNode summary = run("small-elections");
+    assertThat(summary.at("/new_terms").asInt()).isGreaterThanOrEqualTo(5);
+    assertThat(summary.at("/revokes/longest_accept_stall_ms").asDouble()).isLessThan(2_500);
+    assertThat(summary.at("/revokes/complete_ms/max").asDouble()).isBetween(3_000.0, 7_000.0);
+    assertThat(summary.at("/jobs/valid_refused").asInt()).isZero();
+  }
+
+  @Test
+  void theLargerOfTwoSitesServesThroughASplitOfSevenSeconds() throws Exception {
+    JsonNode summary = run("small-two-sites");
+    assertThat(summary.at("/new_terms").asInt()).isPositive();
+    assertThat(summary.at("/revokes/complete_ms/max").asDouble()).isLessThan(4_000);
+    assertThat(summary.at("/jobs/valid_refused").asInt()).isZero();
+  }
+
+  @Test
+  void theFleetWorksInEachGapOfAFlappingLink() throws Exception {
+    JsonNode summary = run("small-flapping");
+    assertThat(summary.at("/jobs/refused_lease_expired").asInt()).isPositive();
+    assertThat(summary.at("/recovery_of_all_ms")).hasSize(7).allMatch(ms -> ms.asDouble() < 2_000);
+  }
+
+  private JsonNode run(String name) throws Exception {
+    JsonNode summary = Drill.run(name, directory.resolve("out"));
+    assertThat(summary.at("/revokes/complete")).isEqualTo(summary.at("/revokes/sent"));
+    assertThat(summary.at("/killed_at_deadline").asInt()).isZero();
+    return summary;
+  }
+}

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.fenceline.protocol.Parcel;
-import io.fenceline.protocol.UnpackedRun;
+import io.fenceline.protocol.RunReader;
 import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.Join;
@@ -208,11 +208,11 @@ class LargeFleetTest {
       for (int i = 0; i < feed.getEpochsCount(); i++) {
         table.merge(feed.getCells(i), feed.getEpochs(i), Math::max);
       }
-      for (UnpackedRun run :
-          UnpackedRun.of(
-              message.hasFeed() ? feed.getPacked() : message.getTablePart().getPacked())) {
-        IntStream.range(0, run.size())
-            .forEach(i -> table.merge(run.cell(i), run.epoch(), Math::max));
+      for (RunReader run :
+          RunReader.of(message.hasFeed() ? feed.getPacked() : message.getTablePart().getPacked())) {
+        for (int[] cell = new int[1]; run.read(cell) > 0; ) {
+          table.merge(cell[0], run.epoch(), Math::max);
+        }
       }
     }
     return table;

@@ -8,7 +8,7 @@ import java.util.BitSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** Makes {@link PackedCells}, which {@link UnpackedRun} reads. */
+/** Makes {@link PackedCells}, which {@link RunReader} reads. */
 public final class CellPacker {
   private static final class Run {
     final int epoch;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import com.google.protobuf.ByteString;
 import io.fenceline.protocol.pb.CellRun;
 import io.fenceline.protocol.pb.PackedCells;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -70,10 +71,18 @@ class PackedCellsTest {
             SAMPLE.toBuilder().clearLows(),
             SAMPLE.toBuilder().setLows(bytes("2c00")),
             SAMPLE.toBuilder().setLowBits(32).setLows(bytes("00".repeat(12))),
-            SAMPLE.toBuilder().setLowBits(-1).clearLows(),
-            SAMPLE.toBuilder().setStart(Integer.MAX_VALUE - 22))) {
-      assertThatIllegalArgumentException().isThrownBy(() -> UnpackedRun.of(of(run.build())));
+            SAMPLE.toBuilder().setLowBits(-1).clearLows())) {
+      assertThatIllegalArgumentException().isThrownBy(() -> RunReader.of(of(run.build())));
     }
+  }
+
+  @Test
+  void aRunKnowsItsRangeBeforeItIsRead() {
+    RunReader run = RunReader.of(of(SAMPLE)).getFirst();
+    assertThat(List.of(run.isWithin(-2, 22), run.isWithin(-1, 22), run.isWithin(-2, 21)))
+        .containsExactly(true, false, false);
+    CellRun overflowing = SAMPLE.toBuilder().setStart(Integer.MAX_VALUE - 22).build();
+    assertThat(RunReader.of(of(overflowing)).getFirst().isWithin(0, Integer.MAX_VALUE)).isFalse();
   }
 
   private static PackedCells pack(SortedMap<Integer, Integer> cells) {
@@ -84,9 +93,11 @@ class PackedCellsTest {
 
   private static Map<Integer, Integer> unpack(PackedCells packed) {
     Map<Integer, Integer> cells = new TreeMap<>();
-    for (UnpackedRun run : UnpackedRun.of(packed)) {
-      for (int i = 0; i < run.size(); i++) {
-        assertThat(cells.put(run.cell(i), run.epoch())).isNull();
+    for (RunReader run : RunReader.of(packed)) {
+      int[] batch = new int[7];
+      for (int count = run.read(batch); count > 0; count = run.read(batch)) {
+        Arrays.stream(batch, 0, count)
+            .forEach(cell -> assertThat(cells.put(cell, run.epoch())).isNull());
       }
     }
     return cells;

@@ -2,7 +2,7 @@ package io.fenceline.agent.core;
 
 import io.fenceline.guard.host.TableLayout;
 import io.fenceline.guard.host.TableWriter;
-import io.fenceline.protocol.UnpackedRun;
+import io.fenceline.protocol.RunReader;
 import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.PackedCells;
 import io.fenceline.protocol.pb.TablePart;
@@ -18,7 +18,7 @@ final class TableFeed {
   /** Applies a feed that starts at or before the table's position; true if the position moved. */
   static boolean apply(Feed feed, TableWriter table) throws IOException, BadMessage {
     check(feed);
-    List<UnpackedRun> runs = unpack(feed.getPacked(), feed.getGrantCount(), feed.getAppCount());
+    List<RunReader> runs = unpack(feed.getPacked(), feed.getGrantCount(), feed.getAppCount());
     if (feed.getThrough() == table.position() && feed.getDigest() != table.digest()) {
       throw new BadMessage(
           "its history differs from this host's at revoke " + table.position(), true);
@@ -38,7 +38,7 @@ final class TableFeed {
   /** Applies one part of a whole table; true if the position moved. */
   static boolean apply(TablePart part, TableWriter table) throws IOException, BadMessage {
     check(part);
-    List<UnpackedRun> runs = unpack(part.getPacked(), part.getGrantCount(), part.getAppCount());
+    List<RunReader> runs = unpack(part.getPacked(), part.getGrantCount(), part.getAppCount());
     table.grow(part.getGrantCount(), part.getAppCount());
     raise(runs, table);
     for (int i = 0; i < part.getEpochsCount(); i++) {
@@ -55,26 +55,29 @@ final class TableFeed {
     return true;
   }
 
-  private static void raise(List<UnpackedRun> runs, TableWriter table) throws IOException {
-    for (UnpackedRun run : runs) {
-      for (int i = 0; i < run.size(); i++) {
-        table.raise(run.cell(i), run.epoch());
+  private static void raise(List<RunReader> runs, TableWriter table) throws IOException {
+    if (runs.isEmpty()) {
+      return;
+    }
+    int[] cells = new int[TableWriter.BATCH];
+    for (RunReader run : runs) {
+      for (int count = run.read(cells); count > 0; count = run.read(cells)) {
+        table.raise(cells, count, run.epoch());
       }
     }
   }
 
-  private static List<UnpackedRun> unpack(PackedCells packed, int grants, int apps)
+  private static List<RunReader> unpack(PackedCells packed, int grants, int apps)
       throws BadMessage {
-    List<UnpackedRun> runs;
+    List<RunReader> runs;
     try {
-      runs = UnpackedRun.of(packed);
+      runs = RunReader.of(packed);
     } catch (IllegalArgumentException e) {
       throw new BadMessage("it sent " + e.getMessage(), false);
     }
-    for (UnpackedRun run : runs) {
+    for (RunReader run : runs) {
       require(run.epoch() >= 0, "an epoch above 2^31");
-      require(
-          run.cell(0) >= -apps && run.cell(run.size() - 1) < grants, "a cell that is not in use");
+      require(run.isWithin(-apps, grants), "a cell that is not in use");
     }
     return runs;
   }

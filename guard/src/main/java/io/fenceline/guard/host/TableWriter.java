@@ -19,6 +19,9 @@ public final class TableWriter {
     void allocate(long offset, long bytes) throws IOException;
   }
 
+  public static final int BATCH = 256;
+
+  private final int[] loaded = new int[BATCH];
   private final MemorySegment memory;
   private final Storage storage;
   private final Table table;
@@ -182,17 +185,41 @@ public final class TableWriter {
 
   /** Raises a cell that is in use. A lower epoch changes nothing. */
   public void raise(int cell, int epoch) throws DamagedFileException {
-    int old = soundEpoch(cell);
-    if (epoch <= old) {
-      return;
-    }
+    raise(new int[] {cell}, 1, epoch);
+  }
+
+  /** The same for up to {@link #BATCH} distinct cells, at a fraction of the cost for each. */
+  public void raise(int[] cells, int count, int epoch) throws DamagedFileException {
+    load(cells, count);
+    int highestBefore = highestEpoch;
     if (epoch > highestEpoch) {
       highestEpoch = epoch;
       write(TableLayout.HIGHEST_EPOCH, epoch);
     }
-    Words.INT.setRelease(memory, offset(cell), Words.encodeCell(epoch, offset(cell), salt));
-    sumOfCells += epoch - old;
-    sumScrubbed += cell < nextToScrub ? epoch - old : 0;
+    // A guard that sees one of these cells must see the highest epoch that allows it.
+    VarHandle.releaseFence();
+    long rise = 0;
+    long riseScrubbed = 0;
+    for (int i = 0; i < count; i++) {
+      long offset = offset(cells[i]);
+      int old = Words.decodeCell(loaded[i], offset, salt);
+      if (old < 0 || old > highestBefore) {
+        throw damage("cell " + cells[i]);
+      }
+      int raised = Math.max(old, epoch);
+      memory.set(JAVA_INT, offset, Words.encodeCell(raised, offset, salt));
+      rise += raised - old;
+      riseScrubbed += cells[i] < nextToScrub ? raised - old : 0;
+    }
+    sumOfCells += rise;
+    sumScrubbed += riseScrubbed;
+  }
+
+  /** In a loop of its own, so that the cache misses overlap. */
+  private void load(int[] cells, int count) {
+    for (int i = 0; i < count; i++) {
+      loaded[i] = memory.get(JAVA_INT, offset(cells[i]));
+    }
   }
 
   /** Publishes a later position. Whatever the caller reads next is read after all of the writes. */

@@ -13,10 +13,12 @@ import io.fenceline.guard.host.Table.Standing;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TableTest {
@@ -55,6 +57,30 @@ class TableTest {
       int mask = 1 << bit;
       assertEveryCellShows(grant -> stored(grant) ^ mask);
     }
+  }
+
+  @Test
+  void batchesRaiseCellsAndKeepTheirSumWhereverTheScrubStands() throws IOException {
+    int[] expected = IntStream.range(0, GRANTS).map(host.table::epoch).toArray();
+    for (int round = 0; round < 200; round++) {
+      int[] cells = random.ints(TableWriter.BATCH, 0, GRANTS).distinct().toArray();
+      int count = random.nextInt(cells.length + 1);
+      int epoch = random.nextInt(2 + round);
+      host.writer.raise(cells, count, epoch);
+      Arrays.stream(cells, 0, count)
+          .forEach(cell -> expected[cell] = Math.max(expected[cell], epoch));
+      host.writer.scrub(GRANTS / 7);
+    }
+    assertThat(IntStream.range(0, GRANTS).map(host.table::epoch).toArray()).isEqualTo(expected);
+  }
+
+  @Test
+  void aBatchDoesNotWriteOverDamage() {
+    int aboveTheHighest = host.table.highestEpoch() + 1;
+    store(9, Words.encodeCell(aboveTheHighest, TableLayout.offset(9), host.table.generation()));
+    assertThatThrownBy(() -> host.writer.raise(new int[] {3, 9}, 2, aboveTheHighest + 1))
+        .isInstanceOf(DamagedFileException.class)
+        .hasMessageContaining("cell 9");
   }
 
   @Test

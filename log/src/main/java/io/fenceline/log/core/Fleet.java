@@ -17,6 +17,15 @@ final class Fleet {
   /** Long enough that no cut-off worth riding out makes a whole fleet enrol again. */
   private static final long EVICT_AFTER_NANOS = TimeUnit.HOURS.toNanos(1);
 
+  /** Summed over the tables: 2,500 revokes for each of 4,000. */
+  private static final long MOST_UNREPORTED = 10_000_000;
+
+  /** So that a hundred hosts, however slow, hold nothing up. */
+  private static final long MOST_COUNTED = MOST_UNREPORTED / 100;
+
+  /** An agent that is served renews four times as often. */
+  private static final long SILENT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final Ledger ledger;
   private final Map<TableKey, TableWatch> watches = new LinkedHashMap<>();
 
@@ -44,6 +53,17 @@ final class Fleet {
     } else {
       watch.changed(row);
     }
+  }
+
+  /** Whether the agents that renew have reported nearly all revokes, counting some yet to come. */
+  boolean keepsUp(int coming, long nowNanos) {
+    long unreported = 0;
+    for (TableWatch watch : watches.values()) {
+      if (watch.nanosSinceRenewal(nowNanos) < SILENT_NANOS) {
+        unreported += Math.min(ledger.position() + coming - watch.reportedThrough(), MOST_COUNTED);
+      }
+    }
+    return unreported <= MOST_UNREPORTED;
   }
 
   /** Tables with no lease left that have been silent for long, or that their host has replaced. */

@@ -12,7 +12,9 @@ import java.util.function.Consumer;
  * a later revoke or renewal waits behind. Work is weighed in items.
  *
  * <p>A large batch of grants or lookups waits here for its turn, since sending it again would cost
- * more than applying it. Every other request goes in at once or is refused.
+ * more than applying it. So does a large batch of revokes while the hosts are still being fed the
+ * last ones: a large fleet takes them in more slowly than the log does, and would fall so far
+ * behind as to lose its leases. Every other request goes in at once or is refused.
  */
 final class Intake {
   /** Work in flight above which revokes are refused. */
@@ -43,6 +45,13 @@ final class Intake {
   /** Well within the time that its caller waits for an answer. */
   private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final long FLEET_LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** Whether the hosts can take more, with that many items on their way into the log already. */
+  interface Hosts {
+    boolean keepUp(int itemsInFlight, long nowNanos);
+  }
+
   /** A request, and where its one reply goes. */
   record Asking(Request request, Consumer<Reply> reply, long sinceNanos) {
     int weight() {
@@ -64,13 +73,18 @@ final class Intake {
   private final Consumer<Asking> admit;
   private final Consumer<Asking> refuse;
   private final Deque<Asking> waiting = new ArrayDeque<>();
+  private final Deque<Asking> waitingForHosts = new ArrayDeque<>();
+  private final Hosts hosts;
+  private long lookedNanos;
   private int bulkInFlight;
   private int otherInFlight;
   private long quietFromNanos;
   private long noSmallRevokesFromNanos;
 
   /** Whatever is admitted must later be {@link #settled}. */
-  Intake(Consumer<Asking> admit, Consumer<Asking> refuse, long nowNanos) {
+  Intake(Consumer<Asking> admit, Consumer<Asking> refuse, Hosts hosts, long nowNanos) {
+    this.hosts = hosts;
+    this.lookedNanos = nowNanos;
     this.admit = admit;
     this.refuse = refuse;
     this.quietFromNanos = nowNanos;
@@ -85,9 +99,26 @@ final class Intake {
     if (revoke && !asking.isLarge()) {
       noSmallRevokesFromNanos = quietFromNanos;
     }
-    if (asking.isBulk() && waiting.size() < WAITING_BATCHES) {
-      waiting.add(asking);
-    } else if (asking.isBulk() || otherInFlight + asking.weight() > roomFor(asking)) {
+    if (asking.isBulk()) {
+      enqueue(asking, waiting);
+    } else if (asking.isLarge()
+        && !(waitingForHosts.isEmpty() && hosts.keepUp(otherInFlight, asking.sinceNanos()))) {
+      enqueue(asking, waitingForHosts);
+    } else {
+      admitOrRefuse(asking);
+    }
+  }
+
+  private void enqueue(Asking asking, Deque<Asking> queue) {
+    if (queue.size() < WAITING_BATCHES) {
+      queue.add(asking);
+    } else {
+      refuse.accept(asking);
+    }
+  }
+
+  private void admitOrRefuse(Asking asking) {
+    if (otherInFlight + asking.weight() > roomFor(asking)) {
       refuse.accept(asking);
     } else {
       otherInFlight += asking.weight();
@@ -104,16 +135,24 @@ final class Intake {
   }
 
   void step(long nowNanos) {
-    while (!waiting.isEmpty()) {
-      if (nowNanos - waiting.getFirst().sinceNanos() > MAX_WAIT_NANOS) {
-        refuse.accept(waiting.removeFirst());
-      } else if (hasRoomFor(waiting.getFirst(), nowNanos)) {
-        bulkInFlight += waiting.getFirst().weight();
-        admit.accept(waiting.removeFirst());
-      } else {
-        return;
+    if (nowNanos - lookedNanos >= FLEET_LOOK_NANOS) {
+      lookedNanos = nowNanos;
+      while (hasWaiting(waitingForHosts, nowNanos) && hosts.keepUp(otherInFlight, nowNanos)) {
+        admitOrRefuse(waitingForHosts.removeFirst());
       }
     }
+    while (hasWaiting(waiting, nowNanos) && hasRoomFor(waiting.getFirst(), nowNanos)) {
+      bulkInFlight += waiting.getFirst().weight();
+      admit.accept(waiting.removeFirst());
+    }
+  }
+
+  /** First refuses those that have waited too long. */
+  private boolean hasWaiting(Deque<Asking> queue, long nowNanos) {
+    while (!queue.isEmpty() && nowNanos - queue.getFirst().sinceNanos() > MAX_WAIT_NANOS) {
+      refuse.accept(queue.removeFirst());
+    }
+    return !queue.isEmpty();
   }
 
   private int roomFor(Asking asking) {

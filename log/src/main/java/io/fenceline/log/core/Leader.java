@@ -86,7 +86,7 @@ final class Leader {
     this.fleet = fleet;
     this.sealer = new Sealer(ledger, fleet);
     this.stages = stages;
-    this.intake = new Intake(this::order, this::refuse, nowNanos);
+    this.intake = new Intake(this::order, this::refuse, fleet::keepsUp, nowNanos);
     this.lastRenewalsNanos = nowNanos - RENEWAL_SPACING_NANOS;
     this.lastEvictionNanos = nowNanos;
     this.nextSealNanos = nowNanos;

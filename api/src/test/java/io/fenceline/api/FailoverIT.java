@@ -14,9 +14,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,11 +31,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(120)
 @Isolated("four JVMs that are still compiling keep eight cores busy")
 class FailoverIT {
+  /** The target: the longest time in which no revoke is accepted. */
+  private static final Duration MOST_STALL = Duration.ofSeconds(1);
+
   /**
-   * The client's hang-up and the node's own time limit both come at 2 s, so a shorter stall shows
-   * that the probes moved the calls. The drill holds a quiet machine to the 1 s target.
+   * A revoke also waits its turn in the backlog, on code that is still being compiled. The client's
+   * hang-up and the node's own time limit both come at 2 s, so less shows that the probes moved it.
    */
-  private static final double MOST_STALL_MILLIS = 2_000;
+  private static final double SLOWEST_ACCEPT_MILLIS = 2_000;
+
+  private final Queue<Long> acceptedNanos = new ConcurrentLinkedQueue<>();
 
   @ParameterizedTest
   @ValueSource(strings = {"KILL", "STOP"})
@@ -57,20 +65,32 @@ class FailoverIT {
 
       fault.get();
       long elections = await(client.status()).term() - before.term();
-      System.out.printf("SIG%s, %d elections; request to accepted: %s%n", signal, elections, load);
+      System.out.printf(
+          "SIG%s, %d elections, stall %d ms; request to accepted: %s%n",
+          signal, elections, longestStall().toMillis(), load);
       for (int i = 0; i < revocations.size(); i++) {
         assertThat(revocations.get(i).await().target()).isEqualTo(Targets.patient("p" + i));
       }
       assertThat(await(client.status()).position() - before.position())
           .isEqualTo(revocations.size());
       assertThat(await(client.status()).leader()).isNotEqualTo(leader);
-      assertThat(load.millisAt(1)).isLessThan(MOST_STALL_MILLIS);
+      assertThat(load.millisAt(1)).isLessThan(SLOWEST_ACCEPT_MILLIS);
+      assertThat(longestStall()).isLessThanOrEqualTo(MOST_STALL);
     }
   }
 
-  private static CompletableFuture<?> revoke(
+  private CompletableFuture<?> revoke(
       FencelineClient client, int i, List<Revocation<Receipt>> all) {
     all.add(client.revoke(Targets.patient("p" + i)));
-    return all.getLast().accepted();
+    return all.getLast().accepted().thenRun(() -> acceptedNanos.add(System.nanoTime()));
+  }
+
+  private Duration longestStall() {
+    List<Long> nanos = acceptedNanos.stream().sorted().toList();
+    return Duration.ofNanos(
+        IntStream.range(1, nanos.size())
+            .mapToLong(i -> nanos.get(i) - nanos.get(i - 1))
+            .max()
+            .orElseThrow());
   }
 }

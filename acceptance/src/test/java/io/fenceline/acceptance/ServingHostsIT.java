@@ -25,6 +25,10 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(180)
 class ServingHostsIT {
   private static final Duration LONGER_THAN_A_LEASE = Duration.ofSeconds(4);
+
+  /** By then an agent has moved to the leader. */
+  private static final Duration SETTLING = Duration.ofSeconds(3);
+
   private static final int COLD_HOSTS = 70;
 
   @TempDir Path directory;
@@ -42,11 +46,27 @@ class ServingHostsIT {
       for (int node = 0; node < hosts.size(); node++) {
         hosts.get(node).reachOnly(node);
       }
-      Instant end = Instant.now().plus(LONGER_THAN_A_LEASE);
-      assertWorkUntil(() -> Instant.now().isAfter(end), guards, kept);
+      assertWorkFor(LONGER_THAN_A_LEASE, guards, kept);
 
       cluster.revoke("kept", "records");
       assertThat(guards).allMatch(guard -> job(guard, kept).equals("REVOKED"));
+    }
+  }
+
+  @Test
+  void hostsAndCallersLeaveALeaderThatHasLostTheMajority() throws Exception {
+    try (TestCluster cluster = TestCluster.splittable(directory, 3)) {
+      Ticket kept = cluster.grant("kept", "records");
+      Guard guard = cluster.addHost("h0").guard("worker");
+      assertWorkFor(SETTLING, List.of(guard), kept);
+      String leader = Site.leader(cluster.client());
+
+      cluster.splitOff(leader);
+      var meanwhile = cluster.client().revoke(Targets.patient("other")).complete();
+      assertWorkFor(LONGER_THAN_A_LEASE, List.of(guard), kept);
+
+      assertThat(meanwhile).isCompleted();
+      assertThat(Site.leader(cluster.client())).isNotEqualTo(leader);
     }
   }
 
@@ -76,6 +96,12 @@ class ServingHostsIT {
         assertThat(job(guard.get(), revoked)).isEqualTo("REVOKED");
       }
     }
+  }
+
+  private static void assertWorkFor(Duration length, List<Guard> guards, Ticket ticket)
+      throws InterruptedException {
+    Instant end = Instant.now().plus(length);
+    assertWorkUntil(() -> Instant.now().isAfter(end), guards, ticket);
   }
 
   private static void assertWorkUntil(BooleanSupplier over, List<Guard> guards, Ticket ticket)

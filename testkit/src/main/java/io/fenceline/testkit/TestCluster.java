@@ -6,6 +6,7 @@ import io.fenceline.api.ServerConfig;
 import io.fenceline.base.FreePorts;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.base.Ticket;
+import io.fenceline.client.Address;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.Targets;
@@ -15,7 +16,9 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -25,15 +28,27 @@ public final class TestCluster implements AutoCloseable {
   public static final String APP = "app";
 
   private final Path directory;
+  private final boolean splittable;
   private final ClusterFiles files;
   private final FencelineClient client;
   private final List<Integer> agentPorts = new ArrayList<>();
+  private final Map<List<String>, Wire> peerWires = new HashMap<>();
   private final List<Server> servers = new ArrayList<>();
   private final List<TestHost> hosts = new CopyOnWriteArrayList<>();
 
   /** Founds a cluster of nodes named n1, n2 and so on. */
   public TestCluster(Path directory, int nodes) throws IOException {
+    this(directory, nodes, false);
+  }
+
+  /** Founds one whose nodes reach each other through wires, for {@link #splitOff}. */
+  public static TestCluster splittable(Path directory, int nodes) throws IOException {
+    return new TestCluster(directory, nodes, true);
+  }
+
+  private TestCluster(Path directory, int nodes, boolean splittable) throws IOException {
     this.directory = directory;
+    this.splittable = splittable;
     List<ClusterFiles.Node> founders = new ArrayList<>();
     for (int i = 1; i <= nodes; i++) {
       agentPorts.add(FreePorts.one());
@@ -61,6 +76,16 @@ public final class TestCluster implements AutoCloseable {
 
   public Credential issueHost(String name) throws IOException {
     return files.issueHost(name);
+  }
+
+  /** Holds all traffic between one log node and the others. Hosts and clients still reach it. */
+  public void splitOff(String node) {
+    if (!splittable) {
+      throw new IllegalStateException("this cluster was not founded as splittable");
+    }
+    peerWires.entrySet().stream()
+        .filter(wire -> wire.getKey().contains(node))
+        .forEach(wire -> wire.getValue().hold());
   }
 
   public List<ServerConfig> nodes() throws IOException {
@@ -108,12 +133,27 @@ public final class TestCluster implements AutoCloseable {
 
   private void startServers() throws IOException {
     for (ServerConfig config : nodes()) {
-      servers.add(Server.start(config));
+      servers.add(Server.start(splittable ? config.withRoutes(throughWires(config)) : config));
     }
   }
 
-  private void stopServers() {
+  private Map<String, String> throughWires(ServerConfig from) throws IOException {
+    Map<String, String> routes = new HashMap<>();
+    for (var to : from.members().entrySet()) {
+      if (!to.getKey().equals(from.name())) {
+        Wire wire = new Wire(Address.parse(to.getValue()).port());
+        peerWires.put(List.of(from.name(), to.getKey()), wire);
+        routes.put(to.getValue(), "127.0.0.1:" + wire.port());
+      }
+    }
+    return routes;
+  }
+
+  private void stopServers() throws IOException {
     servers.forEach(Server::close);
     servers.clear();
+    for (Wire wire : peerWires.values()) {
+      wire.close();
+    }
   }
 }

@@ -62,5 +62,28 @@ with real traffic just after a start, so it now sends one.
 
 That is not a whole cure. The rehearsal does not reach the code that only a leader runs, the pause in
 the fourth row also let start-up finish, and a cold failover has not been under 1 s every time.
-`FailoverIT` injects its fault 3 s after a cold start and allows 2 s. It failed twice on the overloaded
-machine (2.3 and 3.0 s), and passed with the present code at 0.74 s for a kill and 1.48 s for a pause.
+
+## Where a cold failover's time goes
+
+`FailoverIT` loses the leader 3 s after a cold start, at 500 revokes a second, with three nodes and the client on the same cores.
+Its slowest accept had reached 1.39 s. These runs of it with a paused leader, on a busy EPYC, are in milliseconds.
+
+| cores | runs | a new leader, after the fault | longest time with no accept | slowest accept |
+| --- | --- | --- | --- | --- |
+| 8 | 4 | 458 to 486 | 515 to 605 | 580 to 731 |
+| 6 | 5 | 463 to 494 | 494 to 645 | 610 to 1,003 |
+| 5 | 2 | 528, 577 | 671, 779 | 1,089, 1,371 |
+| 4 | 4 | 468 to 546 | 702 to 1,213 | 1,238 to 1,660 |
+
+The election hardly varies, and 400 ms of it is the timeout. No handshake is on the path, and no run had a second election. What varies is CPU: the four
+JVMs used 14 core-seconds in the test's 3 s, over a third of that in their compilers. On four cores the slowest revoke was usually one that had
+been waiting for 200 to 700 ms before the fault.
+
+| guess | slowest accept on 6 cores, five runs each, in turn | |
+| --- | --- | --- |
+| none | 610 to 1,003 | |
+| The rehearsal is still running, and competes | 611 to 1,042 without it | No difference |
+| The backlog is handled twice, as the client first moves it to a follower | 629 to 1,030 when it waits for the new leader | No difference |
+
+So neither was changed. A shorter timeout was not tried, as it would buy 100 ms with elections under load. The test now holds the
+target's own measure, the time with no accept, to 1 s, and still holds the slowest accept to 2 s. On four cores it can fail.

@@ -62,6 +62,9 @@ Five times the peak, offered as batches, held single revokes for 4.1 s at the me
 Singles waited behind five batches, and a client's window of 512 then passed too few of them. With two batches let in
 while singles are coming, the median is 0.3 to 0.45 s, and no fewer batches are accepted.
 
+`bench fenceline-overload` then lost 71 and 87 of 1,500 batches to closed connections. The JDK's client resets an upload that is refused
+early, and Netty closes a connection after 200 resets in 30 s, along with the calls on it that had been accepted. With 500 allowed a second, none was lost.
+
 ## Wrong guesses
 - **A router or signing.** There is no router, and a compact receipt is not signed. Retries were not counted.
   The leader's 2 s limit on its own calls could have fed a backlog, so it is now 10 s, but it was not caught doing so.

@@ -58,6 +58,8 @@ class Stream:
         self._chunks: asyncio.Queue[bytes] = asyncio.Queue()
         self._last_fenced: dict[int, Json] = {}
         self._fenced: dict[int, list[Json]] = {}
+        self._last_expired: list[Json] = []
+        self._expired: dict[int, list[Json]] = {}
         self.talking = asyncio.create_task(self._talk(api, node))
 
     def send(self, number: int, call: str, replies: Replies) -> None:
@@ -103,9 +105,14 @@ class Stream:
                 del self._last_fenced[dropped]
             self._last_fenced |= {each["number"]: each for each in content["put"]}
             self._fenced[number] = [each for _, each in sorted(self._last_fenced.items())]
+        elif kind == "expired":
+            self._last_expired = content.get("hosts", self._last_expired)
+            self._expired[number] = self._last_expired
         elif kind == "accepted":
             self._open[number].put((200, content))
         elif kind in ("done", "problem"):
             if number in self._fenced:
                 content["fenced"] = self._fenced.pop(number)
+            if number in self._expired:
+                content["expired_hosts"] = self._expired.pop(number)
             self._open.pop(number).put((200 if kind == "done" else content["status"], content))

@@ -2,8 +2,10 @@ package io.fenceline.api;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fenceline.client.ReceiptPacer;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
+import io.vertx.core.Promise;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -79,6 +81,14 @@ final class Call {
   /** Brings a result from another thread. */
   <T> Future<T> await(CompletableFuture<T> result) {
     return Future.fromCompletionStage(result, loop);
+  }
+
+  /** Runs the rest of a call when it is its receipt's turn on this loop. */
+  Future<Reply> paced(Supplier<Future<Reply>> rest) {
+    Promise<Void> turn = Promise.promise();
+    Future<Reply> reply = turn.future().compose(_ -> rest.get());
+    ReceiptPacer.of(loop).execute(turn::complete);
+    return reply;
   }
 
   /** Does heavy work off the event loops. */

@@ -1,6 +1,7 @@
 package io.fenceline.api;
 
 import io.fenceline.client.Accepted;
+import io.fenceline.client.ExpiredChange;
 import io.fenceline.client.FencedChange;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Profile;
@@ -9,6 +10,7 @@ import io.fenceline.client.Wire;
 import io.fenceline.protocol.Credential;
 import io.fenceline.receipt.Component;
 import io.fenceline.receipt.Counts;
+import io.fenceline.receipt.ExpiredHost;
 import io.fenceline.receipt.Moment;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Target;
@@ -47,7 +49,9 @@ record Rehearsal(Profile self) implements Runnable {
         Target.class,
         Counts.class,
         Component.class,
-        FencedChange.class);
+        FencedChange.class,
+        ExpiredHost.class,
+        ExpiredChange.class);
     try (FencelineClient client = FencelineClient.open(self)) {
       for (int round = 0; round < ROUNDS; round++) {
         // A lookup goes through the log. A revoke of a blank patient goes up to it, and is refused.

@@ -41,7 +41,14 @@ record RevokeEndpoints(Submitter log, Receipts receipts, Executor workers, ApiMe
             body -> log.submit(call, naming(request, List.of(RequestReader.one(body, TARGET)))))
         .compose(answer ->
             accepted(call, answer, 1, waitMillis)
-                .compose(complete -> receipt(call, answer, complete)))
+                .compose(complete ->
+                    complete
+                        ? call.paced(() -> reply(call, answer, true))
+                        : reply(call, answer, false)));
+  }
+
+  private Future<Reply> reply(Call call, Answer answer, boolean complete) {
+    return receipt(call, answer, complete)
         .map(call.incoming()::abridge)
         .map(receipt -> Reply.json(receipt).withStatus(receipt.isComplete() ? 200 : 202));
   }

@@ -2,10 +2,12 @@ package io.fenceline.api;
 
 import static io.fenceline.client.Problem.Kind.INVALID;
 
+import io.fenceline.client.ExpiredChange;
 import io.fenceline.client.FencedChange;
 import io.fenceline.client.Lines;
 import io.fenceline.client.Wire;
 import io.fenceline.receipt.Component;
+import io.fenceline.receipt.ExpiredHost;
 import io.fenceline.receipt.Receipt;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
@@ -29,6 +31,7 @@ final class StreamSession {
   private final Lines.Writer out;
   private final Promise<Reply> ended = Promise.promise();
   private List<Component> lastFenced = List.of();
+  private List<ExpiredHost> lastExpired = List.of();
   private int open;
   private boolean reading = true;
 
@@ -171,13 +174,17 @@ final class StreamSession {
 
     @Override
     public Receipt abridge(Receipt receipt) {
-      if (receipt.fenced().isEmpty()) {
-        return receipt;
+      if (!receipt.fenced().isEmpty()) {
+        FencedChange change = FencedChange.between(lastFenced, receipt.fenced());
+        lastFenced = receipt.fenced();
+        out.write(number, Wire.LINE_FENCED, Wire.encode(change));
       }
-      FencedChange change = FencedChange.between(lastFenced, receipt.fenced());
-      lastFenced = receipt.fenced();
-      out.write(number, Wire.LINE_FENCED, Wire.encode(change));
-      return receipt.withFenced(List.of());
+      if (!receipt.expiredHosts().isEmpty()) {
+        ExpiredChange change = ExpiredChange.between(lastExpired, receipt.expiredHosts());
+        lastExpired = receipt.expiredHosts();
+        out.write(number, Wire.LINE_EXPIRED, Wire.encode(change));
+      }
+      return receipt.withLists(List.of(), List.of());
     }
   }
 }

@@ -17,8 +17,11 @@ import io.fenceline.protocol.pb.Target;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /** The real API and history over a {@link HeldService}, so that a test decides what comes when. */
 record HeldNode(HeldService service, History history, HttpApi api) implements AutoCloseable {
@@ -70,6 +73,34 @@ record HeldNode(HeldService service, History history, HttpApi api) implements Au
                 .build(),
             Event.newBuilder().setNumber(4).setSealed(Sealed.newBuilder().addSeals(seal)).build()));
     history.held(4).get();
+  }
+
+  /**
+   * Hosts of one component each, and a seal for each revoke. Receipt i lists as expired the first
+   * {@code expired(i)} hosts.
+   */
+  void applyRevokesThatExpireHosts(int count, int hosts, IntUnaryOperator expired)
+      throws Exception {
+    List<Event.Builder> events = new ArrayList<>();
+    ComponentInfo.Builder info = ComponentInfo.newBuilder().setName("cache");
+    for (int i = 1; i <= hosts; i++) {
+      RegistryChanged.Builder joined =
+          RegistryChanged.newBuilder().setVersion(i).setTable(i).setHost("host-" + i);
+      joined.addJoined(Joined.newBuilder().setComponent(i).setInfo(info));
+      events.add(Event.newBuilder().setRegistryChanged(joined));
+    }
+    events.add(Event.newBuilder().setRevoked(revoked(count).setRegistryVersion(hosts)));
+    Sealed.Builder sealed = Sealed.newBuilder();
+    for (int id = 1; id <= count; id++) {
+      Seal.Builder seal = sealed.addSealsBuilder().setFirst(id).setLast(id);
+      IntStream.rangeClosed(1, expired.applyAsInt(id)).forEach(seal::addExpiredTables);
+    }
+    events.add(Event.newBuilder().setSealed(sealed));
+    history.append(
+        IntStream.range(0, events.size())
+            .mapToObj(i -> events.get(i).setNumber(i + 2).build())
+            .toList());
+    history.held(events.size() + 1).get();
   }
 
   private static Revoked.Builder revoked(int count) {

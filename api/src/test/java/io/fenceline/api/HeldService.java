@@ -18,12 +18,17 @@ final class HeldService implements Service {
   final BlockingQueue<Held> held = new LinkedBlockingQueue<>();
   volatile boolean inTouch = true;
   volatile boolean leads;
+
+  /** Runs on the submitter's thread, once its request is held. */
+  volatile Runnable onSubmit = () -> {};
+
   volatile Map<String, String> settings = Map.of();
 
   @Override
   public CompletableFuture<Answer> submit(Request request) {
     Held call = new Held(request, new CompletableFuture<>());
     held.add(call);
+    onSubmit.run();
     return call.answer();
   }
 

@@ -3,6 +3,7 @@ package io.fenceline.client;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.receipt.Component;
+import io.fenceline.receipt.ExpiredHost;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
@@ -32,7 +33,9 @@ final class CallStream {
     final Runnable answered;
     final Consumer<Document> reader;
     boolean begun;
+    boolean accepted;
     List<Component> fenced = List.of();
+    List<ExpiredHost> expiredHosts = List.of();
 
     Waiting(Runnable answered, Consumer<Document> reader) {
       this.answered = answered;
@@ -45,20 +48,28 @@ final class CallStream {
         answered.run();
       }
     }
+
+    void finish(byte[] json) {
+      reader.accept(new Document(json, fenced, expiredHosts));
+      ended.complete();
+    }
   }
 
   private final Future<HttpClientRequest> request;
   private final Runnable heard;
+  private final ReceiptPacer receipts;
   private final Lines.Writer out;
   private final Lines.Reader in = new Lines.Reader(MAX_LINE_BYTES, this::received);
   private final Map<Long, Waiting> waiting = new HashMap<>();
   private List<Component> lastFenced = List.of();
+  private List<ExpiredHost> lastExpired = List.of();
   private long lastCall;
   private @Nullable Throwable failure;
 
   /** Runs {@code heard} whenever the node says something. */
   CallStream(Context loop, Future<HttpClientRequest> unsent, Runnable heard) {
     this.heard = heard;
+    receipts = ReceiptPacer.of(loop);
     request = unsent.map(opened -> opened.setChunked(true));
     out = new Lines.Writer(loop, this::write);
     request
@@ -115,15 +126,26 @@ final class CallStream {
     }
     call.begin();
     switch (line.word()) {
-      case Wire.LINE_ACCEPTED -> call.reader.accept(new Document(line.rest()));
+      case Wire.LINE_ACCEPTED -> {
+        call.accepted = true;
+        call.reader.accept(new Document(line.rest()));
+      }
       case Wire.LINE_FENCED -> {
         lastFenced = Wire.decode(line.rest(), FencedChange.class).applyTo(lastFenced);
         call.fenced = lastFenced;
       }
+      case Wire.LINE_EXPIRED -> {
+        lastExpired = Wire.decode(line.rest(), ExpiredChange.class).applyTo(lastExpired);
+        call.expiredHosts = lastExpired;
+      }
       case Wire.LINE_DONE -> {
         waiting.remove(number);
-        call.reader.accept(new Document(line.rest(), call.fenced));
-        call.ended.complete();
+        byte[] json = line.rest();
+        if (call.accepted) {
+          receipts.execute(() -> call.finish(json));
+        } else {
+          call.finish(json);
+        }
       }
       case Wire.LINE_PROBLEM -> {
         FencelineException refusal = Replies.refusal(line.rest());

@@ -1,6 +1,7 @@
 package io.fenceline.client;
 
 import io.fenceline.receipt.Component;
+import io.fenceline.receipt.ExpiredHost;
 import io.fenceline.receipt.Receipt;
 import java.util.List;
 
@@ -8,15 +9,17 @@ import java.util.List;
 final class Document {
   private final byte[] json;
   private final List<Component> fenced;
+  private final List<ExpiredHost> expiredHosts;
 
   Document(byte[] json) {
-    this(json, List.of());
+    this(json, List.of(), List.of());
   }
 
-  /** A receipt whose {@code fenced} list a call stream brought apart from the rest. */
-  Document(byte[] json, List<Component> fenced) {
+  /** A receipt whose lists a call stream brought apart from the rest. */
+  Document(byte[] json, List<Component> fenced, List<ExpiredHost> expiredHosts) {
     this.json = json;
     this.fenced = fenced;
+    this.expiredHosts = expiredHosts;
   }
 
   byte[] json() {
@@ -29,6 +32,8 @@ final class Document {
 
   Receipt receipt() {
     Receipt receipt = as(Receipt.class);
-    return fenced.isEmpty() ? receipt : receipt.withFenced(fenced);
+    return fenced.isEmpty() && expiredHosts.isEmpty()
+        ? receipt
+        : receipt.withLists(fenced, expiredHosts);
   }
 }

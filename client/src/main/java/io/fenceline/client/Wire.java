@@ -19,6 +19,7 @@ public final class Wire {
   public static final String LINE_ACCEPTED = "accepted";
 
   public static final String LINE_FENCED = "fenced";
+  public static final String LINE_EXPIRED = "expired";
   public static final String LINE_DONE = "done";
   public static final String LINE_PROBLEM = "problem";
 

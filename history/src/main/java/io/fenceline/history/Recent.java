@@ -36,8 +36,11 @@ final class Recent {
     }
   }
 
-  /** Of small requests only: copying a batch's revokes would be most of the collector's work. */
-  final Window<Chunk> chunks = new Window<>(2_048);
+  /**
+   * Of small requests only: copying a batch's revokes would be most of the collector's work. It
+   * holds the revokes that wait out a lease at the storm's rate.
+   */
+  final Window<Chunk> chunks = new Window<>(4_096);
 
   /** Chunks that were read back from the store, since a batch's receipts are read in a row. */
   final Window<Chunk> rereadChunks = new Window<>(64);

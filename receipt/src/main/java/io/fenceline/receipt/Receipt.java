@@ -110,16 +110,19 @@ public record Receipt(
   }
 
   public Receipt with(@Nullable List<Component> components, @Nullable Proof proof) {
-    return copy(fenced, components, proof);
+    return copy(fenced, expiredHosts, components, proof);
   }
 
-  /** The same with another {@code fenced} list, for a transport that sends that list apart. */
-  public Receipt withFenced(List<Component> fenced) {
-    return copy(fenced, components, proof);
+  /** The same with other lists, for a transport that sends them apart. */
+  public Receipt withLists(List<Component> fenced, List<ExpiredHost> expiredHosts) {
+    return copy(fenced, expiredHosts, components, proof);
   }
 
   private Receipt copy(
-      List<Component> fenced, @Nullable List<Component> components, @Nullable Proof proof) {
+      List<Component> fenced,
+      List<ExpiredHost> expiredHosts,
+      @Nullable List<Component> components,
+      @Nullable Proof proof) {
     return new Receipt(
         format,
         cluster,

@@ -76,8 +76,8 @@ Its slowest accept had reached 1.39 s. These runs of it with a paused leader, on
 | 4 | 4 | 468 to 546 | 702 to 1,213 | 1,238 to 1,660 |
 
 The election hardly varies, and 400 ms of it is the timeout. No handshake is on the path, and no run had a second election. What varies is CPU: the four
-JVMs used 14 core-seconds in the test's 3 s, over a third of that in their compilers. On four cores the slowest revoke was usually one that had
-been waiting for 200 to 700 ms before the fault.
+JVMs used 14 core-seconds in the test's 3 s, a third of that in their compilers. On four cores the slowest revoke was usually one that had
+been waiting for 200 to 500 ms before the fault.
 
 | guess | slowest accept on 6 cores, five runs each, in turn | |
 | --- | --- | --- |

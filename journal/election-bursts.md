@@ -28,7 +28,7 @@ noticed yet, and then left that one too. Each hop was a resume and a renewal, an
 | 520 agents on five nodes, leader killed; the busiest half second, where 1,040 is normal | 3,053 | 1,183 |
 | the same; resumes in all, where 130 agents had to move | 1,125 | 140 |
 
-No guard lost its lease in any of these. The runs of 520 used only the quick compiler.
+No guard lost its lease in any of these. In the runs of 520, the nodes used only the quick compiler.
 
 ## A flapping link
 Its first run on real processes peaked at 26 requests a second, where 12 is normal. An agent whose node fell silent tried each of the

@@ -24,7 +24,8 @@ final class Proposals {
   /** Roughly what an entry costs in memory besides its bytes. */
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
-  private static final int MAX_OPEN_ROUNDS = 2;
+  /** With fewer, entries wait for a turn even when the log is healthy. */
+  private static final int MAX_OPEN_ROUNDS = 5;
 
   private final Node node;
   private final Replica replica;

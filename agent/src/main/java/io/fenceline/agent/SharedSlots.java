@@ -134,12 +134,12 @@ final class SharedSlots implements Slots, AutoCloseable {
 
   @Override
   public void ring() {
-    table.bell.ring();
+    table.ring();
   }
 
   @Override
   public void nudge() {
-    table.bell.nudge();
+    table.nudge();
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.fenceline.guard.host.SharedMemory;
 import io.fenceline.guard.host.Table;
 import io.fenceline.guard.host.TableLayout;
 import io.fenceline.guard.host.TableWriter;
+import io.fenceline.guard.host.Wakers;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.Map;
@@ -21,12 +22,13 @@ final class SharedTable implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SharedTable.class);
 
   final TableWriter writer;
-  final Bell bell;
 
   /** For the vault. */
   final Descriptor handle;
 
   private final SharedMemory memory;
+  private final Bell bell;
+  private final Wakers wakers;
 
   private SharedTable(Descriptor source, Opening opening) throws IOException {
     memory = new SharedMemory(source.reopen(Access.WRITE), TableLayout.MAPPED_BYTES, true);
@@ -41,6 +43,7 @@ final class SharedTable implements AutoCloseable {
       throw e;
     }
     bell = new Bell(memory.memory());
+    wakers = new Wakers(memory.memory(), Runtime.getRuntime().availableProcessors());
   }
 
   /** Adopts the table among what was kept, or starts a generation if none can be trusted. */
@@ -77,14 +80,23 @@ final class SharedTable implements AutoCloseable {
     return new Notice(writer.table().generation(), writer.incarnation());
   }
 
+  void ring() {
+    bell.ring(wakers);
+  }
+
+  void nudge() {
+    bell.nudge(wakers);
+  }
+
   /** Ends the generation, and tells its guards. */
   void retire() {
     writer.setState(Table.State.RETIRED);
-    bell.ring();
+    ring();
   }
 
   @Override
   public void close() {
+    wakers.close();
     handle.close();
     memory.close();
   }

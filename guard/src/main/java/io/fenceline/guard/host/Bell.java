@@ -3,12 +3,10 @@ package io.fenceline.guard.host;
 import java.lang.foreign.MemorySegment;
 
 /**
- * The futex in a mapped table's header, by which one system call wakes every guard on the host. Its
- * low half counts every wake-up, and its high half those that want more than an acknowledgement.
+ * The futex in a mapped table's header, on which every guard of the host sleeps. Its low half
+ * counts every wake-up, and its high half those that want more than an acknowledgement.
  */
 public final class Bell {
-  private static final int FUTEX_WAKE = 1;
-
   private final MemorySegment table;
 
   public Bell(MemorySegment table) {
@@ -21,23 +19,23 @@ public final class Bell {
   }
 
   /** Has every guard look at everything: its lease, its open effects and the table's state. */
-  public void ring() {
-    wake(1);
+  public void ring(Wakers wakers) {
+    wake(1, wakers);
   }
 
   /** Has every guard acknowledge the table's position. */
-  public void nudge() {
-    wake(0);
+  public void nudge(Wakers wakers) {
+    wake(0, wakers);
   }
 
   static int fullRings(long rings) {
     return (int) (rings >>> 32);
   }
 
-  private void wake(int full) {
+  private void wake(int full, Wakers wakers) {
     long rings = rings();
     long next = (long) (fullRings(rings) + full) << 32 | Integer.toUnsignedLong((int) rings + 1);
     Words.LONG.setVolatile(table, TableLayout.BELL, next);
-    Linux.FUTEX.call(table.address() + TableLayout.BELL, FUTEX_WAKE, Integer.MAX_VALUE, 0);
+    wakers.wakeAll();
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.fenceline.protocol.Parcel;
 import io.fenceline.protocol.RunReader;
+import io.fenceline.protocol.pb.Event;
 import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.Join;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One node that feeds hundreds of agents, and whose feed reaches far back. */
@@ -168,6 +170,22 @@ class LargeFleetTest {
     node.pass(5);
     assertThat(through(serving)).isEqualTo(position);
     assertThat(through(behind.getFirst())).isBetween(1L, position - 1);
+  }
+
+  /** Tables without members hold nothing back, so every look for seals finds one. */
+  @ParameterizedTest
+  @CsvSource({"499, 1", "2000, 4"})
+  void sealsAreSpacedByTheNumberOfTables(int tables, int spacingMillis) {
+    var join = FromAgent.newBuilder().setJoin(Join.getDefaultInstance()).build();
+    subscribe(tables).forEach(agent -> node.core.received(agent, join));
+    node.pass(1);
+
+    for (int millis = 1; millis <= 100; millis++) {
+      long position = revoke(1);
+      assertThat(node.ledger.firstOpen()).isGreaterThan(position - spacingMillis);
+    }
+
+    assertThat(node.events).filteredOn(Event::hasSealed).hasSize(100 / spacingMillis);
   }
 
   private List<OneNode.Agent> subscribe(int count) {

@@ -43,6 +43,12 @@ final class Leader {
    */
   private static final long SEAL_SPACING_PER_EXCEPTION_NANOS = 10_000;
 
+  /**
+   * Looking for seals reads every table, so a large fleet's looks are a millisecond apart for each
+   * so many tables. A smaller fleet's are not spaced at all.
+   */
+  private static final int TABLES_PER_MILLI = 500;
+
   private static final long MAX_SEAL_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
   private static final long ALLOWED_LAG_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long EVICTION_SPACING_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -179,16 +185,16 @@ final class Leader {
     }
     RangeSet<Long> candidates = ledger.open();
     candidates.removeAll(sealing);
-    List<Seal> seals = candidates.isEmpty() ? List.of() : sealer.seal(candidates, nowNanos);
+    if (candidates.isEmpty()) {
+      return;
+    }
+    List<Seal> seals = sealer.seal(candidates, nowNanos);
+    nextSealNanos = nowNanos + spacingAfter(seals);
     if (seals.isEmpty()) {
       return;
     }
     var ranges = seals.stream().map(s -> Ledger.positions(s.getFirst(), s.getLast())).toList();
     sealing.addAll(ranges);
-    Seal last = seals.getLast();
-    int exceptions = last.getFencedCount() + last.getExpiredTablesCount();
-    nextSealNanos =
-        nowNanos + Math.min(exceptions * SEAL_SPACING_PER_EXCEPTION_NANOS, MAX_SEAL_SPACING_NANOS);
     Runnable committed = stages.startSeal(seals);
     // The time is read after the facts, so they were all true by then.
     propose(
@@ -199,6 +205,14 @@ final class Leader {
             committed.run();
           }
         });
+  }
+
+  private long spacingAfter(List<Seal> seals) {
+    Seal last = seals.isEmpty() ? Seal.getDefaultInstance() : seals.getLast();
+    int exceptions = last.getFencedCount() + last.getExpiredTablesCount();
+    long forExceptions = exceptions * SEAL_SPACING_PER_EXCEPTION_NANOS;
+    long forTables = TimeUnit.MILLISECONDS.toNanos(fleet.all().size() / TABLES_PER_MILLI);
+    return Math.min(Math.max(forExceptions, forTables), MAX_SEAL_SPACING_NANOS);
   }
 
   private void samplePosition(long nowNanos) {

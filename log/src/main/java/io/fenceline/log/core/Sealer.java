@@ -36,7 +36,9 @@ final class Sealer {
     long through = ledger.position();
     NavigableSet<Long> cuts = new TreeSet<>();
     for (TableWatch table : fleet.all()) {
-      long expired = table.expiredThrough(nowNanos);
+      // Reading a table's leases is half of this loop's cost, and few tables need it.
+      boolean holdsNothing = table.accountedThrough() >= through && table.laggards().isEmpty();
+      long expired = holdsNothing ? 0 : table.expiredThrough(nowNanos);
       through = Math.min(through, Math.max(table.accountedThrough(), expired));
       if (through < first) {
         return List.of();

@@ -73,6 +73,20 @@ clocks agree while one passes the other. A dispute needs most hosts to be over 5
 with ordinary scatter and a few wild hosts keeps its narrow times. The price is receipts 6 s wide while it lasts.
 The checker was not changed.
 
+## A dispute with nobody wrong
+
+After a power loss, one audit run printed times 6 s wide for 35 s. A stamp took the nodes' time at one reading of the boot clock, and
+carried the hosts' readings to a later one. Whatever held the thread up in between counted as a difference of clocks, and so did
+a host's reading that arrived meanwhile. On restarted nodes under load, that gap was up to 43 ms. The machines of that run agreed only within about 30 ms,
+so 20 ms made a dispute. The nodes' time now comes with its boot-clock reading (`Stamp`), and the hosts are compared as of that, by readings
+from before it. No threshold changed, and no interval is narrower than the rule allows.
+
+`audit/check` ran with all nodes killed twice, four busy loops on its 8 cores, and the agents patched to answer 30 ms ahead.
+Alternately, the old code had disputes in 3 runs of 3 (five in all) and the new in none of 3. The original run's logs are gone, so that this was its cause is an inference.
+
+My first guess was that a node's first stamp, which loads classes, is enough by itself. It was not: 24 restarts on starved cores, each
+followed by one revoke, gave no dispute, and 8 of them had the 30 ms. It took a load on every node.
+
 ## What remains
 
 No design can know the time if every clock goes wrong in step: each machine then sees just what it would see if

@@ -142,10 +142,15 @@ copy is now synced. In run 8 the replacement delayed the splits after it by 33 s
 **Receipts' times were true throughout, but often wide,** and a wide time tests *last-stale* little. In run 7 they nearly always
 covered the wrong clocks, though those were mostly a minority. The right clocks were probably not within the 2 ms that counts as
 agreement: with none upset, run 8's times were 30 ms wide. In run 8 they were also 6 s wide for about 35 s after the power loss, with
-every clock right. So a node saw a dispute as it started; I did not find why. In run 9 that did not recur, but a few were as wide around a split. *Deadline* and *stopped* use no wall clock.
+every clock right. So a node saw a dispute as it started; [a held-up stamp](host-witnesses.md#a-dispute-with-nobody-wrong) does that. In run 9 that did not recur, but a few were as wide around a split. *Deadline* and *stopped* use no wall clock.
 
 A rolling upgrade from 1a87701 to 9fccc93 on one machine, at 400 revokes a second and ending in a kill of all three log
 nodes, had no violation either (30,576 revokes).
+
+## A second reading of `audit/check`
+The judge, the doctor and the sink only became stricter after 1a87701. The script became laxer in two ways. Its machines restart what ends, so
+a log node that was killed in the calm run went unseen: the check passed. And with two hosts in place of one, a host that never came up was unknown to
+the judge. The script now fails on either. It runs nodes with the quick compiler alone, and is too short to send a batch of 5,000.
 
 ## Not checked here
 A fleet of 4,000; membership changes, restores, the archive, the Java client and the integrations under faults. A power loss on these machines drops

@@ -40,3 +40,17 @@ check. These sources were weighed on paper.
   written for the first release, but the alternative was a default that breaks the promise.
 - Kafka reports one late record as `InvalidTimestampException`, but several as it reports any invalid record. So the
   producer resends by the reading's age and not by the error's type.
+
+## Read against Kafka 4.4.0
+Maven had no source jars, so the client's and the storage layer's jars were decompiled with Vineflower.
+
+| claim | where | finding |
+| --- | --- | --- |
+| The broker checks a timestamp as it appends | `UnifiedLog.append`, `LogValidator` | True: the clock is read under the log's lock. A segment may roll between the check and the write |
+| A stored batch is not stored again | the same | The timestamp is checked before the search for a duplicate, so a late retry of a stored batch fails, and we send it again. The docs allow two copies |
+| Several late records look like invalid ones | `Sender.failBatch` | True |
+| Idempotence cannot be switched off silently | `ProducerConfig` | True, since we set it: `acks=1` or `retries=0` is an error |
+| An interrupt fails a seek | both consumers | Only with `group.protocol=consumer`. There the code before 321c0ff lost jobs (`aRewindThatFailsLosesNoJob`) |
+| A poll that has moved a position returns its records | both consumers, `FetchCollector` | True |
+| `nextOffsets()` covers what was polled | `ConsumerRecords` | False behind an interceptor that uses the deprecated constructor: nothing was committed. The records' own offsets now count too |
+| An empty record can be appended to the clock's topic | `LogValidator.validateKey` | False if the brokers compact by default. The topic now names its policy; no test covers that |

@@ -48,3 +48,16 @@ was added for that reason. Another mistake was to stretch the limit for clock ra
 Row-level security against a table of epochs in the database was weighed on paper and dropped: a long
 transaction would see old epochs in its snapshot, and the copy would need a lease of its own. Checking in the
 component has neither problem. The price is that a role with `SELECT` sees everything.
+
+## A fourth hole, found in the driver
+Maven had no source jar for driver 42.7.15, so its jar was decompiled with Vineflower. Before any query,
+`QueryExecutorImpl.sendQueryPreamble` sends a `Close` for each statement or portal that was evicted or collected since the last. One that
+falls between the timer's start and the commit stops the timer. With the network cut just after it, the commit succeeded
+after the complete receipt (`aCommitHeldBehindTheDriversOwnMessageFails`). So a single message did leave another cut.
+
+The commit's message now starts with a comparison of `clock_timestamp()` to a deadline that the server noted in a
+transaction-local setting. That holds whatever the driver sends first, and needs no table or function. The timer stays, to free locks.
+The driver splits a text of several statements into one message each, so the text goes through `QueryExecutor.wrap`.
+
+`autosave` was refused because its savepoint would come before the commit. That was wrong for this version, which sends none before a bare
+`COMMIT`; only the `RELEASE` of `cleanupSavepoints` fell in the window. The commit's new text would get a savepoint, so the refusal stays.

@@ -21,7 +21,7 @@ final class Inbox {
   private static final long MOST_PATIENCE_NANOS = 1_000 * MILLIS;
 
   /** So a relay that drips its parcels is given up too. */
-  private static final long PATIENCE_PER_PARCEL_NANOS = 50 * MILLIS;
+  private static final long PATIENCE_PER_PARCEL_NANOS = 10 * MILLIS;
 
   /** More than this between two calls of {@link #isOverdue} was this process's own pause. */
   private static final long MOST_COUNTED_NANOS = 100 * MILLIS;
@@ -37,6 +37,7 @@ final class Inbox {
   private final Deque<ToAgent> held = new ArrayDeque<>();
   private final Deque<ByteString> unasked = new ArrayDeque<>();
   private final Set<ByteString> wanted = new HashSet<>();
+  private final Set<ByteString> fetching = new HashSet<>();
   private final Map<ByteString, ByteString> arrived = new HashMap<>();
   private long patienceNanos = MOST_PATIENCE_NANOS;
   private long checkedNanos;
@@ -62,14 +63,20 @@ final class Inbox {
   /** A parcel that is not wanted is ignored, as one that has been changed is. */
   void add(Parcel parcel) throws InvalidProtocolBufferException {
     if (wanted.remove(parcel.name())) {
+      fetching.remove(parcel.name());
       arrived.put(parcel.name(), parcel.content());
       patienceNanos = Math.min(patienceNanos + PATIENCE_PER_PARCEL_NANOS, MOST_PATIENCE_NANOS);
       release();
     }
   }
 
-  boolean wants(ByteString name) {
-    return wanted.contains(name);
+  /** Whether to fetch a parcel that the relay lacks from this node, which is done once at most. */
+  boolean startsFetching(ByteString name) {
+    return wanted.contains(name) && fetching.add(name);
+  }
+
+  boolean isFetching() {
+    return !fetching.isEmpty();
   }
 
   private void release() throws InvalidProtocolBufferException {

@@ -95,11 +95,13 @@ final class Links implements Outbox, Redial.Dialler, RelayLink.Listener, AutoClo
 
   @Override
   public void lacks(ByteString name) {
-    open().stream()
-        .filter(link -> link.inbox.wants(name))
-        .findFirst()
-        .ifPresent(link -> send(link.node, FromAgent.newBuilder().setFetch(name).build()));
-    flush();
+    for (Link link : open()) {
+      if (link.inbox.startsFetching(name)) {
+        send(link.node, FromAgent.newBuilder().setFetch(name).build());
+        flush();
+        return;
+      }
+    }
   }
 
   private void tellRelay(ToRelay.Builder message) {
@@ -262,6 +264,10 @@ final class Links implements Outbox, Redial.Dialler, RelayLink.Listener, AutoClo
     void fail(String why) {
       if (!ended) {
         end();
+        // The node may no longer have the parcel, and the next attempt could end the same way.
+        if (relay != null && inbox.isFetching()) {
+          relay.shun("a fetch for it failed");
+        }
         lastFailure = Addresses.format(addresses.get(node)) + ": " + why;
         redial.ended(node);
         listener.disconnected(node);

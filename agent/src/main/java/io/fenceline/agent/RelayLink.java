@@ -80,7 +80,13 @@ final class RelayLink implements AutoCloseable {
 
   /** Does nothing unless the link {@link #isUp}. */
   void send(ToRelay.Builder message) {
-    if (connection != null && connection.channel != null && connection.welcomed) {
+    if (connection == null || connection.channel == null || !connection.welcomed) {
+      return;
+    }
+    if (connection.channel.bytesBeforeWritable() > Relay.MAX_MESSAGE_BYTES) {
+      shun("it takes no more messages");
+    } else {
+      connection.answersOwed += message.hasWant() ? 1 : 0;
       var _ = connection.channel.writeAndFlush(message.build());
     }
   }
@@ -99,18 +105,21 @@ final class RelayLink implements AutoCloseable {
   private final class Connection extends SimpleChannelInboundHandler<FromRelay> {
     private @Nullable Channel channel;
     private boolean welcomed;
+    private int answersOwed;
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, FromRelay message) {
       if (connection != this) {
         return;
       }
-      if (message.getVersion() == Relay.VERSION) {
+      if (!welcomed && message.getVersion() == Relay.VERSION) {
         welcomed = true;
         trouble = "";
       } else if (!welcomed) {
         String versions = "it speaks version %d, and this agent version %d";
         fail(versions.formatted(message.getVersion(), Relay.VERSION), SHUN_NANOS);
+      } else if (--answersOwed < 0) {
+        fail("it sent more than it was asked for", SHUN_NANOS);
       } else if (message.hasParcel()) {
         listener.parcel(new Parcel(message.getParcel()));
       } else if (message.hasLacks()) {

@@ -83,12 +83,25 @@ class InboxTest implements Inbox.Port {
       inbox.add(brief(cell));
     }
     while (delivered.size() < 150) {
-      assertThat(millisUntilOverdue(40)).isEqualTo(-1);
+      assertThat(millisUntilOverdue(20)).isEqualTo(-1);
+      answer(wanted.removeFirst());
       answer(wanted.removeFirst());
     }
-    assertThat(millisUntilOverdue(800)).isEqualTo(-1);
-    answer(wanted.removeFirst());
-    assertThat(millisUntilOverdue(800)).isPositive();
+    while (millisUntilOverdue(40) < 0) {
+      answer(wanted.removeFirst());
+    }
+    assertThat(delivered).hasSizeBetween(180, 185);
+  }
+
+  @Test
+  void aParcelIsFetchedOnceHoweverOftenTheRelayLacksIt() throws IOException {
+    inbox.add(brief(1));
+    assertThat(inbox.startsFetching(parcel(2).name())).isFalse();
+    assertThat(inbox.startsFetching(parcel(1).name())).isTrue();
+    assertThat(inbox.startsFetching(parcel(1).name())).isFalse();
+    assertThat(inbox.isFetching()).isTrue();
+    inbox.add(parcel(1));
+    assertThat(inbox.isFetching()).isFalse();
   }
 
   @Test

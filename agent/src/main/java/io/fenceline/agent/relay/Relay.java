@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Lets agents that are near each other share one copy of what they missed. It never speaks to the
- * log, stores nothing, and has no part in leases or receipts: without it, agents only catch up more
- * slowly.
+ * log, stores nothing, and cannot change a table, a lease or a receipt: without it, agents only
+ * catch up more slowly.
  */
 public final class Relay implements AutoCloseable {
   public static final int VERSION = 1;

@@ -69,7 +69,11 @@ public final class Component {
       while (true) {
         String[] job = ask("job").split(" ");
         try {
-          perform(job[0], Ticket.parse(job[1]), Integer.parseInt(job[2]));
+          if (job[0].equals("sweep")) {
+            sweep(job[1].split(","));
+          } else {
+            perform(job[0], Ticket.parse(job[1]), Integer.parseInt(job[2]));
+          }
         } catch (Refused refused) {
           tell("refused " + refused.reason());
         }
@@ -87,6 +91,22 @@ public final class Component {
       case "commit", "abandon" -> commit(ticket, millis, kind.equals("abandon"));
       default -> throw new IllegalArgumentException("unknown job " + kind);
     }
+  }
+
+  private void sweep(String[] tickets) throws IOException {
+    String stamp = ask("stamp");
+    var outcomes = new StringBuilder();
+    for (String ticket : tickets) {
+      try {
+        guard.<IOException>run(Ticket.parse(ticket), DEAF, permit -> outcomes.append('E'));
+      } catch (Refused refused) {
+        outcomes.append(refused.reason().name().charAt(0));
+        if (refused.reason() != Refused.Reason.REVOKED) {
+          break;
+        }
+      }
+    }
+    tell("swept " + stamp + " " + outcomes);
   }
 
   /** Each stamp is echoed inside the permit, which proves that it was open after that moment. */

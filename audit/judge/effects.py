@@ -51,7 +51,7 @@ def in_time(record: Record) -> Iterator[Violation]:
         "stopped": Earliest(record, seen_complete(record)),
         "last-stale": Earliest(record, last_stale),
     }
-    for effect in record.events["effect"]:
+    for effect in record.effects:
         for promise, limit in limits.items():
             late_us = effect["at"] - limit.of(effect["ticket"])
             if late_us > 0:
@@ -61,7 +61,7 @@ def in_time(record: Record) -> Iterator[Violation]:
 
 def refusals_true(record: Record) -> Iterator[Violation]:
     sent = Earliest(record, {i: record.sent.get(i, 0) for i in record.receipts})
-    for refusal in record.events["refusal"]:
+    for refusal in record.refusals:
         if refusal["reason"] not in ("REVOKED", "LEASE_EXPIRED"):
             yield Violation("refusals", f"{refusal} has no stated reason")
         elif refusal["reason"] == "REVOKED" and sent.of(refusal["ticket"]) > refusal["at"]:
@@ -71,8 +71,8 @@ def refusals_true(record: Record) -> Iterator[Violation]:
 def recovers(record: Record) -> Iterator[Violation]:
     """Refusing everything is safe, so also demand work from every host once the faults are over."""
     end = record.start["at"] + record.start["seconds"] * 1e6
-    working = {host_of(effect) for effect in record.events["effect"] if effect["at"] > end}
-    hosts = {host_of(each) for each in record.events["effect"] + record.events["refusal"]}
+    working = {host_of(effect) for effect in record.effects if effect["at"] > end}
+    hosts = {host_of(each) for each in record.effects + record.refusals}
     if not working or hosts - working:
         yield Violation("recovers", f"at the end only {working} of {hosts} did any work")
 
@@ -85,7 +85,7 @@ def stale_ages_us(record: Record) -> dict[str, list[int]]:
     """For each host, how long after its revoke's acceptance each effect under an older epoch was."""
     accepted = Earliest(record, accepted_by(record))
     ages: dict[str, list[int]] = defaultdict(list)
-    for effect in record.events["effect"]:
+    for effect in record.effects:
         if (age := effect["at"] - accepted.of(effect["ticket"])) > 0:
             ages[host_of(effect)].append(age)
     return ages

@@ -81,7 +81,7 @@ class Witness:
         self._complete = seen_complete(record)
         self._ended = {end["by"]: end["at"] for end in reversed(record.events["ended"])}
         self._work: dict[str, list[int]] = defaultdict(list)
-        for effect in record.events["effect"]:
+        for effect in record.effects:
             if effect["direct"]:
                 self._work[effect["by"]].append(effect["at"])
         self._by_second: dict[int, set[str]] = defaultdict(set)

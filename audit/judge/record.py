@@ -12,6 +12,7 @@ Key = tuple[str, str, str]
 NEVER = 1 << 62
 # How far the recorder's clocks may move apart in a run, or from those that a receipt relies on.
 WALL_SLACK_US = 100_000
+REASONS = {"R": "REVOKED", "L": "LEASE_EXPIRED"}
 
 
 class Violation(NamedTuple):
@@ -40,8 +41,8 @@ class Record:
             if not self.events[kind]:
                 raise ValueError(f"the record is incomplete: it has no '{kind}' line")
         self.start = self.events["start"][0]
-        if self.start["format"] != 2:
-            raise ValueError(f"the record has format {self.start['format']}, and not 2")
+        if self.start["format"] != 3:
+            raise ValueError(f"the record has format {self.start['format']}, and not 3")
         self._check_time_base()
         self.receipts = {receipt["id"]: receipt for receipt in self.events["receipt"]}
         self._ids: dict[Key, list[int]] = defaultdict(list)
@@ -62,6 +63,25 @@ class Record:
             for call in self.reads
             if "ticket" in call
         }
+        self.cohorts = {cohort["round"]: cohort for cohort in self.events["cohort"]}
+        for cohort in self.cohorts.values():
+            for asked, ticket in zip(cohort["asked"], cohort["tickets"]):
+                self.tickets[ticket] = key_of(asked), asked["epoch"]
+        self.effects = list(self.events["effect"])
+        self.refusals = list(self.events["refusal"])
+        self._spell_out_sweeps()
+
+    def _spell_out_sweeps(self) -> None:
+        """Each effect came after its sweep's stamp, and each refusal before its report."""
+        rounds = {order["order"]: order["round"] for order in self.events["order"]}
+        for sweep in self.events["sweep"]:
+            tickets = self.cohorts[rounds[sweep["order"]]]["tickets"]
+            for i, outcome in enumerate(sweep["outcomes"], sweep["first"]):
+                tried = {"by": sweep["by"], "ticket": tickets[i]}
+                if outcome == "E":
+                    self.effects.append(tried | {"at": sweep["since"], "direct": True})
+                else:
+                    self.refusals.append(tried | {"at": sweep["at"], "reason": REASONS[outcome]})
 
     def _check_time_base(self) -> None:
         spans = [

@@ -4,7 +4,7 @@ from collections import Counter
 from itertools import pairwise
 from statistics import median
 
-from . import effects, epochs, receipts
+from . import effects, epochs, receipts, returns
 from .record import Json, Record, Violation
 
 CHECKS = (
@@ -20,6 +20,8 @@ CHECKS = (
     receipts.last_stale_follows,
     receipts.accounted,
     receipts.proved,
+    returns.granted,
+    returns.swept,
 )
 
 
@@ -61,4 +63,4 @@ def coverage(record: Record) -> Json:
         "latest of those, ms": {host: max(each) // 1000 for host, each in sorted(ages.items())},
         "width of 'accepted', median and most, ms": [median(widths), max(widths)],
         "refusals": Counter(refusal["reason"] for refusal in events["refusal"]),
-    }
+    } | returns.coverage(record)

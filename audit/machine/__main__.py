@@ -1,4 +1,4 @@
-"""Runs a log node, or a host's agent and components, and plays its part of a plan until stopped.
+"""Runs a log node, a relay, or a host's agent and components, and plays its part of a plan.
 
 Started again after a power loss, it leaves out the steps whose time has passed.
 """
@@ -14,13 +14,14 @@ from .clock import Clock
 from .host import Host
 from .log_node import LogNode
 from .machine import Machine, Setting
+from .relay import Relay
 
 TICK_S = 0.02
 
 
 def arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="machine", description=__doc__)
-    parser.add_argument("name", help="a log node or a host of the cluster")
+    parser.add_argument("name", help="a log node or a host of the cluster, or a relay's credential")
     parser.add_argument("--cluster", type=Path, required=True, help="made by 'fenceline init'")
     parser.add_argument("--checkout", type=Path, required=True, help="with its jars built")
     parser.add_argument("--plan", type=Path, required=True)
@@ -29,6 +30,10 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--out", type=Path, required=True, help="for logs; must outlast faults")
     parser.add_argument("--sink", required=True, metavar="HOST:PORT", help="the recorder's")
     parser.add_argument("--components", type=int, default=6, help="processes on a host")
+    parser.add_argument("--relay", metavar="HOST:PORT", help="for this host's agent")
+    parser.add_argument(
+        "--be-relay", metavar="HOST:PORT", help="listen there, and as a go-between on the next port"
+    )
     parser.add_argument(
         "--spare-machine", action="store_true", help="the plan may change this machine's clocks"
     )
@@ -55,7 +60,13 @@ def main() -> None:
     steps = [step for step in plan.read(args.plan) if step.is_for(args.name, is_node)]
     if not args.spare_machine and any(step.action in ("rate", "wall") for step in steps):
         raise SystemExit(f"{args.plan} changes this machine's clocks, which needs --spare-machine")
-    machine = LogNode(setting) if is_node else Host(setting, args.components, args.sink)
+    machine: Machine
+    if is_node:
+        machine = LogNode(setting)
+    elif args.be_relay:
+        machine = Relay(setting, args.be_relay, args.sink)
+    else:
+        machine = Host(setting, args.components, args.sink, args.relay)
     for step in steps:
         machine.check(step)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())

@@ -19,9 +19,9 @@ JVM = (
 
 
 class Host(Machine):
-    def __init__(self, setting: Setting, components: int, sink: str) -> None:
+    def __init__(self, setting: Setting, components: int, sink: str, relay: str | None) -> None:
         super().__init__(setting)
-        config = setting.cluster / "hosts" / setting.name / "agent.json"
+        config = self._configure(relay)
         self._shared = Path(json.loads(config.read_text())["directory"])
         self._kept: dict[Path, bytes] = {}
         shutil.rmtree(self._shared, ignore_errors=True)  # As a reboot does to a tmpfs.
@@ -33,6 +33,15 @@ class Host(Machine):
             for i in range(components)
         ]
 
+    def _configure(self, relay: str | None) -> Path:
+        home = self.setting.cluster.resolve() / "hosts" / self.setting.name
+        if relay is None:
+            return home / "agent.json"
+        keys = json.loads((home / "agent.json").read_text())
+        config = self.setting.out / f"{self.setting.name}.agent.json"
+        config.write_text(json.dumps(keys | {"credential": str(home), "relay": relay}))
+        return config
+
     def _compile(self) -> list[str | Path]:
         tools, jars = Path(os.environ["JAVA_HOME"], "bin"), self.setting.checkout / "build/lib/*"
         classes = self.setting.out / f"{self.setting.name}.classes"
@@ -42,6 +51,11 @@ class Host(Machine):
                 [tools / "javac", "-proc:none", "-cp", jars, "-d", classes, source], check=True
             )
         return [tools / "java", *JVM, "-cp", f"{classes}:{jars}", "Component"]
+
+    def do_reboot(self) -> None:
+        """Loses the table, and leaves the components to a new one."""
+        self.do_kill("0")
+        shutil.rmtree(self._shared, ignore_errors=True)
 
     def do_kill_agent(self, down_s: str) -> None:
         self._agent.kill(float(down_s))

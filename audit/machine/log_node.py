@@ -11,6 +11,7 @@ from recorder.api import Api, NoAnswer
 from .machine import Machine, Setting
 
 STOP_S = 0.05
+COMPACT_S = 5
 
 
 class LogNode(Machine):
@@ -31,6 +32,11 @@ class LogNode(Machine):
         with suppress(NoAnswer), api.open(self._address, "/healthz", None, {}, 0.5) as response:
             return response.getheader("Fenceline-Leads") == "true"
         return False
+
+    def do_compact(self) -> str:
+        """Once restarted, the node has only the whole table for a host that is further behind."""
+        api = Api(self.setting.cluster / "client.json")
+        return f"(status {api.call(self._address, '/v1/compactions', {}, COMPACT_S)[0]})"
 
     def do_keep(self) -> None:
         """Copies the disk, as a snapshot of its volume would."""

@@ -7,9 +7,13 @@ import threading
 import time
 from pathlib import Path
 
-from . import load
+from machine import plan
+
+from . import cohort, fetches, load
+from .api import Api
 from .collect import collect
 from .sink import Sink
+from .sweeps import Order
 from .tape import FORMAT, Tape, clocks
 
 PROCESSES = 4
@@ -20,6 +24,7 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--cluster", type=Path, required=True, help="made by 'fenceline init'")
     parser.add_argument("--launcher", type=Path, required=True, help="bin/fenceline")
     parser.add_argument("--out", type=Path, required=True, help="a new directory for the record")
+    parser.add_argument("--plan", type=Path, required=True, help="for its steps for 'recorder'")
     parser.add_argument("--sink-host", default="127.0.0.1", help="where components reach it")
     parser.add_argument("--sink-port", type=int, default=7500)
     parser.add_argument("--start", type=float, default=0, help="of the load, as Unix time")
@@ -35,6 +40,8 @@ def main() -> None:
     args.out.mkdir()
     profile = args.cluster / "client.json"
     tickets: multiprocessing.SimpleQueue[str] = multiprocessing.SimpleQueue()
+    orders: multiprocessing.SimpleQueue[Order] = multiprocessing.SimpleQueue()
+    steps = [step for step in plan.read(args.plan) if step.who == plan.RECORDER]
     load.fill(profile, args.grants)
     start = clocks(ahead_s=max(0, args.start - time.time()))
     share = (start["at"], args.rate / PROCESSES, args.seconds, tickets.put)
@@ -44,6 +51,8 @@ def main() -> None:
         )
         for i in range(PROCESSES)
     ]
+    rounds = (f"{args.seed}.cohort", start["at"], args.seconds, args.grants, steps, orders.put)
+    loads.append(multiprocessing.Process(target=cohort.run, args=(profile, args.out, *rounds)))
     for process in loads:
         process.start()
 
@@ -55,6 +64,10 @@ def main() -> None:
         while True:
             sink.offer(tickets.get())
 
+    def pass_orders_on() -> None:
+        while True:
+            sink.order(orders.get())
+
     def await_load() -> None:
         for process in loads:
             process.join()
@@ -63,6 +76,10 @@ def main() -> None:
         time.sleep(5)  # The last revokes' deadlines pass while the sink still watches.
 
     threading.Thread(target=pass_tickets_on, daemon=True).start()
+    threading.Thread(target=pass_orders_on, daemon=True).start()
+    api = Api(profile)
+    for node in api.nodes:
+        threading.Thread(target=fetches.watch, args=(api, node, sink), daemon=True).start()
     asyncio.run(sink.serve(args.sink_host, args.sink_port, await_load))
     tape.write("end", **clocks())
     tape.close()

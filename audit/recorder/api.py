@@ -78,10 +78,11 @@ class Api:
             return 0, {"detail": str(failure)}
 
 
-def insist(api: Api, node: str, path: str, body: Json | None = None) -> Json:
+def insist(api: Api, node: str | None, path: str, body: Json | None = None) -> Json:
+    """With no node, each attempt goes to any."""
     deadline = time.monotonic() + PATIENCE_S
     while True:
-        status, reply = api.call(node, path, body, 35)
+        status, reply = api.call(node or random.choice(api.nodes), path, body, 35)
         if status == 200:
             return reply
         if time.monotonic() > deadline:

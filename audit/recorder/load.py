@@ -27,30 +27,39 @@ Answers = Iterator[tuple[int, Json]]
 
 
 class Load:
-    def __init__(self, api: Api, tape: Tape, name: str, offer: Callable[[str], None]) -> None:
+    def __init__(
+        self,
+        api: Api,
+        tape: Tape,
+        name: str,
+        offer: Callable[[str], None],
+        start_us: int,
+        seconds: float,
+    ) -> None:
         self._api = api
         self._streams = Streams(api)
         self._tape = tape
-        self._name = name
+        self.name = name
         self._offer = offer
         self._rng = random.Random(name)
         self._waiters = threading.Semaphore(WAITERS)
-        self._give_up_us = 0
-
-    def run(self, start_us: int, revokes_per_s: float, seconds: float) -> None:
+        self._start_us = start_us
+        self._seconds = seconds
         self._give_up_us = start_us + int(seconds * 1e6) + GIVE_UP_AFTER_END_US
+
+    def run(self, revokes_per_s: float) -> None:
         calls: list[Future[None]] = []
         bulk_turn = self._rng.randrange(BULK_EVERY // 10, BULK_EVERY)
         with ThreadPoolExecutor(THREADS) as pool:
-            for turn in range(int(revokes_per_s * seconds)):
-                time.sleep(max(0, start_us + turn * 1e6 / revokes_per_s - now_us()) / 1e6)
-                calls.append(pool.submit(self._revoke, f"{self._name}/{turn}", self._targets()))
+            for turn in range(int(revokes_per_s * self._seconds)):
+                time.sleep(max(0, self._start_us + turn * 1e6 / revokes_per_s - now_us()) / 1e6)
+                calls.append(pool.submit(self.revoke, f"{self.name}/{turn}", self._targets()))
                 if turn % 2 == 0:
                     other = (self._grant, self._look_up, self._grant)[turn % 3]
                     calls.append(pool.submit(other, self._any_grant()))
                 if turn % BULK_EVERY == bulk_turn:
                     targets = [self._any_grant() for _ in range(BULK_TARGETS)]
-                    calls.append(pool.submit(self._revoke, f"{self._name}/bulk{turn}", targets))
+                    calls.append(pool.submit(self.revoke, f"{self.name}/bulk{turn}", targets))
                 if turn % 200 == 0:
                     calls.append(pool.submit(self._checkpoint))
         for call in calls:
@@ -71,7 +80,7 @@ class Load:
             return [grant, self._any_grant(), {"patient": self._any_grant()["patient"]}]
         return [grant]
 
-    def _revoke(self, key: str, targets: list[Json]) -> None:
+    def revoke(self, key: str, targets: list[Json]) -> None:
         """Repeats the request until it is accepted, and now and then once more."""
         repeat = self._rng.random() < 0.03
         while now_us() < self._give_up_us:
@@ -172,12 +181,16 @@ class Load:
             self._tape.write("checkpoint", note=reply["checkpoint"])
 
 
+def idle_grant(number: int) -> Json:
+    return {"patient": f"idle{number}", "app": "idle", "scope": "labs"}
+
+
 def fill(profile: Path, grants: int) -> None:
     """Adds grants that the load never names. An agent checks a small table too often to be fooled."""
     api = Api(profile)
     for first in range(0, grants, BATCH):
         numbers = range(first, min(grants, first + BATCH))
-        batch = [{"patient": f"idle{i}", "app": "idle", "scope": "labs"} for i in numbers]
+        batch = [idle_grant(i) for i in numbers]
         insist(api, api.nodes[0], "/v1/grants/batch?tickets=false", {"grants": batch})
 
 
@@ -191,5 +204,5 @@ def run(
     offer: Callable[[str], None],
 ) -> None:
     tape = Tape(out, f"load-{name}")
-    Load(Api(profile), tape, name, offer).run(start_us, rate, seconds)
+    Load(Api(profile), tape, name, offer, start_us, seconds).run(rate)
     tape.close()

@@ -5,12 +5,17 @@ A direct effect therefore fetches a stamp and echoes it inside its permit: it wa
 after that stamp, however late the echo comes. For a receiver-enforced effect the sink is the
 receiver. It starts a time limit, and the effect lands when it takes the commit. It counts that
 limit as the slowest clock that is allowed would.
+
+A sweep fetches one stamp and then tries many tickets, so each of its effects came after that stamp.
+It gives a letter for each: E for an effect, R for revoked, and L for an expired lease, which ends it.
 """
 
 import asyncio
 import random
 from collections.abc import Callable
+from queue import SimpleQueue
 
+from .sweeps import Order, Slice, Sweeps
 from .tape import Tape, now_us
 
 # Kind, milliseconds and weight. A deaf effect ignores its abort; the longest is ended by the kernel.
@@ -33,9 +38,19 @@ class Sink:
         self._rng = random.Random(seed)
         self._tickets: list[str] = []
         self._open = True
+        self._orders: SimpleQueue[Order] = SimpleQueue()
+        self.sweeps = Sweeps()
 
     def offer(self, ticket: str) -> None:
         self._tickets.append(ticket)
+
+    def order(self, order: Order) -> None:
+        self._orders.put(order)
+
+    def next_slice(self, host: str) -> Slice | None:
+        while not self._orders.empty():
+            self.record("order", at=now_us(), **self.sweeps.order(self._orders.get()))
+        return self.sweeps.next(host)
 
     def record(self, kind: str, /, **fields: object) -> None:
         if self._open:
@@ -68,7 +83,9 @@ class Worker:
         self._reader = reader
         self._writer = writer
         self._name = ""
+        self._host = ""
         self._ticket = ""
+        self._slice: Slice | None = None
         self._limit_us = 0
 
     async def talk(self) -> None:
@@ -86,8 +103,11 @@ class Worker:
     async def _answer(self, words: list[str]) -> object:
         match words:
             case ["hello", name]:
-                self._name = name
+                self._name, self._host = name, name.rpartition(".")[0]
             case ["job"]:
+                self._slice = self._sink.next_slice(self._host)
+                if self._slice:
+                    return f"sweep {','.join(self._slice.tickets)}"
                 kind, self._ticket, millis = await self._sink.next_job()
                 return f"{kind} {self._ticket} {millis}"
             case ["stamp"]:
@@ -98,6 +118,10 @@ class Worker:
                 self._sink.record(
                     "refusal", by=self._name, ticket=self._ticket, at=now_us(), reason=reason
                 )
+            case ["swept", stamp, outcomes] if self._slice:
+                self._swept(self._slice, int(stamp), outcomes)
+            case ["parcel", host, kind, fate]:
+                self._sink.record("parcel", host=host, kind=kind, fate=fate, at=now_us())
             case ["arm", millis]:
                 self._limit_us = now_us() + int(int(millis) * 1000 / SLOWEST_RATE)
                 return "armed"
@@ -111,6 +135,14 @@ class Worker:
             case _:
                 raise ValueError(f"a component said {words}")
         return None
+
+    def _swept(self, piece: Slice, stamp: int, outcomes: str) -> None:
+        where = {"order": piece.order, "first": piece.first}
+        self._sink.record(
+            "sweep", by=self._name, since=stamp, at=now_us(), outcomes=outcomes, **where
+        )
+        if "L" not in outcomes:
+            self._sink.sweeps.done(self._host, piece)
 
     def _commit(self, ticket: str, limit_us: int) -> None:
         if (at := now_us()) <= limit_us:

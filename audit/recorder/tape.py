@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 Json = dict[str, Any]
-FORMAT = 2
+FORMAT = 3
 
 
 def now_us() -> int:

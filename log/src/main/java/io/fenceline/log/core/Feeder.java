@@ -30,11 +30,11 @@ final class Feeder {
   private static final int BYTES_PER_ROUND = 2 << 20;
 
   // A round is followed by a pause in proportion to its cost: to the nodes, whose packets grow with
-  // the agents, or to the host that has most guards to wake. Spacing rounds here keeps the hosts in
-  // step; if each agent spaced its own, every receipt would wait for one that had just begun a
+  // the agents, and to the host that has most guards to wake. Spacing rounds here keeps the hosts
+  // in step; if each agent spaced its own, every receipt would wait for one that had just begun a
   // pause.
   private static final long NANOS_PER_AGENT = 150_000;
-  private static final long MOST_NANOS_FOR_AGENTS = 4_000_000;
+  private static final long MOST_NANOS_WITH_AGENTS = 4_000_000;
   private static final long NANOS_PER_GUARD = 20_000;
   private static final long LEAST_SPACING_NANOS = 500_000;
   private static final long MOST_SPACING_NANOS = 5_000_000;
@@ -155,8 +155,9 @@ final class Feeder {
       }
     }
     turnsOwed = Math.clamp(turnsOwed, 0, turns.size());
-    long forAgents = Math.min(fleet * NANOS_PER_AGENT, MOST_NANOS_FOR_AGENTS);
-    return Math.max(forAgents, mostGuards * NANOS_PER_GUARD);
+    long forGuards = mostGuards * NANOS_PER_GUARD;
+    long withAgents = Math.min(forGuards + fleet * NANOS_PER_AGENT, MOST_NANOS_WITH_AGENTS);
+    return Math.max(forGuards, withAgents);
   }
 
   /**

@@ -65,6 +65,25 @@ while singles are coming, the median is 0.3 to 0.45 s, and no fewer batches are 
 `bench fenceline-overload` then lost 71 and 87 of 1,500 batches to closed connections. The JDK's client resets an upload that is refused
 early, and Netty closes a connection after 200 resets in 30 s, along with the calls on it that had been accepted. With 500 allowed a second, none was lost.
 
+## A slow restart
+`ManyMachinesIT` once left receipts open because its nodes took 40 s to come back. It was run on 8 cores beside busy loops, with each JVM
+logging its class loads. The gate and the election were not the cause: they took 1 to 8 s of it. One node spent 30 s before loading its first class.
+ZGC commits the initial heap at once, by default 1/64 of the machine: 2 GB here, and 2 to 7 s of kernel time even with no busy loop.
+`bin/log-node.options` now makes it a thousandth.
+
+| case | before | after |
+| --- | --- | --- |
+| `fenceline log` until it serves, no busy loops, median of 7 | 3.85 s | 3.17 s |
+| 16 busy loops, three runs each in turn: a node's time before its first class | 2.3 to 21 s | 0.2 to 1.7 s |
+| the same: the gap in acceptance | 38.6 (failed), 33.2, 33.8 s | 32.6, 31.4, 33.6 s |
+| 32 busy loops, one run | failed | failed |
+| `small-storm` on new nodes on a busy machine, p99 to a receipt, 6 and 9 runs | 97 to 190 ms, median 120 | 94 to 189 ms, median 146 |
+
+That removes the long tail, and little of the bulk. Of the 31 s in one run, about 6 went on the test's killing of its four drill processes and 11 on starting them
+again, each with a 2 GB heap of the test's choosing. The node then took 10 s to reach its gate: about 3 s of one core for loading 10,000 classes, with no hot spot.
+Loading TLS, logging and the certificate parser on threads of their own gained nothing under the busy loops (8.6 s against 8.4), and was dropped.
+A class archive is the remaining lever, and was not tried. The heap now grows during a node's first requests; the last row is too noisy to show what that costs.
+
 ## Wrong guesses
 - **A router or signing.** There is no router, and a compact receipt is not signed. Retries were not counted.
   The leader's 2 s limit on its own calls could have fed a backlog, so it is now 10 s, but it was not caught doing so.

@@ -58,6 +58,7 @@ after the complete receipt (`aCommitHeldBehindTheDriversOwnMessageFails`). So a 
 The commit's message now starts with a comparison of `clock_timestamp()` to a deadline that the server noted in a
 transaction-local setting. That holds whatever the driver sends first, and needs no table or function. The timer stays, to free locks.
 The driver splits a text of several statements into one message each, so the text goes through `QueryExecutor.wrap`.
+Run in turn twice, single-row writes fell from 53% of the unguarded rate to 43 and 49%; batches of 500 did not change.
 
 `autosave` was refused because its savepoint would come before the commit. That was wrong for this version, which sends none before a bare
 `COMMIT`; only the `RELEASE` of `cleanupSavepoints` fell in the window. The commit's new text would get a savepoint, so the refusal stays.

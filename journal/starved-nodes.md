@@ -67,7 +67,7 @@ early, and Netty closes a connection after 200 resets in 30 s, along with the ca
 
 ## A slow restart
 `ManyMachinesIT` once left receipts open because its nodes took 40 s to come back. It was run on 8 cores beside busy loops, with each JVM
-logging its class loads. The gate and the election were not the cause: they took 1 to 8 s of it. One node spent 30 s before loading its first class.
+logging its class loads. The gate and the election were not the cause: from open gates to a leader took 1 to 5 s. One node spent 30 s before loading its first class.
 ZGC commits the initial heap at once, by default 1/64 of the machine: 2 GB here, and 2 to 7 s of kernel time even with no busy loop.
 `bin/log-node.options` now makes it a thousandth.
 

@@ -1,5 +1,6 @@
 package io.fenceline.agent;
 
+import io.fenceline.agent.core.Rehearsal;
 import io.fenceline.guard.host.DamagedFileException;
 import io.fenceline.guard.host.HostDirectory;
 import io.fenceline.protocol.Tls;
@@ -9,6 +10,7 @@ import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -26,6 +28,13 @@ public final class Agent implements AutoCloseable {
   private static final Duration FAREWELL = Duration.ofMillis(500);
   private static final long POLL_MILLIS = 5;
   private static final long RETRY_MILLIS = 1_000;
+
+  /** By then a new agent has done what cannot wait. */
+  private static final long REHEARSAL_SECONDS = 5;
+
+  static {
+    CompletableFuture.delayedExecutor(REHEARSAL_SECONDS, TimeUnit.SECONDS).execute(Rehearsal::run);
+  }
 
   private final AgentOptions options;
   private final SslContext tls;

@@ -16,7 +16,8 @@ final class Redial {
   /** Even a quiet node speaks every 800 ms. */
   private static final long SILENT_NANOS = 1_500 * MILLIS;
 
-  private static final long CUT_OFF_GAP_NANOS = 300 * MILLIS;
+  private static final long CUT_OFF_GAP_NANOS = 240 * MILLIS;
+  private static final long HANDSHAKE_NANOS = 360 * MILLIS;
   private static final long SERVED_GAP_NANOS = 1_500 * MILLIS;
 
   /** An attempt that has had no byte back is replaced after this long. */
@@ -74,7 +75,7 @@ final class Redial {
     if (isUnanswered(node)) {
       phases[node] = Phase.ANSWERING;
       // A second handshake would only slow a log that the whole fleet is returning to.
-      gapFromNanos = nowNanos + CUT_OFF_GAP_NANOS;
+      gapFromNanos = nowNanos + HANDSHAKE_NANOS;
       for (int other = 0; other < phases.length; other++) {
         if (isUnanswered(other) && probes[other]) {
           dialler.hangUp(other);

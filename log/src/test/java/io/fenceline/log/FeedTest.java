@@ -58,12 +58,12 @@ class FeedTest extends OnOneNode {
   @Test
   void wholeTablesGoOutAFewAtATimeAndAStalledOneGivesUpItsTurn() {
     IntStream.range(0, 100).forEach(_ -> node.revoke(OTHER));
-    var stalled = IntStream.range(0, 64).mapToObj(i -> node.connect("h", i, 1)).toList();
+    var stalled = IntStream.range(0, 256).mapToObj(i -> node.connect("h", i, 1)).toList();
     for (var agent : stalled) {
       agent.writable = false;
-      agent.say(FromAgent.newBuilder().setSubscribe(Subscribe.getDefaultInstance()));
+      node.core.received(agent, FromAgent.newBuilder().setSubscribe(Subscribe.getDefaultInstance()).build());
     }
-    var queued = subscribe(99, 0, 0);
+    var queued = subscribe(999, 0, 0);
     node.pass(2_000);
     assertThat(queued.heard(ToAgent::hasTablePart, ToAgent::getTablePart))
         .as("reminders that it has a place in the queue")

@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** One node that feeds hundreds of agents, and whose feed reaches far back. */
 class LargeFleetTest {
-  private static final int AT_ONCE = 64;
+  private static final int AT_ONCE = 256;
 
   private OneNode node;
 
@@ -67,7 +67,7 @@ class LargeFleetTest {
   @Test
   void aReturningFleetIsAdmittedAsFastAsItConfirms() {
     long position = revoke(10_000);
-    List<OneNode.Agent> fleet = subscribe(200);
+    List<OneNode.Agent> fleet = subscribe(800);
     node.pass(100);
     assertThat(fleet).filteredOn(agent -> through(agent) == position).hasSize(AT_ONCE);
 

@@ -34,6 +34,8 @@ final class Backlog {
   /** Transfers that start within this time of each other share their pages. */
   private static final long EDITION_NANOS = SECONDS.toNanos(2);
 
+  private static final long PREPARATION_NANOS = SECONDS.toNanos(1);
+
   /** The whole table as of a position. Its pages may hold later revokes too. */
   record Edition(Extent extent, long digest) {
     ToAgent label(TablePart.Builder part) {
@@ -53,8 +55,11 @@ final class Backlog {
   private @Nullable Edition edition;
   private long editionNanos;
   private long work;
+  private long prepared;
+  private long preparedNanos;
 
-  Backlog(Ledger ledger) {
+  Backlog(Ledger ledger, long nowNanos) {
+    preparedNanos = nowNanos;
     this.ledger = ledger;
   }
 
@@ -74,6 +79,27 @@ final class Backlog {
     // The counts may have grown since the block was encoded.
     subscriber.hold(
         frame(subscriber, block, () -> encode(block)), new Extent(block.through(), -1, -1));
+  }
+
+  /**
+   * Encodes the latest whole steps before anyone asks, once a second at most. A returning fleet
+   * then finds most of its blocks ready, and the code for the rest compiled.
+   */
+  void prepare(long nowNanos) {
+    long step = stepRevokes(ledger);
+    long size = STEPS_PER_BLOCK * step;
+    long wholeSteps = ledger.position() / step * step;
+    if (wholeSteps <= prepared || nowNanos - preparedNanos < PREPARATION_NANOS) {
+      return;
+    }
+    preparedNanos = nowNanos;
+    long start = prepared / size * size;
+    prepared = wholeSteps;
+    if (ledger.recent().reaches(start)) {
+      Block block = nextBlock(start, true);
+      encoded(block, () -> encode(block));
+      prepared = Math.min(wholeSteps, start + size);
+    }
   }
 
   /** A packed block starts where its step does, which an agent takes as a repeat. */
@@ -154,7 +180,11 @@ final class Backlog {
   }
 
   private byte[] frame(Subscriber subscriber, Record key, Supplier<ToAgent> encoder) {
-    Encoded encoded = kept.computeIfAbsent(key, _ -> new Encoded(encoder.get()));
+    Encoded encoded = encoded(key, encoder);
     return subscriber.request().getHasRelay() ? encoded.brief(parcels) : encoded.whole();
+  }
+
+  private Encoded encoded(Record key, Supplier<ToAgent> encoder) {
+    return kept.computeIfAbsent(key, _ -> new Encoded(encoder.get()));
   }
 }

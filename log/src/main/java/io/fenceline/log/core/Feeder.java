@@ -103,6 +103,10 @@ final class Feeder {
   }
 
   void step(long nowNanos) {
+    // A small fleet has little to wait for on its return, and its receipts would feel the work.
+    if (ledger.registry().tables().size() > SUBSCRIBERS_PER_ROUND) {
+      transfers.prepare(nowNanos);
+    }
     if (nanosUntilDue(nowNanos) > 0) {
       return;
     }

@@ -20,12 +20,12 @@ import java.util.function.Consumer;
  * delivers, and leases and Raft's messages never queue behind more than the window.
  */
 final class Transfers {
-  private static final int WINDOW_BYTES = 16 << 20;
+  private static final int WINDOW_BYTES = 64 << 20;
 
-  /** So from 4 to 64 transfers run at once. */
+  /** So from 4 to 256 transfers run at once. */
   private static final int LEAST_ROOM = 256 << 10;
 
-  private static final int MOST_ROOM = 4 << 20;
+  private static final int MOST_ROOM = 16 << 20;
 
   /** An agent with a relay is sent little more than the names of its parcels. */
   private static final int RELAYED_ROOM = 16 << 10;
@@ -69,7 +69,7 @@ final class Transfers {
   Transfers(Ledger ledger, Consumer<Subscriber> onDone, long nowNanos) {
     this.ledger = ledger;
     this.onDone = onDone;
-    backlog = new Backlog(ledger);
+    backlog = new Backlog(ledger, nowNanos);
     roundNanos = nowNanos - ROUND_NANOS;
     remindedNanos = nowNanos;
   }
@@ -98,6 +98,10 @@ final class Transfers {
     } else {
       link.close();
     }
+  }
+
+  void prepare(long nowNanos) {
+    backlog.prepare(nowNanos);
   }
 
   boolean isIdle() {

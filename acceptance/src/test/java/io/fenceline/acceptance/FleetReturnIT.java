@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * A cut-off on real sockets, of more hosts than a node lets catch up at once. It waits for each
+ * A cut-off on real sockets, of more hosts than a node feeds in one round. It waits for each
  * state and times nothing: the simulator's OutagesTest holds the same logic to the targets.
  */
 class FleetReturnIT {

@@ -61,7 +61,8 @@ class FeedTest extends OnOneNode {
     var stalled = IntStream.range(0, 256).mapToObj(i -> node.connect("h", i, 1)).toList();
     for (var agent : stalled) {
       agent.writable = false;
-      node.core.received(agent, FromAgent.newBuilder().setSubscribe(Subscribe.getDefaultInstance()).build());
+      node.core.received(
+          agent, FromAgent.newBuilder().setSubscribe(Subscribe.getDefaultInstance()).build());
     }
     var queued = subscribe(999, 0, 0);
     node.pass(2_000);

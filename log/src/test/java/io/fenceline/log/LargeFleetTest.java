@@ -95,6 +95,25 @@ class LargeFleetTest {
   }
 
   @Test
+  void theFirstLeaseAfterACatchUpDoesNotWaitForATurn() {
+    subscribe(1_000);
+    revoke(10_000);
+    node.pass(500);
+    OneNode.Agent late = resume("late", Subscribe.newBuilder());
+    late.say(FromAgent.newBuilder().setJoin(Join.getDefaultInstance()));
+    // Keeps the feed moving, and starts just after its turn.
+    for (long fed = through(late); through(late) == fed; ) {
+      revoke(1);
+    }
+    long position = revoke(1);
+    Renew.Builder renew =
+        Renew.newBuilder().setPosition(position).setDigest(node.ledger.recent().digest());
+    late.say(FromAgent.newBuilder().setRenew(renew));
+    assertThat(late.heard).anyMatch(ToAgent::hasLease);
+    assertThat(through(late)).isEqualTo(position);
+  }
+
+  @Test
   void aCatchUpLeavesNoGapAndMeetsTheLiveFeed() {
     revoke(10_000);
     OneNode.Agent agent = subscribe(1).getFirst();

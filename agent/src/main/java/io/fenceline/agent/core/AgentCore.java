@@ -160,6 +160,9 @@ public final class AgentCore {
     if (TableFeed.apply(feed, table)) {
       if (feed.hasPacked()) {
         tenants.scanBlind(before);
+        // Guards without a lease can do nothing, so they need not wake for every block.
+        boolean moreToCome = lease.leftNanos(now) == 0 && table.position() < catchUpTo;
+        tenants.ringFrom(moreToCome ? now + CHORES_NANOS : now);
       } else {
         tenants.scan(feed);
       }

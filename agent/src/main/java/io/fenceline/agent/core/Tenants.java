@@ -114,6 +114,11 @@ final class Tenants {
     ringWanted = true;
   }
 
+  /** Sets the earliest start of the next round. */
+  void ringFrom(long nanos) {
+    ringAllowedNanos = nanos;
+  }
+
   /** Whether a round is due while the last one is still owed answers. */
   boolean roundsOverlap(long nowNanos) {
     return through < round.position() && nowNanos >= nextRingNanos();

@@ -116,7 +116,7 @@ final class Agents {
   void sendLease(TableKey table, Lease lease) {
     for (Subscriber subscriber : subscribed.get(table)) {
       if (subscriber.link().writable()) {
-        feeder.sendWithFeed(subscriber, ToAgent.newBuilder().setLease(lease).build());
+        feeder.sendLease(subscriber, ToAgent.newBuilder().setLease(lease).build());
       }
     }
   }

@@ -5,6 +5,7 @@ import io.fenceline.log.core.Subscriber.Extent;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.protocol.pb.ToAgent;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,10 @@ final class Feeder {
   private final Transfers transfers;
 
   private int feedingNodes = 1;
+
+  /** Those among the turns that came from a transfer, and have been sent no lease since. */
+  private final Set<Subscriber> caughtUp = new HashSet<>();
+
   private int turnsOwed;
   private long nextRoundNanos;
 
@@ -55,7 +60,7 @@ final class Feeder {
     this.ledger = ledger;
     this.otherHistory = otherHistory;
     nextRoundNanos = nowNanos;
-    transfers = new Transfers(ledger, this::takeTurns, nowNanos);
+    transfers = new Transfers(ledger, this::transferred, nowNanos);
   }
 
   void subscribe(Subscriber subscriber) {
@@ -67,6 +72,7 @@ final class Feeder {
     subscriber.flush();
     unchecked.remove(subscriber);
     turns.remove(subscriber);
+    caughtUp.remove(subscriber);
     transfers.remove(subscriber);
   }
 
@@ -90,6 +96,16 @@ final class Feeder {
   /** A large fleet is spread over so many nodes. */
   void sharedAmong(int nodes) {
     feedingNodes = Math.max(1, nodes);
+  }
+
+  /** An agent that has just caught up has no lease yet, so its first does not wait for a turn. */
+  void sendLease(Subscriber subscriber, ToAgent lease) {
+    sendWithFeed(subscriber, lease);
+    if (caughtUp.remove(subscriber)
+        && turns.contains(subscriber)
+        && ledger.recent().reaches(subscriber.position())) {
+      serve(subscriber, Extent.of(ledger), new HashMap<>());
+    }
   }
 
   void ledgerChanged() {
@@ -133,6 +149,11 @@ final class Feeder {
     } else {
       takeTurns(subscriber);
     }
+  }
+
+  private void transferred(Subscriber subscriber) {
+    caughtUp.add(subscriber);
+    takeTurns(subscriber);
   }
 
   private void takeTurns(Subscriber subscriber) {

@@ -56,7 +56,8 @@ that the hypervisor kept a machine waiting, over the time that it worked.
 
 The code before these changes gave 29 to 31 and 57 to 69 ms, but on other VMs, so that is not a clean comparison. The slow
 receipts are now mostly ones that were accepted in 5 to 10 ms and then waited for a host, and there were fewest in the run with least stolen
-time. Even that run had about twenty short spells of 40 to 110 ms. I did not trace them; the agents' own heaps, which are left alone, are a suspect.
+time. Even that run had about twenty short spells of 40 to 110 ms. I did not trace them; the agents' own heaps, which are left alone, are a suspect
+([since traced](traced-rounds.md)).
 
 On one crowded machine the changes bought nothing that three runs can show. `box-storm` with a new seed, old (1a87701) and new
 (f2e47c7) alternately on a 32-core EPYC VM that ran nothing else; all six held:

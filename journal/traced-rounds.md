@@ -63,8 +63,8 @@ Then 67e05b4 and 4fd1a52 alternately, on a 32-core EPYC VM that ran nothing else
 | old | 72, 57, 49 | 233, 136, 112 | 536, 553, 598 | 146, 11, 1 |
 | new | 55, 48, 45 | 155, 120, 115 | 617, 614, 620 | 11, 2, 1 |
 
-The machine grew calmer throughout, which favours the new code. Between runs that were equally disturbed the median is 2 to 3 ms better and
-4 to 12% more jobs ran, but **the p99 is no better**.
+The machine grew calmer throughout, which favours the new code. Between runs that were equally disturbed the median is up to 3 ms better and
+3 to 12% more jobs ran, but **the p99 is no better**.
 
 ## Overlapping the hosts with the first commit
 Not built. Agents could be sent a revoke as it is proposed, and mark its cell as in doubt, so that guards wait and refuse nothing. A seal

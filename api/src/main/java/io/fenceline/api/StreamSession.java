@@ -30,6 +30,7 @@ final class StreamSession {
   private final Lines.Reader in = new Lines.Reader(MAX_LINE_BYTES, this::received);
   private final Lines.Writer out;
   private final Promise<Reply> ended = Promise.promise();
+  private final boolean takesExpiredLines;
   private List<Component> lastFenced = List.of();
   private List<ExpiredHost> lastExpired = List.of();
   private int open;
@@ -41,6 +42,7 @@ final class StreamSession {
   StreamSession(StreamEndpoint endpoints, Call opening) {
     this.endpoints = endpoints;
     this.opening = opening;
+    takesExpiredLines = opening.header(Wire.LINES).orElse("").equals(Wire.LINE_EXPIRED);
     http = (HttpIncoming) opening.incoming();
     response = http.request().response();
     out = new Lines.Writer(http.loop(), this::write);
@@ -179,12 +181,12 @@ final class StreamSession {
         lastFenced = receipt.fenced();
         out.write(number, Wire.LINE_FENCED, Wire.encode(change));
       }
-      if (!receipt.expiredHosts().isEmpty()) {
+      if (takesExpiredLines && !receipt.expiredHosts().isEmpty()) {
         ExpiredChange change = ExpiredChange.between(lastExpired, receipt.expiredHosts());
         lastExpired = receipt.expiredHosts();
         out.write(number, Wire.LINE_EXPIRED, Wire.encode(change));
       }
-      return receipt.withLists(List.of(), List.of());
+      return receipt.withLists(List.of(), takesExpiredLines ? List.of() : receipt.expiredHosts());
     }
   }
 }

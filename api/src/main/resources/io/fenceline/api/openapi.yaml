@@ -101,8 +101,9 @@ paths:
         reply and `problem` its refusal; either ends the call. Ignore other kinds. A receipt's `fenced`
         is empty in `done`. If it has entries they come first, in a `fenced` line, as a change to the
         last such list on this stream: `dropped` has numbers to remove, and `put` entries to add or
-        replace. Its `expired_hosts` is empty in `done` too. If it has entries, an `expired` line comes
-        first, with the list as `hosts`, or without `hosts` if it equals the last such list on this stream.
+        replace. With the header `Fenceline-Lines: expired`, its `expired_hosts` is empty in `done` too.
+        If it has entries, an `expired` line comes first, with the list as `hosts`, or without `hosts` if
+        it equals the last such list on this stream.
         After a malformed line the node says `0 problem JSON` and reads no further.
       security: [token: [revoke], token: [grant]]
       parameters:

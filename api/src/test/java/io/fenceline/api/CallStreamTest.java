@@ -10,6 +10,7 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Lines;
 import io.fenceline.client.Revocation;
 import io.fenceline.client.Targets;
+import io.fenceline.client.Wire;
 import io.fenceline.log.LogNode;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.receipt.Cause;
@@ -160,7 +161,14 @@ class CallStreamTest extends OnHeldNode {
       assertThat(revocation.await().expiredHosts()).hasSize(expired.applyAsInt(id));
     }
 
-    assertThat(answeredTogether(count)).filteredOn(line -> line.contains("host-30")).hasSize(2);
+    assertThat(answeredTogether(count, Wire.LINES, Wire.LINE_EXPIRED))
+        .filteredOn(line -> line.contains("host-30"))
+        .hasSize(2);
+    assertThat(answeredTogether(count))
+        .as("a caller that did not ask for the lines finds the hosts in each receipt")
+        .filteredOn(line -> line.contains("host-30"))
+        .hasSize(90)
+        .allMatch(line -> line.contains(" done "));
   }
 
   @Test
@@ -245,7 +253,7 @@ class CallStreamTest extends OnHeldNode {
   }
 
   /** The reply's lines, when the log answers so many revokes in one turn of the node's loop. */
-  private List<String> answeredTogether(int count) throws Exception {
+  private List<String> answeredTogether(int count, String... headers) throws Exception {
     HeldService service = node.service();
     service.onSubmit =
         () -> {
@@ -258,7 +266,12 @@ class CallStreamTest extends OnHeldNode {
         IntStream.rangeClosed(1, count)
             .mapToObj(id -> id + " revoke key {'patient':'p'}\n")
             .collect(Collectors.joining());
-    return http.sendAsync("POST", "/v1/calls?wait=10s", lines).get().raw().body().lines().toList();
+    return http.sendAsync("POST", "/v1/calls?wait=10s", lines, headers)
+        .get()
+        .raw()
+        .body()
+        .lines()
+        .toList();
   }
 
   private static Component fenced(int number, Cause cause) {

@@ -20,6 +20,10 @@ public final class Wire {
 
   public static final String LINE_FENCED = "fenced";
   public static final String LINE_EXPIRED = "expired";
+
+  /** The header by which a call stream asks for {@link #LINE_EXPIRED}. */
+  public static final String LINES = "fenceline-lines";
+
   public static final String LINE_DONE = "done";
   public static final String LINE_PROBLEM = "problem";
 

@@ -19,8 +19,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * A cut-off on real sockets, of more hosts than a node feeds in one round. It waits for each
- * state and times nothing: the simulator's OutagesTest holds the same logic to the targets.
+ * A cut-off on real sockets, of more hosts than a node feeds in one round. It waits for each state
+ * and times nothing: the simulator's OutagesTest holds the same logic to the targets.
  */
 class FleetReturnIT {
   private static final int HOSTS = 70;

@@ -69,7 +69,8 @@ class Stream:
 
     async def _talk(self, api: Api, node: str) -> None:
         host, port = node.rsplit(":", 1)
-        headers = {"Host": node, "Transfer-Encoding": "chunked"} | api.authorization
+        headers = {"Host": node, "Transfer-Encoding": "chunked", "Fenceline-Lines": "expired"}
+        headers |= api.authorization
         head = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
         try:
             reader, writer = await asyncio.open_connection(host, int(port), ssl=api.tls)

@@ -29,7 +29,7 @@ The recorder's clock is left alone, and the judge refuses a record in which that
 The sink counts a receiver's limit as a clock of 0.9 would.
 
 ## Does the judge see anything?
-`audit/doctor.py` plants 32 faults in a clean record, one at a time, and all are caught. A second reading of the
+`audit/doctor.py` plants 37 faults in a clean record, one at a time, and all are caught. A second reading of the
 first 21 found each sound, and found two holes in the judge. A `last_stale` in the year 2100 passed, since nothing
 happened after it. And a revoke's deadline ran from its own answer, so a lost answer hid a late effect; it now runs
 from the first answer to that or any later revoke. Nine other findings had never been shown to fire.
@@ -108,7 +108,7 @@ agent (88d81bf), a Kafka send with no deadline (e576b6e), and a repeated `revoke
 | Slot and table | The Java memory model, from memory | Each side writes, fences fully and then reads. Plain reads serve only screening, where an old value is safe |
 | `timer_create`, `flock`, descriptors in Unix sockets; RocksDB's checkpoints and range deletes; Kafka's timestamp check and idempotence | Memory only. No source jar was to be had for Kafka 4.4.0 or the PostgreSQL driver | No mismatch |
 
-## The last three runs
+## Runs 7 to 9
 Five log nodes and five hosts of six component processes each had a 3-core virtual machine apiece, and the recorder one with
 6 cores. 667 revoke requests a second were offered for 250 s, eight of them with 5,000 targets. About half of the single calls
 went on streams. Runs 8 and 9 each followed one more fix, to the API and to the sealing of receipts. No run was discarded.
@@ -152,7 +152,59 @@ The judge, the doctor and the sink only became stricter after 1a87701. The scrip
 a log node that was killed in the calm run went unseen: the check passed. And with two hosts in place of one, a host that never came up was unknown to
 the judge. The script now fails on either. It runs nodes with the quick compiler alone, and is too short to send a batch of 5,000.
 
+## Packed catch-ups and relays
+Nothing in runs 1 to 9 would have noticed one cell that a long catch-up missed, since components tried mostly fresh tickets. So a
+plan now has rounds: 60,000 grants across the table are granted, tens of thousands are revoked while hosts are away, and each host
+tries all 60,000 tickets as it returns. A return also has a time limit. A go-between in front of the real relay counts parcels and tells the lies.
+
+Reading the change first found two faults.
+
+| fault | how it was known | now |
+| --- | --- | --- |
+| An agent fetched a parcel each time that its relay said it lacked it. The node then hung up, and the new link trusted the relay afresh | A relay that said so 1,000 times kept a host out for all 19 s of the lie, and the log served 162,141 fetches | One fetch for each parcel, and no answer that was not asked for. The same lie costs 1 fetch in run 10 |
+| A relay that gave a parcel every 50 ms was never given up | The real `Inbox` on a simulated clock: 22.9 s for a table of 30 million grants | 10 ms for each parcel, and [the bound is stated](../docs/relays.md#when-it-fails) |
+
+## Run 10
+Commit 8e775dc, plan `relays`, seed `relays-4417`; the only run of it on real machines. Five log nodes and five hosts of six component
+processes had a 3-core virtual machine apiece. The relay shared another with a sixth, new host, and the recorder had 7 cores.
+667 revoke requests a second were offered for 270 s on a table of 600,000 idle grants, and the rounds added 190,000 revokes.
+
+| | |
+| --- | --- |
+| revokes, from 180,134 requests | 413,676 |
+| grants and lookups answered, all in one order with the revokes | 135,284 |
+| effects; those after their revoke's acceptance | 641,174; 58,743 |
+| latest of those on a host at rate 0.9; on the others | 3.78 s; 3.41 s |
+| refusals as revoked; as lease expired | 85,211; 34,409 |
+| besides those, tickets tried in 45 sweeps: allowed; refused as revoked | 1,725,016; 1,081,886 |
+| full receipts verified offline; checkpoints extended | 600; 841 |
+| gap in acceptance when all log nodes lost power; in a three-way split of 5 s; the longest other | 10.1 s; 5.5 s; 0.7 s |
+| fetches that the log counted | 51 |
+| parcels through the go-between: blocks; table pages | 11; 45 |
+| receipts whose `accepted` was narrower than a second | 242,958 |
+| **violations** | **0** |
+
+| return | relay | until a host had tried its first 1,000 tickets |
+| --- | --- | --- |
+| packed blocks, timed from the end of the heal | none, or sound | up to 0.6 s |
+| | changing parcels; frozen at its second answer; dripping | 1.4 s; 1.3 s; 1.2 s |
+| a whole table over an old one, timed likewise | none; killed at its fifth answer | 0.3 s; 1.3 s |
+| a lost table, timed from the restart of the agent and components | sound | 2.9 to 4.8 s |
+| | changing parcels; dripping; repeating that it lacks each | 3.9 s; 4.9 s; 3.1 s |
+| a new host, timed from its start, which compiles the component | sound | 7.5 s |
+
+The other faults: six splits, one of them one way; the leader killed twice, paused and rolled back; a follower rolled back; power lost on all log
+nodes, and on three hosts; slow disks; all log nodes' clocks fast and two hosts' slow, two nodes an hour ahead and a host a minute back; agents
+killed and paused; a host frozen, another's components paused; cells zeroed, and old files written back.
+
+From the first wrong clock on, receipts' times were true but wide: 7 to 11 s, and about 70 s once one host of five was a minute back. So the
+last 110 s test *last-stale* little. A rehearsal of this plan, with all twelve machines on 8 cores and before the first fix above, missed nine of its time limits. Restarted
+agents there took 10 s and more to log their first line, and I did not separate that from the fault.
+
+After 8e775dc, 5e051fd changed which call streams get `expired` lines. That was audited on one machine only, with `one-relay`.
+
 ## Not checked here
-A fleet of 4,000; membership changes, restores, the archive, the Java client and the integrations under faults. A power loss on these machines drops
+A fleet of 4,000, or of more than 64 hosts, in which followers feed the agents and prepare blocks, and batches are paced; a relay with more than five
+agents, or a table of more than ten pages; membership changes, restores, the archive, the Java client and the integrations under faults. A power loss on these machines drops
 unsynced writes, but tears no block. A refusal for an expired lease is never held against the product, except that all
-hosts must work again at the end.
+hosts must work again at the end, and those that sweep by their time limit.

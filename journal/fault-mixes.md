@@ -105,3 +105,7 @@ In 537317 a receipt stayed open for 6.1 s. Two tables shared a host's name, so t
 agent came back and enrolled its guard anew, with a stale effect still showing, and reported that effect as holding revokes from
 before the new membership. Those receipts do not list the new member, and the old one's lease was already out. The leader
 now ignores what a member holds from before it joined (f2e47c7).
+
+In 71029096 the judge called a receipt false that was true. A guard was held up at the start of a check, a revoke arrived, and the guard then read
+the table, acknowledged the revoke and refused the job. The simulator noted what a guard could see only before each call. After a call that was held up it
+now also takes the position that the guard wrote into its own slot. The product was not changed.

@@ -5,6 +5,7 @@ import static io.fenceline.sim.Timeline.MILLIS;
 import static io.fenceline.sim.Timeline.SECONDS;
 
 import io.fenceline.guard.GuardOptions;
+import io.fenceline.guard.host.AgentSlot;
 import io.fenceline.guard.host.GuardCore;
 import io.fenceline.guard.host.GuardSlot;
 import io.fenceline.guard.host.KillTimer;
@@ -67,6 +68,18 @@ final class Attachment implements KillTimer {
     long position = table.position();
     seen.reached(position, time.now());
     return position;
+  }
+
+  /** A call that was held up may have read the table later, which its slot then shows. */
+  void returnedFromCall(long beganNanos) {
+    if (time.now() > beganNanos) {
+      try {
+        AgentSlot written = new AgentSlot(slot.memory(), slot.id(), table.generation());
+        seen.reached(written.acknowledged(table.position()), time.now());
+      } catch (IOException _) {
+        // A damaged slot acknowledges nothing.
+      }
+    }
   }
 
   void ring() {

@@ -107,5 +107,6 @@ before the new membership. Those receipts do not list the new member, and the ol
 now ignores what a member holds from before it joined (f2e47c7).
 
 In 71029096 the judge called a receipt false that was true. A guard was held up at the start of a check, a revoke arrived, and the guard then read
-the table, acknowledged the revoke and refused the job. The simulator noted what a guard could see only before each call. After a call that was held up it
-now also takes the position that the guard wrote into its own slot. The product was not changed.
+the table, acknowledged the revoke and refused the job. The simulator noted what a guard could see only before each call. The first repair (081eb45) read the guard's slot
+when the call returned. Its second reader showed that this trusted a write by the agent, and 71079874 failed on it: that guard was held up a second time and never returned.
+The simulator now credits what the slot gains between a resumption and the next time that anything else runs. The product was not changed.

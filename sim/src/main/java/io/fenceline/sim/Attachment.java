@@ -16,9 +16,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 
 /** One incarnation of a component: the product's guard core, its thread and its kernel timer. */
-final class Attachment implements KillTimer {
+final class Attachment implements KillTimer, Program.Onlooker {
   /** The kernel may take almost all of the 100 ms that the bound allows it. */
   private static final long KILL_NANOS = 99 * MILLIS;
+
+  private static final long NOT_RESUMED = Long.MAX_VALUE;
 
   /** The name under which receipts list it. */
   final String name;
@@ -37,6 +39,7 @@ final class Attachment implements KillTimer {
   private final Program program;
   private final Table table;
   private final SlotFile slot;
+  private long recordedAtResume = NOT_RESUMED;
   private int armings;
   private int sleeps;
   private boolean rung;
@@ -58,6 +61,7 @@ final class Attachment implements KillTimer {
             program,
             who.abortLead(),
             hook -> program.after(0, hook));
+    program.onlookers.add(this);
     worker.host.slots.add(slot);
     file.listeners.add(this);
     ring();
@@ -70,15 +74,28 @@ final class Attachment implements KillTimer {
     return position;
   }
 
-  /** A call that was held up may have read the table later, which its slot then shows. */
-  void returnedFromCall(long beganNanos) {
-    if (time.now() > beganNanos) {
-      try {
-        AgentSlot written = new AgentSlot(slot.memory(), slot.id(), table.generation());
-        seen.reached(written.acknowledged(table.position()), time.now());
-      } catch (IOException _) {
-        // A damaged slot acknowledges nothing.
-      }
+  @Override
+  public void resumed() {
+    recordedAtResume = recorded();
+  }
+
+  /**
+   * Nothing else has run since it resumed, so only the guard can have raised its slot's position.
+   */
+  @Override
+  public void yields() {
+    if (recordedAtResume != NOT_RESUMED && recorded() > recordedAtResume) {
+      seen.reached(recorded(), time.now());
+    }
+    recordedAtResume = NOT_RESUMED;
+  }
+
+  private long recorded() {
+    try {
+      return new AgentSlot(slot.memory(), slot.id(), table.generation())
+          .acknowledged(table.position());
+    } catch (IOException damaged) {
+      return -1;
     }
   }
 

@@ -2,7 +2,9 @@ package io.fenceline.sim;
 
 import io.fenceline.base.Clock;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 
 /**
  * One run of a process. It can be paused between its tasks, and also inside the product's code,
@@ -16,7 +18,16 @@ final class Program implements Clock {
     }
   }
 
+  /** Follows a task that is held up midway. */
+  interface Onlooker {
+    void resumed();
+
+    /** The task has ended, or is about to be held up. */
+    void yields();
+  }
+
   final Machine machine;
+  final List<Onlooker> onlookers = new ArrayList<>();
   private final String name;
   private final Timeline time;
   private final Deque<Runnable> waiting = new ArrayDeque<>();
@@ -85,6 +96,7 @@ final class Program implements Clock {
   /** A point in the middle of a task, at which the rest of the world may go on without it. */
   void mayBeHeldUp() {
     if (running && pointsToHoldUp > 0 && --pointsToHoldUp == 0) {
+      onlookers.forEach(Onlooker::yields);
       pause(holdUpNanos);
       heldUp = true;
       while (alive() && time.now() < pausedUntilNanos) {
@@ -92,6 +104,7 @@ final class Program implements Clock {
       }
       heldUp = false;
       pausedUntilNanos = time.now();
+      onlookers.forEach(Onlooker::resumed);
     }
     if (running && !alive()) {
       throw new Killed();
@@ -133,6 +146,7 @@ final class Program implements Clock {
     } catch (Killed _) {
       time.trace(() -> name + " died midway");
     } finally {
+      onlookers.forEach(Onlooker::yields);
       running = false;
     }
   }

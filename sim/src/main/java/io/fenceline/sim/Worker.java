@@ -58,8 +58,7 @@ final class Worker {
     if (attachment == null) {
       return Outcome.LEASE_EXPIRED;
     }
-    long beganNanos = time.now();
-    Running run = new Running(new Effect(attachment, jobs, kind, beganNanos, attachment.look()));
+    Running run = new Running(new Effect(attachment, jobs, kind, time.now(), attachment.look()));
     List<Ticket> tickets = jobs.stream().map(Job::ticket).toList();
     try {
       Permit permit = attachment.core.tryBegin(tickets, run.options(lengthNanos));
@@ -71,8 +70,6 @@ final class Worker {
     } catch (Refused refused) {
       world.judge.refused(this, jobs, refused);
       return refused.reason() == Refused.Reason.REVOKED ? Outcome.REVOKED : Outcome.LEASE_EXPIRED;
-    } finally {
-      attachment.returnedFromCall(beganNanos);
     }
   }
 

@@ -85,6 +85,7 @@ Only clocks that go wrong in step can still give false times.
 | eb1b2b4 | 1200000 to 1200015 | an eight-core VM each | 16 of 16 |
 | e6f9585 | 1300000 to 1300049 | the same | 50 of 50 |
 | f2e47c7 | 1400000 to 1400049 | four at a time on 32 cores | 50 of 50 |
+| fea38ed | 1500000 to 1500031 | the same | 32 of 32 |
 
 ## The simulator, on the same machines
 
@@ -97,6 +98,9 @@ Only clocks that go wrong in step can still give false times.
 | eb1b2b4 | 30,000, in six runs from 300,000 | none |
 | e6f9585 | 500,000 to 599,999 | 537317 |
 | f2e47c7 | 600,000 to 699,999 | none |
+| 17b3e69 | 31,400 from 71,000,000 | 71029096 |
+| 081eb45 | 81,400 from the same | 71079874 |
+| fea38ed | 100,000 from the same | none |
 
 In 142902 a guard had more than 128 tickets open. A real slot then grows, but the simulator's did not, and the
 guard wrote past its end. The fake is now larger; the product was not changed.

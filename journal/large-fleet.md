@@ -35,7 +35,7 @@ With one on each host machine, a follower sent 35,000 packets a second where it 
 did not move, and the log's processes used 7.5 cores against 7.3. **Direct fan-out stays.** It is inside the target by 86 ms,
 and a relay is one more process whose loss cuts off 250 hosts. It also puts all their handshakes on one thread of the node: on a
 starved machine, 600 agents behind one relay were still timing out and dialling again 20 s after the same number, connected directly, had all worked.
-A relay that shares contents would earn its place after long outages, where bytes are the limit: see [mass-return.md](mass-return.md).
+A relay that shares contents would earn its place after long outages, where bytes are the limit: see [shared-catch-up.md](shared-catch-up.md), where one was built.
 
 ## An agent for each host, or one in each component
 For the same 4,000 guards, 16 agents gave 19 / 29 ms and cost the log 5.6 cores; 4,000 agents gave 114 / 277 ms and

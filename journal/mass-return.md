@@ -68,3 +68,4 @@ Much of an earlier 18 s, for 4,000 agents, was probably each agent spending 50 m
 down from 2.9 s, with about 4,000 handshakes and not 20,000. With ten minutes' revokes it took 8.7 s, at a steady 600 agents a second or so,
 which fits the bytes being the limit. Relays that shared one catch-up among a machine's agents would cut that; the relays that
 were tried did not share it. A cold start in which every agent needed a table took 7.6 s.
+[shared-catch-up.md](shared-catch-up.md) goes on from here, and finds that the bytes were only part of it.

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.fenceline</groupId>
     <artifactId>fenceline-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>fenceline-bench</artifactId>
   <description>The same jobs on Fenceline, etcd and Valkey, side by side.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.fenceline</groupId>
     <artifactId>fenceline-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>fenceline-dist</artifactId>
   <description>Gathers the jars that bin/fenceline runs, and tests the product as a user meets it.</description>

@@ -22,6 +22,7 @@
     <module>history</module>
     <module>log</module>
     <module>client</module>
+    <module>client/shaded</module>
     <module>api</module>
     <module>checker</module>
     <module>sim</module>

@@ -16,7 +16,7 @@
     </dependency>
     <dependency>
       <groupId>io.fenceline</groupId>
-      <artifactId>fenceline-client</artifactId>
+      <artifactId>fenceline-client-core</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

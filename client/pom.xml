@@ -6,8 +6,8 @@
     <artifactId>fenceline-parent</artifactId>
     <version>0.2.0</version>
   </parent>
-  <artifactId>fenceline-client</artifactId>
-  <description>The Java client of the HTTP API.</description>
+  <artifactId>fenceline-client-core</artifactId>
+  <description>The code of the Java client, for the other modules. Applications take fenceline-client.</description>
   <dependencies>
     <dependency>
       <groupId>io.fenceline</groupId>

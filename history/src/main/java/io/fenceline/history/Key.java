@@ -21,6 +21,8 @@ record Key(int era, Kind kind, int group, long number) {
     REVOKES('R'),
     /** A {@link StoredSeal}, under its last position. */
     SEAL('S'),
+    /** A {@link StoredRollCall}, under its last position. */
+    ROLL_CALL('C'),
     /** A link of an {@link ExceptionSet} chain, under the leaf of the first seal to use it. */
     EXCEPTIONS('X'),
     /** A link of a {@link RegistryVersion} chain, under its version. */

@@ -116,6 +116,7 @@ final class Recorder {
               .getSealsList()
               .forEach(seal -> sealed(seal, Events.moment(next.getSealed().getAt()), sink));
       case REGISTRY_CHANGED -> registryChanged(next.getRegistryChanged(), sink);
+      case ROLL_CALL -> called(StoredRollCall.of(tree.size(), next.getRollCall()), sink);
       case KIND_NOT_SET ->
           throw new IllegalArgumentException(
               "event " + next.getNumber() + " is of an unknown kind");
@@ -214,6 +215,11 @@ final class Recorder {
     addLeaf(Leaves.seal(stored.seal()), sink);
     sink.put(key(Key.Kind.SEAL, stored.last()), stored.pack());
     recent.seals.put(stored.last(), stored);
+  }
+
+  private void called(StoredRollCall call, Sink sink) {
+    addLeaf(Leaves.rollCall(call.statement()), sink);
+    sink.put(key(Key.Kind.ROLL_CALL, call.statement().last()), call.pack());
   }
 
   private void useExceptions(ExceptionSet next, Sink sink) {

@@ -15,7 +15,10 @@ public enum Cause {
   RELEASED(3),
   /** Every lease that lacked the revoke has run out. */
   @JsonProperty("lease_expired")
-  LEASE_EXPIRED(4);
+  LEASE_EXPIRED(4),
+  /** Not asked: its host's table holds the new epoch, and it has nothing open on the grant. */
+  @JsonProperty("blocked_at_host")
+  BLOCKED_AT_HOST(5);
 
   private final int code;
 
@@ -34,6 +37,7 @@ public enum Cause {
       case 2 -> EXITED;
       case 3 -> RELEASED;
       case 4 -> LEASE_EXPIRED;
+      case 5 -> BLOCKED_AT_HOST;
       default -> throw new IllegalArgumentException("no cause has the code " + code);
     };
   }

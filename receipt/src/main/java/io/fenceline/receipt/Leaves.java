@@ -42,6 +42,16 @@ public final class Leaves {
     return leaf.leafHash();
   }
 
+  /** The leaf hash of a roll call. */
+  public static byte[] rollCall(RollCall.Statement call) {
+    Leaves leaf = new Leaves().u8(RollCall.FORMAT).u8('C');
+    leaf.u64(call.first()).u64(call.last()).moment(call.at()).u32(call.silent().size());
+    call.silent().forEach(f -> leaf.u32(f.component()).u64(f.after()).u8(f.cause().code()));
+    leaf.u32(call.silentTables().size());
+    call.silentTables().forEach(leaf::u32);
+    return leaf.leafHash();
+  }
+
   /** The leaf hash of a registry version. */
   public static byte[] registry(long version, Roster roster) {
     return start('V').u64(version).raw(roster.digest()).leafHash();

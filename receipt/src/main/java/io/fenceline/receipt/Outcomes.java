@@ -33,13 +33,23 @@ public record Outcomes(
 
   /** What a seal says about one of its revokes. */
   public static Outcomes of(Roster roster, Seal seal, long id) {
+    return of(roster, seal.fenced(), seal.expiredTables(), id);
+  }
+
+  /** What a roll call says about one of its revokes. Those who confirmed it have acknowledged. */
+  static Outcomes of(Roster roster, RollCall.Statement call, long id) {
+    return of(roster, call.silent(), call.silentTables(), id);
+  }
+
+  private static Outcomes of(
+      Roster roster, List<Seal.Fence> fences, List<Integer> tables, long id) {
     NavigableMap<Integer, Cause> fenced = new TreeMap<>();
-    for (Seal.Fence fence : seal.fenced()) {
+    for (Seal.Fence fence : fences) {
       if (id > fence.after()) {
         fenced.put(fence.component(), fence.cause());
       }
     }
-    return new Outcomes(roster, fenced, Set.of(), new HashSet<>(seal.expiredTables()), Set.of());
+    return new Outcomes(roster, fenced, Set.of(), new HashSet<>(tables), Set.of());
   }
 
   /** Every component, in order of number. */

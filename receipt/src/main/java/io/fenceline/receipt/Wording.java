@@ -134,6 +134,8 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
     return switch (cause) {
       case BARRED ->
           "Barred: it did not answer in time, but it had no work open under this access and can start none.";
+      case BLOCKED_AT_HOST ->
+          "Blocked at its host: it had no work open under this access, and its host lets it start none. This is the usual way to stop.";
       case EXITED -> "Exited: its process had ended.";
       case RELEASED -> "Released: it had shut down its guard, and so can do no guarded work.";
       case LEASE_EXPIRED ->

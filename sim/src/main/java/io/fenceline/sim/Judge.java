@@ -179,7 +179,8 @@ final class Judge {
     boolean truthful =
         switch (cause) {
           case CAUSE_UNSPECIFIED -> it.seen.reachedBy(revoke.position(), at);
-          case CAUSE_BARRED -> it.file.position.reachedBy(revoke.position(), at);
+          case CAUSE_BARRED, CAUSE_BLOCKED_AT_HOST ->
+              it.file.position.reachedBy(revoke.position(), at);
           case CAUSE_EXITED -> it.worker.program.diedNanos() <= at;
           case CAUSE_RELEASED -> it.retiredNanos <= at;
           case CAUSE_LEASE_EXPIRED -> !actedWithout(it, revoke, at);

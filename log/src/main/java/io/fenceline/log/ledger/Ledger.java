@@ -17,6 +17,7 @@ import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.protocol.pb.Revoked;
 import io.fenceline.protocol.pb.RevokedItem;
+import io.fenceline.protocol.pb.RollCall;
 import io.fenceline.protocol.pb.Seal;
 import io.fenceline.protocol.pb.Sealed;
 import io.fenceline.protocol.pb.SettingRequest;
@@ -95,6 +96,9 @@ public final class Ledger {
       cells.upgradeFromVersion1();
       head.setVersion(ROWS_VERSION);
     }
+    if (!head.hasCalledThrough()) {
+      head.setCalledThrough(head.getPosition());
+    }
     for (int i = 0; i < head.getOpenCount(); i += 2) {
       open.add(positions(head.getOpen(i), head.getOpen(i + 1)));
     }
@@ -153,6 +157,7 @@ public final class Ledger {
       case REQUEST -> request(entry.getRequest(), ahead, answer, answered);
       case REGISTRY -> registry.apply(entry.getRegistry());
       case SEALS -> seal(entry.getSeals());
+      case ROLL_CALL -> rollCall(entry.getRollCall());
       case EVICT_TABLE -> {
         TableRow table = registry.table(entry.getEvictTable());
         if (table != null) {
@@ -204,6 +209,11 @@ public final class Ledger {
     return open.isEmpty() ? position() + 1 : open.span().lowerEndpoint();
   }
 
+  /** The next roll call starts right after this position. */
+  public long calledThrough() {
+    return head.getCalledThrough();
+  }
+
   public long openCount() {
     return open.asRanges().stream().mapToLong(r -> r.upperEndpoint() - r.lowerEndpoint()).sum();
   }
@@ -247,7 +257,7 @@ public final class Ledger {
       recent.skip(
           POSITIONS_SKIPPED_BY_RESTORE
               + Math.floorMod(founded.getCluster(), POSITIONS_SPREAD_BY_RESTORE));
-      head.setPosition(recent.position()).setRestoring(false);
+      head.setPosition(recent.position()).setCalledThrough(recent.position()).setRestoring(false);
       head.setEpochFloor(head.getEpochFloor() + EPOCHS_SKIPPED_BY_RESTORE);
     }
     head.setFounded(founded);
@@ -327,6 +337,15 @@ public final class Ledger {
     }
     if (sealed.getSealsCount() > 0) {
       emit(Event.newBuilder().setSealed(sealed));
+    }
+  }
+
+  /** One that overlaps an earlier one is dropped, and the leader calls what is left anew. */
+  private void rollCall(RollCall call) {
+    boolean next = call.getFirst() == calledThrough() + 1;
+    if (next && call.getFirst() <= call.getLast() && call.getLast() <= position()) {
+      head.setCalledThrough(call.getLast());
+      emit(Event.newBuilder().setRollCall(call));
     }
   }
 

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param budget the time it needs; it is not started unless the lease has that much to spare
  * @param abort makes it end soon. It runs at most once, on another thread, and never after the
- *     permit has closed. Null interrupts the thread that began the effect.
+ *     permit has closed. Null interrupts the thread that began the effect: at once if it is only
+ *     waiting, and otherwise after half the guard's abort lead.
  * @param sends whether it can still land until the process's sockets are closed
  */
 public record EffectOptions(
@@ -53,6 +54,14 @@ public record EffectOptions(
    */
   public static EffectOptions receiverEnforced(Duration limit) {
     return new EffectOptions(Enforcement.RECEIVER, limit, null);
+  }
+
+  /**
+   * An effect that nothing stops at {@code limit} but its own good behaviour, such as one that
+   * another process performs. Only a guard opened with {@link Enforcement#SELF_REPORTED} starts it.
+   */
+  public static EffectOptions selfReported(Duration limit) {
+    return new EffectOptions(Enforcement.SELF_REPORTED, limit, null);
   }
 
   /** Aborts with this hook, such as closing a socket, and not with an interrupt. */

@@ -1,11 +1,13 @@
 package io.fenceline.guard;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.guard.host.OpenEffect;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,14 +71,14 @@ public interface Guard extends AutoCloseable {
       List<Ticket> tickets, EffectOptions options, Call<T, X> effect) throws Refused, X {
     try (Permit permit = begin(tickets, options)) {
       try {
-        return effect.perform(permit);
+        return permit instanceof OpenEffect open ? open.perform(effect) : effect.perform(permit);
       } catch (Exception | Error failure) {
-        if (options.enforcement() == Enforcement.RECEIVER) {
+        if (options.enforcement() != Enforcement.KERNEL_TIMER) {
           permit.outcomeUnknown();
         }
-        Refused abort = permit.abortedBy();
-        if (abort != null && failure instanceof Exception) {
-          throw new Refused(abort.reason(), abort.detail(), abort.ticket(), failure);
+        Refused refused = Checks.refusalBehind(failure, permit);
+        if (refused != null) {
+          throw refused;
         }
         throw failure;
       }
@@ -84,15 +86,57 @@ public interface Guard extends AutoCloseable {
   }
 
   /**
-   * Fetches stored data, then checks the tickets stored with it, and hands it over as an effect.
+   * Fetches stored data if there is a lease, then checks the tickets stored with it, and hands it
+   * over as an effect. Use it where the component itself is the reader.
    *
    * @param fetch may be slow, as it holds no permit; it must show the data to no one
    */
   default <T, X extends Exception> void read(
       Fetch<T, X> fetch, Function<? super T, List<Ticket>> tickets, HandOver<? super T, X> handOver)
       throws Refused, X {
+    requireLease();
     T data = fetch.fetch();
     this.<X>run(tickets.apply(data), EffectOptions.DEFAULT, permit -> handOver.accept(data));
+  }
+
+  /**
+   * Reads for an app. Its own grant is checked before the fetch, and the hand-over needs both that
+   * and the grants that the data came under.
+   *
+   * @param reader the ticket of the reading app's grant for this patient
+   */
+  default <T, X extends Exception> void read(
+      Ticket reader,
+      Fetch<T, X> fetch,
+      Function<? super T, List<Ticket>> tickets,
+      HandOver<? super T, X> handOver)
+      throws Refused, X {
+    check(List.of(reader));
+    this.<T, X>read(
+        fetch,
+        data -> Stream.concat(Stream.of(reader), tickets.apply(data).stream()).toList(),
+        handOver);
+  }
+
+  /** Whether there is a lease at this moment. A component without one fetches nothing. */
+  default boolean hasLease() {
+    try {
+      requireLease();
+      return true;
+    } catch (Refused noLease) {
+      return false;
+    }
+  }
+
+  /** Throws unless there is a lease at this moment. */
+  void requireLease() throws Refused;
+
+  /**
+   * Throws unless there is a lease and all the tickets, of which there may be any number, are
+   * current at this moment. It holds nothing open, so it covers only what stays in this process.
+   */
+  default void check(List<Ticket> tickets) throws Refused {
+    Checks.check(this, tickets);
   }
 
   /** Opens a permit under one ticket. */

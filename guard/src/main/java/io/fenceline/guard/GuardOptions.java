@@ -10,8 +10,9 @@ import java.time.Duration;
  * enforcement.
  *
  * @param directory the agent's host directory
- * @param enforcement {@code KERNEL_TIMER} allows both kinds of effect; {@code RECEIVER} allows no
- *     direct ones, and so also works as PID 1
+ * @param enforcement {@code KERNEL_TIMER} allows direct and receiver-enforced effects; {@code
+ *     RECEIVER} allows no direct ones, and so also works as PID 1; {@code SELF_REPORTED} promises
+ *     least, and allows every kind
  * @param abortLead how long before the lease ends a direct effect is aborted. If it is still open
  *     when that time is up, the kernel ends the process.
  */

@@ -2,6 +2,7 @@ package io.fenceline.guard;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.host.KernelTimer;
+import io.fenceline.guard.host.OpenEffect;
 import io.fenceline.guard.host.Table;
 import java.io.IOException;
 import java.time.Duration;
@@ -42,14 +43,12 @@ final class HostGuard implements Guard {
     if (tickets.isEmpty()) {
       throw new IllegalArgumentException("an effect needs at least one ticket");
     }
-    if (options.enforcement() == Enforcement.KERNEL_TIMER && enforcement == Enforcement.RECEIVER) {
-      throw new IllegalStateException(
-          "this guard was opened with Enforcement.RECEIVER, so it starts no direct effect");
-    }
+    requireAllowed(options.enforcement());
     List<Ticket> fixed = List.copyOf(tickets);
     for (long waited = 0; waited < NEW_TICKET_WAIT_NANOS; ) {
-      Permit permit = attached().core.tryBegin(fixed, options);
+      OpenEffect permit = attached().core.tryBegin(fixed, options);
       if (permit != null) {
+        permit.setGuard(this);
         return permit;
       }
       // New grants ring no bell, since that would wake every guard for each of them.
@@ -61,6 +60,26 @@ final class HostGuard implements Guard {
       }
     }
     throw Refused.leaseExpired("the ticket is newer than this host's table, or was never issued");
+  }
+
+  /** Receipts show the guard's enforcement, so no effect may be held by less. */
+  private void requireAllowed(Enforcement effect) {
+    if (effect == Enforcement.KERNEL_TIMER && enforcement == Enforcement.RECEIVER) {
+      throw new IllegalStateException(
+          "this guard was opened with Enforcement.RECEIVER, so it starts no direct effect");
+    }
+    if (effect == Enforcement.SELF_REPORTED && enforcement != Enforcement.SELF_REPORTED) {
+      throw new IllegalStateException(
+          "receipts would claim \"%s\" for a self-reported effect; open the guard with Enforcement.SELF_REPORTED"
+              .formatted(enforcement.label()));
+    }
+  }
+
+  @Override
+  public void requireLease() throws Refused {
+    if (!attached().core.hasRoom(Checks.MOMENT)) {
+      throw Refused.leaseExpired("this component holds no lease");
+    }
   }
 
   private Attachment attached() throws Refused {

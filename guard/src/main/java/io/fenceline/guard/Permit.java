@@ -1,23 +1,76 @@
 package io.fenceline.guard;
 
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.host.NestedPermit;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An open effect. While it is open, the receipt of any revoke of its tickets waits for it. Any
  * thread may use or close it.
+ *
+ * <p>A sink, such as a file or a transaction, finds the permit that it is used in with {@link
+ * #current}, and calls {@link #join} for the time in which something can land.
  */
 public interface Permit extends AutoCloseable {
   /**
+   * The permit of this thread's innermost {@code run}, {@code call} or {@link #makeCurrent}, or
+   * null. It may be a {@link UnitOfWork}, which holds nothing open.
+   */
+  static @Nullable Permit current() {
+    return NestedPermit.current();
+  }
+
+  /** The guard that it came from. */
+  Guard guard();
+
+  /** Its own tickets and those of the permits that it is nested in. They outlast its closing. */
+  List<Ticket> tickets();
+
+  /**
+   * Checks {@link #tickets} again, and opens a separate permit under them, which stays open until
+   * the caller closes it. This permit may have closed long ago.
+   *
+   * @param options what holds the new permit's deadline, and how it is aborted
+   */
+  default Permit join(EffectOptions options) throws Refused {
+    return guard().begin(tickets(), options);
+  }
+
+  /**
+   * Makes this the thread's {@linkplain #current current} permit, nested in the one that was, until
+   * the same thread closes the scope. That does not close the permit.
+   */
+  Scope makeCurrent();
+
+  /**
+   * Adds a gentle way to abort, such as cancelling a statement, for as long as the scope is open.
+   * The hook runs at most once, on another thread, when this permit or one that it is nested in is
+   * or has been aborted. Meanwhile the effect's thread is interrupted only as a last resort.
+   */
+  Scope onAbort(Runnable hook);
+
+  /**
+   * Adds a step that runs on the effect's thread once it has returned normally, and before the
+   * permit closes, such as a flush.
+   *
+   * @return false if the step will never run, as no {@code run} or {@code call} is in charge
+   */
+  boolean onFinish(Finisher step);
+
+  /**
    * The time until the deadline. Renewals move a direct permit's deadline on while its tickets are
-   * current; a receiver-enforced permit's is fixed.
+   * current; any other permit's is fixed.
    */
   Duration remaining();
 
   /**
    * Call this between the chunks of a long effect.
    *
-   * @throws Refused if the effect should stop: a ticket is revoked, or the deadline is near
+   * @throws Refused if the effect, or one that it is nested in, should stop: a ticket is revoked,
+   *     or the deadline is near
    * @throws IllegalStateException if the permit is closed
    */
   void check() throws Refused;
@@ -34,4 +87,16 @@ public interface Permit extends AutoCloseable {
   /** Says that this process does no more for the effect. Closing again does nothing. */
   @Override
   void close();
+
+  /** Undoes a call when it is closed. */
+  interface Scope extends AutoCloseable {
+    @Override
+    void close();
+  }
+
+  /** The last part of an effect. */
+  @FunctionalInterface
+  interface Finisher {
+    void finish() throws IOException, Refused;
+  }
 }

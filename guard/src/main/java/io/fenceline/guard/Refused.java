@@ -19,6 +19,9 @@ public final class Refused extends Exception {
     }
   }
 
+  /** A chain of causes can be a loop. */
+  private static final int MAX_CAUSES = 64;
+
   private final Reason reason;
   private final String detail;
   private final @Nullable Ticket ticket;
@@ -38,6 +41,23 @@ public final class Refused extends Exception {
   /** A refusal that may be retried. */
   public static Refused leaseExpired(String detail) {
     return new Refused(Reason.LEASE_EXPIRED, detail, null, null);
+  }
+
+  /** The refusal that is, or that caused, the failure; otherwise null. */
+  public static @Nullable Refused find(Throwable failure) {
+    Throwable cause = failure;
+    for (int depth = 0; cause != null && depth < MAX_CAUSES; depth++) {
+      if (cause instanceof Refused refused) {
+        return refused;
+      }
+      cause = cause.getCause();
+    }
+    return null;
+  }
+
+  /** The same refusal, for code that cannot throw this one. */
+  public UncheckedRefused unchecked() {
+    return new UncheckedRefused(this);
   }
 
   public Reason reason() {

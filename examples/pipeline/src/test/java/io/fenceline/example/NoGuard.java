@@ -48,6 +48,34 @@ final class NoGuard implements Guard, Permit {
   }
 
   @Override
+  public void requireLease() {}
+
+  @Override
+  public Guard guard() {
+    return this;
+  }
+
+  @Override
+  public List<Ticket> tickets() {
+    return List.of();
+  }
+
+  @Override
+  public Scope makeCurrent() {
+    return () -> {};
+  }
+
+  @Override
+  public Scope onAbort(Runnable hook) {
+    return () -> {};
+  }
+
+  @Override
+  public boolean onFinish(Finisher step) {
+    return false;
+  }
+
+  @Override
   public Duration remaining() {
     return Duration.ofDays(1);
   }

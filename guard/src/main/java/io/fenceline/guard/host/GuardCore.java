@@ -5,7 +5,6 @@ import io.fenceline.base.LeaseTerms;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Enforcement;
-import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -89,8 +88,7 @@ public final class GuardCore {
         if (review(effect, now) == null) {
           next = Math.min(next, abortAtNanos(effect));
         } else {
-          effect.hookStarted = true;
-          hooks.execute(effect::runHook);
+          startHook(effect);
         }
       }
       if (now >= effect.overNanos) {
@@ -102,8 +100,31 @@ public final class GuardCore {
     return next - now;
   }
 
+  private void startHook(OpenEffect effect) {
+    effect.hookStarted = true;
+    hooks.execute(effect::runHook);
+  }
+
+  /** Aborts an effect for a reason that its own tickets do not show. */
+  synchronized void abort(OpenEffect effect, Refused why) {
+    if (!effect.closed && !effect.hookStarted) {
+      if (review(effect, clock.bootNanos()) == null) {
+        effect.abortedBy = why;
+      }
+      startHook(effect);
+    }
+  }
+
+  Executor hooks() {
+    return hooks;
+  }
+
+  long abortLeadNanos() {
+    return abortLeadNanos;
+  }
+
   /** Opens a permit. Null means that a ticket is newer than the table: try again shortly. */
-  public synchronized @Nullable Permit tryBegin(List<Ticket> tickets, EffectOptions options)
+  public synchronized @Nullable OpenEffect tryBegin(List<Ticket> tickets, EffectOptions options)
       throws Refused {
     if (retiredBecause != null) {
       throw Refused.leaseExpired(retiredBecause);
@@ -195,7 +216,7 @@ public final class GuardCore {
 
   synchronized void check(OpenEffect effect) throws Refused {
     if (effect.closed) {
-      throw new IllegalStateException("the permit is closed");
+      return;
     }
     takeLease();
     Refused why = review(effect, clock.bootNanos());

@@ -3,14 +3,18 @@ package io.fenceline.guard.host;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Enforcement;
-import io.fenceline.guard.Permit;
+import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A permit. Its core's lock guards the fields that the core uses. */
-final class OpenEffect implements Permit {
+public final class OpenEffect extends NestedPermit {
   final List<Ticket> tickets;
   final boolean direct;
   final boolean sends;
@@ -33,8 +37,14 @@ final class OpenEffect implements Permit {
   private final @Nullable Runnable hook;
   private final Thread beginner = Thread.currentThread();
 
-  /** Guarded by this permit's lock, which is held while the hook runs. */
-  private boolean interrupted;
+  /** Made on first use, under this permit's lock, as most effects never need it. */
+  private volatile @Nullable Abort abort;
+
+  private Scope enclosingAbort = NOTHING_TO_UNDO;
+
+  // Only the beginner uses these.
+  private boolean performing;
+  private @Nullable Deque<Finisher> finishers;
 
   OpenEffect(GuardCore core, List<Ticket> tickets, EffectOptions options) {
     this.core = core;
@@ -44,20 +54,83 @@ final class OpenEffect implements Permit {
     hook = options.abort();
   }
 
+  /** Runs the effect and its finishers as the current permit. The caller then closes it. */
+  public <T extends @Nullable Object, X extends Exception> T perform(Guard.Call<T, X> effect)
+      throws X, Refused {
+    Scope scope = makeCurrent();
+    performing = true;
+    try {
+      T result = effect.perform(this);
+      finish();
+      return result;
+    } finally {
+      performing = false;
+      scope.close();
+    }
+  }
+
+  @Override
+  public boolean onFinish(Finisher step) {
+    if (!beginner.equals(Thread.currentThread()) || !performing || closed) {
+      return false;
+    }
+    if (finishers == null) {
+      finishers = new ArrayDeque<>();
+    }
+    return finishers.add(step);
+  }
+
+  private void finish() throws Refused {
+    try {
+      while (finishers != null && !finishers.isEmpty()) {
+        finishers.remove().finish();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   boolean needsTimer() {
     return direct && !closed;
   }
 
-  synchronized void runHook() {
-    if (closed) {
-      return;
+  @Override
+  protected List<Ticket> ownTickets() {
+    return tickets;
+  }
+
+  @Override
+  void nestedIn(NestedPermit outer) {
+    enclosingAbort = outer.onAbort(() -> core.abort(this, enclosingReason()));
+  }
+
+  private Refused enclosingReason() {
+    try {
+      checkEnclosing();
+      return Refused.leaseExpired("the effect that it was part of has been aborted");
+    } catch (Refused why) {
+      return why;
     }
-    if (hook != null) {
-      hook.run();
-    } else {
-      interrupted = true;
-      beginner.interrupt();
+  }
+
+  @Override
+  public Scope onAbort(Runnable sinkHook) {
+    return closed ? super.onAbort(sinkHook) : abort().add(sinkHook);
+  }
+
+  void runHook() {
+    if (!closed) {
+      abort().start();
     }
+  }
+
+  private synchronized Abort abort() {
+    Abort made = abort;
+    if (made == null) {
+      made = new Abort(hook, beginner, core.hooks(), core.abortLeadNanos() / 2, () -> closed);
+      abort = made;
+    }
+    return made;
   }
 
   @Override
@@ -67,12 +140,30 @@ final class OpenEffect implements Permit {
 
   @Override
   public void check() throws Refused {
+    if (closed) {
+      throw new IllegalStateException("the permit is closed");
+    }
+    checkIfOpen();
+    try {
+      checkEnclosing();
+    } catch (Refused why) {
+      core.abort(this, why);
+      throw why;
+    }
+  }
+
+  void checkIfOpen() throws Refused {
     core.check(this);
   }
 
   @Override
   public @Nullable Refused abortedBy() {
     return abortedBy;
+  }
+
+  /** Tells the enclosing units of work that this effect may be half done. */
+  public void failed(Refused why) {
+    reportAbort(why);
   }
 
   @Override
@@ -83,16 +174,10 @@ final class OpenEffect implements Permit {
   @Override
   public void close() {
     core.close(this);
-    if (hookStarted) {
-      awaitHook();
+    Abort started = abort;
+    if (started != null) {
+      started.awaitEnd();
     }
-  }
-
-  /** Keeps a late hook, or the interrupt that it left, from hitting the thread's next job. */
-  private synchronized void awaitHook() {
-    if (interrupted && Thread.currentThread().equals(beginner)) {
-      interrupted = false;
-      Thread.interrupted();
-    }
+    enclosingAbort.close();
   }
 }

@@ -283,8 +283,14 @@ class GuardCoreTest {
     try (Permit _ = begin(EffectOptions.DEFAULT, ticket(1, 0))) {
       host.revoke(TableLayout.appCell(0));
       guard.wake();
-      assertThat(Thread.currentThread().isInterrupted()).isTrue();
+      assertThat(Thread.currentThread().isInterrupted())
+          .as("a running thread is asked first")
+          .isFalse();
+      for (long start = System.nanoTime(); !Thread.currentThread().isInterrupted(); ) {
+        assertThat(System.nanoTime() - start).isLessThan(10_000 * MILLIS);
+      }
     }
+    Thread.sleep(250);
     assertThat(Thread.interrupted()).isFalse();
   }
 

@@ -1,0 +1,48 @@
+package io.fenceline.guard;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.host.OpenEffect;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The parts of {@link Guard}'s default methods that an interface cannot keep to itself. */
+final class Checks {
+  /** An effect that is over as soon as it is checked, so it needs no timer. */
+  static final EffectOptions MOMENT =
+      EffectOptions.receiverEnforced(Duration.ofMillis(1)).withAbort(() -> {});
+
+  private static final int TICKETS_AT_ONCE = 128;
+
+  private Checks() {}
+
+  static void check(Guard guard, List<Ticket> tickets) throws Refused {
+    if (tickets.isEmpty()) {
+      guard.requireLease();
+    }
+    for (int from = 0; from < tickets.size(); from += TICKETS_AT_ONCE) {
+      int to = Math.min(tickets.size(), from + TICKETS_AT_ONCE);
+      guard.begin(tickets.subList(from, to), MOMENT).close();
+    }
+  }
+
+  /** The refusal that an effect's failure comes down to, or null. */
+  static @Nullable Refused refusalBehind(Throwable failure, Permit permit) {
+    Refused abort = permit.abortedBy();
+    Refused refused = null;
+    if (abort != null && failure instanceof Exception) {
+      refused = new Refused(abort.reason(), abort.detail(), abort.ticket(), failure);
+    } else if (failure instanceof Refused
+        || failure instanceof UncheckedRefused
+        || failure instanceof IOException
+        || failure instanceof UncheckedIOException) {
+      refused = Refused.find(failure);
+    }
+    if (refused != null && permit instanceof OpenEffect open) {
+      open.failed(refused);
+    }
+    return refused;
+  }
+}

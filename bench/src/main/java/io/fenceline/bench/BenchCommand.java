@@ -13,6 +13,8 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     subcommands = {
       FencelinePeak.class,
+      FencelineSingles.class,
+      PlatformProbe.class,
       FencelineApp.class,
       FencelineOverload.class,
       FencelineChecks.class,

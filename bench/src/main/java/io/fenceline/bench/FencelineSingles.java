@@ -1,0 +1,140 @@
+package io.fenceline.bench;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.fenceline.base.Ticket;
+import io.fenceline.client.Revocation;
+import io.fenceline.receipt.Receipt;
+import io.fenceline.receipt.Target;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import org.HdrHistogram.ConcurrentHistogram;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "fenceline-singles",
+    description = {
+      "Single revokes, each with its own key and receipt, sent in bursts on a schedule.",
+      "Each is timed from when its burst was due, and each receipt is checked."
+    })
+final class FencelineSingles implements Callable<Integer> {
+  private static final int SAMPLE = 100;
+
+  @Mixin final Testbed.Settings settings = new Testbed.Settings();
+  @Mixin final Schedule schedule = new Schedule();
+
+  @Option(names = "--grants", description = "Grants to load.")
+  int grants = 3_000_000;
+
+  @Option(names = "--burst", description = "Revokes that are due together.")
+  int burst = 1_000;
+
+  @Option(
+      names = "--every-ms",
+      description = "The time between bursts. With 0, they are sent as fast as receipts come.")
+  double everyMillis = 250;
+
+  @Option(names = "--open", description = "The most revokes that may await their receipts.")
+  int open = 4_000;
+
+  @Option(names = "--skew", description = "The share of revokes that follow Zipf's law.")
+  double skew = 0.5;
+
+  private final SplittableRandom random = new SplittableRandom();
+  private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+  private long sent;
+
+  /** The times of one stretch of the run. */
+  private record Times(Histogram accepted, Histogram complete) {}
+
+  @Override
+  public Integer call() throws Exception {
+    try (Testbed bed = new Testbed(settings)) {
+      Population population = Population.of(grants, 1_000);
+      population.load(bed.client);
+      List<Ticket> sample = population.tickets(bed.client, SAMPLE);
+      var _ = run(bed, population, schedule.warmupSeconds);
+      long startNanos = System.nanoTime();
+      Times times = run(bed, population, schedule.seconds);
+      long perSecond =
+          Report.perSecond(times.complete.getTotalCount(), System.nanoTime() - startNanos);
+      if (failure.get() != null) {
+        throw new IllegalStateException("a revoke failed", failure.get());
+      }
+      ObjectNode report = Report.of("fenceline-singles").put("burst", burst);
+      report.put("every_ms", everyMillis).put("revokes_per_s", perSecond);
+      Report.putLatency(report, "accept_ms", times.accepted, MILLISECONDS);
+      Report.putLatency(report, "complete_ms", times.complete, MILLISECONDS);
+      System.out.println(report.put("stale_jobs_refused", bed.guards.requireRefusals(sample)));
+      return 0;
+    }
+  }
+
+  private Times run(Testbed bed, Population population, int seconds) throws InterruptedException {
+    Times times = new Times(new ConcurrentHistogram(3), new ConcurrentHistogram(3));
+    Semaphore room = new Semaphore(Math.max(open, burst));
+    long startNanos = System.nanoTime();
+    for (long n = 1; System.nanoTime() - startNanos < seconds * 1e9; n++) {
+      List<Target> targets = nextBurst(population);
+      long scheduledNanos = startNanos + (long) (n * everyMillis * 1e6);
+      while (System.nanoTime() < scheduledNanos) {
+        LockSupport.parkNanos(scheduledNanos - System.nanoTime());
+      }
+      room.acquire(burst);
+      long dueNanos = everyMillis == 0 ? System.nanoTime() : scheduledNanos;
+      targets.forEach(target -> revoke(bed, target, dueNanos, times, room));
+    }
+    room.acquire(Math.max(open, burst));
+    return times;
+  }
+
+  /** It begins with the sampled grants, whose tickets the guards must refuse in the end. */
+  private List<Target> nextBurst(Population population) {
+    Target[] targets = new Target[burst];
+    for (int i = 0; i < burst; i++, sent++) {
+      boolean popular = sent >= SAMPLE && random.nextDouble() < skew;
+      long place = popular ? population.popularPlace(random) : sent % grants;
+      targets[i] = population.grant(population.shuffle(place));
+    }
+    return List.of(targets);
+  }
+
+  private void revoke(Testbed bed, Target target, long dueNanos, Times times, Semaphore room) {
+    Revocation<Receipt> revocation = bed.client.revoke(target);
+    var _ =
+        revocation
+            .accepted()
+            .thenCompose(accepted -> {
+              times.accepted.recordValue(System.nanoTime() - dueNanos);
+              return revocation
+                  .complete()
+                  .thenAccept(receipt -> {
+                    times.complete.recordValue(System.nanoTime() - dueNanos);
+                    check(receipt, accepted.first(), target);
+                  });
+            })
+            .whenComplete((_, cause) -> {
+              failure.compareAndSet(null, cause);
+              room.release();
+            });
+  }
+
+  private static void check(Receipt receipt, long id, Target target) {
+    if (!receipt.isComplete()
+        || receipt.id() != id
+        || !receipt.target().equals(target)
+        || !receipt.known()
+        || receipt.epoch() < 1) {
+      throw new IllegalStateException("receipt " + id + " is wrong: " + receipt);
+    }
+  }
+}

@@ -3,6 +3,8 @@ package io.fenceline.cli;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -23,15 +25,36 @@ final class FileOptions {
   Charset encoding = StandardCharsets.UTF_8;
 
   @Option(
-      names = "--dry-run",
+      names = "--column",
+      paramLabel = "PART=HEADING",
       order = 22,
+      description = "Which heading or key holds a part, as in --column 'patient=Patient MRN'.")
+  List<String> columns = new ArrayList<>();
+
+  @Option(
+      names = "--ignore",
+      paramLabel = "HEADING",
+      order = 23,
+      description = "A heading or key that says nothing about which grants are meant.")
+  List<String> ignored = new ArrayList<>();
+
+  @Option(
+      names = "--skip-lines",
+      paramLabel = "N",
+      order = 24,
+      description = "Pass over the first lines, if a title there could be taken for a row.")
+  int skipLines;
+
+  @Option(
+      names = "--dry-run",
+      order = 25,
       description = "Check the file and look its grants up, but change nothing.")
   boolean dryRun;
 
   @Option(
       names = "--report",
       paramLabel = "FILE",
-      order = 23,
+      order = 26,
       description = "Write what became of each row to this CSV file.")
   @Nullable Path report;
 }

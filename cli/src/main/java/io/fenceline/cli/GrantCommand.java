@@ -2,7 +2,7 @@ package io.fenceline.cli;
 
 import io.fenceline.cli.bulk.BulkFile;
 import io.fenceline.cli.bulk.BulkGrant;
-import io.fenceline.cli.bulk.RowRules;
+import io.fenceline.cli.bulk.Reach;
 import io.fenceline.cli.bulk.Tally;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
@@ -38,7 +38,7 @@ final class GrantCommand extends TargetAction {
 
   @Override
   Exit runFile(Path path) throws IOException {
-    BulkFile rows = check(path, RowRules.GRANTS);
+    BulkFile rows = check(path, true, Reach.GRANTS);
     try (FencelineClient client = connect();
         Tally tally = tally(path, rows)) {
       BulkGrant grants = new BulkGrant(client, rows, tally);

@@ -3,7 +3,7 @@ package io.fenceline.cli;
 import io.fenceline.cli.bulk.BulkFile;
 import io.fenceline.cli.bulk.BulkRevoke;
 import io.fenceline.cli.bulk.Progress;
-import io.fenceline.cli.bulk.RowRules;
+import io.fenceline.cli.bulk.Reach;
 import io.fenceline.cli.bulk.Standing;
 import io.fenceline.cli.bulk.Tally;
 import io.fenceline.client.Accepted;
@@ -38,20 +38,24 @@ final class RevokeCommand extends TargetAction {
 
   @Option(
       names = "--whole",
-      order = 24,
-      description = "Let a row with only a patient or only an app revoke all of its grants.")
-  boolean whole;
+      paramLabel = "patients|apps|pairs",
+      // Without its value it is refused with the choices, which says more than picocli would.
+      arity = "0..1",
+      order = 27,
+      description =
+          "Each row is a whole patient, a whole app, or a patient and an app in all scopes.")
+  @Nullable String whole;
 
   @Option(
       names = "--again",
-      order = 25,
+      order = 28,
       description = "Do not resume an unfinished run: revoke every row anew.")
   boolean again;
 
   @Option(
       names = "--progress",
       paramLabel = "FILE",
-      order = 26,
+      order = 29,
       description = "Where an unfinished run notes what it has done. Default: beside the file.")
   @Nullable Path progressFile;
 
@@ -86,7 +90,7 @@ final class RevokeCommand extends TargetAction {
 
   @Override
   Exit runFile(Path path) throws IOException {
-    BulkFile rows = check(path, whole ? RowRules.WHOLE_REVOKES : RowRules.REVOKES);
+    BulkFile rows = check(path, false, whole == null ? Reach.GRANTS : Reach.whole(whole));
     Path notes = progressFile == null ? Path.of(path + ".progress") : progressFile;
     try (FencelineClient client = connect();
         Tally tally = tally(path, rows)) {

@@ -1,7 +1,9 @@
 package io.fenceline.cli;
 
 import io.fenceline.cli.bulk.BulkFile;
+import io.fenceline.cli.bulk.Headings;
 import io.fenceline.cli.bulk.Outcome;
+import io.fenceline.cli.bulk.Reach;
 import io.fenceline.cli.bulk.RowRules;
 import io.fenceline.cli.bulk.Tally;
 import java.io.IOException;
@@ -13,7 +15,16 @@ import picocli.CommandLine.Mixin;
 /** A command that acts on one target, or on a file of them. */
 abstract class TargetAction extends ClientAction {
   private static final List<String> FILE_ONLY =
-      List.of("--encoding", "--dry-run", "--report", "--whole", "--again", "--progress");
+      List.of(
+          "--encoding",
+          "--column",
+          "--ignore",
+          "--skip-lines",
+          "--dry-run",
+          "--report",
+          "--whole",
+          "--again",
+          "--progress");
   private static final List<String> SINGLE_ONLY =
       List.of("--patient", "--app", "--scope", "--epoch", "--key", "--no-wait");
 
@@ -39,8 +50,10 @@ abstract class TargetAction extends ClientAction {
     return path == null ? runOne() : runFile(path);
   }
 
-  final BulkFile check(Path path, RowRules rules) throws IOException {
-    return BulkFile.check(path, file.encoding, rules, this::note);
+  final BulkFile check(Path path, boolean granting, Reach reach) throws IOException {
+    RowRules rules = new RowRules(granting, reach, new Headings(file.columns, file.ignored));
+    return BulkFile.check(
+        new BulkFile.Source(path, file.encoding, file.skipLines, rules), this::note);
   }
 
   final Tally tally(Path path, BulkFile rows) throws IOException {

@@ -8,6 +8,7 @@ import com.google.common.io.ByteStreams;
 import io.fenceline.receipt.Target;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
@@ -29,7 +30,12 @@ public final class BulkFile {
     void take(int index, List<Row> rows) throws IOException;
   }
 
-  private record Source(Path path, Charset encoding, RowRules rules) {}
+  /**
+   * A file, and how to read it.
+   *
+   * @param skipLines how many lines at its top the user says are no rows
+   */
+  public record Source(Path path, Charset encoding, int skipLines, RowRules rules) {}
 
   private final Source source;
   private final List<String> batchDigests = new ArrayList<>();
@@ -44,12 +50,12 @@ public final class BulkFile {
    *
    * @throws IllegalArgumentException if any is bad, or there are none
    */
-  public static BulkFile check(
-      Path path, Charset encoding, RowRules rules, Consumer<Finding> findings) throws IOException {
+  public static BulkFile check(Source source, Consumer<Finding> findings) throws IOException {
+    Path path = source.path();
     if (Files.exists(path) && !Files.isRegularFile(path)) {
       throw new IllegalArgumentException(path + " must be a plain file, as it is read twice");
     }
-    BulkFile file = new BulkFile(new Source(path, encoding, rules));
+    BulkFile file = new BulkFile(source);
     long bad =
         file.read(
             findings,
@@ -111,10 +117,15 @@ public final class BulkFile {
   private long read(Consumer<Finding> findings, Batches batches) throws IOException {
     Batcher batcher = new Batcher(source.rules(), findings, batches);
     try (BufferedReader text = Files.newBufferedReader(source.path(), source.encoding())) {
-      if (isJsonLines(text)) {
-        JsonRecords.read(text, batcher);
+      text.skip(peek(text, 1).equals("\ufeff") ? 1 : 0);
+      long line = 1;
+      for (; line <= source.skipLines() && text.readLine() != null; line++) {
+        batcher.passedOver(line, "skipped, as --skip-lines says");
+      }
+      if (peek(text, 256).stripLeading().startsWith("{")) {
+        JsonRecords.read(text, line, source.rules(), batcher);
       } else {
-        CsvRecords.read(text, batcher);
+        CsvRecords.read(text, line, source.rules(), batcher);
       }
     } catch (CharacterCodingException e) {
       throw new IllegalArgumentException(
@@ -127,19 +138,15 @@ public final class BulkFile {
     return batcher.bad;
   }
 
-  /**
-   * Looks at the first character that counts, and leaves the text just past any byte order mark.
-   */
-  private static boolean isJsonLines(BufferedReader text) throws IOException {
-    text.mark(1);
-    if (text.read() != '\ufeff') {
-      text.reset();
+  /** Up to that many of the next characters, which are left to be read. */
+  static String peek(BufferedReader text, int length) throws IOException {
+    CharBuffer start = CharBuffer.allocate(length);
+    text.mark(length + 1);
+    for (int read = 0; read >= 0 && start.hasRemaining(); ) {
+      read = text.read(start);
     }
-    char[] start = new char[256];
-    text.mark(start.length);
-    int length = Math.max(0, text.read(start));
     text.reset();
-    return new String(start, 0, length).stripLeading().startsWith("{");
+    return start.flip().toString();
   }
 
   private static final class Batcher implements Records {
@@ -157,9 +164,10 @@ public final class BulkFile {
     }
 
     @Override
-    public void found(long line, Map<Column, String> cells) throws IOException {
+    public void found(long line, Map<Column, String> cells, List<String> unknown)
+        throws IOException {
       try {
-        batch.add(rules.read(line, cells));
+        batch.add(rules.read(line, cells, unknown));
       } catch (IllegalArgumentException e) {
         bad(line, String.valueOf(e.getMessage()));
       }

@@ -1,5 +1,6 @@
 package io.fenceline.cli.bulk;
 
+import com.google.common.base.CharMatcher;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -8,28 +9,108 @@ import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.commons.csv.CSVException;
-import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 
-/** Reads a table whose header row names its columns, and so gives its delimiter away too. */
+/** Reads a table with a header row, and accounts for every line of it. */
 final class CsvRecords {
-  private static final int MAX_LINES_ABOVE_HEADER = 20;
-  private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
+  /** The header is looked for in this much of the file. */
+  private static final int HEAD_CHARS = 1 << 16;
 
-  private record Header(long line, CSVFormat format, int width, Map<Column, Integer> places) {}
+  private static final int HEAD_LINES = CsvHeader.MAX_LINES_ABOVE + 30;
+  private static final CharMatcher LINE_BREAK = CharMatcher.anyOf("\r\n");
 
-  private CsvRecords() {}
+  private final CsvHeader header;
+  private final List<Integer> unknownPlaces;
+  private final StrayRows strays;
+  private final Records records;
 
-  static void read(BufferedReader text, Records records) throws IOException {
-    Header header = findHeader(text, records);
-    CSVParser parser = CSVParser.parse(text, header.format());
-    long line = header.line() + 1;
+  private CsvRecords(
+      CsvHeader header, List<Integer> unknownPlaces, StrayRows strays, Records records) {
+    this.header = header;
+    this.unknownPlaces = unknownPlaces;
+    this.strays = strays;
+    this.records = records;
+  }
+
+  /** Reads the rest of the text, which starts at that line of its file. */
+  static void read(BufferedReader text, long firstLine, RowRules rules, Records records)
+      throws IOException {
+    List<String> head = BulkFile.peek(text, HEAD_CHARS).lines().limit(HEAD_LINES).toList();
+    CsvHeader header =
+        CsvHeader.find(head, rules.headings()).orElseThrow(() -> noHeader(head, firstLine));
+    long headerLine = firstLine + header.index();
+    List<Integer> unknownPlaces = check(header, headerLine, rules);
+    StrayRows strays =
+        new StrayRows(header, rules.reach(), head.subList(header.index(), head.size()));
+    for (long line = firstLine; line < headerLine; line++) {
+      String content = text.readLine();
+      if (strays.isRow(content)) {
+        records.bad(
+            line,
+            ("it looks like a row, but the header is below it, on line %d. Move the header to the"
+                    + " top; or if this is a title, give --skip-lines %d")
+                .formatted(headerLine, line));
+      } else if (content.chars().anyMatch(Character::isLetterOrDigit)) {
+        records.passedOver(line, "above the header, so not read as a row");
+      }
+    }
+    List<String> unread = header.names(unknownPlaces);
+    if (!unread.isEmpty()) {
+      records.passedOver(headerLine, "columns that are not read: " + Headings.quote(unread));
+    }
+    new CsvRecords(header, unknownPlaces, strays, records).readTable(text, headerLine);
+  }
+
+  private static IllegalArgumentException noHeader(List<String> head, long firstLine) {
+    String start =
+        head.stream()
+            .filter(line -> !line.isBlank())
+            .findFirst()
+            .map(line ->
+                " The text starts "
+                    + Headings.quote(line.substring(0, Math.min(200, line.length())))
+                    + ".")
+            .orElse("");
+    return new IllegalArgumentException(
+        ("found no header row in lines %d to %d.%s CSV needs one, such as patient,app,scope, and"
+                + " other headings can be mapped, as in --column 'patient=Patient MRN'. JSON Lines"
+                + " needs one object on each line, and nothing else")
+            .formatted(firstLine, firstLine + CsvHeader.MAX_LINES_ABOVE, start));
+  }
+
+  /** Returns the places of the columns that are not understood, if the rules allow any. */
+  private static List<Integer> check(CsvHeader header, long line, RowRules rules) {
+    try {
+      List<Integer> places = header.unknownPlaces();
+      List<String> unknown = header.names(places);
+      for (Column column : Column.values()) {
+        if (rules.headings().isMapped(column) && !header.places().containsKey(column)) {
+          throw new IllegalArgumentException(
+              "it lacks the heading that --column gives for the %s, and has %s"
+                  .formatted(column, Headings.quote(header.cells())));
+        }
+      }
+      rules.requireParts(header.places().keySet(), unknown);
+      return places;
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "nothing was sent. In the header on line " + line + ", " + e.getMessage(), e);
+    }
+  }
+
+  private void readTable(BufferedReader text, long headerLine) throws IOException {
+    CSVParser parser = CSVParser.parse(text, CsvHeader.format(header.delimiter()));
+    long line = headerLine;
     try {
       for (Iterator<CSVRecord> rows = parser.iterator(); rows.hasNext(); ) {
-        take(line, rows.next().toList(), header, records);
-        line = header.line() + parser.getCurrentLineNumber() + 1;
+        List<String> values = rows.next().toList();
+        if (!hidesRows(line, values) && line > headerLine && !Cells.allEmpty(values)) {
+          take(line, values);
+        }
+        line = headerLine + parser.getCurrentLineNumber();
       }
     } catch (UncheckedIOException e) {
       if (!(e.getCause() instanceof CSVException)) {
@@ -39,77 +120,58 @@ final class CsvRecords {
     }
   }
 
-  private static Header findHeader(BufferedReader text, Records records) throws IOException {
-    for (int line = 1; line <= MAX_LINES_ABOVE_HEADER; line++) {
-      String content = text.readLine();
-      if (content == null) {
-        break;
-      }
-      Header best = asHeader(line, content, ',');
-      for (char delimiter : DELIMITERS) {
-        Header other = asHeader(line, content, delimiter);
-        best = other.places().size() > best.places().size() ? other : best;
-      }
-      if (best.places().containsKey(Column.PATIENT) || best.places().containsKey(Column.APP)) {
-        return best;
-      }
-      if (content.chars().anyMatch(Character::isLetterOrDigit)) {
-        records.passedOver(line, "above the header, so not read as a row");
-      }
+  private boolean hidesRows(long line, List<String> values) {
+    if (values.stream().noneMatch(LINE_BREAK::matchesAnyOf)) {
+      return false;
     }
-    throw new IllegalArgumentException(
-        "found no header row. CSV needs one, such as patient,app,scope; JSON Lines needs one object on each line, and nothing else");
+    List<Integer> rows = strays.rowsWithin(values);
+    for (int offset : rows) {
+      records.bad(
+          line + offset,
+          offset == 0
+              ? "a quote opens here and closes on a later line, with rows in between; remove both"
+              : "it looks like a row, but lies inside the quotes that open on line " + line);
+    }
+    return !rows.isEmpty();
   }
 
-  private static Header asHeader(int line, String content, char delimiter) {
-    CSVFormat format =
-        CSVFormat.RFC4180.builder().setDelimiter(delimiter).setIgnoreSurroundingSpaces(true).get();
-    List<String> headings = new ArrayList<>();
-    try (CSVParser parser = CSVParser.parse(content, format)) {
-      parser.forEach(row -> headings.addAll(row.toList()));
-    } catch (IOException | UncheckedIOException notWithThisDelimiter) {
-      headings.clear();
-    }
-    Map<Column, Integer> places = new EnumMap<>(Column.class);
-    for (int i = 0; i < headings.size(); i++) {
-      Column column = Column.named(headings.get(i)).orElse(null);
-      if (column != null && places.put(column, i) != null) {
-        throw new IllegalArgumentException(
-            "line " + line + ": two columns could be the " + column + "; rename one");
-      }
-    }
-    return new Header(line, format, headings.size(), places);
-  }
-
-  private static void take(long line, List<String> values, Header header, Records records)
-      throws IOException {
-    if (allBlank(values)) {
-      return;
-    }
-    if (values.size() > header.width()
-        && !allBlank(values.subList(header.width(), values.size()))) {
+  private void take(long line, List<String> values) throws IOException {
+    int width = header.cells().size();
+    if (values.size() > width && !Cells.allEmpty(values.subList(width, values.size()))) {
       records.bad(
           line,
           "it has %d cells and the header has %d; quote any value that holds the delimiter"
-              .formatted(values.size(), header.width()));
-      return;
+              .formatted(values.size(), width));
+    } else if (!isAnotherHeader(line, values)) {
+      Map<Column, String> cells = new EnumMap<>(Column.class);
+      header.places().forEach((column, place) -> cells.put(column, Cells.at(values, place)));
+      List<String> unknown = new ArrayList<>();
+      for (int place : unknownPlaces) {
+        if (!Cells.at(values, place).isEmpty()) {
+          unknown.add(header.name(place));
+        }
+      }
+      records.found(line, cells, unknown);
     }
-    Map<Column, String> cells = new EnumMap<>(Column.class);
-    header
-        .places()
-        .forEach((column, i) -> cells.put(column, i < values.size() ? values.get(i) : ""));
-    if (cells.size() > 1 && cells.entrySet().stream().allMatch(CsvRecords::isOwnHeading)) {
+  }
+
+  /** Files that were joined have a header each, and the later ones may differ. */
+  private boolean isAnotherHeader(long line, List<String> values) {
+    int named = 0;
+    int inPlace = 0;
+    for (Map.Entry<Column, Integer> column : header.places().entrySet()) {
+      Optional<Column> meaning = header.headings().meaning(Cells.at(values, column.getValue()));
+      named += meaning.isPresent() ? 1 : 0;
+      inPlace += meaning.equals(Optional.of(column.getKey())) ? 1 : 0;
+    }
+    if (named < 2) {
+      return false;
+    }
+    if (inPlace == header.places().size()) {
       records.passedOver(line, "repeats the header");
     } else {
-      records.found(line, cells);
+      records.bad(line, "it is a header with other columns; give its rows a file of their own");
     }
-  }
-
-  private static boolean isOwnHeading(Map.Entry<Column, String> cell) {
-    return Column.named(cell.getValue()).filter(cell.getKey()::equals).isPresent();
-  }
-
-  private static boolean allBlank(List<String> values) {
-    return values.stream().allMatch(String::isBlank);
+    return true;
   }
 }

@@ -8,8 +8,12 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Reads JSON Lines: one object a line, so that a bad line hides none of the others. */
 final class JsonRecords {
@@ -18,15 +22,26 @@ final class JsonRecords {
           .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .build();
+  private static final int KEYS_NAMED = 50;
 
-  private JsonRecords() {}
+  private final RowRules rules;
+  private final Records records;
+  private final Set<String> named = new HashSet<>();
 
-  static void read(BufferedReader text, Records records) throws IOException {
-    long line = 1;
+  private JsonRecords(RowRules rules, Records records) {
+    this.rules = rules;
+    this.records = records;
+  }
+
+  /** Reads the rest of the text, which starts at that line of its file. */
+  static void read(BufferedReader text, long firstLine, RowRules rules, Records records)
+      throws IOException {
+    JsonRecords reader = new JsonRecords(rules, records);
+    long line = firstLine;
     for (String content = text.readLine(); content != null; content = text.readLine(), line++) {
       try {
         if (!content.isBlank()) {
-          take(line, JSON.readTree(content), records);
+          reader.take(line, JSON.readTree(content));
         }
       } catch (JsonProcessingException e) {
         String cause = e.getOriginalMessage().replaceFirst("(: | \\(start marker).*", "");
@@ -35,28 +50,37 @@ final class JsonRecords {
     }
   }
 
-  private static void take(long line, JsonNode object, Records records) throws IOException {
+  private void take(long line, JsonNode object) throws IOException {
     if (!object.isObject()) {
       records.bad(line, "expected one JSON object on the line");
       return;
     }
     Map<Column, String> cells = new EnumMap<>(Column.class);
+    List<String> unknown = new ArrayList<>();
     for (Map.Entry<String, JsonNode> field : object.properties()) {
-      Column column = Column.named(field.getKey()).orElse(null);
+      Column column = rules.headings().meaning(field.getKey()).orElse(null);
       JsonNode value = field.getValue();
-      if (column == null || value.isNull()) {
+      if (column == null) {
+        if (!rules.headings().isIgnored(field.getKey())) {
+          unknown.add(field.getKey());
+        }
         continue;
       }
       boolean exact = column == Column.EPOCH ? value.isNumber() : value.isIntegralNumber();
-      if (!value.isTextual() && !exact) {
+      if (!value.isTextual() && !exact && !value.isNull()) {
         records.bad(line, "the " + column + " must be text or a whole number");
         return;
       }
-      if (cells.put(column, value.asText()) != null) {
-        records.bad(line, "two keys could be the " + column);
+      if (cells.put(column, value.asText("")) != null) {
+        records.bad(line, "two keys could be the " + column + "; choose with --column");
         return;
       }
     }
-    records.found(line, cells);
+    for (String key : unknown) {
+      if (rules.reach() == Reach.GRANTS && named.size() < KEYS_NAMED && named.add(key)) {
+        records.passedOver(line, "a key that is not read: " + Headings.quote(key));
+      }
+    }
+    records.found(line, cells, unknown);
   }
 }

@@ -1,22 +1,22 @@
 package io.fenceline.cli.bulk;
 
-import com.google.common.base.CharMatcher;
+import static java.util.stream.Collectors.joining;
+
 import io.fenceline.log.Limits;
 import io.fenceline.receipt.Printable;
 import io.fenceline.receipt.Target;
+import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 
-/** What makes a row good. A file may hold grants only, unless it is let name more. */
-public enum RowRules {
-  GRANTS(false, ""),
-  REVOKES(false, "; to revoke whole patients or whole apps, add --whole"),
-  WHOLE_REVOKES(true, "");
-
-  /** Cells copied from web pages and mail come with spaces that cannot be seen. */
-  private static final CharMatcher PADDING =
-      CharMatcher.whitespace().or(CharMatcher.anyOf("\u200b\ufeff"));
-
+/**
+ * What makes a row good.
+ *
+ * @param granting the rows are to be granted, and not revoked
+ */
+public record RowRules(boolean granting, Reach reach, Headings headings) {
   /** A rounded long number, an error such as #N/A, or a formula's own text. */
   private static final Pattern SPREADSHEET_DAMAGE =
       Pattern.compile("\\d([.,]\\d+)?E\\+\\d+|#(N/A|[A-Z/0]+[!?]|#+)|=.*");
@@ -24,31 +24,77 @@ public enum RowRules {
   /** A number as a cell's format may show it, but not 1.000, which could be a thousand. */
   private static final Pattern EPOCH = Pattern.compile("\\d+(\\.00?)?|\\d(\\.\\d+)?[Ee]\\+?\\d+");
 
-  private final boolean whole;
-  private final String hint;
+  public RowRules {
+    for (Column column : Reach.GRANTS.columns) {
+      if (headings.isMapped(column) && !reach.columns.contains(column)) {
+        throw new IllegalArgumentException(
+            "--column names the %s, which --whole %s would disregard".formatted(column, reach));
+      }
+    }
+  }
 
-  RowRules(boolean whole, String hint) {
-    this.whole = whole;
-    this.hint = hint;
+  /**
+   * Requires the parts that a row needs, of a row or of a header.
+   *
+   * @param unknown the headings that were not understood
+   */
+  void requireParts(Set<Column> present, List<String> unknown) {
+    if (reach != Reach.GRANTS && !unknown.isEmpty()) {
+      throw new IllegalArgumentException(
+          ("not understood: %s. With --whole %s a row revokes %s, which may be more than such a"
+                  + " column allows. Give its meaning with --column, or if it has none, --ignore %s")
+              .formatted(
+                  Headings.quote(unknown), reach, reach.words, Headings.quote(unknown.getFirst())));
+    }
+    if (!present.containsAll(reach.columns)) {
+      List<Column> missing = reach.columns.stream().filter(c -> !present.contains(c)).toList();
+      throw new IllegalArgumentException(
+          missing.stream().map(column -> "the " + column).collect(joining(" and "))
+              + (missing.size() == 1 ? " is missing" : " are missing")
+              + advice(present, missing.getFirst(), unknown));
+    }
+  }
+
+  /** Never suggests a wider revoke while something is not understood. */
+  private String advice(Set<Column> present, Column missing, List<String> unknown) {
+    if (!unknown.isEmpty()) {
+      return "; not understood: %s. Say which is which, as in --column %s"
+          .formatted(Headings.quote(unknown), Headings.quote(missing + "=" + unknown.getFirst()));
+    }
+    return granting ? "" : Reach.wholeOf(present).map(wide -> "; " + wide.advice()).orElse("");
   }
 
   /** Makes a row of its cells, or throws {@link IllegalArgumentException} with the cause. */
-  Row read(long line, Map<Column, String> cells) {
+  Row read(long line, Map<Column, String> cells, List<String> unknown) {
     String patient = identifier(cells, Column.PATIENT);
     String app = identifier(cells, Column.APP);
     String scope = identifier(cells, Column.SCOPE);
-    var target = io.fenceline.protocol.pb.Target.newBuilder();
-    try {
-      Limits.check(target.setPatient(patient).setApp(app).setScope(scope).build(), whole);
-    } catch (IllegalArgumentException e) {
-      boolean couldBeWhole = scope.isEmpty() && patient.isEmpty() != app.isEmpty();
-      throw new IllegalArgumentException(e.getMessage() + (couldBeWhole ? hint : ""), e);
+    Set<Column> filled = EnumSet.noneOf(Column.class);
+    for (Column column : Reach.GRANTS.columns) {
+      if (!text(cells, column).isEmpty()) {
+        filled.add(column);
+      } else if (cells.containsKey(column) && reach.columns.contains(column)) {
+        throw new IllegalArgumentException("the " + column + " is missing");
+      }
     }
-    return new Row(line, new Target(patient, app, scope), this == GRANTS ? epoch(cells) : 0);
+    requireParts(filled, unknown);
+    filled.removeAll(reach.columns);
+    if (!filled.isEmpty()) {
+      throw new IllegalArgumentException(
+          "it names the %s, but --whole %s would revoke %s; put such rows in a file of their own"
+              .formatted(filled.iterator().next(), reach, reach.words));
+    }
+    var target = io.fenceline.protocol.pb.Target.newBuilder();
+    Limits.check(target.setPatient(patient).setApp(app).setScope(scope).build(), !granting);
+    return new Row(line, new Target(patient, app, scope), granting ? epoch(cells) : 0);
+  }
+
+  private static String text(Map<Column, String> cells, Column column) {
+    return Cells.PADDING.trimFrom(cells.getOrDefault(column, ""));
   }
 
   private static String identifier(Map<Column, String> cells, Column column) {
-    String value = PADDING.trimFrom(cells.getOrDefault(column, ""));
+    String value = text(cells, column);
     if (SPREADSHEET_DAMAGE.matcher(value).matches()) {
       throw new IllegalArgumentException(
           "a spreadsheet has mangled the %s into '%s'; make the column text and fill it again"
@@ -58,7 +104,7 @@ public enum RowRules {
   }
 
   private static int epoch(Map<Column, String> cells) {
-    String value = PADDING.trimFrom(cells.getOrDefault(Column.EPOCH, ""));
+    String value = text(cells, Column.EPOCH);
     double number = EPOCH.matcher(value).matches() ? Double.parseDouble(value) : -1;
     if (!value.isEmpty() && (number < 0 || number != (int) number)) {
       throw new IllegalArgumentException(

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.fenceline.receipt.Target;
 import java.io.IOException;
@@ -14,10 +15,13 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BulkFileTest {
   private static final String PLAIN = "patient,app,scope\n007,sleep,labs\nzoë,steps,all\n";
+  private static final RowRules GRANTS = new RowRules(true, Reach.GRANTS, Headings.USUAL);
+  private static final RowRules REVOKES = new RowRules(false, Reach.GRANTS, Headings.USUAL);
 
   @TempDir Path directory;
   private final List<Finding> findings = new ArrayList<>();
@@ -37,8 +41,8 @@ class BulkFileTest {
         """
       })
   void readsTheSameRowsHoweverTheyAreSaved(String text) throws IOException {
-    String digest = check(PLAIN, RowRules.REVOKES).digest();
-    BulkFile file = check(text, RowRules.REVOKES);
+    String digest = check(PLAIN, REVOKES).digest();
+    BulkFile file = check(text, REVOKES);
     assertThat(rows(file))
         .map(Row::target)
         .containsExactly(new Target("007", "sleep", "labs"), new Target("zoë", "steps", "all"));
@@ -60,8 +64,8 @@ class BulkFileTest {
         d,sleep,"labs
         e,sleep,labs,
         """;
-    assertThatThrownBy(() -> check(text, RowRules.REVOKES)).hasMessageContaining("5 bad rows");
-    assertThat(findings).map(Finding::line).containsExactly(1L, 5L, 6L, 7L, 8L, 9L);
+    assertThatThrownBy(() -> check(text, REVOKES)).hasMessageContaining("5 bad rows");
+    assertThat(findings).map(Finding::line).containsExactly(1L, 2L, 5L, 6L, 7L, 8L, 9L);
   }
 
   @Test
@@ -73,43 +77,152 @@ class BulkFileTest {
         {"patient": "a", "patient": "b", "app": "sleep", "scope": "labs"}
         {"patient": "a", "app": "sleep", "scope": "labs", "epoch": -1}
         """;
-    assertThatThrownBy(() -> check(text, RowRules.GRANTS)).hasMessageContaining("4 bad rows");
+    assertThatThrownBy(() -> check(text, GRANTS)).hasMessageContaining("4 bad rows");
     assertThat(findings).map(Finding::line).containsExactly(1L, 2L, 3L, 4L);
   }
 
   @Test
   void readsAnEpochInAnyFormatThatIsNotAmbiguous() throws IOException {
     String text = "patient,app,scope,epoch\na,b,c,\na,b,c,2.0\na,b,c,1.2E+01\n";
-    assertThat(rows(check(text, RowRules.GRANTS))).map(Row::epoch).containsExactly(0, 2, 12);
-    assertThatThrownBy(() -> check(text + "a,b,c,1.000\na,b,c,1.25E+01", RowRules.GRANTS))
+    assertThat(rows(check(text, GRANTS))).map(Row::epoch).containsExactly(0, 2, 12);
+    assertThatThrownBy(() -> check(text + "a,b,c,1.000\na,b,c,1.25E+01", GRANTS))
         .hasMessageContaining("2 bad rows");
   }
 
   @Test
-  void emptyCellsWidenARevokeOnlyWhenAsked() throws IOException {
-    String text = "patient,app,scope\n,sleep,\nada,,\n";
-    assertThatThrownBy(() -> check(text, RowRules.REVOKES)).hasMessageContaining("2 bad rows");
-    assertThat(findings).allMatch(finding -> finding.message().contains("--whole"));
-    assertThat(rows(check(text, RowRules.WHOLE_REVOKES)))
-        .map(Row::target)
-        .containsExactly(new Target("", "sleep", ""), new Target("ada", "", ""));
+  void anEmptyCellNeverWidensARevoke() throws IOException {
+    String text = "patient,app,scope\n,sleep,\nada,,\nben,sleep,\ncy,sleep,labs\n";
+    assertThat(refusal(text, REVOKES))
+        .containsSubsequence("line 2:", "line 3:", "line 4:", "3 bad");
+    assertThat(refusal(text, whole("apps"))).containsSubsequence("line 3:", "line 4:", "line 5:");
+    assertThat(refusal(text, whole("patients")))
+        .containsSubsequence("line 2:", "line 4:", "line 5:");
+    assertThat(refusal(text, whole("pairs"))).containsSubsequence("line 2:", "line 3:", "line 5:");
+    assertThat(targets("patient,app,scope\n,sleep,\n", whole("apps")))
+        .containsExactly(new Target("", "sleep", ""));
+    assertThat(targets("patient,app,scope\nada,,\n", whole("patients")))
+        .containsExactly(new Target("ada", "", ""));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "Member No,App/m7,steps | 'Member No'",
+        "Patient;Vendor;Access/m7;steps;labs | 'Vendor', 'Access'",
+        "Application/Member No;App/m7;steps | 'Member No'",
+        "{\"member\": \"m7\", \"app\": \"steps\"} | 'member'",
+        "{\"patient\": \"m7\", \"client\": {\"app\": \"steps\"}} | 'client'",
+        "{\"patient\": \"m7\", \"app\": \"steps\", \"scp\": null} | 'scp'",
+      })
+  void aHeadingThatIsNotUnderstoodIsNamedAndNeverWidensARevoke(String lines, String name) {
+    String text = lines.replace('/', '\n');
+    assertThat(refusal(text, REVOKES))
+        .contains("not understood: " + name)
+        .doesNotContain("--whole");
+    for (String kind : List.of("patients", "apps", "pairs")) {
+      assertThat(refusal(text, whole(kind))).contains("not understood: " + name);
+    }
+  }
+
+  @Test
+  void aColumnWithNoHeadingCountsOnlyIfItHoldsSomething() throws IOException {
+    assertThat(refusal(",app\nm7,steps\n", whole("apps"))).contains("line 2", "'column 1'");
+    assertThat(targets(",app,\n,steps,\n", whole("apps"))).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Patient,Member No,Vendor,Access\nAda L.,m7,steps,labs\n",
+        "Leavers\n\"MEMBER\nno\";vendor;Access \nm7;steps;labs\n",
+        "{\"Member No\": \"m7\", \"vendor\": \"steps\", \"access\": \"labs\", \"app\": \"Steps!\"}"
+      })
+  void usersMapTheirOwnColumns(String text) throws IOException {
+    List<String> columns = List.of("patient=Member No", "app=Vendor", "scope=Access");
+    assertThat(targets(text, new RowRules(false, Reach.GRANTS, new Headings(columns, List.of()))))
+        .containsExactly(new Target("m7", "steps", "labs"));
+  }
+
+  @Test
+  void aWideRevokeTakesOtherColumnsOnceTheyAreSetAside() throws IOException {
+    Headings headings = new Headings(List.of("patient=Member No"), List.of("note"));
+    RowRules rules = new RowRules(false, Reach.PATIENTS, headings);
+    assertThat(targets("Member No,Note\nm7,\"rang twice,\nand wrote, at length\"\n", rules))
+        .containsExactly(new Target("m7", "", ""));
+    assertThat(refusal("Member,App,Note\nm7,,\n", rules)).contains("--column", "'Member'");
+    assertThatThrownBy(() -> new RowRules(false, Reach.APPS, headings))
+        .hasMessageContaining("would disregard");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "al,steps,labs/bo,sleep,all/patient,app,scope/zed,steps,labs | 1 2",
+        "Leavers,,/al,steps,/patient,app,scope/zed,steps,labs | 2",
+        "al;sleep;all/patient,app,scope/zed,steps,labs | 1",
+        "al, sleep, all/patient,app,scope/zed,steps,labs | 1",
+        "patient,app,scope,note/al,steps,labs,\"/bo,sleep,all/cy,run,meds,\"/di,a,b, | 2 3 4",
+        "note,patient,app,scope/\",al,steps,labs/\",bo,sleep,all | 2 3",
+        "patient;note;app;scope/al;\"ask;steps;labs/bo;6 ft 2\";sleep;all | 2 3",
+        "patient, app, scope, note/al, steps, labs, \"/bo, my app, all, \" | 2 3",
+        "patient,app,scope,note/al,steps,labs,\"/bo,steps,,\" | 2 3",
+        "patient,app,scope,\"/al,steps,labs,\"/bo,sleep,all, | 1 2",
+        "patient,app,scope/al,steps,labs/app,patient,scope/sleep,bo,all | 3",
+      })
+  void aLineThatLooksLikeARowIsNeverPassedOver(String lines, String named) {
+    for (String end : List.of("\n", "\r\n", "\r")) {
+      String refusal = refusal(lines.replace("/", end), REVOKES);
+      List<String> expected = List.of(named.split(" "));
+      assertThat(refusal).contains(expected.size() + " bad row");
+      expected.forEach(line -> assertThat(refusal).contains("line " + line + ": "));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Leavers, all sites, January 2027\npatient,app,scope\nal,steps,labs\n",
+        "Patient\nExported:,2027-01-04,\n\npatient,app,scope\nal,steps,labs\n",
+        "patient,app,scope,note\nal,steps,labs,\"rang,\nthen wrote, twice, and, at last, came\"\n",
+        "note,patient,app,scope\n\"said \"\"stop\"\"\n\nand left\",al,steps,labs\n",
+        "note,patient,app,scope\n\"rang us, wrote, came, left\nfor good, she said\",al,steps,labs\n",
+      })
+  void aRealTitleAndARealNoteStillWork(String text) throws IOException {
+    assertThat(targets(text, REVOKES)).containsExactly(new Target("al", "steps", "labs"));
+  }
+
+  @Test
+  void aListOfOneColumnTellsATitleFromARowOrAsks() throws IOException {
+    assertThat(targets("Leavers in January\npatient\nzed\n", whole("patients"))).hasSize(1);
+    assertThat(refusal("al\npatient\nzed\n", whole("patients"))).contains("line 1: it looks like");
+    assertThat(refusal("Ada King\npatient\nZed Ray\n", whole("patients"))).contains("line 1: it");
+    assertThat(refusal("Active Me\napp\nsteps\n", whole("apps"))).contains("--skip-lines 1");
+    var skipping = new BulkFile.Source(directory.resolve("rows"), UTF_8, 1, whole("apps"));
+    assertThat(rows(BulkFile.check(skipping, findings::add)))
+        .containsExactly(new Row(3, new Target("", "steps", ""), 0));
   }
 
   @Test
   void refusesWhatItWouldHaveToGuess() throws IOException {
-    assertThatThrownBy(() -> check("ada,sleep,labs\n", RowRules.REVOKES))
+    assertThatThrownBy(() -> check("ada,sleep,labs\n", REVOKES))
         .hasMessageContaining("no header row");
-    assertThatThrownBy(() -> check("patient,Patient ID,app,scope\n", RowRules.REVOKES))
+    assertThatThrownBy(() -> check("patient,Patient ID,app,scope\n", REVOKES))
         .hasMessageContaining("two columns");
     Path wide = Files.writeString(directory.resolve("wide"), PLAIN, UTF_16);
-    assertThatThrownBy(() -> BulkFile.check(wide, UTF_8, RowRules.REVOKES, findings::add))
+    assertThatThrownBy(
+            () -> BulkFile.check(new BulkFile.Source(wide, UTF_8, 0, REVOKES), findings::add))
         .hasMessageContaining("--encoding");
-    assertThat(BulkFile.check(wide, UTF_16, RowRules.REVOKES, findings::add).rows()).isEqualTo(2);
+    assertThat(BulkFile.check(new BulkFile.Source(wide, UTF_16, 0, REVOKES), findings::add).rows())
+        .isEqualTo(2);
   }
 
   @Test
   void sendsNothingThatWasNotChecked() throws IOException {
-    BulkFile file = check(PLAIN, RowRules.REVOKES);
+    BulkFile file = check(PLAIN, REVOKES);
     Files.writeString(directory.resolve("rows"), PLAIN.replace("007", "008"));
     List<Row> sent = new ArrayList<>();
     assertThatThrownBy(() -> file.forEachBatch((_, batch) -> sent.addAll(batch)))
@@ -119,7 +232,23 @@ class BulkFileTest {
 
   private BulkFile check(String text, RowRules rules) throws IOException {
     Path path = Files.writeString(directory.resolve("rows"), text);
-    return BulkFile.check(path, UTF_8, rules, findings::add);
+    return BulkFile.check(new BulkFile.Source(path, UTF_8, 0, rules), findings::add);
+  }
+
+  static RowRules whole(String kind) {
+    return new RowRules(false, Reach.whole(kind), Headings.USUAL);
+  }
+
+  /** All that the user is told of a file that must be refused. */
+  private String refusal(String text, RowRules rules) {
+    findings.clear();
+    Throwable refusal = catchThrowable(() -> check(text, rules));
+    assertThat(refusal).isInstanceOf(IllegalArgumentException.class);
+    return findings + " " + refusal.getMessage();
+  }
+
+  private List<Target> targets(String text, RowRules rules) throws IOException {
+    return rows(check(text, rules)).stream().map(Row::target).toList();
   }
 
   private static List<Row> rows(BulkFile file) throws IOException {

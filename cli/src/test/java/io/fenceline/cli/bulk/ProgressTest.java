@@ -100,6 +100,7 @@ class ProgressTest {
 
   private BulkFile rowsOf(String patient) throws IOException {
     Path file = Files.writeString(directory.resolve(patient), "patient\n" + patient);
-    return BulkFile.check(file, UTF_8, RowRules.WHOLE_REVOKES, _ -> {});
+    return BulkFile.check(
+        new BulkFile.Source(file, UTF_8, 0, BulkFileTest.whole("patients")), _ -> {});
   }
 }

@@ -7,11 +7,20 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
 
-/** Counts each kind's open requests over all event loops, and turns the excess away at once. */
+/**
+ * Counts each kind's open requests and each token's bytes over all event loops, and turns the
+ * excess away at once.
+ */
 final class Admission {
   private final Map<Traffic, Semaphore> places = new EnumMap<>(Traffic.class);
+  final ByteBudget calls;
 
-  Admission() {
+  /** Apart from the rest, so that a flood of batches leaves room for single revokes. */
+  final ByteBudget batches;
+
+  Admission(ApiLimits limits) {
+    calls = new ByteBudget(limits.callBytes());
+    batches = new ByteBudget(limits.batchBytes());
     for (Traffic traffic : Traffic.values()) {
       places.put(traffic, new Semaphore(traffic.maxOpen));
     }

@@ -41,6 +41,11 @@ final class ApiMeters {
           .tag("kind", traffic.label())
           .register(registry);
     }
+    Map.of("calls", admission.calls, "batches", admission.batches)
+        .forEach((name, budget) ->
+            Gauge.builder("fenceline.api.held.bytes", budget::usedBytes)
+                .tag("kind", name)
+                .register(registry));
     new JvmMemoryMetrics().bindTo(registry);
     new ProcessorMetrics().bindTo(registry);
     new FileDescriptorMetrics().bindTo(registry);

@@ -1,7 +1,9 @@
 package io.fenceline.api;
 
+import static io.fenceline.client.Problem.Kind.OVERLOADED;
 import static java.util.Objects.requireNonNull;
 
+import io.fenceline.client.FencelineException;
 import io.fenceline.client.ReceiptPacer;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
@@ -14,34 +16,75 @@ import org.jspecify.annotations.Nullable;
 
 /** One admitted request. Its futures complete on the event loop of its connection. */
 final class Call {
+  /** A body is also held as parsed items, as a log entry and as that entry decoded. */
+  private static final int COPIES_OF_A_BODY = 4;
+
   private final Incoming incoming;
   private final Context loop;
   private final @Nullable Token token;
   private final Fields parameters;
   private final Admission admission;
+  private final ByteBudget.Account account;
+  private final ByteBudget.Account bodyAccount;
+  private final boolean keepsConnection;
   private final long arrivedNanos = System.nanoTime();
   private Traffic traffic;
+  private long heldBytes;
+  private long heldBodyBytes;
 
-  /** Takes a place among {@code traffic}, which {@link #leave} gives back. */
+  /** Takes a place among {@code traffic} and some memory, which {@link #leave} gives back. */
   Call(
       Incoming incoming,
-      Context loop,
       @Nullable Token token,
       Fields parameters,
       Admission admission,
       Traffic traffic) {
-    admission.enter(traffic);
     this.incoming = incoming;
-    this.loop = loop;
+    this.loop = incoming.connection().loop();
     this.token = token;
     this.parameters = parameters;
     this.admission = admission;
     this.traffic = traffic;
+    String caller = token == null ? "" : token.id();
+    account = admission.calls.of(caller);
+    bodyAccount = traffic.isBatch() ? admission.batches.of(caller) : account;
+    admission.enter(traffic);
+    if (token != null && !tryToHold(incoming.overheadBytes())) {
+      admission.leave(traffic);
+      throw noMemory();
+    }
+    // A stream is as busy as the calls on it.
+    keepsConnection = traffic != Traffic.STREAM;
+    if (keepsConnection) {
+      incoming.connection().callBegan();
+    }
   }
 
   /** A further call under the same token and parameters, with a place of its own. */
   Call another(Incoming next, Traffic kind) {
-    return new Call(next, loop, token, parameters, admission, kind);
+    return new Call(next, token, parameters, admission, kind);
+  }
+
+  /** Its token's share of the node's memory. */
+  ByteBudget.Account account() {
+    return account;
+  }
+
+  /** Takes memory until the call ends, if its token's share allows. */
+  boolean tryToHold(long bytes) {
+    boolean room = account.tryTake(bytes);
+    heldBytes += room ? bytes : 0;
+    return room;
+  }
+
+  boolean tryToHold(Reply reply) {
+    boolean room = account.tryTakeForReply(reply.heldBytes());
+    heldBytes += room ? reply.heldBytes() : 0;
+    return room;
+  }
+
+  boolean hasToken() {
+    return token != null;
   }
 
   Incoming incoming() {
@@ -75,7 +118,21 @@ final class Call {
 
   /** Reads the body, within the limits on size and time. Call it before the handler returns. */
   Future<byte[]> body() {
-    return incoming.body(traffic);
+    return incoming.body(traffic, this::reserveBody);
+  }
+
+  private void reserveBody(int bytes) {
+    long weight = (long) COPIES_OF_A_BODY * bytes;
+    if (weight > 0 && !bodyAccount.tryTake(weight)) {
+      throw noMemory();
+    }
+    heldBodyBytes += weight;
+  }
+
+  FencelineException noMemory() {
+    return OVERLOADED.retryAfter(
+        traffic.retryMillis,
+        "this token's open requests and unread replies fill its share of the node's memory");
   }
 
   /** Brings a result from another thread. */
@@ -114,6 +171,11 @@ final class Call {
   }
 
   void leave() {
+    account.giveBack(heldBytes);
+    bodyAccount.giveBack(heldBodyBytes);
+    if (keepsConnection) {
+      incoming.connection().callEnded();
+    }
     admission.leave(traffic);
   }
 }

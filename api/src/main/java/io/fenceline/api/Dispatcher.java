@@ -4,6 +4,7 @@ import static io.fenceline.client.Problem.Kind.INVALID;
 import static io.fenceline.client.Problem.Kind.METHOD_NOT_ALLOWED;
 import static io.fenceline.client.Problem.Kind.NOT_FOUND;
 import static io.fenceline.client.Problem.Kind.TOO_LARGE;
+import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.joining;
 
@@ -11,7 +12,6 @@ import io.fenceline.client.FencelineException;
 import io.fenceline.client.Problem;
 import io.fenceline.client.Wire;
 import io.netty.handler.codec.TooLongFrameException;
-import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
@@ -22,6 +22,7 @@ final class Dispatcher {
   private static final String NO_ENDPOINT = "none";
   static final long SEND_MILLIS = 10_000;
   private static final long DRAIN_MILLIS = 1_000;
+  private static final int NO_ROOM_RETRY_MILLIS = 100;
 
   /** A receipt's page brings its own styles; no page may load or run anything from elsewhere. */
   private static final String PAGE_POLICY =
@@ -40,7 +41,8 @@ final class Dispatcher {
     this.meters = meters;
   }
 
-  void dispatch(HttpServerRequest request, Context loop) {
+  void dispatch(HttpIncoming http) {
+    HttpServerRequest request = http.request();
     request
         .response()
         .putHeader(Wire.LEADS, Boolean.toString(access.service().leads()))
@@ -51,39 +53,51 @@ final class Dispatcher {
       label = endpoint.label();
       Token token = access.check(endpoint, request.getHeader("authorization"));
       Fields parameters = parameters(request, endpoint);
-      run(
-          endpoint,
-          new Call(
-              new HttpIncoming(request, loop),
-              loop,
-              token,
-              parameters,
-              admission,
-              endpoint.traffic()),
-          request,
-          loop);
+      run(endpoint, new Call(http, token, parameters, admission, endpoint.traffic()), http);
     } catch (RuntimeException e) {
-      var _ = send(request, loop, label, refusal(request, label, e));
+      var _ = sendUnpaid(http, label, refusal(request, label, e));
     }
   }
 
   /** Answers what the HTTP/1.1 decoder could not read. */
-  void dispatchMalformed(HttpServerRequest request, Context loop) {
+  void dispatchMalformed(HttpIncoming http) {
+    HttpServerRequest request = http.request();
     FencelineException why =
         request.decoderResult().cause() instanceof TooLongFrameException
             ? TOO_LARGE.because("the request line or the headers are too long")
             : INVALID.because("that is not valid HTTP");
-    send(request, loop, NO_ENDPOINT, Reply.of(why.problem()))
+    sendUnpaid(http, NO_ENDPOINT, Reply.of(why.problem()))
         .onComplete(_ -> request.connection().close());
   }
 
-  private void run(Endpoint endpoint, Call call, HttpServerRequest request, Context loop) {
+  private void run(Endpoint endpoint, Call call, HttpIncoming http) {
     String label = endpoint.label();
     Future.succeededFuture(call)
         .compose(endpoint.handler())
-        .otherwise(cause -> refusal(request, label, cause))
-        .compose(reply -> send(request, loop, label, reply))
+        .map(reply -> paidFor(call, reply))
+        .otherwise(cause -> refusal(http.request(), label, cause))
+        .compose(
+            reply -> call.hasToken() ? send(http, label, reply) : sendUnpaid(http, label, reply))
         .onComplete(_ -> call.leave());
+  }
+
+  /** The request may have taken effect by now, so this is not a refusal for overload. */
+  private static Reply paidFor(Call call, Reply reply) {
+    if (call.hasToken() && reply.isLarge() && !call.tryToHold(reply)) {
+      throw UNAVAILABLE.retryAfter(
+          NO_ROOM_RETRY_MILLIS, "this token's unread replies fill its share of the node's memory");
+    }
+    return reply;
+  }
+
+  /** For a reply that no token's share of memory covers. */
+  private Future<Void> sendUnpaid(HttpIncoming http, String label, Reply reply) {
+    Future<Void> sent = send(http, label, reply);
+    if (!sent.isComplete()) {
+      ApiConnection connection = http.connection();
+      connection.unsent().add(connection, http.overheadBytes() + reply.heldBytes(), sent);
+    }
+    return sent;
   }
 
   private Endpoint route(HttpServerRequest request) {
@@ -126,7 +140,8 @@ final class Dispatcher {
   }
 
   /** Completes when the reply has left, so that a slow reader still counts against the limits. */
-  private Future<Void> send(HttpServerRequest request, Context loop, String label, Reply reply) {
+  private Future<Void> send(HttpIncoming http, String label, Reply reply) {
+    HttpServerRequest request = http.request();
     meters.answered(label, reply.status());
     HttpServerResponse response = request.response();
     if (response.closed()) {
@@ -134,7 +149,7 @@ final class Dispatcher {
     }
     if (response.headWritten() && reply.status() >= 300) {
       // A streamed reply has only its acceptance then, and its reader asks for the receipt.
-      return response.end();
+      return withinTime(response.end(), http);
     }
     if (!response.headWritten()) {
       response
@@ -145,11 +160,14 @@ final class Dispatcher {
         response.putHeader("content-security-policy", PAGE_POLICY);
       }
     }
-    HttpIncoming http = new HttpIncoming(request, loop);
     Future<Void> sent = response.end(reply.body());
     if (!request.isEnded()) {
-      loop.owner().setTimer(DRAIN_MILLIS, _ -> cutOffUnlessEnded(http));
+      http.loop().owner().setTimer(DRAIN_MILLIS, _ -> cutOffUnlessEnded(http));
     }
+    return withinTime(sent, http);
+  }
+
+  private static Future<Void> withinTime(Future<Void> sent, HttpIncoming http) {
     return sent.isComplete()
         ? sent
         : sent.timeout(SEND_MILLIS, MILLISECONDS).onFailure(_ -> http.cutOff());

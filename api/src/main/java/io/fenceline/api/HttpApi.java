@@ -1,5 +1,8 @@
 package io.fenceline.api;
 
+import static io.fenceline.api.ApiLimits.EVENT_LOOPS;
+import static io.fenceline.api.ApiLimits.STREAM_WINDOW_BYTES;
+
 import io.fenceline.client.Wire;
 import io.fenceline.history.History;
 import io.fenceline.log.Service;
@@ -35,8 +38,6 @@ final class HttpApi implements AutoCloseable {
    */
   private static final int MAX_RESETS_PER_SECOND = 500;
 
-  private static final int EVENT_LOOPS = Math.clamp(CORES / 2, 2, 4);
-  private static final int STREAM_WINDOW_BYTES = 1 << 20;
   private static final int CONNECTION_WINDOW_BYTES = 2 << 20;
 
   private final Vertx vertx =
@@ -53,8 +54,9 @@ final class HttpApi implements AutoCloseable {
       NodeKeys keys,
       Service service,
       History history,
-      PrometheusMeterRegistry registry) {
-    Admission admission = new Admission();
+      PrometheusMeterRegistry registry,
+      ApiLimits limits) {
+    Admission admission = new Admission(limits);
     ApiMeters meters = new ApiMeters(registry, service, admission);
     Submitter log = new Submitter(service);
     Receipts receipts = new Receipts(log, history, pool("receipts", 2));
@@ -81,14 +83,15 @@ final class HttpApi implements AutoCloseable {
       NodeKeys keys,
       Service service,
       History history,
-      PrometheusMeterRegistry registry)
+      PrometheusMeterRegistry registry,
+      ApiLimits limits)
       throws IOException {
     HttpServerOptions options = options(config);
-    HttpApi api = new HttpApi(config.name(), keys, service, history, registry);
+    HttpApi api = new HttpApi(config.name(), keys, service, history, registry, limits);
     try {
       api.vertx
           .deployVerticle(
-              () -> new Listener(options, api.dispatcher),
+              () -> new Listener(options, api.dispatcher, limits),
               new DeploymentOptions().setInstances(EVENT_LOOPS))
           .toCompletionStage()
           .toCompletableFuture()

@@ -2,21 +2,36 @@ package io.fenceline.api;
 
 import static io.fenceline.client.Problem.Kind.TOO_SLOW;
 
+import io.fenceline.client.FencelineException;
 import io.fenceline.client.Wire;
 import io.fenceline.receipt.Receipt;
-import io.netty.channel.ChannelHandlerContext;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpVersion;
-import io.vertx.core.net.impl.ConnectionBase;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntConsumer;
 
 /** A call that is an HTTP request of its own. */
-record HttpIncoming(HttpServerRequest request, Context loop) implements Incoming {
+record HttpIncoming(HttpServerRequest request, ApiConnection connection) implements Incoming {
   static final long BODY_MILLIS = 5_000;
+  private static final int HEADER_BYTES = 128;
+
+  Context loop() {
+    return connection.loop();
+  }
+
+  @Override
+  public int overheadBytes() {
+    int bytes = ApiLimits.REQUEST_BYTES + String.valueOf(request.uri()).length();
+    for (Map.Entry<String, String> header : request.headers()) {
+      bytes += HEADER_BYTES + header.getKey().length() + header.getValue().length();
+    }
+    return bytes;
+  }
 
   @Override
   public String path() {
@@ -29,16 +44,18 @@ record HttpIncoming(HttpServerRequest request, Context loop) implements Incoming
   }
 
   @Override
-  public Future<byte[]> body(Traffic traffic) {
+  public Future<byte[]> body(Traffic traffic, IntConsumer reserve) {
     int limit = traffic.maxBodyBytes;
     long declared = header("content-length").map(Long::parseLong).orElse(0L);
     if (declared > limit) {
       throw traffic.tooLarge();
     }
+    reserve.accept((int) declared);
     Promise<byte[]> whole = Promise.promise();
     Buffer body = Buffer.buffer((int) declared);
     long timer =
-        loop.owner()
+        loop()
+            .owner()
             .setTimer(
                 BODY_MILLIS,
                 _ ->
@@ -49,7 +66,12 @@ record HttpIncoming(HttpServerRequest request, Context loop) implements Incoming
       if (body.length() + chunk.length() > limit) {
         whole.tryFail(traffic.tooLarge());
       } else if (!whole.future().isComplete()) {
-        body.appendBuffer(chunk);
+        try {
+          reserve.accept(declared > 0 ? 0 : chunk.length());
+          body.appendBuffer(chunk);
+        } catch (FencelineException noRoom) {
+          whole.fail(noRoom);
+        }
       }
     });
     request.exceptionHandler(_ -> whole.tryFail(TOO_SLOW.because("the body broke off")));
@@ -57,7 +79,15 @@ record HttpIncoming(HttpServerRequest request, Context loop) implements Incoming
     if (header("expect").filter("100-continue"::equalsIgnoreCase).isPresent()) {
       var _ = request.response().writeContinue();
     }
-    return whole.future().andThen(_ -> loop.owner().cancelTimer(timer));
+    return whole
+        .future()
+        .andThen(_ -> {
+          loop().owner().cancelTimer(timer);
+          // The request outlives its share of memory if the rest of a refused body is still coming.
+          if (!request.isEnded()) {
+            request.handler(_ -> {}).endHandler(null);
+          }
+        });
   }
 
   @Override
@@ -84,13 +114,10 @@ record HttpIncoming(HttpServerRequest request, Context loop) implements Incoming
   }
 
   void cutOff() {
-    if (request.version() == HttpVersion.HTTP_2) {
+    if (request.version() == HttpVersion.HTTP_2 && connection.isWritable()) {
       var _ = request.response().reset();
-    } else if (request.connection() instanceof ConnectionBase connection) {
-      // Below HTTP and TLS, which would first wait for the caller to read what is queued.
-      var _ =
-          Optional.ofNullable(connection.channelHandlerContext().pipeline().firstContext())
-              .map(ChannelHandlerContext::close);
+    } else {
+      connection.cutOff();
     }
   }
 }

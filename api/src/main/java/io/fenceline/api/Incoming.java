@@ -3,6 +3,7 @@ package io.fenceline.api;
 import io.fenceline.receipt.Receipt;
 import io.vertx.core.Future;
 import java.util.Optional;
+import java.util.function.IntConsumer;
 
 /** How a call came and how it is answered: as an HTTP request, or as a line of a call stream. */
 interface Incoming {
@@ -10,8 +11,17 @@ interface Incoming {
 
   Optional<String> header(String name);
 
-  /** Reads the body, within the limits of its kind. */
-  Future<byte[]> body(Traffic traffic);
+  ApiConnection connection();
+
+  /** About how much memory it takes while it is open, without its body. */
+  int overheadBytes();
+
+  /**
+   * Reads the body, within the limits of its kind.
+   *
+   * @param reserve hears of bytes before they are kept, and may throw a refusal
+   */
+  Future<byte[]> body(Traffic traffic, IntConsumer reserve);
 
   void setReplyHeader(String name, String value);
 

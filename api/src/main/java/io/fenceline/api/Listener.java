@@ -1,7 +1,5 @@
 package io.fenceline.api;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.fenceline.client.Flushes;
 import io.vertx.core.Future;
 import io.vertx.core.VerticleBase;
@@ -11,23 +9,21 @@ import io.vertx.core.http.HttpServerRequest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** One event loop's share of the API's connections. */
 final class Listener extends VerticleBase {
-  static final int MAX_CONNECTIONS = 4_096;
-
-  /** Only a whole request head keeps a connection open, so trickling bytes does not. */
-  private static final long FIRST_REQUEST_NANOS = SECONDS.toNanos(5);
-
-  private static final long NEXT_REQUEST_NANOS = SECONDS.toNanos(150);
-
   private final HttpServerOptions options;
   private final Dispatcher dispatcher;
-  private final Map<HttpConnection, Long> deadlineNanos = new HashMap<>();
+  private final ApiLimits limits;
+  private final UnsentReplies unsent;
+  private final Map<HttpConnection, ApiConnection> connections = new HashMap<>();
 
-  Listener(HttpServerOptions options, Dispatcher dispatcher) {
+  Listener(HttpServerOptions options, Dispatcher dispatcher, ApiLimits limits) {
     this.options = options;
     this.dispatcher = dispatcher;
+    this.limits = limits;
+    unsent = new UnsentReplies(limits.unsentBytesPerLoop());
   }
 
   @Override
@@ -36,34 +32,37 @@ final class Listener extends VerticleBase {
     return vertx
         .createHttpServer(options)
         .connectionHandler(this::connected)
-        .requestHandler(this::requested)
-        .invalidRequestHandler(request -> dispatcher.dispatchMalformed(request, context))
+        .requestHandler(request -> requested(request, dispatcher::dispatch))
+        .invalidRequestHandler(request -> requested(request, dispatcher::dispatchMalformed))
         // A failed handshake is the peer's trouble, and anyone could fill the log with them.
         .exceptionHandler(_ -> {})
         .listen();
   }
 
   private void connected(HttpConnection connection) {
-    if (deadlineNanos.size() >= MAX_CONNECTIONS) {
+    if (connections.size() >= limits.connectionsPerLoop()) {
       var _ = connection.close();
       return;
     }
-    deadlineNanos.put(connection, System.nanoTime() + FIRST_REQUEST_NANOS);
-    connection.closeHandler(_ -> deadlineNanos.remove(connection));
+    connections.put(connection, new ApiConnection(connection, context, unsent, limits.idle()));
+    connection.closeHandler(_ -> connections.remove(connection));
     connection.exceptionHandler(_ -> {});
     Flushes.consolidate(connection);
   }
 
-  private void requested(HttpServerRequest request) {
-    deadlineNanos.replace(request.connection(), System.nanoTime() + NEXT_REQUEST_NANOS);
-    dispatcher.dispatch(request, context);
+  private void requested(HttpServerRequest request, Consumer<HttpIncoming> serve) {
+    ApiConnection connection = connections.get(request.connection());
+    if (connection != null) {
+      connection.requested();
+      serve.accept(new HttpIncoming(request, connection));
+    }
   }
 
   private void closeIdle() {
     long nowNanos = System.nanoTime();
-    for (Map.Entry<HttpConnection, Long> entry : List.copyOf(deadlineNanos.entrySet())) {
-      if (nowNanos - entry.getValue() > 0) {
-        var _ = entry.getKey().close();
+    for (Map.Entry<HttpConnection, ApiConnection> each : List.copyOf(connections.entrySet())) {
+      if (each.getValue().isIdle(nowNanos)) {
+        var _ = each.getKey().close();
       }
     }
   }

@@ -29,6 +29,16 @@ record Reply(int status, String contentType, Buffer body) {
     return new Reply(problem.status(), "application/problem+json", json(problem).body());
   }
 
+  /** Whether it is more than its request's own share of memory allows for. */
+  boolean isLarge() {
+    return body.length() > 1 << 10;
+  }
+
+  /** The body, and the library's copy of it. */
+  long heldBytes() {
+    return 2L * body.length();
+  }
+
   Reply withStatus(int status) {
     return new Reply(status, contentType, body);
   }

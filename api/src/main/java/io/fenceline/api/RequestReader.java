@@ -11,6 +11,8 @@ import static io.fenceline.client.Problem.Kind.TOO_LARGE;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.google.common.base.Utf8;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.Wire;
@@ -32,6 +34,8 @@ final class RequestReader {
       JsonFactory.builder()
           .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
           .disable(JsonFactory.Feature.CHARSET_DETECTION)
+          // Reading a text takes several times its size, and no valid one comes near this.
+          .streamReadConstraints(StreamReadConstraints.builder().maxStringLength(64 << 10).build())
           .build();
   private static final List<String> TARGET_FIELDS = List.of("patient", "app", "scope");
   private static final List<String> GRANT_FIELDS = List.of("patient", "app", "scope", "epoch");
@@ -99,6 +103,8 @@ final class RequestReader {
           throw INVALID.because("there is more after the body's JSON object");
         }
         return value;
+      } catch (StreamConstraintsException _) {
+        throw reader.invalid("a name, a text or a number is far too long");
       } catch (IOException _) {
         throw reader.invalid(
             "the body is not valid JSON at line %d, column %d"

@@ -64,7 +64,7 @@ public final class Server implements AutoCloseable {
                 meters,
                 stopped::completeExceptionally));
     try {
-      HttpApi api = HttpApi.start(config, keys, node, node.history(), meters);
+      HttpApi api = HttpApi.start(config, keys, node, node.history(), meters, ApiLimits.DEFAULT);
       return new Server(node, api, Rehearsal.start(config, keys.tokens()), stopped);
     } catch (IOException | RuntimeException e) {
       node.close();

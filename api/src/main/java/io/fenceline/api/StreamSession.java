@@ -16,12 +16,19 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerResponse;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One open call stream. Its connection's event loop owns it. */
 final class StreamSession {
   /** A body, and the words before it. */
   private static final int MAX_LINE_BYTES = Wire.MAX_SMALL_BODY_BYTES + 256;
+
+  /** A call's objects, from its line to its answer. */
+  private static final int CALL_BYTES = 2 << 10;
+
+  /** With more than this waiting to leave, no further calls are read. */
+  private static final int PAUSE_BYTES = 128 << 10;
 
   private final StreamEndpoint endpoints;
   private final Call opening;
@@ -34,6 +41,8 @@ final class StreamSession {
   private List<Component> lastFenced = List.of();
   private List<ExpiredHost> lastExpired = List.of();
   private int open;
+  private long unsentBytes;
+  private boolean dropped;
   private boolean reading = true;
 
   /** Runs while the caller is not taking its replies. */
@@ -52,9 +61,12 @@ final class StreamSession {
   Future<Reply> serve() {
     // A bad parameter is refused once, and not on each line.
     var _ = opening.parameters().waitMillis();
+    if (!opening.tryToHold(2L * MAX_LINE_BYTES)) {
+      throw opening.noMemory();
+    }
     http.request().handler(this::read).exceptionHandler(_ -> stopReading());
     http.request().endHandler(_ -> endOfInput());
-    response.closeHandler(_ -> stopReading()).drainHandler(_ -> unblock());
+    response.closeHandler(_ -> stopReading());
     var _ = response.setChunked(true).putHeader("content-type", Reply.TEXT).writeHead();
     return ended.future();
   }
@@ -82,6 +94,9 @@ final class StreamSession {
   }
 
   private void received(Lines.Line line) {
+    if (!reading) {
+      return;
+    }
     long number = line.number();
     String word = line.word();
     Endpoint endpoint = endpoints.named(word);
@@ -112,25 +127,62 @@ final class StreamSession {
     }
   }
 
-  /** A caller that does not read can add no more calls, and is cut off if that lasts. */
+  /**
+   * A caller that does not read can add no more calls. It is cut off if that lasts, or if its
+   * replies outgrow its share of memory.
+   */
   private void write(Buffer lines) {
-    if (response.closed() || response.ended()) {
+    if (dropped || response.closed() || response.ended()) {
       return;
     }
-    var _ = response.write(lines);
-    if (blocked == null && response.writeQueueFull()) {
-      http.request().pause();
-      blocked = http.loop().owner().timer(Dispatcher.SEND_MILLIS);
-      blocked.onSuccess(_ -> http.cutOff());
+    long bytes = 2L * lines.length();
+    if (!opening.account().tryTakeForReply(bytes)) {
+      drop();
+      return;
     }
+    unsentBytes += lines.length();
+    response
+        .write(lines)
+        .onComplete(_ -> {
+          opening.account().giveBack(bytes);
+          unsentBytes -= lines.length();
+          if (unsentBytes <= PAUSE_BYTES / 2) {
+            unblock();
+          }
+        });
+    if (blocked == null && unsentBytes > PAUSE_BYTES) {
+      block();
+    }
+  }
+
+  /** The library goes on receiving for a paused stream, until its window is full. */
+  private void block() {
+    if (!opening.account().tryTakeForReply(ApiLimits.STREAM_WINDOW_BYTES)) {
+      drop();
+      return;
+    }
+    if (!http.request().isEnded()) {
+      http.request().pause();
+    }
+    blocked = http.loop().owner().timer(Dispatcher.SEND_MILLIS);
+    blocked.onSuccess(_ -> drop());
   }
 
   private void unblock() {
     if (blocked != null) {
       blocked.cancel();
       blocked = null;
-      http.request().resume();
+      opening.account().giveBack(ApiLimits.STREAM_WINDOW_BYTES);
+      if (!http.request().isEnded()) {
+        http.request().resume();
+      }
     }
+  }
+
+  private void drop() {
+    dropped = true;
+    reading = false;
+    http.cutOff();
   }
 
   private final class Streamed implements Incoming {
@@ -157,10 +209,21 @@ final class StreamSession {
     }
 
     @Override
-    public Future<byte[]> body(Traffic traffic) {
+    public ApiConnection connection() {
+      return http.connection();
+    }
+
+    @Override
+    public int overheadBytes() {
+      return CALL_BYTES;
+    }
+
+    @Override
+    public Future<byte[]> body(Traffic traffic, IntConsumer reserve) {
       if (body.length > traffic.maxBodyBytes) {
         throw traffic.tooLarge();
       }
+      reserve.accept(body.length);
       return Future.succeededFuture(body);
     }
 

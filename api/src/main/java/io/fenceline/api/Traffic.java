@@ -46,6 +46,10 @@ enum Traffic {
     return TOO_LARGE.because("the body is over this path's limit of " + maxBodyBytes + " bytes");
   }
 
+  boolean isBatch() {
+    return maxBodyBytes == LARGE;
+  }
+
   String label() {
     return name().toLowerCase(Locale.ROOT);
   }

@@ -43,8 +43,8 @@ class ClientTest {
   @BeforeEach
   void start(@TempDir Path directory) throws IOException {
     cluster = new Cluster(directory, 3);
-    first = cluster.closing(HeldNode.start(cluster.files.config("n1")));
-    second = cluster.closing(HeldNode.start(cluster.files.config("n2")));
+    first = cluster.closing(HeldNode.start(cluster.files.config("n1"), ApiLimits.DEFAULT));
+    second = cluster.closing(HeldNode.start(cluster.files.config("n2"), ApiLimits.DEFAULT));
     first.service().leads = true;
     second.service().inTouch = false;
     profile = cluster.files.profile();
@@ -197,7 +197,7 @@ class ClientTest {
           third.keys().resolve(file),
           REPLACE_EXISTING);
     }
-    HeldNode impostor = cluster.closing(HeldNode.start(third));
+    HeldNode impostor = cluster.closing(HeldNode.start(third, ApiLimits.DEFAULT));
     Profile misled =
         profile.withNodes(List.of(third.apiListen())).withPatience(Duration.ofSeconds(3));
 

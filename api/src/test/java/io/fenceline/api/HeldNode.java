@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 /** The real API and history over a {@link HeldService}, so that a test decides what comes when. */
 record HeldNode(HeldService service, History history, HttpApi api) implements AutoCloseable {
   /** The history starts with event 1. */
-  static HeldNode start(ServerConfig config) throws IOException {
+  static HeldNode start(ServerConfig config, ApiLimits limits) throws IOException {
     HeldService service = new HeldService();
     History history = History.open(config.data(), config.name(), Throwable::printStackTrace);
     Founded.Builder founded =
@@ -36,7 +36,8 @@ record HeldNode(HeldService service, History history, HttpApi api) implements Au
             .setSecret(ByteString.copyFrom(new byte[32]));
     history.append(List.of(Event.newBuilder().setNumber(1).setFounded(founded).build()));
     var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    HttpApi api = HttpApi.start(config, NodeKeys.read(config.keys()), service, history, meters);
+    HttpApi api =
+        HttpApi.start(config, NodeKeys.read(config.keys()), service, history, meters, limits);
     return new HeldNode(service, history, api);
   }
 

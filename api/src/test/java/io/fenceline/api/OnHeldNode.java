@@ -16,8 +16,12 @@ abstract class OnHeldNode {
   @BeforeEach
   void start(@TempDir Path directory) throws Exception {
     cluster = new Cluster(directory, 1);
-    node = cluster.closing(HeldNode.start(cluster.files.config("n1")));
+    node = cluster.closing(HeldNode.start(cluster.files.config("n1"), limits()));
     http = Http.to(cluster.files, "n1", HttpClient.Version.HTTP_2);
+  }
+
+  ApiLimits limits() {
+    return ApiLimits.DEFAULT;
   }
 
   @AfterEach

@@ -16,6 +16,9 @@ interface Call {
 
   boolean finished();
 
+  /** What it keeps in memory to send. Any thread may ask. */
+  int bodyBytes();
+
   /** Whether it goes ahead of other calls that wait for room at a node. */
   default boolean isUrgent() {
     return false;

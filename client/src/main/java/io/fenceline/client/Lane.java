@@ -17,6 +17,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,14 +47,16 @@ final class Lane {
    * @param silence how long a node may leave a probe unanswered before its calls move
    * @param window the most requests, other than waits, that one node may have unanswered
    * @param capacity the most calls that may be open
+   * @param capacityBytes the most that their bodies may take together
    */
-  record Sizing(Duration silence, int window, int capacity) {}
+  record Sizing(Duration silence, int window, int capacity, long capacityBytes) {}
 
   /** A call in progress. */
   private static final class Open {
     final Call call;
     final Route route;
     final long deadlineNanos;
+    final int bytes;
 
     /** Every link on which an attempt is still out. */
     final List<Link> attempts = new ArrayList<>(1);
@@ -68,6 +71,7 @@ final class Lane {
       this.call = call;
       this.route = route;
       this.deadlineNanos = deadlineNanos;
+      this.bytes = call.bodyBytes();
     }
   }
 
@@ -78,6 +82,8 @@ final class Lane {
 
   /** Callers add to it; all else happens on the loop. */
   private final Set<Open> open = ConcurrentHashMap.newKeySet();
+
+  private final AtomicLong openBytes = new AtomicLong();
 
   private final Map<Route, Queue<Open>> queues = new HashMap<>();
   private volatile boolean closed;
@@ -107,11 +113,14 @@ final class Lane {
   }
 
   void submit(Call call, Route route) {
-    if (open.size() >= sizing.capacity()) {
-      call.fail(OVERLOADED.retryAfter(100, "this client has " + open.size() + " calls open"));
+    if (open.size() >= sizing.capacity() || openBytes.get() >= sizing.capacityBytes()) {
+      String why =
+          "this client has %d calls open, of %d bytes".formatted(open.size(), openBytes.get());
+      call.fail(OVERLOADED.retryAfter(100, why));
       return;
     }
     Open entry = new Open(call, route, System.nanoTime() + patience.toNanos());
+    openBytes.addAndGet(entry.bytes);
     open.add(entry);
     if (closed) {
       close();
@@ -169,6 +178,9 @@ final class Lane {
         enqueue(entry);
       }
     }
+    // While no node answers, only a queue's head is looked at, and that may always be a live call.
+    queues.values().forEach(queue -> queue.removeIf(entry -> entry.call.finished()));
+    queues.values().removeIf(Queue::isEmpty);
   }
 
   private boolean isStranded(Open entry) {
@@ -320,6 +332,8 @@ final class Lane {
   }
 
   private void forget(Open entry) {
-    open.remove(entry);
+    if (open.remove(entry)) {
+      openBytes.addAndGet(-entry.bytes);
+    }
   }
 }

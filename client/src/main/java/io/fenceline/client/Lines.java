@@ -92,8 +92,10 @@ public final class Lines {
     }
   }
 
-  /** Gathers what one turn of an event loop writes, so that a backlog leaves in one frame. */
+  /** Gathers what one turn of an event loop writes, so that a backlog leaves in few frames. */
   public static final class Writer {
+    private static final int FLUSH_BYTES = 32 << 10;
+
     private final Context loop;
     private final Consumer<Buffer> sink;
     private ByteArrayOutputStream gathered = new ByteArrayOutputStream(0);
@@ -112,6 +114,9 @@ public final class Lines {
       gathered.writeBytes(json);
       if (json[json.length - 1] != '\n') {
         gathered.write('\n');
+      }
+      if (gathered.size() >= FLUSH_BYTES) {
+        flush();
       }
     }
 

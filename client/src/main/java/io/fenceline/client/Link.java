@@ -227,7 +227,7 @@ final class Link {
     asking = true;
     askedNanos = nowNanos;
     request(on.first(), PROBE)
-        .compose(HttpClientResponse::body)
+        .compose(Replies::body)
         .map(body -> Wire.decode(body.getBytes(), Readiness.class))
         .onComplete(
             answer -> {

@@ -30,6 +30,11 @@ record Query<T>(
   }
 
   @Override
+  public int bodyBytes() {
+    return exchange.body().length();
+  }
+
+  @Override
   public boolean finished() {
     return result.isDone();
   }

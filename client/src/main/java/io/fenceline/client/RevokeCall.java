@@ -71,6 +71,11 @@ final class RevokeCall<T> implements Call {
   }
 
   @Override
+  public int bodyBytes() {
+    return request.body().length();
+  }
+
+  @Override
   public boolean finished() {
     return revocation.accepted().isDone() && revocation.complete().isDone();
   }

@@ -44,9 +44,15 @@ final class Transport implements AutoCloseable {
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
     http = vertx.createHttpClient(options);
     quick =
-        new Lane(newLoop(), http, profile, new Lane.Sizing(Duration.ofMillis(250), 512, 60_000));
+        new Lane(
+            newLoop(),
+            http,
+            profile,
+            new Lane.Sizing(Duration.ofMillis(250), 512, 60_000, 32 << 20));
     // Here a probe may have to queue behind megabytes.
-    bulk = new Lane(newLoop(), http, profile, new Lane.Sizing(Duration.ofMillis(600), 8, 1_024));
+    bulk =
+        new Lane(
+            newLoop(), http, profile, new Lane.Sizing(Duration.ofMillis(600), 8, 1_024, 128 << 20));
     quick.warmUp();
   }
 

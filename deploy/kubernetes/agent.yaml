@@ -31,7 +31,12 @@ spec:
         - name: agent
           image: fenceline:0.2.0
           command: [tini, --, /opt/fenceline/bin/fenceline]
-          args: [agent, --standby, --config, /etc/fenceline/agent/agent.json]
+          args:
+            [agent, --standby, --config, /etc/fenceline/agent/agent.json, --ready-file, /run/probe/ready]
+          # A pod that the log does not admit is never ready, which stops the rollout.
+          readinessProbe:
+            exec: { command: [test, -f, /run/probe/ready] }
+            periodSeconds: 2
           securityContext:
             runAsUser: 7400
             runAsGroup: 7400
@@ -44,7 +49,10 @@ spec:
           volumeMounts:
             - { name: shared, mountPath: /run/fenceline }
             - { name: credential, mountPath: /etc/fenceline/agent, readOnly: true }
+            - { name: probe, mountPath: /run/probe }
       volumes:
+        - name: probe
+          emptyDir: { medium: Memory }
         - name: shared
           hostPath: { path: /run/fenceline, type: DirectoryOrCreate }
         # Each machine has a credential of its own, so that none can report for another.

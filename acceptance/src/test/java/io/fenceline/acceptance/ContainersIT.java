@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.fenceline.client.Targets;
+import io.fenceline.protocol.Credential;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.testkit.Child;
 import io.fenceline.testkit.Wait;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 class ContainersIT extends OnSite {
   private static final String MAIN = "/containers/0";
   private static final String SHARED = "/run/fenceline";
+  private static final String PROBE = "/run/probe";
   private static final int KILLED = 128 + 9;
 
   @BeforeAll
@@ -37,8 +39,9 @@ class ContainersIT extends OnSite {
     stuck.awaitOutput("leased: true");
     deleted.awaitOutput("leased: true");
 
-    Child next = agent();
+    Child next = agent("next");
     next.awaitOutput("Ready to take over");
+    assertThat(isReady("next")).isTrue();
     init(agent).destroy();
     next.awaitOutput("serves the guards");
     Receipt both = client.revoke(Targets.patient("nobody")).await();
@@ -63,6 +66,19 @@ class ContainersIT extends OnSite {
   }
 
   @Test
+  void aPodThatTheLogRefusesExitsAndIsNeverReady() throws Exception {
+    Child first = installAgent();
+    Wait.until("the first pod to be ready", Site.PATIENCE, () -> isReady("first"));
+    site.ok("credential withdraw " + Credential.load(site.file(".fenceline/hosts/k1")).id());
+
+    Child refused = agent("refused");
+    refused.awaitOutput("could not serve this host");
+    assertThat(refused.process().waitFor()).isNotZero();
+    assertThat(isReady("refused")).isFalse();
+    assertThat(first.process().isAlive()).isTrue();
+  }
+
+  @Test
   void aComponentWithoutAnInitIsToldToGetOne() throws Exception {
     installAgent();
     List<String> command = componentCommand("alone");
@@ -79,21 +95,32 @@ class ContainersIT extends OnSite {
     site.start("chown", List.of("chown", "-R", user, ".fenceline/hosts/k1")).finish();
     Files.createDirectory(site.shared("k1"));
     site.start("init", pod.command("/initContainers/0", shared(), List.of())).finish();
-    Child agent = agent();
+    Child agent = agent("first");
     agent.awaitOutput("serves the guards");
     return agent;
   }
 
   /** The credential goes under /run, so that its mount point is not made on this machine. */
-  private Child agent() throws IOException {
+  private Child agent(String name) throws IOException {
     Pod pod = Pod.read("agent.yaml");
     List<String> arguments =
         Pod.texts(pod.spec().at(MAIN + "/args")).stream()
             .map(word -> word.replace("/etc/fenceline/agent", "/run/agent"))
             .toList();
+    Path probe = Files.createDirectory(site.file(name + ".probe"));
+    Files.setAttribute(probe, "unix:mode", 0777);
+    Path credential = site.file(".fenceline/hosts/k1");
     Map<String, Path> mounts =
-        Map.of(SHARED, site.shared("k1"), "/run/agent", site.file(".fenceline/hosts/k1"));
+        Map.of(SHARED, site.shared("k1"), "/run/agent", credential, PROBE, probe);
     return site.start("agent", pod.command(MAIN, mounts, arguments));
+  }
+
+  private boolean isReady(String name) throws Exception {
+    List<String> probe =
+        Pod.texts(Pod.read("agent.yaml").spec().at(MAIN + "/readinessProbe/exec/command")).stream()
+            .map(word -> word.replace(PROBE, site.file(name + ".probe").toString()))
+            .toList();
+    return site.start("probe", probe).process().waitFor() == 0;
   }
 
   private Child component(String name) throws IOException {

@@ -70,6 +70,7 @@ public final class Agent implements AutoCloseable {
    * stop. The host's guards are then unserved for far less time than a process needs to start.
    *
    * @param onReady runs if it has to wait, once a majority of the log's nodes have admitted it
+   * @throws IOException if, while it waits, too many of them refuse it or are another cluster's
    */
   public static Agent takeOver(AgentOptions options, Runnable onReady)
       throws IOException, InterruptedException {

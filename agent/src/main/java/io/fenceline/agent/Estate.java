@@ -6,11 +6,15 @@ import io.fenceline.guard.host.Handout;
 import io.fenceline.guard.host.HostDirectory;
 import io.fenceline.guard.host.LocalSocket;
 import io.fenceline.guard.host.Notice;
+import io.fenceline.guard.host.SharedMemory;
+import io.fenceline.guard.host.Table;
+import io.fenceline.guard.host.TableLayout;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Gets hold of the {@link Vault} that an earlier agent left, and keeps it across incarnations. */
@@ -20,6 +24,7 @@ final class Estate implements AutoCloseable {
 
   private final HostDirectory directory;
   private @Nullable Vault vault;
+  private OptionalLong cluster = OptionalLong.empty();
 
   Estate(HostDirectory directory) {
     this.directory = directory;
@@ -29,10 +34,18 @@ final class Estate implements AutoCloseable {
   void anticipate() throws IOException {
     Handout handout = vault == null ? Handout.fetch(directory) : null;
     if (handout != null) {
-      handout.table().close();
       handout.slot().close();
       vault = new Vault(handout.vault());
+      try (var mapped = new SharedMemory(handout.table(), TableLayout.HEADER_BYTES, false)) {
+        Table table = new Table(mapped.memory());
+        cluster = table.hasCluster() ? OptionalLong.of(table.cluster()) : OptionalLong.empty();
+      }
     }
+  }
+
+  /** The cluster that the running agent serves, if {@link #anticipate} has learnt of one. */
+  OptionalLong cluster() {
+    return cluster;
   }
 
   /**

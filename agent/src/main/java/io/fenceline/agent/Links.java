@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** The connections to the log's nodes. Its event loop's thread owns it. */
@@ -39,6 +40,9 @@ final class Links implements Outbox, Redial.Dialler, RelayLink.Listener, AutoClo
     void receivedAll();
 
     void disconnected(int node);
+
+    /** One end does not accept the other's certificate. {@link #disconnected} follows. */
+    default void distrusted(int node, String why) {}
   }
 
   private final List<InetSocketAddress> addresses;
@@ -136,7 +140,7 @@ final class Links implements Outbox, Redial.Dialler, RelayLink.Listener, AutoClo
   public void hangUp(int node) {
     Link link = links[node];
     if (link != null) {
-      link.fail("no answer");
+      link.fail("no usable answer");
     }
   }
 
@@ -258,6 +262,9 @@ final class Links implements Outbox, Redial.Dialler, RelayLink.Listener, AutoClo
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      if (!ended && cause.getCause() instanceof SSLException refusal) {
+        listener.distrusted(node, String.valueOf(refusal.getMessage()));
+      }
       fail(String.valueOf(cause.getMessage()));
     }
 

@@ -27,6 +27,9 @@ import org.slf4j.LoggerFactory;
 final class SharedSlots implements Slots, AutoCloseable {
   static final int MAX_SLOTS = 8_192;
 
+  /** No number of guards may keep the agent from dialling the log, or the next from starting. */
+  private static final int SPARE_DESCRIPTORS = 64;
+
   private static final Logger LOG = LoggerFactory.getLogger(SharedSlots.class);
 
   private final SharedTable table;
@@ -53,6 +56,8 @@ final class SharedSlots implements Slots, AutoCloseable {
     for (Map.Entry<String, Descriptor> each : kept.entrySet()) {
       if (each.getKey().startsWith(Handout.SLOT_LABEL)) {
         Slot slot = new Slot(Handout.slotId(each.getKey()), each.getValue());
+        // At once, so that a restart needs no more descriptors than serving did.
+        each.getValue().close();
         if (Notice.isDismissed(slot.shared.memory())) {
           slot.close();
         } else {
@@ -74,6 +79,10 @@ final class SharedSlots implements Slots, AutoCloseable {
       // The lock travels with the descriptor, and goes when the guard's process does.
       fresh.tryLock();
       Slot slot = new Slot(id, fresh);
+      if (slot.handle.numbersAbove() < SPARE_DESCRIPTORS) {
+        slot.close();
+        throw new IOException("the agent has too few file descriptors left; raise its ulimit -n");
+      }
       notice.admit(slot.shared.memory());
       if (new Handout(vault.descriptor(), readOnly, fresh).sendTo(guard)) {
         add(slot);

@@ -8,9 +8,11 @@ import io.fenceline.protocol.pb.Hello;
 import io.fenceline.protocol.pb.ToAgent;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.BitSet;
+import java.util.OptionalLong;
 
 /**
  * Waits for the directory's agent to stop. Meanwhile it greets the log's nodes, which loads the
@@ -27,6 +29,9 @@ final class Standby implements Links.Listener {
   private final Links links;
   private final TroubleLog troubles;
   private final BitSet answered = new BitSet();
+  private final BitSet refused = new BitSet();
+  private String refusal = "";
+  private OptionalLong cluster = OptionalLong.empty();
 
   Standby(AgentOptions options, SslContext tls, EventLoop loop) {
     this.options = options;
@@ -39,6 +44,7 @@ final class Standby implements Links.Listener {
    * Returns once no agent holds the directory.
    *
    * @param onReady runs once on this thread, if a majority of the nodes answer before then
+   * @throws IOException if so many refuse it that no majority is left
    */
   void awaitVacancy(Estate estate, Runnable onReady) throws IOException, InterruptedException {
     HostDirectory directory = new HostDirectory(options.directory());
@@ -49,7 +55,7 @@ final class Standby implements Links.Listener {
       boolean ready = false;
       while (!lock.tryLock()) {
         estate.anticipate();
-        if (!ready && loop.submit(this::rehearse).sync().getNow()) {
+        if (!ready && isAdmitted(estate.cluster())) {
           ready = true;
           onReady.run();
         }
@@ -60,7 +66,19 @@ final class Standby implements Links.Listener {
     }
   }
 
-  private boolean rehearse() {
+  private boolean isAdmitted(OptionalLong served) throws IOException, InterruptedException {
+    Future<Boolean> admitted = loop.submit(() -> rehearse(served)).await();
+    if (!admitted.isSuccess()) {
+      throw new IOException(admitted.cause().getMessage(), admitted.cause());
+    }
+    return admitted.getNow();
+  }
+
+  private boolean rehearse(OptionalLong served) throws IOException {
+    cluster = served;
+    if (options.logs().size() - refused.cardinality() <= options.logs().size() / 2) {
+      throw new IOException("the standby could not serve this host: " + refusal);
+    }
     if (answered.cardinality() > options.logs().size() / 2) {
       links.close();
       return true;
@@ -78,10 +96,28 @@ final class Standby implements Links.Listener {
   @Override
   public void received(int node, ToAgent message) {
     if (message.hasRefusal()) {
-      troubles.warn("its standby is refused: " + message.getRefusal().getReason());
+      refuse(node, message.getRefusal().getReason());
     } else if (message.hasNodeState()) {
-      answered.set(node);
+      long theirs = message.getNodeState().getCluster();
+      if (cluster.orElse(theirs) == theirs) {
+        answered.set(node);
+        refused.clear(node);
+      } else {
+        refuse(node, "its log is cluster %016x, and this host's table is not".formatted(theirs));
+      }
     }
+  }
+
+  @Override
+  public void distrusted(int node, String why) {
+    refuse(node, "its credential and a log node's do not match (" + why + ")");
+  }
+
+  private void refuse(int node, String why) {
+    refused.set(node);
+    answered.clear(node);
+    refusal = why;
+    troubles.warn("its standby is refused: " + why);
   }
 
   @Override

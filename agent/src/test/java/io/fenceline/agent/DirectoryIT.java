@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import io.fenceline.agent.FakeLog.Outcome;
 import io.fenceline.base.Ticket;
@@ -96,6 +97,23 @@ class DirectoryIT extends OnLiveHost {
       assertThat(next.status().generation()).isEqualTo(generation);
       awaitOutcome(log.component("w"), log.revoke(REVOKED), Outcome.BARRED);
     }
+  }
+
+  @Test
+  void standbyThatCouldNotServeGivesUpAndIsNeverReady() throws Exception {
+    Guard guard = host.guard("g");
+    try (LiveHost other = new LiveHost(scratch.resolve("other"), GRANTS, Pace.DEFAULT)) {
+      other.log.setCluster(0xabc);
+      Runnable never = () -> fail("ready");
+      AgentOptions theirs = other.options();
+      var otherCluster = AgentOptions.of(host.directory, theirs.logs(), theirs.credential());
+      assertThatThrownBy(() -> Agent.takeOver(otherCluster, never))
+          .hasMessageContaining("cluster 0000000000000abc");
+      var untrusted = AgentOptions.of(host.directory, host.options().logs(), theirs.credential());
+      assertThatThrownBy(() -> Agent.takeOver(untrusted, never))
+          .hasMessageContaining("do not match");
+    }
+    guard.run(log.ticket(VALID), _ -> {});
   }
 
   @Test

@@ -47,6 +47,7 @@ public final class FakeLog {
   private final Map<Integer, String> names = new HashMap<>();
   private final Map<Integer, Departure> departures = new HashMap<>();
 
+  private long cluster = CLUSTER;
   private int grants;
   private long position;
   private long generation;
@@ -67,7 +68,7 @@ public final class FakeLog {
   public synchronized NodeState.Builder state() {
     return NodeState.newBuilder()
         .setNode("n1")
-        .setCluster(CLUSTER)
+        .setCluster(cluster)
         .setLeaseMillis(leaseMillis)
         .setPosition(position)
         .setInTouch(true);
@@ -237,6 +238,10 @@ public final class FakeLog {
 
   public synchronized Renew lastRenew() {
     return lastRenew;
+  }
+
+  public synchronized void setCluster(long value) {
+    cluster = value;
   }
 
   public synchronized void setLeasing(boolean value) {

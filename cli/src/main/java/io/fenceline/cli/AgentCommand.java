@@ -4,9 +4,13 @@ import io.fenceline.agent.Agent;
 import io.fenceline.agent.AgentOptions;
 import io.fenceline.cli.local.AgentConfig;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -27,6 +31,12 @@ final class AgentCommand extends Action {
       description = "If an agent is running, get ready, and take over as soon as it stops.")
   boolean standby;
 
+  @Option(
+      names = "--ready-file",
+      paramLabel = "FILE",
+      description = "For a readiness probe: made once the agent has a lease, or can take over.")
+  @Nullable Path readyFile;
+
   @Override
   Exit run() throws IOException, InterruptedException {
     AgentOptions options = AgentConfig.read(file).options();
@@ -34,16 +44,35 @@ final class AgentCommand extends Action {
       print(Map.of("valid", true), () -> file + " is valid.");
       return Exit.DONE;
     }
-    Agent agent =
-        standby
-            ? Agent.takeOver(options, () -> note("Ready to take over: stop the running agent."))
-            : Agent.start(options);
+    if (readyFile != null) {
+      Files.deleteIfExists(readyFile);
+    }
+    Agent agent = standby ? Agent.takeOver(options, this::awaitTurn) : Agent.start(options);
     Foreground.stopAtExit(agent::close);
     String host = options.credential().name();
     print(
         Map.of("host", host, "directory", options.directory().toString()),
         () -> "The agent of " + host + " serves the guards in " + options.directory());
+    if (readyFile != null && agent.awaitServing(ChronoUnit.FOREVER.getDuration())) {
+      markReady();
+    }
     new CountDownLatch(1).await();
     return Exit.DONE;
+  }
+
+  private void awaitTurn() {
+    markReady();
+    note("Ready to take over: stop the running agent.");
+  }
+
+  /** It stays ready through an outage of the log, in which a rollout should replace no agent. */
+  private void markReady() {
+    try {
+      if (readyFile != null) {
+        Files.write(readyFile, new byte[0]);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -5,6 +5,7 @@ import static io.fenceline.sim.Timeline.MILLIS;
 
 import io.fenceline.agent.Pace;
 import io.fenceline.agent.core.AgentCore;
+import io.fenceline.agent.core.Outbox;
 import io.fenceline.agent.core.Slots;
 import io.fenceline.guard.host.AgentSlot;
 import io.fenceline.guard.host.DamagedFileException;
@@ -22,7 +23,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 
 /** One run of an agent: the product's core, with files and sockets that the simulator owns. */
-final class AgentRun implements Slots {
+final class AgentRun implements Slots, Outbox {
   private static final long DIAL_NANOS = 200 * MILLIS;
 
   /** Something to tell the core. */
@@ -52,8 +53,7 @@ final class AgentRun implements Slots {
       throw new UncheckedIOException(e);
     }
     file = Objects.requireNonNull(host.table);
-    core =
-        new AgentCore(table, this, this::send, world.consensus.nodes.size(), program, Pace.DEFAULT);
+    core = new AgentCore(table, this, this, world.consensus.nodes.size(), program, Pace.DEFAULT);
     program.after(0, this::dial);
   }
 
@@ -145,7 +145,16 @@ final class AgentRun implements Slots {
     }
   }
 
-  private void send(int node, FromAgent message) {
+  @Override
+  public void hangUp(int node) {
+    Connection connection = connections.get(node);
+    if (connection != null) {
+      connection.hangUp();
+    }
+  }
+
+  @Override
+  public void send(int node, FromAgent message) {
     file.position.reached(table.position(), time.now());
     program.mayBeHeldUp();
     Connection connection = connections.get(node);

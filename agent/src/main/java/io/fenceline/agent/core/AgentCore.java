@@ -92,6 +92,9 @@ public final class AgentCore {
   }
 
   public void received(int node, ToAgent message) throws IOException {
+    if (nodes.isRejected(node)) {
+      return;
+    }
     if (message.hasClockQuestion()) {
       ClockAnswer.Builder answer = ClockAnswer.newBuilder().setQuestion(message.getClockQuestion());
       answer.setWallMicros(clock.wallMicros());
@@ -108,12 +111,16 @@ public final class AgentCore {
         onNodeState(node, message.getNodeState());
       } else if (nodes.isIntroduced(node)) {
         dispatch(node, message, now);
+      } else if (message.hasTablePart()) {
+        throw new BadMessage("it sent part of a table before it named its cluster", false);
       }
     } catch (BadMessage bad) {
       String name = (message.hasNodeState() ? message.getNodeState() : nodes.state(node)).getNode();
       linkTrouble = bad.from(name.isEmpty() ? "#" + (node + 1) : name);
       nodes.setOtherHistory(node, bad.otherHistory || nodes.hasOtherHistory(node));
-      nodes.busy(node, now + REFUSED_NANOS);
+      // What follows may build on this message, as a table's last part does on all before it.
+      nodes.reject(node, now + REFUSED_NANOS);
+      outbox.hangUp(node);
     }
   }
 
@@ -123,7 +130,7 @@ public final class AgentCore {
       case TABLE_PART -> onTablePart(node, message.getTablePart(), now);
       case ROSTER -> onRoster(message.getRoster());
       case LEASE -> onLease(node, message.getLease(), now);
-      default -> {}
+      default -> throw new BadMessage("it sent a message of an unknown kind", false);
     }
   }
 
@@ -139,7 +146,6 @@ public final class AgentCore {
       }
       lease.setTerms(terms);
     } catch (IllegalArgumentException e) {
-      nodes.lost(node);
       throw new BadMessage(String.valueOf(e.getMessage()), false);
     }
     NodeState before = nodes.state(node);

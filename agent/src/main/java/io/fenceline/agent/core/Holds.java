@@ -4,21 +4,26 @@ import io.fenceline.guard.host.AgentSlot;
 import io.fenceline.guard.host.DamagedFileException;
 import io.fenceline.guard.host.Table;
 import io.fenceline.guard.host.TableLayout;
-import io.fenceline.protocol.pb.Feed;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** The revokes that one guard's open effects hold back. */
+/**
+ * The revokes that one guard's open effects hold back. A scan takes time for the slot's entries
+ * plus the feed's changes, and four bytes are kept for each entry.
+ */
 final class Holds {
   /** Beyond this many, all later revokes are held, which takes no room to say. */
   private static final int MAX_LISTED = 1_024;
 
   private static final long NONE = Long.MAX_VALUE;
+  private static final int ANY_CELL = Integer.MIN_VALUE;
+  private static final int STAMP_SPREAD = 0x3c6ef373;
 
   /**
    * What the effects hold at one moment.
@@ -35,112 +40,187 @@ final class Holds {
     }
   }
 
-  /** One open ticket that is no longer current. */
-  private static final class Hold {
-    final AgentSlot.Entry entry;
+  /** The stale tickets on a cell, in a range of entries. An open ticket never changes its entry. */
+  private static final class Span {
+    int cell;
+    int low = Integer.MAX_VALUE;
+    int high = -1;
+
+    Span(int cell) {
+      this.cell = cell;
+    }
+
+    void include(int index) {
+      low = Math.min(low, index);
+      high = Math.max(high, index);
+    }
+
+    void include(Span other) {
+      cell = cell == other.cell ? cell : ANY_CELL;
+      include(other.low);
+      include(other.high);
+    }
 
     /**
-     * The guard's lease when the ticket was found stale. No later one moves the effect's deadline.
+     * Skips for good the entries that have closed, so each is passed once however often it runs.
      */
-    final long leaseAskedNanos;
+    boolean isOpen(AgentSlot slot, int[] marks) throws DamagedFileException {
+      for (high = Math.min(high, slot.entriesUsed() - 1); high >= low; high--) {
+        AgentSlot.Entry entry = slot.entry(high);
+        if (entry != null && marks[high] == markOf(entry) && isOn(entry)) {
+          return true;
+        }
+      }
+      return false;
+    }
 
-    final List<Long> revokes = new ArrayList<>();
-    long allAfter = NONE;
-
-    Hold(AgentSlot.Entry entry, long leaseAskedNanos) {
-      this.entry = entry;
-      this.leaseAskedNanos = leaseAskedNanos;
+    private boolean isOn(AgentSlot.Entry entry) {
+      return cell == ANY_CELL || cell == entry.grant() || cell == TableLayout.appCell(entry.app());
     }
   }
 
-  private final Map<Integer, Hold> byEntry = new HashMap<>();
-
-  /** Call after the table has taken the feed, and before anything is reported about it. */
-  void scan(AgentSlot slot, Table table, long leaseAskedNanos, Feed feed)
-      throws DamagedFileException {
-    forEachStale(slot, table, leaseAskedNanos, hold -> match(hold, feed));
+  /**
+   * A revoke that waits for some tickets to close.
+   *
+   * @param andLater all later revokes wait too
+   * @param leaseAskedNanos the guard's lease when the tickets were found stale. No later one moves
+   *     their effects' deadlines.
+   */
+  private record Hold(long revoke, boolean andLater, long leaseAskedNanos, Span tickets) {
+    boolean covers(long later, long askedNanos) {
+      return (andLater ? revoke <= later : revoke == later) && leaseAskedNanos == askedNanos;
+    }
   }
 
-  /** The same, when it is not known which revokes beyond {@code after} the table has taken. */
-  void scanBlind(AgentSlot slot, Table table, long leaseAskedNanos, long after)
-      throws DamagedFileException {
-    forEachStale(
-        slot, table, leaseAskedNanos, hold -> hold.allAfter = Math.min(hold.allAfter, after));
+  private final List<Hold> holds = new ArrayList<>();
+
+  /**
+   * By entry, a hash of the ticket that was found stale there. Asking the table again instead would
+   * end a hold early if the table were put back from an older copy.
+   */
+  private int[] marks = {};
+
+  boolean isEmpty() {
+    return holds.isEmpty();
   }
 
-  private void forEachStale(
-      AgentSlot slot, Table table, long leaseAskedNanos, Consumer<Hold> action)
+  /**
+   * Call after the table has taken the feed, and before anything is reported about it.
+   *
+   * @return whether it found a stale ticket
+   */
+  boolean scan(AgentSlot slot, Table table, long leaseAskedNanos, Changes changes)
       throws DamagedFileException {
+    Map<Integer, Span> stale = findStale(slot, table, changes);
+    for (int i = 0; stale != null && i < changes.count(); i++) {
+      Span tickets = stale.get(changes.cell(i));
+      if (tickets != null) {
+        hold(changes.revoke(i), leaseAskedNanos, tickets);
+      }
+    }
+    return stale != null;
+  }
+
+  /** By cell, or null if there is none. Few entries get as far as the table, which is cold. */
+  private @Nullable Map<Integer, Span> findStale(AgentSlot slot, Table table, Changes changes)
+      throws DamagedFileException {
+    Map<Integer, Span> stale = null;
+    for (int i = slot.entriesUsed() - 1; i >= 0; i--) {
+      int grant = slot.grant(i);
+      AgentSlot.Entry entry =
+          grant >= 0 && (changes.raisesAnApp() || changes.mayRaise(grant)) ? slot.entry(i) : null;
+      if (entry != null && mayBeRaised(entry, changes) && isStale(entry, table)) {
+        mark(i, entry);
+        stale = stale == null ? new HashMap<>() : stale;
+        stale.computeIfAbsent(entry.grant(), Span::new).include(i);
+        stale.computeIfAbsent(TableLayout.appCell(entry.app()), Span::new).include(i);
+      }
+    }
+    return stale;
+  }
+
+  private static boolean mayBeRaised(AgentSlot.Entry entry, Changes changes) {
+    return changes.mayRaise(entry.grant()) || changes.mayRaise(TableLayout.appCell(entry.app()));
+  }
+
+  private static boolean isStale(AgentSlot.Entry entry, Table table) {
+    return table.standing(entry.grant(), entry.app(), entry.stamp()) != Table.Standing.CURRENT;
+  }
+
+  private void mark(int index, AgentSlot.Entry entry) {
+    marks = index < marks.length ? marks : Arrays.copyOf(marks, index + 1);
+    marks[index] = markOf(entry);
+  }
+
+  /** Never 0. Two tickets with one mark can only prolong a hold. */
+  private static int markOf(AgentSlot.Entry entry) {
+    return 2 * (entry.grant() + STAMP_SPREAD * entry.stamp()) + 1;
+  }
+
+  private void hold(long revoke, long leaseAskedNanos, Span tickets) {
+    if (holds.isEmpty() || !holds.getLast().covers(revoke, leaseAskedNanos)) {
+      boolean full = holds.size() >= MAX_LISTED;
+      holds.add(new Hold(revoke, full, leaseAskedNanos, new Span(tickets.cell)));
+    }
+    holds.getLast().tickets.include(tickets);
+  }
+
+  /** The same as a scan, when it is not known which revokes beyond {@code after} the table took. */
+  boolean scanBlind(AgentSlot slot, Table table, long leaseAskedNanos, long after)
+      throws DamagedFileException {
+    Span all = new Span(ANY_CELL);
     for (int i = slot.entriesUsed() - 1; i >= 0; i--) {
       AgentSlot.Entry entry = slot.entry(i);
-      if (entry != null
-          && table.standing(entry.grant(), entry.app(), entry.stamp()) != Table.Standing.CURRENT) {
-        Hold hold = byEntry.get(i);
-        if (hold == null || !hold.entry.equals(entry)) {
-          hold = new Hold(entry, leaseAskedNanos);
-          byEntry.put(i, hold);
-          slot.poke();
-        }
-        action.accept(hold);
+      if (entry != null && isStale(entry, table)) {
+        mark(i, entry);
+        all.include(i);
       }
     }
-  }
-
-  private static void match(Hold hold, Feed feed) {
-    int grant = hold.entry.grant();
-    int app = TableLayout.appCell(hold.entry.app());
-    for (int i = 0; i < feed.getCellsCount(); i++) {
-      if (feed.getCells(i) == grant || feed.getCells(i) == app) {
-        long revoke = feed.getAfter() + feed.getOffsets(i);
-        if (hold.revokes.size() < MAX_LISTED) {
-          hold.revokes.add(revoke);
-        } else {
-          hold.allAfter = Math.min(hold.allAfter, revoke - 1);
-        }
-      }
-    }
+    return all.high >= 0 && holds.add(new Hold(after + 1, true, leaseAskedNanos, all));
   }
 
   /** Forgets the effects that have ended. */
   void dropEnded(AgentSlot slot) throws DamagedFileException {
-    if (byEntry.isEmpty()) {
+    if (holds.isEmpty()) {
       return;
     }
-    for (var holds = byEntry.entrySet().iterator(); holds.hasNext(); ) {
-      Map.Entry<Integer, Hold> hold = holds.next();
-      if (!hold.getValue().entry.equals(slot.entry(hold.getKey()))) {
-        holds.remove();
+    List<Hold> open = new ArrayList<>(holds.size());
+    for (Hold hold : holds) {
+      if (hold.tickets.isOpen(slot, marks)) {
+        open.add(hold);
       }
     }
+    holds.clear();
+    holds.addAll(open);
+    marks = holds.isEmpty() ? new int[0] : marks;
   }
 
   /** The oldest lease that an open effect may depend on, given the guard's newest. */
   long oldestLeaseAskedNanos(long newestNanos) {
-    return byEntry.values().stream()
-        .mapToLong(hold -> hold.leaseAskedNanos)
-        .min()
-        .orElse(newestNanos);
+    return holds.stream().mapToLong(Hold::leaseAskedNanos).min().orElse(newestNanos);
   }
 
-  /** Leases that were asked for at or before {@code lapsedNanos} have surely run out. */
-  Held held(long lapsedNanos) {
-    if (byEntry.isEmpty()) {
+  /**
+   * What is held now.
+   *
+   * @param lapsedNanos leases that were asked for by then have surely run out
+   * @param room how many revokes may be listed
+   */
+  Held held(long lapsedNanos, int room) {
+    if (holds.isEmpty()) {
       return Held.NOTHING;
     }
     SortedSet<Long> listed = new TreeSet<>();
     long allAfter = NONE;
     long lapsedAfter = NONE;
-    for (Hold hold : byEntry.values()) {
-      if (hold.leaseAskedNanos > lapsedNanos) {
-        listed.addAll(hold.revokes);
-        allAfter = Math.min(allAfter, hold.allAfter);
+    for (Hold hold : holds) {
+      if (hold.leaseAskedNanos <= lapsedNanos) {
+        lapsedAfter = Math.min(lapsedAfter, hold.revoke - 1);
+      } else if (hold.andLater || listed.size() >= room) {
+        allAfter = Math.min(allAfter, hold.revoke - 1);
       } else {
-        long first = hold.revokes.isEmpty() ? NONE : hold.revokes.getFirst() - 1;
-        lapsedAfter = Math.min(lapsedAfter, Math.min(first, hold.allAfter));
+        listed.add(hold.revoke);
       }
-    }
-    while (listed.size() > MAX_LISTED) {
-      allAfter = Math.min(allAfter, listed.removeLast() - 1);
     }
     return new Held(listed, allAfter, lapsedAfter);
   }

@@ -10,9 +10,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What the agent knows of each log node, and which one should feed it. None of it bears on safety.
- */
+/** What the agent knows of each log node, and which should feed it. Any choice is safe. */
 final class Nodes {
   static final int NONE = -1;
 
@@ -43,6 +41,7 @@ final class Nodes {
     final int number;
     NodeState state = NodeState.getDefaultInstance();
     boolean introduced;
+    boolean rejected;
     boolean behind;
     boolean otherHistory;
     long heardNanos = LONG_AGO;
@@ -161,18 +160,21 @@ final class Nodes {
 
   void lost(int node) {
     nodes.get(node).introduced = false;
-    dropIfFeeder(node);
-  }
-
-  void busy(int node, long untilNanos) {
-    nodes.get(node).busyUntilNanos = untilNanos;
-    dropIfFeeder(node);
-  }
-
-  private void dropIfFeeder(int node) {
+    nodes.get(node).rejected = false;
     if (node == feeder()) {
       feeder = null;
     }
+  }
+
+  /** Nothing more on this connection counts, and the next one feeds no sooner than that. */
+  void reject(int node, long untilNanos) {
+    lost(node);
+    nodes.get(node).rejected = true;
+    nodes.get(node).busyUntilNanos = untilNanos;
+  }
+
+  boolean isRejected(int node) {
+    return nodes.get(node).rejected;
   }
 
   void fed(long nowNanos, boolean moreTableToCome) {

@@ -9,4 +9,7 @@ import io.fenceline.protocol.pb.FromAgent;
 @FunctionalInterface
 public interface Outbox {
   void send(int node, FromAgent message);
+
+  /** Ends the connection. {@link AgentCore#disconnected} follows. */
+  default void hangUp(int node) {}
 }

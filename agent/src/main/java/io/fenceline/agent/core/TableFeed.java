@@ -19,10 +19,7 @@ final class TableFeed {
   static boolean apply(Feed feed, TableWriter table) throws IOException, BadMessage {
     check(feed);
     List<RunReader> runs = unpack(feed.getPacked(), feed.getGrantCount(), feed.getAppCount());
-    if (feed.getThrough() == table.position() && feed.getDigest() != table.digest()) {
-      throw new BadMessage(
-          "its history differs from this host's at revoke " + table.position(), true);
-    }
+    checkHistory(feed.getThrough(), feed.getDigest(), table);
     table.grow(feed.getGrantCount(), feed.getAppCount());
     if (feed.getThrough() <= table.position()) {
       return false;
@@ -39,6 +36,9 @@ final class TableFeed {
   static boolean apply(TablePart part, TableWriter table) throws IOException, BadMessage {
     check(part);
     List<RunReader> runs = unpack(part.getPacked(), part.getGrantCount(), part.getAppCount());
+    if (part.getLast()) {
+      checkHistory(part.getPosition(), part.getDigest(), table);
+    }
     table.grow(part.getGrantCount(), part.getAppCount());
     raise(runs, table);
     for (int i = 0; i < part.getEpochsCount(); i++) {
@@ -80,6 +80,13 @@ final class TableFeed {
       require(run.isWithin(-apps, grants), "a cell that is not in use");
     }
     return runs;
+  }
+
+  private static void checkHistory(long position, long digest, TableWriter table)
+      throws BadMessage {
+    if (position == table.position() && digest != table.digest()) {
+      throw new BadMessage("its history differs from this host's at revoke " + position, true);
+    }
   }
 
   private static void check(Feed feed) throws BadMessage {

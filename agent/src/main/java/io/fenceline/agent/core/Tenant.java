@@ -11,7 +11,6 @@ import io.fenceline.protocol.pb.Cause;
 import io.fenceline.protocol.pb.ComponentInfo;
 import io.fenceline.protocol.pb.Departure;
 import io.fenceline.protocol.pb.Enrolment;
-import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.Laggard;
 import io.fenceline.protocol.pb.Member;
 import java.util.Objects;
@@ -75,8 +74,8 @@ final class Tenant {
     return found != null && gone == Cause.CAUSE_UNSPECIFIED;
   }
 
-  void scan(TableWriter table, Feed feed) {
-    withSlot(slot -> holds.scan(slot, table.table(), leaseAskedNanos, feed));
+  void scan(TableWriter table, Changes changes) {
+    withSlot(slot -> holds.scan(slot, table.table(), leaseAskedNanos, changes));
   }
 
   void scanBlind(TableWriter table, long after) {
@@ -197,11 +196,11 @@ final class Tenant {
   }
 
   /** Its line in a report, or null if it has acknowledged every revoke in it. */
-  @Nullable Laggard laggard(long through, Limits limits) {
+  @Nullable Laggard laggard(long through, Limits limits, int room) {
     if (member == null) {
       return null;
     }
-    Holds.Held held = holds.held(limits.lapsedNanos());
+    Holds.Held held = holds.held(limits.lapsedNanos(), room);
     Cause cause = held.holdsAll() ? Cause.CAUSE_UNSPECIFIED : cause(limits);
     long vouched = vouched(held, cause);
     if (vouched >= through && held.listed().isEmpty()) {
@@ -244,7 +243,7 @@ final class Tenant {
     Cause cause = cause(limits);
     return Departure.newBuilder()
         .setComponent(member.getComponent())
-        .setAcknowledgedThrough(vouched(holds.held(NEVER), cause))
+        .setAcknowledgedThrough(vouched(holds.held(NEVER, 0), cause))
         .setCause(cause)
         .build();
   }
@@ -284,7 +283,9 @@ final class Tenant {
       if (found != null) {
         AgentSlot slot = found.slot();
         checkShown(slot);
-        action.run(slot);
+        if (action.findsStale(slot)) {
+          slot.poke();
+        }
       }
     } catch (DamagedFileException e) {
       remove();
@@ -292,7 +293,7 @@ final class Tenant {
   }
 
   private interface SlotAction {
-    void run(AgentSlot slot) throws DamagedFileException;
+    boolean findsStale(AgentSlot slot) throws DamagedFileException;
   }
 
   /**

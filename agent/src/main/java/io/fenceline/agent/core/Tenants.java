@@ -31,6 +31,9 @@ final class Tenants {
   private static final long ASK_POLL_NANOS = 4 * MILLIS;
   private static final int MAX_ENROLMENTS = 64;
 
+  /** Keeps a report small, however many guards hold revokes back. */
+  private static final int MAX_HELD_LISTED = 4_096;
+
   private final TableWriter table;
   private final Slots slots;
   private final AgentLease lease;
@@ -82,7 +85,8 @@ final class Tenants {
   }
 
   void scan(Feed feed) {
-    byId.values().forEach(tenant -> tenant.scan(table, feed));
+    Changes changes = new Changes(feed);
+    byId.values().forEach(tenant -> tenant.scan(table, changes));
   }
 
   void scanBlind(long after) {
@@ -205,9 +209,11 @@ final class Tenants {
   /** The state of things at the last poll, without a sequence number. */
   Report report(long rosterVersion) {
     Report.Builder report = Report.newBuilder().setThrough(through).setRosterVersion(rosterVersion);
+    int room = MAX_HELD_LISTED;
     for (Tenant tenant : byId.values()) {
-      Laggard laggard = tenant.laggard(through, limits);
+      Laggard laggard = tenant.laggard(through, limits, room);
       if (laggard != null) {
+        room -= laggard.getHeldCount();
         report.addLaggards(laggard);
         awaiting |= laggard.getHeldCount() > 0 || laggard.getCauseValue() == 0;
       }

@@ -4,20 +4,25 @@ import static io.fenceline.agent.core.Times.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.base.Ticket;
 import io.fenceline.guard.host.DamagedFileException;
 import io.fenceline.protocol.CellPacker;
 import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.FromAgent;
+import io.fenceline.protocol.pb.NodeState;
 import io.fenceline.protocol.pb.Refusal;
 import io.fenceline.protocol.pb.Roster;
+import io.fenceline.protocol.pb.TablePart;
 import io.fenceline.protocol.pb.ToAgent;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** When the agent and its guards hold a lease, and when they must not. */
@@ -217,6 +222,40 @@ class LeasesTest extends OnMemoryHost {
     assertThat(agent.status().trouble()).contains("a cell that is not in use");
     assertThat(table.position()).isZero();
     component.begin(1).check();
+  }
+
+  static Stream<ToAgent.Builder> rejected() {
+    TablePart.Builder page = TablePart.newBuilder().setGrantCount(GRANTS).addEpochs(1);
+    return Stream.of(
+        ToAgent.newBuilder().setTablePart(page.clone().addEpochs(-1)),
+        ToAgent.newBuilder().setTablePart(page.clone().setFirst(GRANTS)),
+        ToAgent.newBuilder().setFeed(Feed.newBuilder().setThrough(1).addCells(0)),
+        ToAgent.newBuilder().setNodeState(NodeState.newBuilder().setLeaseMillis(3_500)),
+        ToAgent.newBuilder());
+  }
+
+  @ParameterizedTest
+  @MethodSource("rejected")
+  void rejectedMessageEndsItsTransferAndTheTableIsFetchedAgain(ToAgent.Builder bad)
+      throws Exception {
+    Component component = enrolled();
+    Ticket ticket = log.ticket(0);
+    inbound = (_, message) -> !message.hasFeed();
+    long revoke = log.revoke(0);
+    TablePart.Builder last = TablePart.newBuilder().setLast(true).setGrantCount(GRANTS);
+    last.setPosition(revoke).setDigest(revoke);
+    agent.received(0, bad.build());
+    agent.received(0, ToAgent.newBuilder().setNodeState(log.state()).build());
+    agent.received(0, ToAgent.newBuilder().setTablePart(last).build());
+    assertThat(closing).containsExactly(0);
+    run(4_000);
+    assertThat(table.position()).isZero();
+    assertThat(component.hasLease()).isFalse();
+
+    inbound = (_, _) -> true;
+    run(4_000);
+    assertThat(component.hasLease()).isTrue();
+    assertThat(table.table().findRevoked(List.of(ticket)).stream()).containsExactly(0);
   }
 
   @Test

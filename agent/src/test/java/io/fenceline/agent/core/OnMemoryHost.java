@@ -5,6 +5,7 @@ import static io.fenceline.agent.core.Times.MILLIS;
 import io.fenceline.agent.FakeLog;
 import io.fenceline.agent.Pace;
 import io.fenceline.base.Clock;
+import io.fenceline.base.Ticket;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.GuardOptions;
 import io.fenceline.guard.Permit;
@@ -32,11 +33,12 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 
 /** An agent, its guards and three log nodes in one thread, in steps of a virtual millisecond. */
 abstract class OnMemoryHost {
-  static final int GRANTS = 100;
+  static final int GRANTS = 100_000;
   static final int NODES = 3;
 
   /** The spacing is longer than a step, so that it shows. */
@@ -58,6 +60,10 @@ abstract class OnMemoryHost {
   BiConsumer<Integer, NodeState.Builder> nodeStates = (_, _) -> {};
   final List<ToAgent> withheld = new ArrayList<>();
   final List<Component> components = new ArrayList<>();
+
+  /** The connections that the agent has ended in this step. */
+  final List<Integer> closing = new ArrayList<>();
+
   TableWriter table;
   AgentCore agent;
 
@@ -80,13 +86,7 @@ abstract class OnMemoryHost {
     table = writer;
     discovered = 0;
     arriving.clear();
-    agent = new AgentCore(table, new MemorySlots(), this::send, NODES, clock, PACE);
-  }
-
-  private void send(int node, FromAgent message) {
-    if (outbound.test(node, message)) {
-      log.receive(agent.hello().getHello(), message, reply -> deliver(node, reply));
-    }
+    agent = new AgentCore(table, new MemorySlots(), new MemoryLinks(), NODES, clock, PACE);
   }
 
   void deliver(int node, ToAgent message) {
@@ -109,6 +109,8 @@ abstract class OnMemoryHost {
           withheld.add(next.getValue());
         }
       }
+      closing.forEach(agent::disconnected);
+      closing.clear();
       if (heard || hostNanos >= tickAtNanos) {
         tickAtNanos = hostNanos + agent.tick();
       }
@@ -145,6 +147,20 @@ abstract class OnMemoryHost {
     };
   }
 
+  private final class MemoryLinks implements Outbox {
+    @Override
+    public void send(int node, FromAgent message) {
+      if (outbound.test(node, message)) {
+        log.receive(agent.hello().getHello(), message, reply -> deliver(node, reply));
+      }
+    }
+
+    @Override
+    public void hangUp(int node) {
+      closing.add(node);
+    }
+  }
+
   private final class MemorySlots implements Slots {
     @Override
     public List<Found> discover() {
@@ -160,7 +176,7 @@ abstract class OnMemoryHost {
   }
 
   final class Component implements Slots.Found, KillTimer {
-    final MemorySegment slotMemory = Arena.ofAuto().allocate(SlotLayout.FIRST_BYTES, 8);
+    final MemorySegment slotMemory = Arena.ofAuto().allocate(SlotLayout.MAPPED_BYTES, 8);
     final GuardCore guard;
     int number;
     boolean paused;
@@ -183,6 +199,11 @@ abstract class OnMemoryHost {
 
     Permit begin(int grant) throws Refused {
       return guard.tryBegin(List.of(log.ticket(grant)), EffectOptions.DEFAULT.withAbort(() -> {}));
+    }
+
+    Permit begin(IntStream grants) throws Refused {
+      List<Ticket> tickets = grants.mapToObj(log::ticket).toList();
+      return guard.tryBegin(tickets, EffectOptions.DEFAULT.withAbort(() -> {}));
     }
 
     boolean hasLease() {

@@ -9,13 +9,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.agent.FakeLog;
 import io.fenceline.guard.Permit;
+import io.fenceline.guard.host.SlotLayout;
 import io.fenceline.protocol.CellPacker;
 import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.TablePart;
 import io.fenceline.protocol.pb.ToAgent;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** What the agent tells the log about its guards. */
 class ReportsTest extends OnMemoryHost {
@@ -102,6 +105,26 @@ class ReportsTest extends OnMemoryHost {
     assertThat(log.report().getLaggards(0).getHeldCount()).isEqualTo(1_024);
     assertThat(List.of(component.outcome(1), component.outcome(1_025), component.outcome(last)))
         .containsOnly(PENDING);
+  }
+
+  @Test
+  @Timeout(30)
+  void frozenGuardsWithFullSlotsCostLittleAndKeepTheReportSmall() throws Exception {
+    Component neighbour = enrolled();
+    for (int i = 0; i < 16; i++) {
+      Component frozen = enrolled();
+      frozen.begin(IntStream.range(0, SlotLayout.MAX_OPEN_TICKETS));
+      frozen.paused = true;
+    }
+    long first = log.revoke(-1, -2, -3, -4);
+    for (int from = 0; from < GRANTS; from += 10_000) {
+      log.revoke(IntStream.range(from, from + 10_000).toArray());
+      log.revoke(IntStream.generate(() -> -1).limit(10_000).toArray());
+    }
+    run(2_000);
+    assertThat(neighbour.hasLease()).isTrue();
+    assertThat(log.report().getSerializedSize()).isLessThan(16 << 10);
+    assertThat(log.outcome(log.components().getLast(), first)).isEqualTo(PENDING);
   }
 
   @Test

@@ -96,14 +96,19 @@ public final class AgentSlot {
    */
   public @Nullable Entry entry(int index) throws DamagedFileException {
     long offset = SlotLayout.entry(index);
-    long grant = read(offset, 1L << 31) - 1;
+    int grant = grant(index);
     if (grant < 0) {
       return null;
     }
     return new Entry(
-        (int) grant,
+        grant,
         (int) read(offset + 8, Integer.MAX_VALUE),
         (int) read(offset + 16, Integer.MAX_VALUE));
+  }
+
+  /** An entry's grant alone, or -1 if it is free. */
+  public int grant(int index) throws DamagedFileException {
+    return (int) (read(SlotLayout.entry(index), 1L << 31) - 1);
   }
 
   /** Grants a lease. The caller measured {@code leftNanos} after it read that request. */

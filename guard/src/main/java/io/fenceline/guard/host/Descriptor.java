@@ -2,6 +2,7 @@ package io.fenceline.guard.host;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -33,6 +34,7 @@ public final class Descriptor implements AutoCloseable {
   private static final int LOCK_EX_NB = 2 | 4;
   private static final int LOCK_UN = 8;
   private static final int MFD_CLOEXEC_SEALABLE = 1 | 2;
+  private static final int RLIMIT_NOFILE = 7;
   private static final int F_ADD_SEALS = 1033;
   private static final int F_SEAL_SEAL_SHRINK = 1 | 2;
 
@@ -103,6 +105,15 @@ public final class Descriptor implements AutoCloseable {
   /** Whether some other opening of the file has a lock on it. */
   public boolean isLockedByOthers() {
     return !tryLock() || Linux.FLOCK.call(number, LOCK_UN, 0, 0) != 0;
+  }
+
+  /** How many more descriptors this process could open at most, as the lowest is taken first. */
+  public long numbersAbove() {
+    try (Arena scratch = Arena.ofConfined()) {
+      MemorySegment limits = scratch.allocate(16, 8);
+      Linux.PRLIMIT64.call(0, RLIMIT_NOFILE, 0, limits.address());
+      return Words.get(limits, 0) - 1 - number;
+    }
   }
 
   int number() {

@@ -32,6 +32,7 @@ enum Linux {
   OPENAT(257, 56),
   FALLOCATE(285, 47),
   ACCEPT4(288, 242),
+  PRLIMIT64(302, 261),
   MEMFD_CREATE(319, 279);
 
   private final long number;

@@ -71,17 +71,27 @@ public interface Guard extends AutoCloseable {
       List<Ticket> tickets, EffectOptions options, Call<T, X> effect) throws Refused, X {
     try (Permit permit = begin(tickets, options)) {
       try {
-        return permit instanceof OpenEffect open ? open.perform(effect) : effect.perform(permit);
+        return this.<T, X>perform(permit, effect);
       } catch (Exception | Error failure) {
         if (options.enforcement() != Enforcement.KERNEL_TIMER) {
           permit.outcomeUnknown();
         }
-        Refused refused = Checks.refusalBehind(failure, permit);
-        if (refused != null) {
-          throw refused;
-        }
         throw failure;
       }
+    }
+  }
+
+  /** As {@link #call}, under a permit that this thread has begun, and that the caller closes. */
+  default <T extends @Nullable Object, X extends Exception> T perform(
+      Permit permit, Call<T, X> effect) throws Refused, X {
+    try {
+      return permit instanceof OpenEffect open ? open.perform(effect) : effect.perform(permit);
+    } catch (Exception | Error failure) {
+      Refused refused = Checks.refusalBehind(failure, permit);
+      if (refused != null) {
+        throw refused;
+      }
+      throw failure;
     }
   }
 
@@ -127,6 +137,9 @@ public interface Guard extends AutoCloseable {
       return false;
     }
   }
+
+  /** The lease's end and the present, for tying the lease to a receiver's clock. */
+  Lease lease();
 
   /** Throws unless there is a lease at this moment. */
   void requireLease() throws Refused;

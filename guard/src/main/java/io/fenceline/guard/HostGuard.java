@@ -1,5 +1,6 @@
 package io.fenceline.guard;
 
+import io.fenceline.base.Clock;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.host.KernelTimer;
 import io.fenceline.guard.host.OpenEffect;
@@ -25,6 +26,7 @@ final class HostGuard implements Guard {
   private static final long MAX_POLL_NANOS = 10_000_000;
 
   private final Enforcement enforcement;
+  private final Clock clock;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition woken = lock.newCondition();
   private final AtomicInteger waiters = new AtomicInteger();
@@ -32,6 +34,7 @@ final class HostGuard implements Guard {
 
   HostGuard(GuardOptions options) throws IOException {
     enforcement = options.enforcement();
+    clock = options.clock();
     if (enforcement == Enforcement.KERNEL_TIMER) {
       KernelTimer.checkUsable();
     }
@@ -80,6 +83,13 @@ final class HostGuard implements Guard {
     if (!attached().core.hasRoom(Checks.MOMENT)) {
       throw Refused.leaseExpired("this component holds no lease");
     }
+  }
+
+  @Override
+  public Lease lease() {
+    Attachment attachment = keeper.current();
+    long now = clock.bootNanos();
+    return new Lease(now, attachment == null ? now : attachment.core.leaseEndNanos());
   }
 
   private Attachment attached() throws Refused {

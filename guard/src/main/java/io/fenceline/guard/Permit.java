@@ -5,6 +5,7 @@ import io.fenceline.guard.host.NestedPermit;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,15 @@ public interface Permit extends AutoCloseable {
    */
   static @Nullable Permit current() {
     return NestedPermit.current();
+  }
+
+  /**
+   * Tells the watcher of each permit that becomes current on this thread, until the scope is closed
+   * by any thread. It is for a sink that an effect can use without calling it, as an ORM's
+   * transaction.
+   */
+  static Scope watch(Consumer<Permit> watcher) {
+    return NestedPermit.addWatcher(watcher);
   }
 
   /** The guard that it came from. */

@@ -1,8 +1,10 @@
 package io.fenceline.example;
 
+import io.fenceline.base.LeaseTerms;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
+import io.fenceline.guard.Lease;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import java.time.Duration;
@@ -29,6 +31,12 @@ final class NoGuard implements Guard, Permit {
   @Override
   public boolean awaitLease(EffectOptions options, Duration timeout) {
     return true;
+  }
+
+  @Override
+  public Lease lease() {
+    long now = System.nanoTime();
+    return new Lease(now, now + LeaseTerms.DEFAULT.leaseNanos());
   }
 
   @Override

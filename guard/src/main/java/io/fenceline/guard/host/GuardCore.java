@@ -183,6 +183,11 @@ public final class GuardCore {
     return tableFault() == null && lease.endNanos() - clock.bootNanos() >= neededNanos(options);
   }
 
+  public synchronized long leaseEndNanos() {
+    takeLease();
+    return lease.endNanos();
+  }
+
   /** Whether the agent has granted a request that was made in the last {@code nanos}. */
   public synchronized boolean renewedWithin(long nanos) {
     return clock.bootNanos() - lease.renewedAtNanos() < nanos;

@@ -9,6 +9,8 @@ import io.fenceline.guard.Refused;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What all permits share: being a thread's current one, and being nested in another. */
@@ -16,12 +18,20 @@ public abstract class NestedPermit implements Permit {
   static final Scope NOTHING_TO_UNDO = () -> {};
 
   private static final ThreadLocal<@Nullable NestedPermit> CURRENT = new ThreadLocal<>();
+  private static final ThreadLocal<List<Consumer<Permit>>> WATCHERS =
+      ThreadLocal.withInitial(CopyOnWriteArrayList::new);
 
   private @Nullable Guard guard;
   private volatile @Nullable NestedPermit enclosing;
 
   public static @Nullable NestedPermit current() {
     return CURRENT.get();
+  }
+
+  public static Scope addWatcher(Consumer<Permit> watcher) {
+    List<Consumer<Permit>> watchers = WATCHERS.get();
+    watchers.add(watcher);
+    return () -> watchers.remove(watcher);
   }
 
   /** Called once, before anyone else has the permit. */
@@ -66,6 +76,7 @@ public abstract class NestedPermit implements Permit {
       enclosing = before;
       nestedIn(before);
     }
+    WATCHERS.get().forEach(watcher -> watcher.accept(this));
     CURRENT.set(this);
     return () -> CURRENT.set(before);
   }

@@ -2,9 +2,13 @@ package io.fenceline.cache;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.fenceline.base.Ticket;
 import io.fenceline.data.Ticketed;
 import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.UncheckedRefused;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -12,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A Caffeine cache whose entries keep their tickets, and are checked on every hit.
  *
- * <p>Nothing has to be invalidated in time. An entry carries the tickets that came with its data,
- * so a fill that races a revoke stores something that can never be handed over.
+ * <p>Nothing has to be invalidated in time. A fill needs a lease and current tickets, and an entry
+ * carries those tickets, so one that races a revoke can never be handed over.
  *
  * @param <K> the key's type
  * @param <V> the value's type
@@ -44,28 +48,45 @@ public final class GuardedCache<K, V> {
    */
   public <X extends Exception> boolean read(K key, Guard.HandOver<? super V, X> reader)
       throws Refused, X {
-    Optional<Ticketed<V>> entry = fetch(key);
-    if (entry.isPresent()) {
-      entry.get().<X>use(guard, reader);
-    }
-    return entry.isPresent();
+    return handOver(entry(key), reader);
+  }
+
+  /**
+   * As {@link #read(Object, Guard.HandOver)}, for an app. Its own grant must be current, as well as
+   * those that the value came under. Apps share the entry.
+   */
+  public <X extends Exception> boolean read(Ticket app, K key, Guard.HandOver<? super V, X> reader)
+      throws Refused, X {
+    guard.check(List.of(app));
+    return handOver(entry(key).map(found -> found.and(app)), reader);
   }
 
   /**
    * Returns the key's entry, for a destination that checks it, such as an export. A revoked entry
-   * is dropped and loaded again, since the source may hold data of a newer epoch.
+   * is dropped and loaded again, since the source may hold data of a newer epoch. If that is
+   * revoked too, the result has no value, and destinations refuse it.
    *
+   * @throws UncheckedRefused if the lease expired, or a ticket of the thread's permit is revoked
    * @throws CompletionException if the loader failed
    */
   public Optional<Ticketed<V>> fetch(K key) {
-    Ticketed<V> entry = entries.get(key, this::load);
-    if (entry != null && dropIfRevoked(key, entry)) {
-      entry = entries.get(key, this::load);
-      if (entry != null) {
-        dropIfRevoked(key, entry);
-      }
+    try {
+      Permit permit = Permit.current();
+      guard.check(permit == null ? List.of() : permit.tickets());
+      return entry(key).map(found -> found.map(value -> value));
+    } catch (Refused refused) {
+      throw refused.unchecked();
     }
-    return Optional.ofNullable(entry);
+  }
+
+  /** As {@link #fetch(Object)}, for an app, whose own ticket the result carries too. */
+  public Optional<Ticketed<V>> fetch(Ticket app, K key) throws Refused {
+    guard.check(List.of(app));
+    try {
+      return fetch(key).map(found -> found.and(app));
+    } catch (UncheckedRefused refused) {
+      throw refused.refused();
+    }
   }
 
   /** Forgets a key whose source has changed. A revoke needs no such call. */
@@ -73,30 +94,74 @@ public final class GuardedCache<K, V> {
     entries.invalidate(key);
   }
 
-  /** Frees the entries that are known to be revoked, and returns how many there were. */
+  /** Frees the entries that can never be handed over, and returns how many there were. */
   public long purge() {
     long purged = 0;
     for (var entry : entries.asMap().entrySet()) {
-      purged += dropIfRevoked(entry.getKey(), entry.getValue()) ? 1 : 0;
+      purged += dropIfDead(entry.getKey(), entry.getValue()) ? 1 : 0;
     }
     return purged;
   }
 
-  private boolean dropIfRevoked(K key, Ticketed<V> entry) {
-    boolean revoked = entry.isKnownRevoked(guard);
-    if (revoked) {
-      entries.asMap().remove(key, entry);
+  private <X extends Exception> boolean handOver(
+      Optional<Ticketed<V>> entry, Guard.HandOver<? super V, X> reader) throws Refused, X {
+    if (entry.isPresent()) {
+      entry.get().<X>use(guard, reader);
     }
-    return revoked;
+    return entry.isPresent();
   }
 
+  /** The entry, which the caller has yet to check. */
+  private Optional<Ticketed<V>> entry(K key) throws Refused {
+    try {
+      Ticketed<V> entry = entries.get(key, this::load);
+      if (entry != null && dropIfDead(key, entry)) {
+        entry = entries.get(key, this::load);
+      }
+      return Optional.ofNullable(entry);
+    } catch (UncheckedRefused failure) {
+      if (failure.reason() == Refused.Reason.REVOKED) {
+        return Optional.of(Ticketed.revoked(failure.refused()));
+      }
+      throw failure.refused();
+    }
+  }
+
+  /** After a restore from backup, an entry's tickets are another cluster's. */
+  private boolean dropIfDead(K key, Ticketed<V> entry) {
+    boolean dead = entry.isKnownRevoked(guard) || guard.isForeign(entry.tickets().get(0));
+    if (dead) {
+      entries.asMap().remove(key, entry);
+    }
+    return dead;
+  }
+
+  /** Throws instead of returning what must not be stored. */
   private @Nullable Ticketed<V> load(K key) {
+    try {
+      guard.requireLease();
+      Ticketed<V> loaded = callLoader(key);
+      if (loaded == null) {
+        return null;
+      }
+      guard.check(loaded.tickets());
+      return loaded.checkedBy(guard);
+    } catch (Refused refused) {
+      throw refused.unchecked();
+    }
+  }
+
+  private @Nullable Ticketed<V> callLoader(K key) throws Refused {
     try {
       return loader.load(key).orElse(null);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new CompletionException(e);
     } catch (Exception e) {
+      Refused refused = Refused.find(e);
+      if (refused != null) {
+        throw refused;
+      }
       throw new CompletionException(e);
     }
   }

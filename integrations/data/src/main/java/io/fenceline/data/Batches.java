@@ -38,6 +38,17 @@ public final class Batches {
     return skipped;
   }
 
+  /**
+   * The items whose tickets are current at this moment, to be handed to code in this process.
+   *
+   * @throws Refused if the lease expired
+   */
+  public static <T> List<Ticketed<T>> current(Guard guard, List<Ticketed<T>> items) throws Refused {
+    guard.requireLease();
+    Attempt<T, RuntimeException> check = part -> guard.check(Tickets.of(part));
+    return without(items, skippingRevoked(guard, items, check));
+  }
+
   /** The indexes of the items that are known to be revoked. The others are permitted nothing. */
   public static BitSet findRevoked(Guard guard, List<? extends Ticketed<?>> items) {
     List<Ticket> tickets = new ArrayList<>(items.size());
@@ -54,6 +65,11 @@ public final class Batches {
       int end = first + items.get(i).tickets().size();
       revoked.set(i, revokedTickets.nextSetBit(first) < end);
       first = end;
+    }
+    for (int i = 0; i < items.size(); i++) {
+      if (items.get(i).isEmptied()) {
+        revoked.set(i);
+      }
     }
     return revoked;
   }

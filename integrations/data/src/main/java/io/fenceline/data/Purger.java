@@ -4,6 +4,7 @@ import io.fenceline.base.LeaseTerms;
 import io.fenceline.guard.Guard;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Follows revokes, and has a store delete its revoked copies. Safety never depends on it.
@@ -14,6 +15,7 @@ import java.time.Duration;
 public final class Purger implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(Purger.class.getName());
   private static final Duration LEAST_REST = Duration.ofSeconds(1);
+  private static final Duration WAIT = Duration.ofMinutes(1);
 
   /** Sweeping takes at most a tenth of the time. */
   private static final int REST_PER_WORK = 9;
@@ -25,6 +27,9 @@ public final class Purger implements AutoCloseable {
   private final Sweep sweep;
   private final Thread thread;
 
+  /** A sweep may swallow the interrupt. */
+  private volatile boolean closed;
+
   /** Deletes whatever is known to be revoked, as the table's and the cache's {@code purge} do. */
   @FunctionalInterface
   public interface Sweep {
@@ -34,10 +39,14 @@ public final class Purger implements AutoCloseable {
   private Purger(Guard guard, Sweep sweep) {
     this.guard = guard;
     this.sweep = sweep;
-    thread = Thread.ofPlatform().daemon().name("fenceline-purger").unstarted(this::follow);
+    thread = new Thread(this::follow, "fenceline-purger");
+    thread.setDaemon(true);
   }
 
-  /** Sweeps now and after revokes, on a thread of its own. A sweep that fails is tried again. */
+  /**
+   * Sweeps now and after revokes, on a thread of its own, until it or the guard is closed. A sweep
+   * that fails is tried again.
+   */
   public static Purger start(Guard guard, Sweep sweep) {
     Purger purger = new Purger(guard, sweep);
     purger.thread.start();
@@ -47,6 +56,7 @@ public final class Purger implements AutoCloseable {
   /** Waits for a sweep in progress, and starts no more. */
   @Override
   public void close() {
+    closed = true;
     thread.interrupt();
     try {
       thread.join();
@@ -57,16 +67,28 @@ public final class Purger implements AutoCloseable {
 
   private void follow() {
     try {
-      while (true) {
-        long position = guard.position();
+      long position;
+      do {
+        position = guard.position();
         sweepUntilSettled(position);
-        while (guard.awaitPositionAfter(position, Duration.ofMinutes(1)) == position) {
-          LOG.log(Level.TRACE, "no revoke to purge");
-        }
-      }
-    } catch (InterruptedException closed) {
+      } while (awaitRevoke(position));
+    } catch (InterruptedException interrupt) {
       LOG.log(Level.DEBUG, "purger closed");
     }
+  }
+
+  /** False once there is nothing to follow. Only a closed guard ends the wait with no news. */
+  private boolean awaitRevoke(long position) throws InterruptedException {
+    while (!closed) {
+      long startNanos = System.nanoTime();
+      if (guard.awaitPositionAfter(position, WAIT) != position) {
+        return true;
+      }
+      if (System.nanoTime() - startNanos < WAIT.toNanos()) {
+        break;
+      }
+    }
+    return false;
   }
 
   /** Returns after a sweep that began when no write could still land, or when more is revoked. */
@@ -77,16 +99,16 @@ public final class Purger implements AutoCloseable {
       long startNanos = System.nanoTime();
       settled = trySweep() && startNanos - seenNanos > SETTLE_NANOS;
       long workNanos = System.nanoTime() - startNanos;
-      Thread.sleep(LEAST_REST.plusNanos(workNanos * REST_PER_WORK));
-    } while (!settled && guard.position() == position);
+      TimeUnit.NANOSECONDS.sleep(closed ? 0 : LEAST_REST.toNanos() + workNanos * REST_PER_WORK);
+    } while (!closed && !settled && guard.position() == position);
   }
 
   private boolean trySweep() throws InterruptedException {
     try {
       sweep.run();
       return true;
-    } catch (InterruptedException closed) {
-      throw closed;
+    } catch (InterruptedException interrupt) {
+      throw interrupt;
     } catch (Exception failure) {
       LOG.log(Level.WARNING, "a purge failed, and will be tried again", failure);
       return false;

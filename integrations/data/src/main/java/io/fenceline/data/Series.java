@@ -30,14 +30,14 @@ public final class Series implements AutoCloseable {
       throws Refused, X {
     Permit permit = next(item);
     try {
-      effect.accept(item.uncheckedValue());
+      guard.<Boolean, X>perform(
+          permit,
+          current -> {
+            effect.accept(item.uncheckedValue());
+            return true;
+          });
     } catch (Exception | Error failure) {
-      Refused abort = permit.abortedBy();
       close();
-      if (abort != null && failure instanceof Exception) {
-        abort.addSuppressed(failure);
-        throw abort;
-      }
       throw failure;
     }
   }

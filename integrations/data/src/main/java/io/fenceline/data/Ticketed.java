@@ -4,11 +4,16 @@ import io.fenceline.base.Ticket;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.UncheckedRefused;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A value with the tickets of every grant that it came from. It dies with any one of them.
@@ -16,45 +21,67 @@ import java.util.function.Function;
  * <p>Holding one permits nothing. Give it to a guarded table, cache, queue or export, which checks
  * as it acts, or {@link #use} it. What is derived from it inherits its tickets.
  *
+ * <p>Deriving from a value that came from a guarded source is checked too. Without a lease it
+ * throws {@link UncheckedRefused}. For revoked data the function is not run, and the result has no
+ * value: destinations leave it out as revoked, so the rest of a batch goes on.
+ *
  * @param <T> the value's type
  */
 public final class Ticketed<T> {
   private final List<Ticket> tickets;
-  private final T value;
+  private final @Nullable T value;
 
-  private Ticketed(List<Ticket> tickets, T value) {
+  /** Null for a value that the program has just made, and so holds anyway. */
+  private final @Nullable Guard guard;
+
+  /** Why there is no value, if there is none. */
+  private final @Nullable Refused emptiedBy;
+
+  private Ticketed(
+      List<Ticket> tickets, @Nullable T value, @Nullable Guard guard, @Nullable Refused emptiedBy) {
     if (tickets.isEmpty()) {
       throw new IllegalArgumentException("guarded data needs at least one ticket");
     }
     this.tickets = List.copyOf(tickets);
     this.value = value;
+    this.guard = guard;
+    this.emptiedBy = emptiedBy;
   }
 
   /** For data entering the system, with the ticket that was held when it was obtained. */
   public static <T> Ticketed<T> of(Ticket ticket, T value) {
-    return new Ticketed<>(List.of(ticket), value);
+    return of(List.of(ticket), value);
   }
 
   /** For stored data, with the tickets that were stored with it. */
   public static <T> Ticketed<T> of(List<Ticket> tickets, T value) {
-    return new Ticketed<>(tickets, value);
+    return new Ticketed<>(tickets, value, null, null);
   }
 
   /** Derives one value from several. The function must have no side effect. */
   public static <T, R> Ticketed<R> combine(List<Ticketed<T>> inputs, Function<List<T>, R> derive) {
-    return new Ticketed<>(
-        Tickets.of(inputs), derive.apply(inputs.stream().map(input -> input.value).toList()));
+    Guard guard = null;
+    Refused emptiedBy = null;
+    for (Ticketed<T> input : inputs) {
+      guard = guard == null ? input.guard : guard;
+      emptiedBy = emptiedBy == null ? input.emptiedBy : emptiedBy;
+    }
+    return new Ticketed<>(Tickets.of(inputs), null, guard, emptiedBy)
+        .derive(() -> derive.apply(inputs.stream().map(Ticketed::uncheckedValue).toList()));
   }
 
   /**
-   * Derives one value from each group of inputs that share a key. No function may have a side
-   * effect.
+   * Derives one value from each group of inputs that share a key, leaving out the inputs that are
+   * found revoked. No function may have a side effect.
    */
   public static <T, R> List<Ticketed<R>> combineBy(
       List<Ticketed<T>> inputs, Function<? super T, ?> key, Function<List<T>, R> derive) {
     Map<Object, List<Ticketed<T>>> groups = new LinkedHashMap<>();
     for (Ticketed<T> input : inputs) {
-      groups.computeIfAbsent(key.apply(input.value), _ -> new ArrayList<>()).add(input);
+      if (input.refusal() == null) {
+        Object name = key.apply(input.uncheckedValue());
+        groups.computeIfAbsent(name, absent -> new ArrayList<>()).add(input);
+      }
     }
     return groups.values().stream().map(group -> combine(group, derive)).toList();
   }
@@ -67,26 +94,50 @@ public final class Ticketed<T> {
 
   /** Derives a value from this one. The function must have no side effect. */
   public <R> Ticketed<R> map(Function<? super T, R> derive) {
-    return new Ticketed<>(tickets, derive.apply(value));
+    return derive(() -> derive.apply(uncheckedValue()));
+  }
+
+  /** The same value for a reader, such as an app: it now also dies with the reader's own grant. */
+  public Ticketed<T> and(Ticket reader) {
+    List<Ticket> both = Stream.concat(tickets.stream(), Stream.of(reader)).distinct().toList();
+    return new Ticketed<>(both, value, guard, emptiedBy);
+  }
+
+  /** Stands for a value that could not be had, because of that revoke. */
+  public static <T> Ticketed<T> revoked(Refused why) {
+    return new Ticketed<>(List.of(Objects.requireNonNull(why.ticket())), null, null, why);
+  }
+
+  /** For a source of data: has this guard check whatever is derived from the value. */
+  public Ticketed<T> checkedBy(Guard checker) {
+    return new Ticketed<>(tickets, value, Objects.requireNonNull(checker), emptiedBy);
   }
 
   /** Hands the value over as a direct effect, which must be over when {@code effect} returns. */
-  public <X extends Exception> void use(Guard guard, Guard.HandOver<? super T, X> effect)
+  public <X extends Exception> void use(Guard checker, Guard.HandOver<? super T, X> effect)
       throws Refused, X {
-    guard.<X>run(tickets, EffectOptions.DEFAULT, permit -> effect.accept(value));
+    checker.<X>run(tickets, EffectOptions.DEFAULT, permit -> effect.accept(uncheckedValue()));
   }
 
   /** Whether it can be dropped already. False permits nothing. */
-  public boolean isKnownRevoked(Guard guard) {
-    return !guard.findRevoked(tickets).isEmpty();
+  public boolean isKnownRevoked(Guard checker) {
+    return isEmptied() || !checker.findRevoked(tickets).isEmpty();
   }
 
   public List<Ticket> tickets() {
     return tickets;
   }
 
-  /** For a destination that makes the check itself. Anywhere else, this bypasses revocation. */
+  /**
+   * For a destination that makes the check itself. Anywhere else, this bypasses revocation.
+   *
+   * @throws UncheckedRefused if the value was never derived, because its input was revoked
+   */
+  @SuppressWarnings("NullAway") // It is null only if it was emptied, or if T allows null.
   public T uncheckedValue() {
+    if (emptiedBy != null) {
+      throw emptiedBy.unchecked();
+    }
     return value;
   }
 
@@ -94,5 +145,29 @@ public final class Ticketed<T> {
   @Override
   public String toString() {
     return "Ticketed" + tickets;
+  }
+
+  boolean isEmptied() {
+    return emptiedBy != null;
+  }
+
+  private <R> Ticketed<R> derive(Supplier<R> function) {
+    Refused revoked = refusal();
+    return new Ticketed<>(tickets, revoked == null ? function.get() : null, guard, revoked);
+  }
+
+  /** The revoke that forbids a look at the value, or null if one is allowed now. */
+  private @Nullable Refused refusal() {
+    try {
+      if (guard != null && emptiedBy == null) {
+        guard.check(tickets);
+      }
+      return emptiedBy;
+    } catch (Refused refused) {
+      if (refused.reason() == Refused.Reason.REVOKED) {
+        return refused;
+      }
+      throw refused.unchecked();
+    }
   }
 }

@@ -42,7 +42,7 @@ public final class Tickets {
 
   /** Every ticket that any of the items carries, once. */
   public static List<Ticket> of(List<? extends Ticketed<?>> items) {
-    Set<Ticket> seen = HashSet.newHashSet(items.size());
+    Set<Ticket> seen = new HashSet<>(2 * items.size());
     List<Ticket> distinct = new ArrayList<>(items.size());
     for (Ticketed<?> item : items) {
       List<Ticket> own = item.tickets();

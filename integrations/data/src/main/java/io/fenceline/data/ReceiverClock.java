@@ -1,0 +1,88 @@
+package io.fenceline.data;
+
+import io.fenceline.base.LeaseTerms;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.Lease;
+import io.fenceline.guard.Refused;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ties a guard's lease to one receiver's clock. A paused virtual machine's own clock can leave the
+ * pause out, so that an old lease looks live. The receiver's clock has counted it.
+ *
+ * <p>A lease is measured from a reading of that clock that was taken before the lease was asked
+ * for. A pause before the reading is also before the lease, and a later one shows as time passed.
+ */
+public final class ReceiverClock {
+  /** How long to wait before the next reading, when the lease does not cover a deadline. */
+  public static final Duration RETRY = Duration.ofMillis(50);
+
+  private static final long LONGEST_LEASE_NANOS = LeaseTerms.MAX_LEASE_MILLIS * 1_000_000L;
+
+  /** A host that is in touch has a newer lease well within this, whatever the lease's length. */
+  private static final long PATIENCE_NANOS = 2_500_000_000L;
+
+  private static final long LEAST_GAP_NANOS = 50_000_000;
+
+  /** While nothing is read, the clocks are taken to part by one in this many, at most. */
+  private static final int DRIFT = 1_000;
+
+  private record Reading(long receiverMillis, long answeredNanos) {}
+
+  private final Guard guard;
+
+  /** Oldest first, back to the last that is older than any live lease. */
+  private final List<Reading> readings = new ArrayList<>();
+
+  public ReceiverClock(Guard guard) {
+    this.guard = guard;
+  }
+
+  /** Takes a time that the receiver has just answered with. */
+  public synchronized void observe(long receiverMillis) {
+    long now = guard.lease().nowNanos();
+    if (readings.isEmpty()
+        || now - readings.get(readings.size() - 1).answeredNanos >= LEAST_GAP_NANOS) {
+      readings.add(new Reading(receiverMillis, now));
+    }
+    while (readings.size() > 1 && now - readings.get(1).answeredNanos >= LONGEST_LEASE_NANOS) {
+      readings.remove(0);
+    }
+  }
+
+  /**
+   * Whether the lease lasts until the receiver's clock shows that time. Ask before the check of the
+   * tickets. It is false at first and after a pause, until a lease comes that is newer than a
+   * reading: observe again after {@link #RETRY}, for as long as {@link #requirePatience} allows.
+   */
+  public boolean covers(long receiverMillis) {
+    Lease lease = guard.lease();
+    long askedNanos = lease.endNanos() - LONGEST_LEASE_NANOS;
+    Reading before = lastBefore(askedNanos);
+    if (before == null) {
+      return false;
+    }
+    long driftNanos = (askedNanos - before.answeredNanos) / DRIFT;
+    long leftMillis = (lease.endNanos() - before.answeredNanos - driftNanos) / 1_000_000;
+    return receiverMillis <= before.receiverMillis + leftMillis;
+  }
+
+  /** Throws once a wait that began at that {@link System#nanoTime} has gone on for too long. */
+  public static void requirePatience(long sinceNanos) throws Refused {
+    if (System.nanoTime() - sinceNanos > PATIENCE_NANOS) {
+      throw Refused.leaseExpired("no lease is live by the receiver's clock");
+    }
+  }
+
+  private synchronized @Nullable Reading lastBefore(long nanos) {
+    for (int i = readings.size() - 1; i >= 0; i--) {
+      if (readings.get(i).answeredNanos <= nanos) {
+        return readings.get(i);
+      }
+    }
+    return null;
+  }
+}

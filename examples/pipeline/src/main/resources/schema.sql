@@ -18,5 +18,9 @@ CREATE TABLE summaries (
 CREATE ROLE pipeline LOGIN;
 GRANT SELECT, INSERT, UPDATE, DELETE ON observations, summaries TO pipeline;
 
+-- These come from protect.sql. A query that is not checked now fails, and no value is logged.
+SELECT fenceline_guard.protect('observations'), fenceline_guard.protect('summaries');
+SELECT fenceline_guard.hide_values('pipeline');
+
 -- A worker that freezes before its commit gives up its row locks after this long.
 ALTER ROLE pipeline SET idle_in_transaction_session_timeout = '2min';

@@ -1,5 +1,7 @@
 package io.fenceline.testkit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.fenceline.base.FreePorts;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,6 +14,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -20,6 +23,21 @@ import java.util.stream.Stream;
  */
 public final class TestPostgres implements AutoCloseable {
   private static final Path VERSIONS = Path.of("/usr/lib/postgresql");
+  private static final String PGBOUNCER =
+      """
+      [databases]
+      postgres = host=127.0.0.1 port=%d
+      [pgbouncer]
+      listen_addr = 127.0.0.1
+      listen_port = %d
+      unix_socket_dir =
+      auth_type = trust
+      auth_file = users.txt
+      pool_mode = transaction
+      default_pool_size = 8
+      server_login_retry = 0.1
+      ignore_startup_parameters = extra_float_digits
+      """;
 
   private final Path directory;
   private final int port;
@@ -27,11 +45,17 @@ public final class TestPostgres implements AutoCloseable {
 
   /** Makes a database in a new temporary directory, and starts it. */
   public TestPostgres() throws Exception {
+    this("initdb", "-A", "trust", "-N");
+  }
+
+  private TestPostgres(String maker, String... options) throws Exception {
     directory = Files.createTempDirectory("fenceline-postgres");
     Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxrwxrwx"));
     port = FreePorts.one();
-    try (Child initdb = run("initdb", "-D", "data", "-A", "trust", "-U", "postgres", "-N")) {
-      initdb.finish();
+    List<String> arguments = new ArrayList<>(List.of("-D", "data", "-U", "postgres"));
+    arguments.addAll(List.of(options));
+    try (Child making = run(programs().resolve(maker), arguments)) {
+      making.finish();
     }
     server = launch();
   }
@@ -68,31 +92,83 @@ public final class TestPostgres implements AutoCloseable {
     }
   }
 
+  /**
+   * Protects tables that have a {@code tickets} column, as an installation does, for a component's
+   * role that is not yet connected. It needs {@code fenceline-jdbc} on the class path.
+   */
+  public void protect(String role, String... tables) throws IOException, SQLException {
+    try (var script = TestPostgres.class.getResourceAsStream("/io/fenceline/jdbc/protect.sql")) {
+      execute(new String(Objects.requireNonNull(script).readAllBytes(), UTF_8));
+    }
+    execute("SELECT fenceline_guard.hide_values('" + role + "')");
+    for (String table : tables) {
+      execute("SELECT fenceline_guard.protect('" + table + "')");
+    }
+  }
+
+  /** All that the server has logged since it last started. */
+  public String log() throws IOException {
+    return server.output();
+  }
+
+  /** Has the server drop all that it has not flushed, as a crash does, and starts it again. */
+  public void crash() throws Exception {
+    stop("QUIT");
+    server = launch();
+  }
+
+  /** Copies this server to a new one that follows it, and that its commits then wait for. */
+  public TestPostgres synchronousStandby() throws Exception {
+    var standby =
+        new TestPostgres(
+            "pg_basebackup", "-h", "127.0.0.1", "-p", "" + port, "-R", "-c", "fast", "-N");
+    execute("ALTER SYSTEM SET synchronous_standby_names = '*'");
+    execute("SELECT pg_reload_conf()");
+    String inSync = "SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'sync'";
+    server.await("the standby", () -> number(inSync) == 1);
+    return standby;
+  }
+
+  /**
+   * Starts Debian's {@code pgbouncer} in front of this server, in transaction mode, for one role.
+   * The caller closes it.
+   */
+  public Child startPgBouncer(int listenPort, String role) throws Exception {
+    Files.writeString(directory.resolve("users.txt"), '"' + role + "\" \"\"\n");
+    Files.writeString(directory.resolve("pgbouncer.ini"), PGBOUNCER.formatted(port, listenPort));
+    Child pooler = run(Path.of("/usr/sbin/pgbouncer"), List.of("pgbouncer.ini"));
+    pooler.awaitOutput("process up");
+    return pooler;
+  }
+
   /** Shuts the server down, and starts it again on the same data and port. */
   public void restart() throws Exception {
-    stop();
+    stop("INT");
     server = launch();
   }
 
   @Override
   public void close() throws IOException {
     try {
-      stop();
+      stop("INT");
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
     Directories.delete(directory);
   }
 
-  private void stop() throws IOException, InterruptedException {
-    server.signal("INT");
+  private void stop(String signal) throws IOException, InterruptedException {
+    server.signal(signal);
     server.process().waitFor();
     server.close();
   }
 
   private Child launch() throws Exception {
     String settings = "--track_commit_timestamp=on";
-    Child child = run("postgres", "-D", "data", "-p", "" + port, "-k", "", settings);
+    Child child =
+        run(
+            programs().resolve("postgres"),
+            List.of("-D", "data", "-p", "" + port, "-k", "", settings));
     child.await("PostgreSQL to accept connections", this::answers);
     return child;
   }
@@ -105,15 +181,15 @@ public final class TestPostgres implements AutoCloseable {
     }
   }
 
-  private Child run(String program, String... arguments) throws IOException {
+  private Child run(Path program, List<String> arguments) throws IOException {
     List<String> command = new ArrayList<>();
     if (System.getProperty("user.name").equals("root")) {
       // PostgreSQL refuses to run as root.
       command.addAll(List.of("setpriv", "--reuid=postgres", "--regid=postgres", "--clear-groups"));
     }
-    command.add(programs().resolve(program).toString());
-    command.addAll(List.of(arguments));
-    return Child.start(directory.resolve(program + ".log"), command);
+    command.add(program.toString());
+    command.addAll(arguments);
+    return Child.start(directory.resolve(program.getFileName() + ".log"), command);
   }
 
   private static Path programs() throws IOException {

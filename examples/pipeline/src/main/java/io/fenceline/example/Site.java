@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.fenceline.base.FreePorts;
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Tickets;
+import io.fenceline.jdbc.Protection;
 import io.fenceline.kafka.GuardedProducer;
 import io.fenceline.testkit.Child;
 import io.fenceline.testkit.TestHost;
@@ -58,6 +59,7 @@ final class Site implements AutoCloseable {
     kafka = new TestKafka(directory.resolve("kafka"));
     postgres = new TestPostgres();
     try (var schema = Objects.requireNonNull(Site.class.getResourceAsStream("/schema.sql"))) {
+      postgres.execute(Protection.script());
       postgres.execute(new String(schema.readAllBytes(), UTF_8));
     }
     Map<String, Object> config = Map.of("bootstrap.servers", kafka.address());

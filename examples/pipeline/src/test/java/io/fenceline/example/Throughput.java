@@ -16,6 +16,7 @@ import io.fenceline.jdbc.GuardedTable;
 import io.fenceline.kafka.GuardedProducer;
 import io.fenceline.testkit.Directories;
 import io.fenceline.testkit.TestCluster;
+import io.fenceline.testkit.TestPostgres;
 import java.io.OutputStream;
 import java.net.URI;
 import java.nio.file.Files;
@@ -66,7 +67,7 @@ final class Throughput {
     this.directory = directory;
     this.site = site;
     guard = cluster.addHost("host").guard("throughput");
-    database.setJdbcUrl(site.postgres.url());
+    database.setJdbcUrl(TestPostgres.url(site.postgres.port(), "pipeline"));
     var grants =
         IntStream.range(0, GRANTS).mapToObj(i -> Grant.of("p" + i, "app", "labs")).toList();
     for (int from = 0; from < GRANTS; from += 10_000) {
@@ -179,7 +180,8 @@ final class Throughput {
   /** The plain side has no tickets column. Both commit durably. */
   private void store() throws Exception {
     site.postgres.execute(
-        "CREATE TABLE plain (LIKE observations INCLUDING ALL); ALTER TABLE plain DROP tickets");
+        "CREATE TABLE plain (LIKE observations INCLUDING ALL); ALTER TABLE plain DROP tickets;"
+            + " GRANT ALL ON plain TO pipeline");
     var table = new GuardedTable<>(guard, database, "observations", Observation.class);
     var rows = IntStream.range(0, ROWS).mapToObj(this::row).toList();
     var few = rows.subList(0, 500);

@@ -1,15 +1,21 @@
 package io.fenceline.jdbc;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.data.ReceiverClock;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
-import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.BaseStatement;
 import org.postgresql.core.CachedQuery;
@@ -19,19 +25,20 @@ import org.postgresql.core.QueryExecutor;
 import org.postgresql.core.SqlCommand;
 import org.postgresql.jdbc.AutoSave;
 import org.postgresql.util.PSQLState;
+import org.postgresql.util.PSQLWarning;
 
 /**
  * Commits an open transaction so that PostgreSQL holds the deadline. All that can wait is done
- * before the check or after the commit, and the server ends the session if the commit is late.
+ * before the check, after the commit, or under a time limit, and the server refuses a late commit.
  */
 final class GuardedCommit {
-  /** How long the server waits for the commit, on its own clock. */
+  static final String NOW_MILLIS = "(date_part('epoch', clock_timestamp()) * 1000)::int8";
+
+  /** How long the server waits for the commit and its locks, on its own clock. */
   private static final int WINDOW_MILLIS = 400;
 
   /** For a commit that arrives at the last moment. It waits for no lock, disk or standby. */
   private static final int FINISH_MILLIS = 200;
-
-  private static final int ANSWER_MILLIS = 5_000;
 
   /** The guard allows for the two clocks' rates itself. */
   private static final Duration LIMIT = Duration.ofMillis(WINDOW_MILLIS + FINISH_MILLIS);
@@ -40,35 +47,74 @@ final class GuardedCommit {
   private static final EffectOptions OPTIONS =
       EffectOptions.receiverEnforced(LIMIT).withAbort(() -> {});
 
-  private static final String NOW_MILLIS = "extract(epoch FROM clock_timestamp())::numeric * 1000";
-
   /**
    * Deferred triggers and constraints would run, and wait, inside the commit. So would the flush to
    * disk and to standbys, with the rows still hidden. The timer is running when the answer comes.
    */
-  private static final String START_TIMER =
+  static final String OPEN_WINDOW =
       """
-      SET CONSTRAINTS ALL IMMEDIATE; SET LOCAL synchronous_commit = off;
-      SET LOCAL idle_in_transaction_session_timeout = %1$d;
-      SELECT set_config('fenceline.commit_by', (%2$s + %1$d)::text, true)\
+      SET CONSTRAINTS ALL IMMEDIATE;
+      SELECT current_setting('synchronous_commit'), set_config('synchronous_commit', 'off', true),
+        set_config('idle_in_transaction_session_timeout', '%d', true), %s\
       """
           .formatted(WINDOW_MILLIS, NOW_MILLIS);
 
   /**
-   * Any message stops the server's timer, and the driver may put one of its own first, to close a
-   * discarded statement. So the commit also reads the clock, and divides by zero if it is late.
+   * Any message stops the server's timer, and the driver may put one of its own first. So the
+   * commit reads the clock too, and makes the time that is left its limit for locks, one of which
+   * NOTIFY takes inside COMMIT. A negative limit is an error, and the odd bit keeps it from being
+   * 0, which means none.
+   *
+   * <p>The second transaction writes to the WAL alone, and its commit makes the first durable. It
+   * is in the same message, since a pooler may give the next message to another server.
    */
-  private static final String COMMIT_IN_TIME =
-      "SELECT 1 / (%s <= current_setting('fenceline.commit_by')::numeric)::int; COMMIT"
-          .formatted(NOW_MILLIS);
+  private static final String COMMIT_AND_FLUSH =
+      "SELECT set_config('lock_timeout', (least(%d - "
+          + NOW_MILLIS
+          + ", "
+          + WINDOW_MILLIS
+          + ") | 1)::text, true); COMMIT; SELECT pg_logical_emit_message(true, 'fenceline', ''),"
+          + " set_config('synchronous_commit', '%s', true),"
+          + " set_config('client_min_messages', 'warning', true)";
 
-  /** The SQL state with which the server's timer ends a session. */
-  private static final String IDLE_TOO_LONG = "25P03";
+  /** The errors of a commit that missed its window: the timer, the clock, and the lock's limit. */
+  private static final Set<String> LATE =
+      Set.of(SqlStates.TOO_LATE, PSQLState.INVALID_PARAMETER_VALUE.getState(), "55P03");
 
-  /** A transaction that writes to the WAL alone. Its commit makes all earlier ones durable. */
-  private static final String FLUSH = "SELECT pg_logical_emit_message(true, 'fenceline', '')";
+  /**
+   * The server's answer to {@link #OPEN_WINDOW}.
+   *
+   * @param durability the transaction's own {@code synchronous_commit}
+   */
+  record Window(String durability, long openedMillis) {
+    /** Reads it from a statement whose last result it is. */
+    static Window lastResultOf(Statement statement) throws SQLException {
+      ResultSet last = statement.getResultSet();
+      while (statement.getMoreResults(Statement.KEEP_CURRENT_RESULT)
+          || statement.getUpdateCount() >= 0) {
+        last = statement.getResultSet();
+      }
+      last.next();
+      return new Window(last.getString(1), last.getLong(4));
+    }
+  }
 
-  private GuardedCommit() {}
+  private final Guard guard;
+  private final ReceiverClock clock;
+  private final BaseConnection driver;
+
+  GuardedCommit(Guard guard, ReceiverClock clock, BaseConnection driver) {
+    this.guard = guard;
+    this.clock = clock;
+    this.driver = driver;
+  }
+
+  static void requireUsable(BaseConnection driver) {
+    if (driver.getQueryExecutor().getAutoSave() != AutoSave.NEVER) {
+      throw new IllegalStateException(
+          "the driver's autosave must be 'never': its savepoints would restart the server's timer");
+    }
+  }
 
   /**
    * Throws unless a commit would be permitted now. Rows that are rolled back still reach the heap
@@ -78,40 +124,45 @@ final class GuardedCommit {
     guard.begin(tickets, OPTIONS).close();
   }
 
-  /** On return the transaction is durable. After a refusal it is still open: roll it back. */
-  static void commit(Guard guard, Connection connection, List<Ticket> tickets)
-      throws Refused, SQLException {
-    int usualTimeoutMillis = connection.getNetworkTimeout();
-    QueryExecutor driver = connection.unwrap(BaseConnection.class).getQueryExecutor();
-    if (driver.getAutoSave() != AutoSave.NEVER) {
-      throw new IllegalStateException(
-          "the driver's autosave must be 'never': its savepoints would restart the server's timer");
+  /**
+   * On return the transaction is durable. After a failure it may still be open: roll it back.
+   *
+   * @param opened the window, if the transaction's last statement opened it
+   */
+  void commit(List<Ticket> tickets, @Nullable Window opened) throws Refused, SQLException {
+    requireUsable(driver);
+    Window first = opened == null ? openWindow() : opened;
+    long openedMillis = first.openedMillis;
+    for (long since = System.nanoTime(); !isLeasedByServersClock(openedMillis); ) {
+      requirePossible(guard, tickets);
+      ReceiverClock.requirePatience(since);
+      LockSupport.parkNanos(ReceiverClock.RETRY.toNanos());
+      openedMillis = openWindow().openedMillis;
     }
-    try (Statement statement = connection.createStatement()) {
-      BaseStatement simple = statement.unwrap(BaseStatement.class);
-      send(driver, simple, START_TIMER);
-      try (Permit permit = guard.begin(tickets, OPTIONS)) {
-        commitUnder(permit, connection, driver, simple);
+    String message = COMMIT_AND_FLUSH.formatted(openedMillis + WINDOW_MILLIS, first.durability);
+    try (Statement statement = driver.createStatement();
+        Permit permit = guard.begin(tickets, OPTIONS)) {
+      try {
+        sendWhole(statement, message);
+      } catch (SQLException failure) {
+        throw explain(failure, permit);
+      } catch (RuntimeException | Error failure) {
+        permit.outcomeUnknown();
+        throw failure;
       }
-      connection.setNetworkTimeout(Runnable::run, usualTimeoutMillis);
-      connection.setAutoCommit(true);
-      statement.execute(FLUSH);
+      requireReplicated(statement.getWarnings());
     }
   }
 
-  private static void commitUnder(
-      Permit permit, Connection connection, QueryExecutor driver, BaseStatement statement)
-      throws SQLException {
-    try {
-      connection.setNetworkTimeout(Runnable::run, ANSWER_MILLIS);
-      send(driver, statement, COMMIT_IN_TIME);
-    } catch (SQLException | RuntimeException | Error failure) {
-      permit.outcomeUnknown();
-      if (failure instanceof SQLException late
-          && PSQLState.DIVISION_BY_ZERO.getState().equals(late.getSQLState())) {
-        throw new SQLException("the commit came too late", IDLE_TOO_LONG, late);
-      }
-      throw failure;
+  private boolean isLeasedByServersClock(long openedMillis) {
+    clock.observe(openedMillis);
+    return clock.covers(openedMillis + LIMIT.toMillis());
+  }
+
+  private Window openWindow() throws SQLException {
+    try (PreparedStatement statement = driver.prepareStatement(OPEN_WINDOW)) {
+      statement.execute();
+      return Window.lastResultOf(statement);
     }
   }
 
@@ -119,10 +170,43 @@ final class GuardedCommit {
    * Sends the text as one message. The driver would make one of each statement, or several with
    * {@code Connection.commit}, and the network could hold up all but the first.
    */
-  private static void send(QueryExecutor driver, BaseStatement statement, String sql)
-      throws SQLException {
-    Query whole = driver.wrap(List.of(new NativeQuery(sql, SqlCommand.BLANK)));
-    statement.executeWithFlags(
-        new CachedQuery(sql, whole, false), QueryExecutor.QUERY_EXECUTE_AS_SIMPLE);
+  private void sendWhole(Statement statement, String sql) throws SQLException {
+    Query whole = driver.getQueryExecutor().wrap(List.of(new NativeQuery(sql, SqlCommand.BLANK)));
+    statement
+        .unwrap(BaseStatement.class)
+        .executeWithFlags(
+            new CachedQuery(sql, whole, false), QueryExecutor.QUERY_EXECUTE_AS_SIMPLE);
+  }
+
+  private static SQLException explain(SQLException failure, Permit permit) {
+    String state = String.valueOf(failure.getSQLState());
+    if (LATE.contains(state)) {
+      return new SqlStates.Stated(
+          "the commit missed its window of " + WINDOW_MILLIS + " ms, and was rolled back",
+          SqlStates.TOO_LATE,
+          null);
+    }
+    if (state.equals(PSQLState.SERIALIZATION_FAILURE.getState())) {
+      return failure;
+    }
+    permit.outcomeUnknown();
+    return unconfirmed(Redacted.copyOf(failure, "the commit", List.of()));
+  }
+
+  /** A wait for a standby that someone cancels ends with a mere warning. */
+  private static void requireReplicated(@Nullable SQLWarning first) throws SQLException {
+    for (SQLWarning warning = first; warning != null; warning = warning.getNextWarning()) {
+      if (warning instanceof PSQLWarning server
+          && "SyncRepWaitForLSN".equals(server.getServerErrorMessage().getRoutine())) {
+        throw unconfirmed(warning);
+      }
+    }
+  }
+
+  private static SQLException unconfirmed(SQLException cause) {
+    return new SqlStates.Stated(
+        "the commit was not confirmed as durable, and may or may not have happened",
+        SqlStates.OUTCOME_UNKNOWN,
+        cause);
   }
 }

@@ -7,7 +7,6 @@ import io.fenceline.data.Ticketed;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
-import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -15,54 +14,60 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A PostgreSQL table with tickets on every row. A write cannot commit after its deadline, and a row
  * is checked as it is handed over, so the age of a snapshot does not matter. Any number of threads
  * may share one.
  *
+ * <p>Each call is a transaction of its own, unless the data source hands out the caller's. It then
+ * joins that, which must be of a {@link GuardedDataSource} and is checked when the caller commits.
+ *
  * <p>A condition is the SQL after {@code WHERE}, with {@code ?} for parameters. The database still
- * sees revoked rows, so it must speak of one row at a time: do joins and sums with {@link
+ * sees revoked rows, so it cannot look into a protected table: do joins and sums with {@link
  * Ticketed#combine}.
  *
  * @param <R> a record with one component for each column but {@code tickets}
  */
 public final class GuardedTable<R extends Record> {
-  private static final int FETCH_ROWS = 1_000;
-
   private final Guard guard;
-  private final DataSource database;
+  private final Borrowed.Source source;
   private final RowFormat<R> format;
   private final Schema schema;
+  private final String upsert;
 
-  /** Takes rows that are not known to be revoked, and checks them as it acts. */
+  /** All that one row's transaction sends before its check, for a single round trip. */
+  private final String upsertAlone;
+
+  /** Takes rows whose tickets were current a moment ago, and checks them as it acts. */
   @FunctionalInterface
   public interface Destination<R, X extends Exception> {
     void accept(List<Ticketed<R>> rows) throws Refused, X;
   }
 
   /**
-   * Opens an existing table, which has a primary key and the column {@code tickets text[] NOT
-   * NULL}.
+   * Opens a {@linkplain Protection protected} table, which has a primary key and the column {@code
+   * tickets text[] NOT NULL}.
    *
    * @throws SQLException naming what makes the table unsafe to use
    */
   public GuardedTable(Guard guard, DataSource database, String table, Class<R> type)
       throws SQLException {
     this.guard = guard;
-    this.database = database;
+    source = Borrowed.Source.of(guard, database);
     format = new RowFormat<>(type);
-    try (Connection connection = database.getConnection()) {
-      schema = Schema.check(connection, table, format.columns());
+    try (Borrowed borrowed = source.borrow()) {
+      schema = Schema.check(borrowed.session, table).inOrderOf(format.columns());
     }
+    upsert = schema.upsert();
+    upsertAlone =
+        String.join(
+            "; ", Session.admission(List.of(schema.table())), upsert, GuardedCommit.OPEN_WINDOW);
   }
 
   /** Stores a row durably, replacing any that has its key. It is safe to repeat after a failure. */
   public void put(Ticketed<R> row) throws Refused, SQLException {
-    BitSet revoked = guard.findRevoked(row.tickets());
-    if (!revoked.isEmpty()) {
-      throw Refused.revoked(row.tickets().get(revoked.nextSetBit(0)));
-    }
     write(List.of(row));
   }
 
@@ -78,17 +83,34 @@ public final class GuardedTable<R extends Record> {
   }
 
   /**
-   * Hands each matching row to the reader as a direct effect, and skips the revoked ones.
+   * Hands each matching row to the reader as a direct effect, and skips the revoked ones. Use it
+   * where the component itself is the reader.
    *
-   * @throws Refused if the lease expired
+   * @throws Refused if the lease expired, or a ticket of the thread's permit is revoked
    */
   public <X extends Exception> void read(
       Guard.HandOver<? super R, X> reader, String condition, Object... parameters)
       throws Refused, SQLException, X {
-    this.<X>scan(rows -> this.<X>handOver(rows, reader), condition, parameters);
+    this.<X>select(null, rows -> this.<X>handOver(rows, reader), condition, parameters);
   }
 
-  /** Returns the matching rows that are not known to be revoked, to derive or cache from. */
+  /**
+   * Reads for an app. Each row needs the app's own grant as well as those that it was stored under.
+   *
+   * @param app the ticket of the app's grant for the patient that the condition selects
+   * @throws Refused if the app's grant is revoked, before or during the read, or the lease expired
+   */
+  public <X extends Exception> void read(
+      Ticket app, Guard.HandOver<? super R, X> reader, String condition, Object... parameters)
+      throws Refused, SQLException, X {
+    this.<X>select(app, rows -> this.<X>handOver(rows, reader), condition, parameters);
+  }
+
+  /**
+   * Returns the matching rows whose tickets are current, to derive or cache from.
+   *
+   * @throws Refused if the lease expired, or a ticket of the thread's permit is revoked
+   */
   public List<Ticketed<R>> fetch(String condition, Object... parameters)
       throws Refused, SQLException {
     List<Ticketed<R>> rows = new ArrayList<>();
@@ -96,65 +118,125 @@ public final class GuardedTable<R extends Record> {
     return rows;
   }
 
-  /** As {@link #fetch}, for results of any size: the rows come in batches from one snapshot. */
+  /** Fetches for an app, whose ticket must be current, and which each row then carries too. */
+  public List<Ticketed<R>> fetch(Ticket app, String condition, Object... parameters)
+      throws Refused, SQLException {
+    List<Ticketed<R>> rows = new ArrayList<>();
+    this.<RuntimeException>scan(app, rows::addAll, condition, parameters);
+    return rows;
+  }
+
+  /** As {@code fetch}, for results of any size: the rows come in batches from one snapshot. */
   public <X extends Exception> void scan(
       Destination<R, X> destination, String condition, Object... parameters)
       throws Refused, SQLException, X {
-    try (Transaction transaction = Transaction.begin(database);
-        ResultSet result = query(transaction, schema.select(condition), parameters)) {
-      List<Ticketed<R>> rows = new ArrayList<>();
-      for (boolean more = result.next(); more; ) {
-        rows.add(format.read(result));
-        more = result.next();
-        if (!more || rows.size() == FETCH_ROWS) {
-          destination.accept(Batches.without(rows, Batches.findRevoked(guard, rows)));
-          rows.clear();
-        }
-      }
-    }
+    this.<X>select(
+        null, rows -> destination.accept(Batches.current(guard, rows)), condition, parameters);
   }
 
-  /**
-   * Deletes the rows that are known to be revoked, and returns how many. It reads the whole table's
-   * tickets, uses two connections, and leaves rows that a writer has locked for the next call.
-   */
+  /** Scans for an app, whose ticket must be current, and which each row then carries too. */
+  public <X extends Exception> void scan(
+      Ticket app, Destination<R, X> destination, String condition, Object... parameters)
+      throws Refused, SQLException, X {
+    this.<X>select(
+        app, rows -> destination.accept(Batches.current(guard, rows)), condition, parameters);
+  }
+
+  /** Runs a {@link TablePurge}, and returns how many rows it deleted. */
   public long purge() throws SQLException {
-    long purged = 0;
-    try (Transaction transaction = Transaction.begin(database);
-        ResultSet result = query(transaction, schema.selectTickets())) {
-      List<String> places = new ArrayList<>();
-      List<Ticket> revoked = new ArrayList<>();
-      while (result.next()) {
-        List<Ticket> tickets = RowFormat.tickets(result);
-        int index = guard.findRevoked(tickets).nextSetBit(0);
-        if (index >= 0) {
-          places.add(result.getString(1));
-          revoked.add(tickets.get(index));
-        }
-        if (places.size() == FETCH_ROWS) {
-          purged += delete(places, revoked);
-          places.clear();
-          revoked.clear();
-        }
-      }
-      return places.isEmpty() ? purged : purged + delete(places, revoked);
-    }
+    return new TablePurge(guard, source, schema).run();
   }
 
   private void write(List<Ticketed<R>> rows) throws Refused, SQLException {
-    try (Transaction transaction = Transaction.begin(database);
-        PreparedStatement upsert = transaction.connection().prepareStatement(schema.upsert())) {
-      for (Ticketed<R> row : rows) {
-        format.bind(upsert, row);
-        upsert.addBatch();
-      }
-      List<Ticket> tickets = Tickets.of(rows);
+    List<Ticket> tickets = Tickets.of(rows);
+    GuardedCommit.requirePossible(guard, tickets);
+    try (Borrowed borrowed = source.borrow()) {
+      Session session = borrowed.session;
+      // Again, since a wait for the pool can be long.
       GuardedCommit.requirePossible(guard, tickets);
-      upsert.executeBatch();
-      GuardedCommit.commit(guard, transaction.connection(), tickets);
+      session.checkThread();
+      session.joinThread();
+      session.transaction().join(tickets);
+      session.transaction().wrote = true;
+      borrowed.finish(session.await("a write", () -> send(borrowed, rows)));
     } catch (SQLException failure) {
-      throw Redacted.copyOf(failure);
+      throw unlessRefusal(failure);
     }
+  }
+
+  /** Returns the commit's window, if it could be opened in the same round trip. */
+  private GuardedCommit.@Nullable Window send(Borrowed borrowed, List<Ticketed<R>> rows)
+      throws SQLException {
+    Session session = borrowed.session;
+    boolean alone = rows.size() == 1 && !borrowed.isCallers;
+    try (PreparedStatement statement =
+        session.driver.prepareStatement(alone ? upsertAlone : upsert)) {
+      if (alone) {
+        format.bind(statement, rows.get(0));
+        statement.execute();
+        return GuardedCommit.Window.lastResultOf(statement);
+      }
+      for (Ticketed<R> row : rows) {
+        format.bind(statement, row);
+        statement.addBatch();
+      }
+      session.admit(List.of(schema.table()));
+      statement.executeBatch();
+      return null;
+    } catch (SQLException failure) {
+      throw Redacted.copyOf(failure, "a write", format.columns());
+    }
+  }
+
+  /** Passes on batches that have yet to be checked, for as long as the reader may read. */
+  private <X extends Exception> void select(
+      @Nullable Ticket app, Destination<R, X> destination, String condition, Object[] parameters)
+      throws Refused, SQLException, X {
+    List<Ticket> reader = app == null ? List.of() : List.of(app);
+    try (Borrowed borrowed = source.borrow()) {
+      Session session = borrowed.session;
+      checkReader(session, reader);
+      requireOneRowAtATime(session, condition);
+      try (ResultSet result =
+          borrowed.query(schema.table(), schema.select(condition), parameters)) {
+        List<Ticketed<R>> rows;
+        do {
+          rows = session.await("a query", () -> nextBatch(result, app));
+          checkReader(session, reader);
+          if (!rows.isEmpty()) {
+            destination.accept(rows);
+            // Rows that were left out for the reader's own revoke must not pass for a whole result.
+            checkReader(session, reader);
+          }
+        } while (rows.size() == Borrowed.FETCH_ROWS);
+      }
+      borrowed.finish(null);
+    } catch (SQLException failure) {
+      throw unlessRefusal(failure);
+    }
+  }
+
+  private void checkReader(Session session, List<Ticket> reader) throws Refused {
+    session.checkThread();
+    guard.check(reader);
+  }
+
+  private void requireOneRowAtATime(Session session, String condition) throws SQLException {
+    SqlText text = new SqlText("SELECT WHERE " + condition);
+    if (text.mixesRows
+        || !source.guarded().catalog.protectedAmong(text.sources, session.driver).isEmpty()) {
+      throw SqlStates.unchecked(
+          "this condition could look at revoked rows; fetch them, and derive in the component");
+    }
+  }
+
+  private List<Ticketed<R>> nextBatch(ResultSet result, @Nullable Ticket app) throws SQLException {
+    List<Ticketed<R>> rows = new ArrayList<>();
+    while (rows.size() < Borrowed.FETCH_ROWS && result.next()) {
+      Ticketed<R> row = format.read(result).checkedBy(guard);
+      rows.add(app == null ? row : row.and(app));
+    }
+    return rows;
   }
 
   private <X extends Exception> void handOver(
@@ -164,7 +246,7 @@ public final class GuardedTable<R extends Record> {
         try {
           series.<R, X>use(row, reader);
         } catch (Refused refused) {
-          if (refused.reason() != Refused.Reason.REVOKED) {
+          if (refused.reason() != Refused.Reason.REVOKED || !row.isKnownRevoked(guard)) {
             throw refused;
           }
         }
@@ -172,26 +254,10 @@ public final class GuardedTable<R extends Record> {
     }
   }
 
-  private int delete(List<String> places, List<Ticket> revoked) throws SQLException {
-    try (Transaction transaction = Transaction.begin(database);
-        PreparedStatement delete =
-            transaction.connection().prepareStatement(schema.deleteRevoked())) {
-      delete.setObject(1, places.toArray(String[]::new));
-      delete.setArray(2, RowFormat.toArray(transaction.connection(), revoked));
-      int deleted = delete.executeUpdate();
-      transaction.connection().commit();
-      return deleted;
+  private static SQLException unlessRefusal(SQLException failure) throws Refused {
+    if (failure.getCause() instanceof Refused refused) {
+      throw refused;
     }
-  }
-
-  private static ResultSet query(Transaction transaction, String sql, Object... parameters)
-      throws SQLException {
-    PreparedStatement statement = transaction.connection().prepareStatement(sql);
-    statement.closeOnCompletion();
-    statement.setFetchSize(FETCH_ROWS);
-    for (int i = 0; i < parameters.length; i++) {
-      statement.setObject(i + 1, parameters[i]);
-    }
-    return statement.executeQuery();
+    return failure;
   }
 }

@@ -1,7 +1,10 @@
 package io.fenceline.jdbc;
 
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.postgresql.util.PSQLException;
@@ -10,16 +13,29 @@ import org.postgresql.util.ServerErrorMessage;
 
 /** The driver and the server quote rows in their errors, and errors end up in unguarded logs. */
 final class Redacted {
+  /** Errors in a statement's names, types or privileges, but for syntax errors, which quote it. */
+  private static final Pattern NAMES_ONLY = Pattern.compile("42(?!601)...|" + SqlStates.UNCHECKED);
+
+  private static final Pattern PARAMETER = Pattern.compile("parameter \\$(\\d{1,5})[^\\n]*\\z");
+
   private Redacted() {}
 
-  /** Keeps the SQL state and the names of what failed, and nothing that could hold a value. */
-  static SQLException copyOf(SQLException failure) {
+  /**
+   * Keeps the SQL state and the names of what failed, and nothing that could hold a value.
+   *
+   * @param what such as "a write"
+   * @param parameters what to call the statement's parameters, if that is known
+   */
+  static SQLException copyOf(SQLException failure, String what, List<String> parameters) {
+    if (failure instanceof SqlStates.Stated) {
+      return failure;
+    }
     String state = failure.getSQLState();
+    Stream<String> details = fromServer(failure).flatMap(error -> details(error, parameters));
     String message =
-        Stream.concat(
-                Stream.of("SQL state " + state), Stream.concat(meaning(state), names(failure)))
-            .collect(Collectors.joining(", ", "a write failed: ", ""));
-    SQLException copy = new SQLException(message, state, failure.getErrorCode());
+        Stream.concat(Stream.of("SQL state " + state), Stream.concat(meaning(state), details))
+            .collect(Collectors.joining(", ", what + " failed: ", ""));
+    SQLException copy = new SqlStates.Stated(message, state, null);
     copy.setStackTrace(failure.getStackTrace());
     return copy;
   }
@@ -31,14 +47,26 @@ final class Redacted {
         .limit(1);
   }
 
-  private static Stream<String> names(SQLException failure) {
+  private static Stream<ServerErrorMessage> fromServer(SQLException failure) {
     return Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
         .flatMap(cause ->
             cause instanceof PSQLException driver
                 ? Stream.ofNullable(driver.getServerErrorMessage())
                 : Stream.<ServerErrorMessage>empty())
-        .limit(1)
-        .flatMap(error -> Stream.of(error.getTable(), error.getColumn(), error.getConstraint()))
+        .limit(1);
+  }
+
+  private static Stream<String> details(ServerErrorMessage error, List<String> parameters) {
+    Matcher parameter = PARAMETER.matcher(String.valueOf(error.getWhere()));
+    int number = parameter.find() ? Integer.parseInt(parameter.group(1)) : 0;
+    return Stream.of(
+            error.getTable(),
+            error.getColumn(),
+            error.getConstraint(),
+            number > 0 && number <= parameters.size() ? parameters.get(number - 1) : null,
+            NAMES_ONLY.matcher(String.valueOf(error.getSQLState())).matches()
+                ? error.getMessage()
+                : null)
         .filter(Objects::nonNull);
   }
 }

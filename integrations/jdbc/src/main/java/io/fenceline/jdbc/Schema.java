@@ -18,20 +18,30 @@ import java.util.Set;
 record Schema(String table, List<String> columns, List<String> key) {
   private static final String DESCRIBE =
       """
-      SELECT c.oid::regclass::text,
+      SELECT format('%I.%I', n.nspname, c.relname),
         ARRAY(SELECT attname::text FROM pg_attribute
               WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped),
         ARRAY(SELECT attname::text FROM pg_index JOIN pg_attribute
                 ON attrelid = indrelid AND attnum = ANY (indkey[0:indnkeyatts - 1])
               WHERE indrelid = c.oid AND indisprimary),
         EXISTS(SELECT FROM pg_attribute WHERE attrelid = c.oid AND attname = 'tickets'
-                 AND atttypid = 'text[]'::regtype AND attnotnull),
-        has_any_column_privilege('public', c.oid, 'SELECT, INSERT, UPDATE')
-      FROM pg_class c WHERE c.oid = ?::regclass
+                 AND atttypid = 'text[]'::regtype AND attnotnull)
+      FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE c.oid = ?::regclass
       """;
 
-  static Schema check(Connection connection, String name, List<String> columns)
-      throws SQLException {
+  /** Checks the table's shape, and that nothing in this role can use it unchecked. */
+  static Schema check(Session session, String name) throws SQLException {
+    Schema schema = describe(session.driver, name);
+    Catalog.Table table =
+        session.source.catalog.load(session.driver).stream()
+            .filter(listed -> listed.quoted().equals(schema.table))
+            .findAny()
+            .orElseThrow(() -> refusal(name, "it is not a plain table that this role may use"));
+    table.requireSafe();
+    return schema;
+  }
+
+  private static Schema describe(Connection connection, String name) throws SQLException {
     try (PreparedStatement describe = connection.prepareStatement(DESCRIBE)) {
       describe.setString(1, name);
       ResultSet found = describe.executeQuery();
@@ -40,14 +50,18 @@ record Schema(String table, List<String> columns, List<String> key) {
       List<String> key = List.of((String[]) found.getArray(3).getArray());
       require(found.getBoolean(4), name, "it needs the column 'tickets text[] NOT NULL'");
       require(!key.isEmpty(), name, "it needs a primary key");
-      require(!found.getBoolean(5), name, "PUBLIC may use it, and so bypass the guard");
-      require(
-          Set.copyOf(actual).equals(Set.copyOf(columns)),
-          name,
-          "its columns are %s but the record gives %s; a column left out would keep old data under new tickets"
-              .formatted(actual, columns));
-      return new Schema(found.getString(1), columns, key);
+      return new Schema(found.getString(1), actual, key);
     }
+  }
+
+  /** The same table, with its columns in the order of a record that has every one of them. */
+  Schema inOrderOf(List<String> wanted) throws SQLException {
+    require(
+        Set.copyOf(columns).equals(Set.copyOf(wanted)),
+        table,
+        "its columns are %s but the record gives %s; a column left out would keep old data under new tickets"
+            .formatted(columns, wanted));
+    return new Schema(table, wanted, key);
   }
 
   /** Replaces every column, so that nothing of an old row survives under the new tickets. */
@@ -73,7 +87,7 @@ record Schema(String table, List<String> columns, List<String> key) {
   String deleteRevoked() {
     return """
     DELETE FROM %1$s WHERE (%2$s) IN (
-      SELECT %2$s FROM %1$s WHERE ctid = ANY (?::tid[]) AND tickets && ? FOR UPDATE SKIP LOCKED)
+      SELECT %2$s FROM %1$s WHERE ctid = ANY (?::tid[]) AND tickets && ?::text[] FOR UPDATE SKIP LOCKED)
     """
         .formatted(table, list(key, "%s"));
   }
@@ -87,7 +101,11 @@ record Schema(String table, List<String> columns, List<String> key) {
   private static void require(boolean condition, String table, String otherwise)
       throws SQLException {
     if (!condition) {
-      throw new SQLException("cannot guard the table " + table + ": " + otherwise);
+      throw refusal(table, otherwise);
     }
+  }
+
+  static SQLException refusal(String table, String why) {
+    return SqlStates.unchecked("cannot guard the table " + table + ": " + why);
   }
 }

@@ -1,28 +1,99 @@
 package io.fenceline.jdbc;
 
-import java.sql.Connection;
-import java.sql.SQLException;
-import javax.sql.DataSource;
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.Refused;
+import io.fenceline.guard.UnitOfWork;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** A borrowed connection that rolls back what was not committed, whatever its pool would do. */
-record Transaction(Connection connection) implements AutoCloseable {
-  static Transaction begin(DataSource database) throws SQLException {
-    Connection connection = database.getConnection();
-    try {
-      connection.setAutoCommit(false);
-      return new Transaction(connection);
-    } catch (SQLException e) {
-      connection.close();
-      throw e;
+/** What one transaction's commit depends on. Effects may join it from another thread. */
+final class Transaction {
+  /** The most that a guard can have open. Reading more is fine if nothing is written. */
+  static final int MAX_TICKETS = 16_384;
+
+  /** Effects that began longer ago than this many have ended, or join again with each statement. */
+  private static final int MAX_EFFECTS = 64;
+
+  /** Whether a statement was of a kind that writes. */
+  volatile boolean wrote;
+
+  /** Whether it has used a protected table. */
+  volatile boolean usedProtected;
+
+  volatile boolean changedSchema;
+
+  /** The tables that the server admits now, or null if a partial rollback left that unknown. */
+  volatile @Nullable List<String> admitted = List.of();
+
+  private final Set<Ticket> tickets = new LinkedHashSet<>();
+  private final Deque<Permit> effects = new ArrayDeque<>();
+  private @Nullable Refused aborted;
+  private @Nullable Refused rollbackOnly;
+
+  /** Keeps one ticket over the limit, to show that it was passed. */
+  synchronized void join(Collection<Ticket> more) {
+    for (Ticket ticket : more) {
+      if (tickets.size() <= MAX_TICKETS) {
+        tickets.add(ticket);
+      }
     }
   }
 
-  @Override
-  public void close() throws SQLException {
-    try (connection) {
-      if (!connection.isClosed() && !connection.getAutoCommit()) {
-        connection.rollback();
+  synchronized void join(Permit effect) {
+    join(effect.tickets());
+    // A unit of work remembers aborts from before this transaction.
+    if (!(effect instanceof UnitOfWork) && !effect.equals(effects.peekLast())) {
+      effects.addLast(effect);
+      if (effects.size() > MAX_EFFECTS) {
+        noteAbort(effects.removeFirst());
       }
+    }
+  }
+
+  synchronized void setRollbackOnly(Refused why) {
+    if (rollbackOnly == null) {
+      rollbackOnly = why;
+    }
+  }
+
+  synchronized void requireNotRefused() throws Refused {
+    if (rollbackOnly != null) {
+      throw rollbackOnly;
+    }
+  }
+
+  /**
+   * An aborted effect may have stopped halfway, so its work stays out even if the lease is back.
+   */
+  synchronized void requireNoneAborted() throws Refused {
+    effects.forEach(this::noteAbort);
+    if (aborted != null) {
+      throw aborted;
+    }
+  }
+
+  synchronized List<Ticket> tickets() {
+    return List.copyOf(tickets);
+  }
+
+  synchronized boolean hasTickets() {
+    return !tickets.isEmpty();
+  }
+
+  /** Whether its errors could quote guarded data. */
+  boolean isSensitive() {
+    return usedProtected || hasTickets();
+  }
+
+  private void noteAbort(Permit effect) {
+    if (aborted == null) {
+      aborted = effect.abortedBy();
     }
   }
 }

@@ -40,13 +40,14 @@ abstract class Database {
   }
 
   @BeforeEach
-  void createTable() throws SQLException {
+  void createTable() throws Exception {
     postgres.execute(
         """
         DROP TABLE IF EXISTS notes;
         CREATE TABLE notes (id int PRIMARY KEY, note_text text, tickets text[] NOT NULL);
         GRANT SELECT, INSERT, UPDATE, DELETE ON notes TO component
         """);
+    postgres.protect("component", "notes");
     notes = open(guard, postgres.port());
   }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import com.google.common.reflect.Reflection;
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Ticketed;
 import io.fenceline.guard.Guard;
@@ -14,7 +13,6 @@ import io.fenceline.testkit.Wire;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
-import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.BitSet;
@@ -107,7 +105,13 @@ class LateCommitIT extends Database {
   void aCommitHeldBehindTheDriversOwnMessageFails() throws Exception {
     var rows = List.of(row("stray", 1));
     try (Wire wire = new Wire(postgres.port())) {
-      GuardedTable<Note> remote = open(guard, wire.port(), new Discarding());
+      var discarding = new PGSimpleDataSource();
+      discarding.setPrepareThreshold(1);
+      discarding.setPreparedStatementCacheQueries(0);
+      GuardedTable<Note> remote = open(guard, wire.port(), discarding);
+      // A first commit may open its window more than once.
+      remote.put(row("first", 2));
+      postgres.execute("TRUNCATE notes");
       wire.holdAfter("C\\x00{3}\\x09SS_\\d\\x00");
       Future<BitSet> write = inBackground(() -> remote.putAll(rows));
       await().until(wire::isHolding);
@@ -178,27 +182,6 @@ class LateCommitIT extends Database {
       own.awaitLease(Duration.ofMinutes(1));
       open(own, Integer.parseInt(arguments[1]))
           .put(Ticketed.of(Ticket.parse(arguments[2]), new Note(1, "late")));
-    }
-  }
-
-  /** Discards a prepared statement just before the commit is sent, as the garbage collector can. */
-  @SuppressWarnings("serial") // It is never stored.
-  private static final class Discarding extends PGSimpleDataSource {
-    @Override
-    public Connection getConnection() throws SQLException {
-      setPrepareThreshold(1);
-      setPreparedStatementCacheQueries(0);
-      Connection real = super.getConnection();
-      PreparedStatement forgotten = real.prepareStatement("SELECT 1");
-      forgotten.execute();
-      return Reflection.newProxy(
-          Connection.class,
-          (_, method, arguments) -> {
-            if (method.getName().equals("setNetworkTimeout")) {
-              forgotten.close();
-            }
-            return method.invoke(real, arguments);
-          });
     }
   }
 

@@ -1,0 +1,307 @@
+package io.fenceline.jdbc;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.Refused;
+import io.fenceline.guard.UnitOfWork;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.TransactionState;
+import org.postgresql.util.PSQLState;
+
+/**
+ * A borrowed connection and its transactions. Settings go through the pool, which resets them.
+ * Statements run on the driver itself, because a pool logs the errors that it sees, values and all.
+ */
+final class Session implements AutoCloseable {
+  /** Something that waits for the server. */
+  interface Call<T extends @Nullable Object> {
+    @Nullable T call() throws SQLException, Refused;
+  }
+
+  final GuardedDataSource source;
+  final Connection pooled;
+  final BaseConnection driver;
+
+  private volatile Transaction transaction = new Transaction();
+  private volatile boolean committing;
+  private Permit.@Nullable Scope watch;
+  private boolean waiting;
+  private boolean closed;
+
+  /** Closes the connection if it fails. */
+  Session(GuardedDataSource source, Connection pooled) throws SQLException {
+    this.source = source;
+    this.pooled = pooled;
+    try {
+      if (!pooled.isWrapperFor(BaseConnection.class)) {
+        throw SqlStates.unchecked(
+            "only PostgreSQL can hold a commit's deadline, and this database is "
+                + pooled.getMetaData().getDatabaseProductName());
+      }
+      driver = pooled.unwrap(BaseConnection.class);
+    } catch (SQLException failure) {
+      pooled.close();
+      throw failure;
+    }
+  }
+
+  Transaction transaction() {
+    return transaction;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  boolean isIdle() {
+    return driver.getTransactionState() == TransactionState.IDLE;
+  }
+
+  /**
+   * While a transaction is open, has each effect on this thread join it. An ORM may only note a
+   * write during the effect, and send it at the commit.
+   */
+  void watchEffects() throws SQLException {
+    stopWatching();
+    if (!driver.getAutoCommit()) {
+      watch = Permit.watch(effect -> transaction.join(effect));
+    }
+  }
+
+  /** Joins the tickets that this thread works under. */
+  void joinThread() {
+    Permit effect = Permit.current();
+    if (effect != null) {
+      transaction.join(effect);
+    }
+    transaction.join(source.scope.tickets());
+  }
+
+  /** Refuses if a ticket that this thread works under, such as a reader's own, has ended. */
+  void checkThread() throws Refused {
+    Permit effect = Permit.current();
+    if (effect != null && !effect.tickets().isEmpty()) {
+      effect.check();
+    }
+    List<Ticket> tickets = source.scope.tickets();
+    if (!tickets.isEmpty()) {
+      source.guard.check(tickets);
+    }
+  }
+
+  /** Has the server admit these protected tables, and no others, for the next statement. */
+  void admit(List<String> tables) throws SQLException {
+    if (isIdle()) {
+      transaction.admitted = List.of();
+    }
+    if (!tables.equals(transaction.admitted)) {
+      try (PreparedStatement admit = driver.prepareStatement(admission(tables))) {
+        admit.execute();
+      }
+      noteAdmitted(tables);
+    }
+  }
+
+  /** For a caller that has put {@link #admission} before its own statement. */
+  void noteAdmitted(List<String> tables) {
+    transaction.usedProtected = true;
+    transaction.admitted = tables;
+  }
+
+  static String admission(List<String> tables) {
+    return tables.stream()
+        .map(table -> "E'" + table.replace("\\", "\\\\").replace("'", "''") + "'")
+        .collect(
+            Collectors.joining(
+                ", ", "SELECT fenceline_guard.admit(VARIADIC ARRAY[", "]::regclass[])"));
+  }
+
+  /** A rollback to a savepoint takes back what was admitted since. */
+  void notePartialRollback() {
+    if (transaction.usedProtected) {
+      transaction.admitted = null;
+    }
+  }
+
+  /**
+   * Makes a call that an abort of this thread's effect can end. Its errors quote no guarded value,
+   * and a refusal leaves the transaction unable to commit.
+   *
+   * @param what for messages, such as "a write"
+   */
+  @SuppressWarnings("NullAway") // It returns null only if the call does.
+  <T extends @Nullable Object> T await(String what, Call<T> call) throws SQLException {
+    Transaction during = transaction;
+    Permit effect = waiting ? null : Permit.current();
+    boolean wasWaiting = waiting;
+    waiting = true;
+    try (Cancellation cancellation =
+        effect == null ? null : new Cancellation(effect, driver, () -> committing)) {
+      return call.call();
+    } catch (Refused refused) {
+      during.setRollbackOnly(refused);
+      throw SqlStates.of(refused);
+    } catch (SQLException failure) {
+      Refused abort = effect == null || effect instanceof UnitOfWork ? null : effect.abortedBy();
+      if (abort != null && !SqlStates.OUTCOME_UNKNOWN.equals(failure.getSQLState())) {
+        during.setRollbackOnly(abort);
+        throw SqlStates.of(abort);
+      }
+      if (SqlStates.UNCHECKED.equals(failure.getSQLState())) {
+        source.catalog.forget();
+      }
+      throw during.isSensitive() ? Redacted.copyOf(failure, what, List.of()) : failure;
+    } finally {
+      waiting = wasWaiting;
+    }
+  }
+
+  /** Runs a statement of a connection in auto-commit mode as a transaction that can be checked. */
+  <T extends @Nullable Object> @Nullable T inOwnTransaction(Call<T> statement)
+      throws SQLException, Refused {
+    if (!isIdle()) {
+      throw SqlStates.unchecked(
+          "a transaction that was begun in SQL cannot be checked; use setAutoCommit(false)");
+    }
+    driver.setAutoCommit(false);
+    try {
+      T result = statement.call();
+      commit(null);
+      return result;
+    } finally {
+      abandon();
+      if (!driver.isClosed()) {
+        driver.setAutoCommit(true);
+      }
+    }
+  }
+
+  /**
+   * Commits, or rolls back and throws.
+   *
+   * @param window the commit's window, if the last statement opened it
+   */
+  void commit(GuardedCommit.@Nullable Window window) throws SQLException {
+    joinThread();
+    await(
+        "the commit",
+        () -> {
+          try {
+            commitChecked(window);
+          } finally {
+            committing = false;
+            abandon();
+          }
+          return true;
+        });
+  }
+
+  private void commitChecked(GuardedCommit.@Nullable Window window) throws SQLException, Refused {
+    transaction.requireNotRefused();
+    if (transaction.hasTickets() && driver.getTransactionState() == TransactionState.FAILED) {
+      throw new SqlStates.Stated(
+          "an earlier statement failed, so the transaction was rolled back",
+          PSQLState.IN_FAILED_SQL_TRANSACTION.getState(),
+          null);
+    }
+    // Set before the look at the effects: an abort either is seen there, or sends no cancel.
+    committing = true;
+    if (isIdle() || !transaction.hasTickets() || !hasWritten()) {
+      driver.commit();
+      return;
+    }
+    transaction.requireNoneAborted();
+    List<Ticket> tickets = transaction.tickets();
+    if (tickets.size() > Transaction.MAX_TICKETS) {
+      throw SqlStates.unchecked(
+          "a transaction that writes can depend on %d tickets at most; split it"
+              .formatted(Transaction.MAX_TICKETS));
+    }
+    new GuardedCommit(source.guard, source.clock, driver).commit(tickets, window);
+  }
+
+  private boolean hasWritten() throws SQLException {
+    if (transaction.wrote) {
+      return true;
+    }
+    try (PreparedStatement ask =
+            driver.prepareStatement("SELECT pg_current_xact_id_if_assigned() IS NOT NULL");
+        ResultSet answer = ask.executeQuery()) {
+      return answer.next() && answer.getBoolean(1);
+    }
+  }
+
+  void rollback() throws SQLException {
+    await(
+        "the rollback",
+        () -> {
+          try {
+            // A lost connection has been rolled back, and saying so would hide why it was lost.
+            if (!driver.isClosed()) {
+              driver.rollback();
+            }
+          } finally {
+            abandon();
+          }
+          return true;
+        });
+  }
+
+  /** Forgets the transaction, and rolls back whatever is left of it. */
+  void abandon() {
+    if (transaction.changedSchema) {
+      source.catalog.forget();
+    }
+    transaction = new Transaction();
+    try {
+      if (!isIdle() && !driver.isClosed() && !driver.getAutoCommit()) {
+        driver.rollback();
+      }
+    } catch (SQLException failure) {
+      driver.getQueryExecutor().abort();
+    }
+  }
+
+  /** Rolls back what was not committed, whatever the pool would do. */
+  @Override
+  public void close() throws SQLException {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    stopWatching();
+    try {
+      if (!isIdle() && !driver.isClosed() && !driver.getAutoCommit()) {
+        rollback();
+      }
+    } finally {
+      giveBack();
+    }
+  }
+
+  private void giveBack() throws SQLException {
+    boolean lost = driver.isClosed();
+    try {
+      pooled.close();
+    } catch (SQLException failure) {
+      // This is where the pool learns that the connection is lost, which the caller already knows.
+      if (!lost) {
+        throw failure;
+      }
+    }
+  }
+
+  private void stopWatching() {
+    if (watch != null) {
+      watch.close();
+      watch = null;
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package io.fenceline.jdbc;
+
+import io.fenceline.guard.Refused;
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+
+/** The SQL states that a guarded connection adds to PostgreSQL's own. */
+public final class SqlStates {
+  /** A ticket is revoked. The cause is the {@link Refused}, and the transaction cannot commit. */
+  public static final String REVOKED = "FL001";
+
+  /** No lease confirms the tickets. The cause is the {@link Refused}; try the transaction again. */
+  public static final String LEASE_EXPIRED = "FL002";
+
+  /** The statement, the table or the role cannot be checked. The message says why. */
+  public static final String UNCHECKED = "FL003";
+
+  /** The commit missed its window, and was rolled back. It is the state of the server's timer. */
+  public static final String TOO_LATE = "25P03";
+
+  /** The commit was sent and not confirmed as durable. It may or may not have happened. */
+  public static final String OUTCOME_UNKNOWN = "08007";
+
+  private SqlStates() {}
+
+  static SQLException of(Refused refused) {
+    String state = refused.reason() == Refused.Reason.REVOKED ? REVOKED : LEASE_EXPIRED;
+    return new Stated(String.valueOf(refused.getMessage()), state, refused);
+  }
+
+  static SQLException unchecked(String why) {
+    return new Stated(why, UNCHECKED, null);
+  }
+
+  /** Has a message of our own, which quotes no value. */
+  static final class Stated extends SQLException {
+    Stated(String message, String state, @Nullable Throwable cause) {
+      super(message, state, cause);
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package io.fenceline.jdbc;
+
+import io.fenceline.base.Ticket;
+import java.sql.Array;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The column {@code tickets text[]}, which every protected table has. */
+final class TicketsColumn {
+  static final String NAME = "tickets";
+
+  private static final Pattern TICKET = Pattern.compile("fl1_[\\w-]{32}");
+  private static final Pattern STARTS_AS_TICKETS = Pattern.compile("[{\"]*" + TICKET);
+
+  private TicketsColumn() {}
+
+  /** A row's tickets. There are none only where an outer join found no row. */
+  static List<Ticket> read(ResultSet result, int column) throws SQLException {
+    Array array = result.getArray(column);
+    if (array == null) {
+      return List.of();
+    }
+    try {
+      List<Ticket> tickets = new ArrayList<>();
+      for (Object text : (Object[]) array.getArray()) {
+        tickets.add(Ticket.parse(String.valueOf(text)));
+      }
+      if (tickets.isEmpty()) {
+        throw new IllegalArgumentException("it is empty");
+      }
+      return tickets;
+    } catch (IllegalArgumentException e) {
+      throw SqlStates.unchecked("a row's tickets column is unreadable: " + e.getMessage());
+    }
+  }
+
+  static String[] toParameter(List<Ticket> tickets) {
+    return tickets.stream().map(Ticket::toString).toArray(String[]::new);
+  }
+
+  /** The tickets in a statement's parameter: an array of them, its text, or a single one. */
+  static List<Ticket> inParameter(@Nullable Object value) throws SQLException {
+    Object plain = value instanceof Array array ? array.getArray() : value;
+    String text =
+        plain instanceof Object[] items && items.length > 0 && items[0] instanceof String
+            ? String.join(",", Arrays.stream(items).map(String::valueOf).toList())
+            : plain instanceof String string ? string : "";
+    if (!STARTS_AS_TICKETS.matcher(text).lookingAt()) {
+      return List.of();
+    }
+    return TICKET.matcher(text).results().map(found -> Ticket.parse(found.group())).toList();
+  }
+}

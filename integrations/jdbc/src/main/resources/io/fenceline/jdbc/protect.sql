@@ -1,0 +1,66 @@
+-- Fenceline's functions for one PostgreSQL database, version 1. It is safe to run again.
+CREATE SCHEMA IF NOT EXISTS fenceline_guard;
+GRANT USAGE ON SCHEMA fenceline_guard TO PUBLIC;
+
+-- Lets this transaction's next statements use these protected tables, and no others.
+-- PostgreSQL plans a prepared statement again when the search path differs, so putting this schema
+-- on the path keeps a plan that was admitted from serving a statement that is not.
+CREATE OR REPLACE FUNCTION fenceline_guard.admit(VARIADIC tables regclass[]) RETURNS text
+LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN set_config('fenceline.admitted', tables::oid[]::text, true) || set_config('search_path',
+    concat_ws(',',
+      nullif(replace(replace(current_setting('search_path'), ',fenceline_guard', ''), 'fenceline_guard', ''), ''),
+      CASE WHEN cardinality(tables) > 0 THEN 'fenceline_guard' END),
+    true);
+END $$;
+
+-- Declared immutable so that the planner runs it. A query then fails even if it would match no row,
+-- and an admitted one has no condition left that could keep it from using an index.
+CREATE OR REPLACE FUNCTION fenceline_guard.require_admitted(protected regclass) RETURNS boolean
+LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE AS $$
+BEGIN
+  IF protected::oid = ANY (nullif(current_setting('fenceline.admitted', true), '')::oid[]) THEN
+    RETURN true;
+  END IF;
+  RAISE 'the table % may hold revoked rows, and this statement is not checked', protected
+    USING ERRCODE = 'FL003', HINT = 'Use GuardedTable, or name the table and select its tickets through GuardedDataSource.';
+END $$;
+
+-- For the table's owner. It changes no row, and keeps any policies that the table has.
+CREATE OR REPLACE FUNCTION fenceline_guard.protect(target regclass) RETURNS void
+LANGUAGE plpgsql SET client_min_messages = warning AS $$
+DECLARE
+  part regclass;
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = target AND attname = 'tickets'
+                   AND atttypid = 'text[]'::regtype AND attnotnull) THEN
+    RAISE 'the table % needs the column "tickets text[] NOT NULL"', target;
+  END IF;
+  FOR part IN SELECT target UNION SELECT relid FROM pg_partition_tree(target) LOOP
+    IF NOT (SELECT relrowsecurity FROM pg_class WHERE oid = part) THEN
+      EXECUTE format('DROP POLICY IF EXISTS fenceline_all_rows ON %s', part);
+      EXECUTE format('CREATE POLICY fenceline_all_rows ON %s USING (true)', part);
+    END IF;
+    EXECUTE format('DROP POLICY IF EXISTS fenceline ON %s', part);
+    EXECUTE format('CREATE POLICY fenceline ON %s AS RESTRICTIVE USING (fenceline_guard.require_admitted(%L::regclass))', part, part);
+    EXECUTE format('ALTER TABLE %s ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY', part);
+  END LOOP;
+END $$;
+
+-- For a superuser. The server's log is not guarded, and errors and parameters quote values.
+-- It applies to the role's new sessions.
+CREATE OR REPLACE FUNCTION fenceline_guard.hide_values(component regrole) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  setting text;
+BEGIN
+  FOREACH setting IN ARRAY ARRAY[
+    'log_min_messages = log', 'log_min_error_statement = panic', 'log_error_verbosity = terse',
+    'log_parameter_max_length = 0']
+  LOOP
+    EXECUTE format('ALTER ROLE %s SET %s', component, setting);
+  END LOOP;
+END $$;
+
+GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA fenceline_guard TO PUBLIC;

@@ -129,15 +129,15 @@ function openLog(proof, trust) {
 
 /**
  * RFC 9162, section 2.1.3.2.
- * @param {Log} log @param {any} inclusion @param {string} kind @param {Buffer[]} fields
- * @param {string} what
+ * @param {Log} log @param {any} inclusion @param {number} version @param {string} kind
+ * @param {Buffer[]} fields @param {string} what
  */
-function checkLeaf(log, inclusion, kind, fields, what) {
+function checkLeaf(log, inclusion, version, kind, fields, what) {
   only(inclusion, 'index path');
   const reason = `${what} is not in the signed log`;
   let index = u64(inclusion.index).readBigUInt64BE();
   let last = log.size - 1n;
-  let hash = sha256(u8(0), u8(1), Buffer.from(kind), Buffer.concat(fields));
+  let hash = sha256(u8(0), u8(version), Buffer.from(kind), Buffer.concat(fields));
   check(index <= last, reason);
   for (const sibling of inclusion.path.map((/** @type {string} */ step) => base64(step, 32))) {
     check(last > 0n, reason);
@@ -161,7 +161,7 @@ function revokeFields(r) {
   return [
     base64(r.proof.salt, 16), text(r.cluster), u64(r.id), text(patient), text(app), text(scope),
     u32(r.epoch), u8(Number(r.known)), text(r.requester), moment(r.requested), moment(r.accepted),
-    u32(r.bound_millis), u64(r.registry_version),
+    u32(r.bound_millis), u64(r.registry_version), ...('ended' in r ? [u32(r.ended)] : []),
   ];
 }
 
@@ -216,24 +216,28 @@ function checkOutcomes(r, seal) {
 /** @param {Buffer} bytes @param {Trust} trust @returns {string} what was proven */
 function verifyReceipt(bytes, trust) {
   const r = parseStrictly(bytes);
-  check(r.format === 1, `this is receipt format ${r.format}, and only format 1 is known`);
+  check([1, 2].includes(r.format), `this is receipt format ${r.format}, and only formats 1 to 2 are known`);
+  const revokeVersion = 'ended' in r ? 2 : 1;
+  check(r.format === revokeVersion, 'format was changed');
   check(r.state === 'complete' && r.proof, 'only the full form of a complete receipt has a proof');
   only(r, 'format cluster id state target epoch known requester requested accepted bound_millis ' +
-    'last_stale completed registry_version counts fenced expired_hosts components proof');
+    'last_stale completed registry_version counts fenced expired_hosts components proof' +
+    ('ended' in r ? ' ended' : ''));
   const { proof } = r;
   only(proof, 'salt seal revoke_leaf registry_leaf seal_leaf checkpoint endorsement');
   const log = openLog(proof, trust);
   const registry = [u64(r.registry_version), registryDigest(r.components)];
-  checkLeaf(log, proof.revoke_leaf, 'R', revokeFields(r), 'the revoke');
-  checkLeaf(log, proof.registry_leaf, 'V', registry, 'the list of components');
-  checkLeaf(log, proof.seal_leaf, 'S', sealFields(proof.seal), 'the seal');
+  checkLeaf(log, proof.revoke_leaf, revokeVersion, 'R', revokeFields(r), 'the revoke');
+  checkLeaf(log, proof.registry_leaf, 1, 'V', registry, 'the list of components');
+  checkLeaf(log, proof.seal_leaf, 1, 'S', sealFields(proof.seal), 'the seal');
   check(proof.seal.first <= r.id && r.id <= proof.seal.last, 'the seal is for other revokes');
   checkOutcomes(r, proof.seal);
   same(r.completed, proof.seal.at, 'completed');
   const sealed = micros(r.completed.latest);
   const deadline = micros(r.accepted.latest) + BigInt(r.bound_millis) * 1000n;
   check(micros(r.last_stale) === (sealed < deadline ? sealed : deadline), 'last_stale was changed');
-  return `receipt ${r.id}: all ${r.counts.total} components stopped by ${r.last_stale}`;
+  const ended = 'ended' in r ? `; live grants ended: ${r.ended}` : '';
+  return `receipt ${r.id}: all ${r.counts.total} components stopped by ${r.last_stale}${ended}`;
 }
 
 /** A reason may quote the file, so only plain characters are printed. @param {any} error */

@@ -2,16 +2,20 @@ package io.fenceline.api;
 
 import static io.fenceline.api.RequestReader.Shape.GRANT;
 import static io.fenceline.api.RequestReader.Shape.GRANT_WITH_EPOCH;
+import static io.fenceline.api.RequestReader.Shape.PATIENT;
 import static io.fenceline.client.Problem.Kind.EPOCH_MISMATCH;
 
 import com.google.common.collect.Lists;
+import io.fenceline.base.Texts;
 import io.fenceline.client.GrantState;
 import io.fenceline.client.Granted;
+import io.fenceline.client.ListedGrant;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.GrantRequest;
 import io.fenceline.protocol.pb.LookupRequest;
 import io.fenceline.protocol.pb.Request;
+import io.fenceline.receipt.Target;
 import io.vertx.core.Future;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,13 +25,18 @@ import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Granting, and looking grants up. */
+/** Granting, looking grants up and listing them. */
 record GrantEndpoints(Submitter log, Executor workers) {
   List<Endpoint> all() {
     Set<Role> roles = Set.of(Role.GRANT);
     return List.of(
         Endpoint.of("POST /v1/grants", roles, Traffic.GRANT, this::grant),
         Endpoint.of("POST /v1/grants/batch?tickets", roles, Traffic.GRANT_BATCH, this::grantBatch),
+        Endpoint.of(
+            "POST /v1/grants/list",
+            Set.of(Role.GRANT, Role.AUDIT),
+            Traffic.GRANT_BATCH,
+            this::list),
         Endpoint.of("POST /v1/lookups", roles, Traffic.GRANT, this::lookUp),
         Endpoint.of("POST /v1/lookups/batch", roles, Traffic.GRANT_BATCH, this::lookUpBatch));
   }
@@ -69,6 +78,26 @@ record GrantEndpoints(Submitter log, Executor workers) {
             log.submit(call, workers, () -> lookups(RequestReader.batch(body, "grants", GRANT))))
         .compose(
             answer -> call.offload(workers, () -> Reply.json(Map.of("grants", states(answer)))));
+  }
+
+  private Future<Reply> list(Call call) {
+    return call.body()
+        .map(body -> RequestReader.one(body, PATIENT).getTarget())
+        .compose(target ->
+            log.submit(call, Request.newBuilder().setList(target))
+                .compose(
+                    answer -> call.offload(workers, () -> listed(target.getPatient(), answer))));
+  }
+
+  private static Reply listed(String patient, Answer answer) {
+    String name = Texts.canonical(patient);
+    List<ListedGrant> grants =
+        answer.getListedList().stream()
+            .map(g ->
+                new ListedGrant(
+                    new Target(name, g.getApp(), g.getScope()), g.getEpoch(), g.getLive()))
+            .toList();
+    return Reply.json(Map.of("grants", grants));
   }
 
   private static Request.Builder grants(List<GrantItem> items) {

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
 
@@ -97,6 +98,8 @@ record ReceiptEndpoints(Receipts receipts, Signer signer, Executor workers) {
 
   private Summary sumUp(Token reader, long first, long last) {
     List<Long> unknown = new ArrayList<>();
+    List<Long> endedNothing = new ArrayList<>();
+    long ended = 0;
     int pending = 0;
     int mostComponents = 0;
     int mostFenced = 0;
@@ -107,13 +110,25 @@ record ReceiptEndpoints(Receipts receipts, Signer signer, Executor workers) {
       if (!receipt.known()) {
         unknown.add(id);
       }
+      if (receipt.endedNothing()) {
+        endedNothing.add(id);
+      }
+      ended += Objects.requireNonNullElse(receipt.ended(), 0);
       pending += receipt.isComplete() ? 0 : 1;
       mostComponents = Math.max(mostComponents, receipt.counts().total());
       mostFenced = Math.max(mostFenced, receipt.counts().fenced());
       lastStale = Collections.max(List.of(lastStale, receipt.lastStale()));
     }
     return new Summary(
-        first, last, pending, unknown, lastStale.toString(), mostComponents, mostFenced);
+        first,
+        last,
+        pending,
+        unknown,
+        lastStale.toString(),
+        mostComponents,
+        mostFenced,
+        ended,
+        endedNothing);
   }
 
   private static void checkReader(Token token, Receipt receipt) {

@@ -37,13 +37,16 @@ final class RequestReader {
           // Reading a text takes several times its size, and no valid one comes near this.
           .streamReadConstraints(StreamReadConstraints.builder().maxStringLength(64 << 10).build())
           .build();
+  private static final List<String> PATIENT_FIELDS = List.of("patient", "app");
   private static final List<String> TARGET_FIELDS = List.of("patient", "app", "scope");
   private static final List<String> GRANT_FIELDS = List.of("patient", "app", "scope", "epoch");
 
   /** What an item of a request may be. */
   enum Shape {
-    /** A grant, a patient or an app. */
+    /** A grant, or all grants of a patient, of an app or of the two. */
     TARGET,
+    /** A patient, and perhaps an app. */
+    PATIENT,
     GRANT,
     GRANT_WITH_EPOCH
   }
@@ -141,7 +144,10 @@ final class RequestReader {
 
   private GrantItem item(Shape shape) throws IOException {
     expect(parser.currentToken(), START_OBJECT, "an item must be an object");
-    List<String> names = shape == Shape.GRANT_WITH_EPOCH ? GRANT_FIELDS : TARGET_FIELDS;
+    List<String> names =
+        shape == Shape.GRANT_WITH_EPOCH
+            ? GRANT_FIELDS
+            : shape == Shape.PATIENT ? PATIENT_FIELDS : TARGET_FIELDS;
     Target.Builder target = Target.newBuilder();
     int epoch = 0;
     int seen = 0;
@@ -169,15 +175,15 @@ final class RequestReader {
     boolean patient = !target.getPatient().isEmpty();
     boolean app = !target.getApp().isEmpty();
     boolean scope = !target.getScope().isEmpty();
-    if (patient && app && scope) {
+    if (patient && (shape == Shape.PATIENT || (app && scope))) {
       return;
     }
     if (shape != Shape.TARGET) {
       throw invalid("'" + (!patient ? "patient" : !app ? "app" : "scope") + "' is missing");
     }
-    if (scope || patient == app) {
+    if (scope || !(patient || app)) {
       throw invalid(
-          "give 'patient', 'app' and 'scope' for a grant, or only 'patient' or only 'app'");
+          "give 'patient', 'app' and 'scope' for a grant, or 'patient', 'app' or both for all of their grants");
     }
   }
 

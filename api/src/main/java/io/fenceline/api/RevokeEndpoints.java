@@ -4,12 +4,15 @@ import static io.fenceline.api.RequestReader.Shape.TARGET;
 import static io.fenceline.client.Problem.Kind.INVALID;
 import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.google.common.collect.Lists;
 import io.fenceline.client.Accepted;
 import io.fenceline.client.Completion;
+import io.fenceline.client.LiveAgain;
 import io.fenceline.client.Wire;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.GrantItem;
+import io.fenceline.protocol.pb.LookupRequest;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.receipt.Receipt;
@@ -26,11 +29,22 @@ import java.util.function.Supplier;
  * @param workers for batches only
  */
 record RevokeEndpoints(Submitter log, Receipts receipts, Executor workers, ApiMeters meters) {
+  /** A reply that names more targets than this is too large to wait among the small ones. */
+  private static final int FEW_NAMES = 16;
+
+  /** The reply to a single revoke whose key had been seen. */
+  private record Repeated(
+      @JsonUnwrapped Receipt receipt, boolean repeated, List<LiveAgain> liveAgain) {}
+
+  /** The reply to a batch, unless its acceptance has been sent ahead. */
+  private record Batch(@JsonUnwrapped Accepted accepted, boolean complete) {}
+
   List<Endpoint> all() {
     Set<Role> roles = Set.of(Role.REVOKE);
     return List.of(
         Endpoint.of("POST /v1/revokes?wait", roles, Traffic.REVOKE, this::revoke),
-        Endpoint.of("POST /v1/revokes/batch?wait", roles, Traffic.REVOKE_BATCH, this::revokeBatch));
+        Endpoint.of("POST /v1/revokes/batch?wait", roles, Traffic.REVOKE_BATCH, this::revokeBatch),
+        Endpoint.of("POST /v1/revokes/preview", roles, Traffic.GRANT_BATCH, this::preview));
   }
 
   private Future<Reply> revoke(Call call) {
@@ -39,18 +53,25 @@ record RevokeEndpoints(Submitter log, Receipts receipts, Executor workers, ApiMe
     return call.body()
         .compose(
             body -> log.submit(call, naming(request, List.of(RequestReader.one(body, TARGET)))))
-        .compose(answer ->
-            accepted(call, answer, 1, waitMillis)
-                .compose(complete ->
-                    complete
-                        ? call.paced(() -> reply(call, answer, true))
-                        : reply(call, answer, false)));
+        .compose(answer -> {
+          Accepted accepted = Tallies.accepted(answer, request.getTargetsList());
+          return announce(call, accepted, waitMillis, false)
+              .compose(complete ->
+                  complete
+                      ? call.paced(() -> reply(call, answer, accepted, true))
+                      : reply(call, answer, accepted, false));
+        });
   }
 
-  private Future<Reply> reply(Call call, Answer answer, boolean complete) {
+  private Future<Reply> reply(Call call, Answer answer, Accepted accepted, boolean complete) {
     return receipt(call, answer, complete)
         .map(call.incoming()::abridge)
-        .map(receipt -> Reply.json(receipt).withStatus(receipt.isComplete() ? 200 : 202));
+        .map(receipt ->
+            Reply.json(
+                    accepted.repeated()
+                        ? new Repeated(receipt, true, accepted.liveAgain())
+                        : receipt)
+                .withStatus(receipt.isComplete() ? 200 : 202));
   }
 
   private Future<Reply> revokeBatch(Call call) {
@@ -63,13 +84,45 @@ record RevokeEndpoints(Submitter log, Receipts receipts, Executor workers, ApiMe
           return log.submit(call, workers, parse);
         })
         .compose(answer -> {
-          long first = answer.getFirstPosition();
-          int count = request.getTargetsCount();
+          Accepted accepted = Tallies.accepted(answer, request.getTargetsList());
           request.clear();
-          return accepted(call, answer, count, waitMillis)
-              .map(complete -> new Completion(first, first + count - 1, complete));
-        })
-        .map(range -> Reply.json(range).withStatus(range.complete() ? 200 : 202));
+          return call.header("accept").orElse("").contains(Wire.JSON_LINES)
+              ? inTwoLines(call, accepted, waitMillis)
+              : inOneReply(call, accepted, waitMillis);
+        });
+  }
+
+  private Future<Reply> inTwoLines(Call call, Accepted accepted, int waitMillis) {
+    long first = accepted.first();
+    long last = accepted.last();
+    return announce(call, accepted, waitMillis, false)
+        .map(complete -> Reply.json(new Completion(first, last, complete)));
+  }
+
+  private Future<Reply> inOneReply(Call call, Accepted accepted, int waitMillis) {
+    boolean large = accepted.endedNothing().size() + accepted.liveAgain().size() > FEW_NAMES;
+    return announce(call, accepted, waitMillis, large)
+        .compose(complete ->
+            call.offload(
+                workers,
+                () -> Reply.json(new Batch(accepted, complete)).withStatus(complete ? 200 : 202)));
+  }
+
+  private Future<Reply> preview(Call call) {
+    LookupRequest.Builder request = LookupRequest.newBuilder();
+    return call.body()
+        .compose(body ->
+            log.submit(
+                call,
+                workers,
+                () -> {
+                  RequestReader.batch(body, "targets", TARGET)
+                      .forEach(item -> request.addTargets(item.getTarget()));
+                  return Request.newBuilder().setPreview(request);
+                }))
+        .compose(answer ->
+            call.offload(
+                workers, () -> Reply.json(Tallies.preview(answer, request.getTargetsList()))));
   }
 
   private static RevokeRequest.Builder request(Call call) {
@@ -85,19 +138,23 @@ record RevokeEndpoints(Submitter log, Receipts receipts, Executor workers, ApiMe
         .setRevoke(request.addAllTargets(Lists.transform(items, GrantItem::getTarget)));
   }
 
-  /** Announces the acceptance, waits if asked to, and tells whether the revokes are complete. */
-  private Future<Boolean> accepted(Call call, Answer answer, int count, int waitMillis) {
-    long first = answer.getFirstPosition();
-    Accepted accepted = new Accepted(first, first + count - 1, answer.getRepeated());
+  /**
+   * Announces the acceptance, waits if asked to, and tells whether the revokes are complete.
+   *
+   * @param keepPlace whether it waits in its own place, of which there are few
+   */
+  private Future<Boolean> announce(
+      Call call, Accepted accepted, int waitMillis, boolean keepPlace) {
+    long first = accepted.first();
     call.setReplyHeader("idempotent-replayed", Boolean.toString(accepted.repeated()));
     call.incoming().announce(accepted);
     CompletableFuture<Void> completion = receipts.history().completion(first, accepted.last());
     if (!accepted.repeated()) {
-      meters.accepted(count, call.elapsedNanos());
+      meters.accepted((int) (accepted.last() - first + 1), call.elapsedNanos());
       var _ = completion.thenRun(() -> meters.completed(call.elapsedNanos()));
     }
     // With no room to wait, the revoke still stands, and the reply says that it is pending.
-    return Receipts.within(call, call.tryToWait() ? waitMillis : 0, completion);
+    return Receipts.within(call, keepPlace || call.tryToWait() ? waitMillis : 0, completion);
   }
 
   private Future<Receipt> receipt(Call call, Answer answer, boolean complete) {

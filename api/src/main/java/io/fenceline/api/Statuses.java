@@ -26,6 +26,7 @@ final class Statuses {
         leaseMillis,
         leaseMillis == 0 ? 0 : new LeaseTerms(leaseMillis).boundMillis(),
         status.getPosition(),
+        status.getRevokes(),
         status.getOpenReceipts(),
         status.getGrants(),
         status.getRegistryVersion(),

@@ -3,6 +3,7 @@ package io.fenceline.api;
 import static io.fenceline.client.Problem.Kind.INVALID;
 import static io.fenceline.client.Problem.Kind.KEY_REUSED;
 import static io.fenceline.client.Problem.Kind.OVERLOADED;
+import static io.fenceline.client.Problem.Kind.TOO_LARGE;
 import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
 
 import io.fenceline.client.FencelineException;
@@ -44,6 +45,7 @@ record Submitter(Service service) {
     String reason = rejection.getReason();
     return switch (rejection.getKind()) {
       case KIND_INVALID -> INVALID.because(reason);
+      case KIND_TOO_LARGE -> TOO_LARGE.because(reason);
       case KIND_KEY_REUSED -> KEY_REUSED.because(reason);
       case KIND_OVERLOADED -> OVERLOADED.retryAfter(OVERLOADED_RETRY_MILLIS, reason);
       case KIND_UNAVAILABLE, KIND_UNSPECIFIED, UNRECOGNIZED ->

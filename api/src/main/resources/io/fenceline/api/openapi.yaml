@@ -15,11 +15,12 @@ paths:
   /v1/revokes:
     post:
       operationId: revoke
-      summary: Revoke a grant, a patient or an app
+      summary: Revoke a grant, or all grants of a patient, of an app or of the two
       description: |
         With `Accept: application/jsonl` the reply is streamed: an `Accepted` line as soon as the
         revoke is durable, and the `Receipt` once it is complete or the wait is over. If the second
-        line is missing, ask for the receipt by its id.
+        line is missing, ask for the receipt by its id. If the key had been seen, the receipt comes with
+        `repeated` and `live_again`, as in `Accepted`.
       security: [token: [revoke]]
       parameters:
         - $ref: "#/components/parameters/wait"
@@ -60,21 +61,14 @@ paths:
       requestBody:
         required: true
         content:
-          application/json:
-            schema:
-              type: object
-              additionalProperties: false
-              required: [targets]
-              properties:
-                targets:
-                  { type: array, minItems: 1, maxItems: 10000, items: { $ref: "#/components/schemas/Target" } }
+          application/json: { schema: { $ref: "#/components/schemas/Targets" } }
       responses:
         "200":
           description: Accepted and all complete, or accepted and streamed.
           headers:
             Idempotent-Replayed: { $ref: "#/components/headers/replayed" }
           content:
-            application/json: { schema: { $ref: "#/components/schemas/Completion" } }
+            application/json: { schema: { $ref: "#/components/schemas/RevokedBatch" } }
             application/jsonl:
               schema:
                 description: Each line.
@@ -86,7 +80,29 @@ paths:
           headers:
             Idempotent-Replayed: { $ref: "#/components/headers/replayed" }
           content:
-            application/json: { schema: { $ref: "#/components/schemas/Completion" } }
+            application/json: { schema: { $ref: "#/components/schemas/RevokedBatch" } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/revokes/preview:
+    post:
+      operationId: previewRevokes
+      summary: What revoking these targets, in order, would end now
+      security: [token: [revoke]]
+      requestBody:
+        required: true
+        content:
+          application/json: { schema: { $ref: "#/components/schemas/Targets" } }
+      responses:
+        "200":
+          description: Nothing has changed.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [ended, counts, ended_nothing]
+                properties:
+                  ended: { type: integer, description: The live grants that would end. }
+                  counts: { type: array, items: { type: integer }, description: The same for each target. }
+                  ended_nothing: { $ref: "#/components/schemas/EndedNothing" }
         default: { $ref: "#/components/responses/Problem" }
   /v1/calls:
     post:
@@ -159,6 +175,41 @@ paths:
           description: Every item that is not among the conflicts was granted.
           content:
             application/json: { schema: { $ref: "#/components/schemas/Granted" } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/grants/list:
+    post:
+      operationId: listGrants
+      summary: All that a patient has ever granted, to every app or to one
+      security: [token: [grant], token: [audit]]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [patient]
+              properties:
+                patient: { $ref: "#/components/schemas/Text" }
+                app: { $ref: "#/components/schemas/Text" }
+      responses:
+        "200":
+          description: The grants, oldest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [grants]
+                properties:
+                  grants:
+                    type: array
+                    items:
+                      type: object
+                      required: [target, epoch, live]
+                      properties:
+                        target: { $ref: "#/components/schemas/Grant" }
+                        epoch: { type: integer }
+                        live: { type: boolean }
         default: { $ref: "#/components/responses/Problem" }
   /v1/lookups:
     post:
@@ -271,7 +322,7 @@ paths:
               properties:
                 patient: { $ref: "#/components/schemas/Text" }
                 app: { $ref: "#/components/schemas/Text" }
-                scope: { $ref: "#/components/schemas/Text" }
+                scope: { $ref: "#/components/schemas/Scope" }
                 from: { type: string, format: date-time, description: The earliest acceptance to match. }
                 until: { type: string, format: date-time, description: The first acceptance not to match. }
                 after: { type: integer, minimum: 0, description: The last page's `next`. }
@@ -556,10 +607,23 @@ components:
   schemas:
     Id: { type: integer, format: int64, minimum: 1 }
     Text:
-      description: 1 to 128 bytes of UTF-8, with no control character and no white space at either end.
+      description: |
+        1 to 128 bytes of UTF-8, with no control character and no white space at either end. Texts that
+        Unicode calls canonically equal are the same. Letter case matters.
       type: string
       minLength: 1
       maxLength: 128
+    Scope:
+      description: As `Text`, up to 4,096 bytes. It is a set of words with spaces between them, in any order.
+      type: string
+      minLength: 1
+      maxLength: 4096
+    Targets:
+      type: object
+      additionalProperties: false
+      required: [targets]
+      properties:
+        targets: { type: array, minItems: 1, maxItems: 10000, items: { $ref: "#/components/schemas/Target" } }
     Grant:
       type: object
       additionalProperties: false
@@ -567,7 +631,7 @@ components:
       properties:
         patient: { $ref: "#/components/schemas/Text" }
         app: { $ref: "#/components/schemas/Text" }
-        scope: { $ref: "#/components/schemas/Text" }
+        scope: { $ref: "#/components/schemas/Scope" }
     Target:
       oneOf:
         - $ref: "#/components/schemas/Grant"
@@ -576,6 +640,13 @@ components:
           additionalProperties: false
           required: [patient]
           properties: { patient: { $ref: "#/components/schemas/Text" } }
+        - title: Every grant of a patient to one app
+          type: object
+          additionalProperties: false
+          required: [patient, app]
+          properties:
+            patient: { $ref: "#/components/schemas/Text" }
+            app: { $ref: "#/components/schemas/Text" }
         - title: Every grant to an app
           type: object
           additionalProperties: false
@@ -588,7 +659,7 @@ components:
       properties:
         patient: { $ref: "#/components/schemas/Text" }
         app: { $ref: "#/components/schemas/Text" }
-        scope: { $ref: "#/components/schemas/Text" }
+        scope: { $ref: "#/components/schemas/Scope" }
         epoch:
           { type: integer, minimum: 0, default: 0, description: The epoch that the grant is expected to be in. }
     GrantState:
@@ -615,11 +686,47 @@ components:
           items: { type: [string, "null"] }
     Accepted:
       type: object
-      required: [first, last, repeated]
+      required: [first, last, repeated, ended, ended_nothing, live_again]
       properties:
         first: { $ref: "#/components/schemas/Id" }
         last: { $ref: "#/components/schemas/Id" }
-        repeated: { type: boolean }
+        repeated:
+          description: The key had been seen. Nothing more was revoked, and the next two are the first request's.
+          type: boolean
+        ended: { type: integer, description: How many live grants it ended. }
+        ended_nothing: { $ref: "#/components/schemas/EndedNothing" }
+        live_again: { $ref: "#/components/schemas/LiveAgain" }
+    EndedNothing:
+      description: The targets that covered no live grant.
+      type: array
+      items:
+        type: object
+        required: [index, target, known]
+        properties:
+          index: { type: integer, description: "Its place in the request, from 0." }
+          target: { $ref: "#/components/schemas/Target" }
+          known: { type: boolean, description: False if nothing that it covers had ever been granted. }
+    LiveAgain:
+      description: For a repeated key, the targets that have been granted since and are not revoked.
+      type: array
+      items:
+        type: object
+        required: [index, target, grants]
+        properties:
+          index: { type: integer }
+          target: { $ref: "#/components/schemas/Target" }
+          grants: { type: integer }
+    RevokedBatch:
+      type: object
+      required: [first, last, repeated, ended, ended_nothing, live_again, complete]
+      properties:
+        first: { $ref: "#/components/schemas/Id" }
+        last: { $ref: "#/components/schemas/Id" }
+        repeated: { type: boolean, description: As in `Accepted`. }
+        ended: { type: integer }
+        ended_nothing: { $ref: "#/components/schemas/EndedNothing" }
+        live_again: { $ref: "#/components/schemas/LiveAgain" }
+        complete: { type: boolean }
     Completion:
       type: object
       required: [first, last, complete]
@@ -629,7 +736,7 @@ components:
         complete: { type: boolean }
     Summary:
       type: object
-      required: [first, last, pending, unknown, last_stale, most_components, most_fenced]
+      required: [first, last, pending, unknown, last_stale, most_components, most_fenced, ended, ended_nothing]
       properties:
         first: { $ref: "#/components/schemas/Id" }
         last: { $ref: "#/components/schemas/Id" }
@@ -641,6 +748,11 @@ components:
         last_stale: { type: string, format: date-time }
         most_components: { type: integer }
         most_fenced: { type: integer }
+        ended: { type: integer, description: The live grants that they ended. Format 1 does not say. }
+        ended_nothing:
+          description: The receipts that ended no live grant.
+          type: array
+          items: { $ref: "#/components/schemas/Id" }
     Moment:
       description: True time lay between these two.
       type: object
@@ -679,13 +791,16 @@ components:
         [format, cluster, id, state, target, epoch, known, requester, requested, accepted, bound_millis,
          last_stale, registry_version, counts, fenced, expired_hosts]
       properties:
-        format: { type: integer, const: 1 }
+        format: { type: integer, enum: [1, 2] }
         cluster: { type: string }
         id: { $ref: "#/components/schemas/Id" }
         state: { type: string, enum: [pending, complete] }
         target: { $ref: "#/components/schemas/Target" }
         epoch: { type: integer }
         known: { type: boolean, description: False if nothing that the target covers had ever been granted. }
+        ended: { type: integer, description: How many live grants it ended. Absent in format 1. }
+        repeated: { type: boolean, description: Only in the reply to a revoke whose key had been seen. }
+        live_again: { $ref: "#/components/schemas/LiveAgain" }
         requester: { type: string }
         requested: { $ref: "#/components/schemas/Moment" }
         accepted: { $ref: "#/components/schemas/Moment" }
@@ -728,7 +843,8 @@ components:
         bound_millis: { type: integer }
         position: { type: integer, description: The latest receipt's id. }
         open_receipts: { type: integer }
-        grants: { type: integer }
+        revokes: { type: integer, description: How many there have been. }
+        grants: { type: integer, description: How many are live. }
         registry_version: { type: integer }
         nodes:
           type: array

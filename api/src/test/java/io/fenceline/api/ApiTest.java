@@ -254,6 +254,8 @@ class ApiTest {
     fresh.send("PUT", "/v1/withdrawals/0123456789abcdef", "");
     fresh.send("PUT", "/v1/archive", "{'directories':[]}");
     fresh.post("/v1/compactions", "");
+    fresh.post("/v1/revokes/preview", "{'targets':[{'patient':'hal','app':'doc'}]}");
+    fresh.post("/v1/grants/list", "{'patient':'hal'}");
     assertThat(Path.of(fresh.post("/v1/backups", "").json().get("directory").asText()))
         .isNotEmptyDirectory();
     "/v1/completion?first=1&last=1 /v1/summary?first=1&last=1 /v1/registry /v1/checkpoint /v1/consistency?from=1&to=1 /v1/public-key /v1/status /v1/withdrawals /v1/archive /healthz /readyz /metrics"

@@ -57,8 +57,8 @@ class RequestReaderTest {
           """
           {'patient':'secret','app':null}              | 'app' must be text
           {'patient':'secret','app':'','scope':''}     | 'app' must be text, and not empty
-          {'patient':'secret','app':'a'}               | or only 'patient' or only 'app'
-          {'app':'a','scope':'s'}                      | or only 'patient' or only 'app'
+          {'patient':'secret','scope':'s'}             | or both for all of their grants
+          {'app':'a','scope':'s'}                      | or both for all of their grants
           {'Patient':'secret','app':'a'}               | unknown field 'Patient'
           {'secret-1':'a'}                             | unknown field;
           {'patient':'secret','patient':'secret'}      | 'patient' is given twice

@@ -38,7 +38,7 @@ final class StatusCommand extends ClientAction {
             status.cluster(),
             state,
             status.grants(),
-            status.position(),
+            status.revokes(),
             status.openReceipts(),
             status.countComponents(),
             status.boundMillis(),

@@ -1,9 +1,22 @@
 package io.fenceline.client;
 
+import java.util.List;
+
 /**
  * A revoke request that is on a majority's disks. Target i has the receipt {@code first + i}.
  *
- * @param repeated its idempotency key had been seen, so this request revoked nothing more. That is
- *     also so when the client itself has sent the request twice while failing over.
+ * @param repeated its idempotency key had been seen, so this request revoked nothing more, and
+ *     {@code ended} and {@code endedNothing} are the first request's. That is also so when the
+ *     client itself has sent the request twice while failing over.
+ * @param ended how many live grants it ended
+ * @param endedNothing the targets that covered no live grant, which are often misspelt
+ * @param liveAgain for a repeated key, the targets that have been granted since and are <b>not
+ *     revoked</b>. It takes a new key to revoke them. For a true retry this is empty.
  */
-public record Accepted(long first, long last, boolean repeated) {}
+public record Accepted(
+    long first,
+    long last,
+    boolean repeated,
+    long ended,
+    List<Missed> endedNothing,
+    List<LiveAgain> liveAgain) {}

@@ -63,12 +63,15 @@ public final class FencelineClient implements AutoCloseable {
     }
   }
 
-  /** Revokes a grant, a patient or an app: see {@link Targets}. */
+  /** Revokes a grant or a wider target: see {@link Targets}. The receipt says what that ended. */
   public Revocation<Receipt> revoke(Target target) {
     return revoke(target, UUID.randomUUID().toString());
   }
 
-  /** The same requester's same key gives the first receipt again, and revokes nothing more. */
+  /**
+   * The same requester's same key gives the first receipt again, and revokes nothing more, even if
+   * the target has been granted since: see {@link Accepted#liveAgain}.
+   */
   public Revocation<Receipt> revoke(Target target, String idempotencyKey) {
     RevokeCall<Receipt> call =
         new RevokeCall<>(
@@ -97,6 +100,19 @@ public final class FencelineClient implements AutoCloseable {
                 Optional.of(accepted).filter(_ -> reply.as(Completion.class).complete()));
     transport.bulk.submit(call, Route.HEALTHY);
     return call.revocation();
+  }
+
+  /** What {@link #revokeBatch} would end now. It changes nothing. */
+  public CompletableFuture<Preview> preview(List<Target> targets) {
+    byte[] body = Bodies.targets("targets", targets);
+    return bulk(query(Exchange.post("/v1/revokes/preview", body), Preview.class));
+  }
+
+  /** All that a patient has ever granted, to every app or to the one that the target names. */
+  public CompletableFuture<List<ListedGrant>> grantsOf(Target patient) {
+    record Listed(List<ListedGrant> grants) {}
+    return bulk(query(Exchange.post("/v1/grants/list", Bodies.of(patient)), Listed.class))
+        .thenApply(Listed::grants);
   }
 
   /**

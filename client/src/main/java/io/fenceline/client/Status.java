@@ -8,7 +8,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param node the node that answered
  * @param leader null if no leader answered; the rest is then that node's own, possibly old, view
- * @param position how many revokes there have been, which is the id of the latest receipt
+ * @param position the id of the latest receipt. A restore makes it jump.
+ * @param revokes how many revokes there have been
+ * @param grants how many grants are live
  */
 public record Status(
     String cluster,
@@ -18,6 +20,7 @@ public record Status(
     int leaseMillis,
     int boundMillis,
     long position,
+    long revokes,
     long openReceipts,
     long grants,
     long registryVersion,

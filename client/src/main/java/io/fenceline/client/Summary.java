@@ -10,6 +10,8 @@ import java.util.List;
  * @param lastStale the latest moment at which stale work could have run for any, in RFC 3339
  * @param mostComponents the most components that one of them lists
  * @param mostFenced the most components that one of them shows as fenced
+ * @param ended how many live grants they ended. Receipts of format 1 do not say.
+ * @param endedNothing those that ended no live grant
  */
 public record Summary(
     long first,
@@ -18,4 +20,6 @@ public record Summary(
     List<Long> unknown,
     String lastStale,
     int mostComponents,
-    int mostFenced) {}
+    int mostFenced,
+    long ended,
+    List<Long> endedNothing) {}

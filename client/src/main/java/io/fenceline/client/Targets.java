@@ -15,6 +15,11 @@ public final class Targets {
     return new Target(given("patient", patient), "", "");
   }
 
+  /** Every grant of a patient to one app, whatever its scope: the patient disconnects the app. */
+  public static Target patientAndApp(String patient, String app) {
+    return new Target(given("patient", patient), given("app", app), "");
+  }
+
   /** Every grant to an app. */
   public static Target app(String app) {
     return new Target("", given("app", app), "");

@@ -20,18 +20,23 @@ record Chunk(long firstLeaf, List<Revoke> revokes) {
     AtomicLong next = new AtomicLong(last - in.number());
     return new Chunk(
         firstLeaf,
-        in.list(() ->
-            new Revoke(
-                founding.cluster(),
-                next.getAndIncrement(),
-                new Target(in.text(), in.text(), in.text()),
-                in.integer(),
-                in.flag(),
-                requester,
-                requested,
-                accepted,
-                founding.boundMillis(),
-                version)));
+        in.list(() -> {
+          Target target = new Target(in.text(), in.text(), in.text());
+          int epoch = in.integer();
+          long effect = in.number();
+          return new Revoke(
+              founding.cluster(),
+              next.getAndIncrement(),
+              target,
+              epoch,
+              effect % 2 == 1,
+              effect < 2 ? null : Integer.valueOf((int) (effect / 2 - 1)),
+              requester,
+              requested,
+              accepted,
+              founding.boundMillis(),
+              version);
+        }));
   }
 
   byte[] pack() {
@@ -47,8 +52,13 @@ record Chunk(long firstLeaf, List<Revoke> revokes) {
                     .text(r.target().app())
                     .text(r.target().scope())
                     .number(r.epoch())
-                    .flag(r.known()))
+                    .number(effect(r)))
         .finish();
+  }
+
+  /** {@code known} and {@code ended} in one number, which is 0 or 1 in format 1. */
+  private static long effect(Revoke revoke) {
+    return (revoke.ended() == null ? 0 : 2L * (revoke.ended() + 1)) + (revoke.known() ? 1 : 0);
   }
 
   long first() {

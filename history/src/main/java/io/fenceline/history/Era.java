@@ -7,21 +7,24 @@ import java.util.HexFormat;
  * A stretch of the event stream. Every replica cuts the same eras with the same records, and only
  * the last era is ever written to.
  *
+ * @param format 1 until it has an event of a later release, so that old segments stay the same
  * @param firstVersion the registry's version when the era began
  * @param root the Merkle root when the era closed; empty until then
  * @param archivedDigest the digest of its records, once only the archive has them; empty until then
  */
 record Era(
     int number,
+    int format,
     Founding founding,
     long firstLeaf,
     long firstVersion,
     Span revokes,
     ByteString root,
     ByteString archivedDigest) {
-  static Era unpack(Unpacker in) {
+  static Era unpack(int format, Unpacker in) {
     return new Era(
         in.integer(),
+        format,
         Founding.unpack(in),
         in.number(),
         in.number(),
@@ -36,12 +39,17 @@ record Era(
   }
 
   Era with(Span span) {
-    return new Era(number, founding, firstLeaf, firstVersion, span, root, archivedDigest);
+    return new Era(number, format, founding, firstLeaf, firstVersion, span, root, archivedDigest);
+  }
+
+  Era inFormat(int later) {
+    return new Era(number, later, founding, firstLeaf, firstVersion, revokes, root, archivedDigest);
   }
 
   Era closedAt(byte[] closingRoot) {
     return new Era(
         number,
+        format,
         founding,
         firstLeaf,
         firstVersion,
@@ -51,7 +59,7 @@ record Era(
   }
 
   Era archivedAs(ByteString digest) {
-    return new Era(number, founding, firstLeaf, firstVersion, revokes, root, digest);
+    return new Era(number, format, founding, firstLeaf, firstVersion, revokes, root, digest);
   }
 
   boolean archived() {
@@ -64,7 +72,7 @@ record Era(
 
   /** The record that tells this closed era's segment from any other. */
   byte[] header() {
-    Packer out = new Packer().number(Key.FORMAT);
+    Packer out = new Packer().number(format);
     archivedAs(ByteString.EMPTY).pack(out);
     return out.finish();
   }

@@ -48,6 +48,7 @@ final class Events {
               target,
               item.getEpoch(),
               item.getKnown(),
+              item.hasEnded() ? Integer.valueOf(item.getEnded()) : null,
               request.getRequester(),
               requested,
               accepted,

@@ -9,7 +9,8 @@ import java.util.Arrays;
  * @param group a tile's level or a bucket of the index; otherwise 0
  */
 record Key(int era, Kind kind, int group, long number) {
-  static final int FORMAT = 1;
+  /** Format 2 only adds to what a record can say, so the same code reads both. */
+  static final int FORMAT = 2;
 
   /** The one record outside the eras, which count from 1. */
   static final Key SAVED_STATE = of(0, Kind.HEADER, 0);
@@ -61,11 +62,17 @@ record Key(int era, Kind kind, int group, long number) {
     return Arrays.equals(one, 0, PREFIX_BYTES, other, 0, PREFIX_BYTES);
   }
 
-  static void requireFormat(long format, String what) {
-    if (format != FORMAT) {
+  static int requireFormat(long format, String what) {
+    if (format < 1 || format > FORMAT) {
       throw new HistoryException(
-          what + " has history format " + format + ", and only format " + FORMAT + " is known");
+          what
+              + " has history format "
+              + format
+              + ", and only formats 1 to "
+              + FORMAT
+              + " are known");
     }
+    return (int) format;
   }
 
   Key at(long otherNumber) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import io.fenceline.receipt.Revoke;
 import io.fenceline.receipt.Target;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The newest part of the search index: which chunks mention which terms. A record for each pair
@@ -50,7 +52,20 @@ final class Postings {
 
   /** Every match is filed under one of these. None means that the index is of no help. */
   static int[] termsFor(Query query) {
+    // Format 1 filed names as they were spelled, so the decomposed form is tried too.
     Target wanted = query.target();
+    return Stream.of(wanted, in(Normalizer.Form.NFC, wanted), in(Normalizer.Form.NFD, wanted))
+        .flatMapToInt(spelling -> IntStream.of(termsFor(query, spelling)))
+        .distinct()
+        .toArray();
+  }
+
+  private static Target in(Normalizer.Form form, Target target) {
+    return new Target(
+        Normalizer.normalize(target.patient(), form), Normalizer.normalize(target.app(), form), "");
+  }
+
+  private static int[] termsFor(Query query, Target wanted) {
     if (query.namesGrants()) {
       return new int[] {patient(wanted), wholeApp(wanted)};
     }

@@ -1,8 +1,10 @@
 package io.fenceline.history;
 
+import io.fenceline.base.Texts;
 import io.fenceline.receipt.Revoke;
 import io.fenceline.receipt.Target;
 import java.time.Instant;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,12 +48,14 @@ public record Query(
   }
 
   private boolean matches(Target revoked) {
-    return matches(target.patient(), revoked.patient())
-        && matches(target.app(), revoked.app())
-        && matches(target.scope(), revoked.scope());
+    return matches(target.patient(), revoked.patient(), Texts::canonical)
+        && matches(target.app(), revoked.app(), Texts::canonical)
+        && matches(target.scope(), revoked.scope(), Texts::canonicalScope);
   }
 
-  private boolean matches(String wanted, String revoked) {
-    return wanted.isEmpty() || wanted.equals(revoked) || (revoked.isEmpty() && namesGrants());
+  private boolean matches(String wanted, String revoked, UnaryOperator<String> canonical) {
+    return wanted.isEmpty()
+        || canonical.apply(wanted).equals(canonical.apply(revoked))
+        || (revoked.isEmpty() && namesGrants());
   }
 }

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The newest records, ready for use, so that a fresh receipt needs no read of the store. */
 final class Recent {
+  /** The largest chunk that is kept when it is recorded. Any single revoke is smaller. */
+  static final int CHUNK_BYTES = 16 << 10;
+
   /** The last values put, by key. Any thread may call. */
   static final class Window<T> {
     private final ConcurrentSkipListMap<Long, T> values = new ConcurrentSkipListMap<>();

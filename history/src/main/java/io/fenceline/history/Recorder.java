@@ -53,10 +53,10 @@ final class Recorder {
 
   static Recorder restore(byte[] saved) {
     Unpacker in = new Unpacker(saved);
-    Key.requireFormat(in.number(), "the snapshot");
+    int format = Key.requireFormat(in.number(), "the snapshot");
     Recorder r = new Recorder(in.number());
     r.open.addAll(in.list(() -> Range.closedOpen(in.number(), in.number())));
-    r.eras = in.list(() -> Era.unpack(in));
+    r.eras = in.list(() -> Era.unpack(format == 1 ? 1 : in.integer(), in));
     r.tree = Tree.unpack(in);
     r.postings = Postings.unpack(in);
     r.event = in.number();
@@ -74,7 +74,7 @@ final class Recorder {
   byte[] save() {
     Packer out = new Packer().number(Key.FORMAT).number(eraLeaves);
     out.list(open.asRanges(), r -> out.number(r.lowerEndpoint()).number(r.upperEndpoint()));
-    out.list(eras, era -> era.pack(out));
+    out.list(eras, era -> era.pack(out.number(era.format())));
     tree.pack(out);
     zone.pack(postings.pack(out).number(event));
     registry.whole().pack(out.number(registry.version())).number(registryChainWeight);
@@ -121,6 +121,9 @@ final class Recorder {
           throw new IllegalArgumentException(
               "event " + next.getNumber() + " is of an unknown kind");
     }
+    if (next.getEntryVersion() > 1 && era().format() < Key.FORMAT) {
+      replace(era().inFormat(Key.FORMAT));
+    }
     event++;
   }
 
@@ -139,6 +142,7 @@ final class Recorder {
     Era next =
         new Era(
             eras.size() + 1,
+            1,
             founding,
             tree.size(),
             registry.version(),
@@ -172,7 +176,7 @@ final class Recorder {
       if (postings.isFull()) {
         closePostings(sink);
       }
-      if (revokes.size() <= Chunk.MAX_REVOKES) {
+      if (revokes.size() <= Chunk.MAX_REVOKES && encoded.packed.length <= Recent.CHUNK_BYTES) {
         recent.chunks.put(chunk.last(), chunk);
       }
     }

@@ -30,6 +30,7 @@ final class Writer {
   private static final int QUEUE_WEIGHT = 1 << 17;
 
   private static final int EVENT_WEIGHT = 8;
+  private static final int BYTES_PER_WEIGHT = 256;
 
   /** Keeps a seal's waiters from waiting for the large batches that came after it. */
   private static final int MERGED_WEIGHT = 512;
@@ -226,7 +227,9 @@ final class Writer {
             .sum();
     return EVENT_WEIGHT
         + exceptions / EVENT_WEIGHT
-        + event.getRevoked().getItemsCount()
+        + Math.max(
+            event.getRevoked().getItemsCount(),
+            event.getRevoked().getSerializedSize() / BYTES_PER_WEIGHT)
         + event.getRegistryChanged().getJoinedCount();
   }
 }

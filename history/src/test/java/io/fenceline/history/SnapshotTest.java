@@ -94,8 +94,8 @@ class SnapshotTest extends Nodes {
 
   @Test
   void anotherFormatIsRefusedByName() {
-    assertThatThrownBy(() -> Recorder.restore(new Packer().number(2).finish()))
-        .hasMessageContaining("history format 2");
+    assertThatThrownBy(() -> Recorder.restore(new Packer().number(3).finish()))
+        .hasMessageContaining("history format 3");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.fenceline.log;
 
 import io.fenceline.base.Texts;
+import io.fenceline.log.ledger.Loads;
 import io.fenceline.protocol.pb.ComponentInfo;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.Request;
@@ -15,7 +16,20 @@ public final class Limits {
   public static final int SETTINGS = 100_000;
   public static final int GRANTS = 2_000_000_000;
   public static final int GRANTS_PER_PATIENT = 10_000;
+  public static final int SCOPE_BYTES_PER_PATIENT = 2 << 20;
+
+  /** Apps that have been granted anything. */
   public static final int APPS = 1_000_000;
+
+  /** The epoch table's room, which apps that entries of version 1 only revoked take up too. */
+  public static final int APP_NUMBERS = 1 << 20;
+
+  /** Half of what a log entry or a message between log nodes can hold. */
+  public static final int REQUEST_BYTES = 4 << 20;
+
+  /** The grants of large rows that one request may go through: see {@link Loads}. */
+  public static final int REQUEST_LOAD = 500_000;
+
   public static final int TABLES = 100_000;
   public static final int COMPONENTS_PER_TABLE = 10_000;
 
@@ -33,6 +47,11 @@ public final class Limits {
         targets(items.stream().map(GrantItem::getTarget).toList(), false);
       }
       case LOOKUP -> targets(request.getLookup().getTargetsList(), false);
+      case PREVIEW -> targets(request.getPreview().getTargetsList(), true);
+      case LIST -> {
+        Texts.checkName("the patient", request.getList().getPatient());
+        check(request.getList(), true);
+      }
       case REVOKE -> {
         targets(request.getRevoke().getTargetsList(), true);
         Texts.check("the requester", request.getRevoke().getRequester());
@@ -62,22 +81,23 @@ public final class Limits {
     Texts.check("the component's enforcement", info.getEnforcement());
   }
 
-  /** Checks one target; {@code wide} also allows a patient alone or an app alone. */
+  /** Checks one target; {@code wide} also allows a patient, an app or both without a scope. */
   public static void check(Target target, boolean wide) {
     boolean patient = !target.getPatient().isEmpty();
     boolean app = !target.getApp().isEmpty();
-    if (wide && target.getScope().isEmpty()) {
-      if (patient == app) {
-        throw new IllegalArgumentException(
-            "give a patient, an app and a scope; or a patient alone; or an app alone");
-      }
-      Texts.check(
-          patient ? "the patient" : "the app", patient ? target.getPatient() : target.getApp());
-      return;
+    boolean whole = wide && target.getScope().isEmpty();
+    if (whole && !patient && !app) {
+      throw new IllegalArgumentException("give a patient, an app or both");
     }
-    Texts.check("the patient", target.getPatient());
-    Texts.check("the app", target.getApp());
-    Texts.check("the scope", target.getScope());
+    if (patient || !whole) {
+      Texts.checkName("the patient", target.getPatient());
+    }
+    if (app || !whole) {
+      Texts.checkName("the app", target.getApp());
+    }
+    if (!whole) {
+      Texts.checkScope("the scope", target.getScope());
+    }
   }
 
   private static void targets(List<Target> targets, boolean wide) {

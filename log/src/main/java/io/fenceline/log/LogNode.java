@@ -7,6 +7,7 @@ import io.fenceline.history.History;
 import io.fenceline.log.core.Core;
 import io.fenceline.log.core.Witnesses;
 import io.fenceline.log.ledger.Ledger;
+import io.fenceline.log.ledger.Requests;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Call;
 import io.fenceline.protocol.pb.ClusterStatus;
@@ -121,11 +122,15 @@ public final class LogNode implements Service, AutoCloseable {
     try {
       Limits.check(request);
     } catch (IllegalArgumentException e) {
-      Rejection.Builder invalid = Rejection.newBuilder().setKind(Rejection.Kind.KIND_INVALID);
-      return CompletableFuture.completedFuture(
-          Answer.newBuilder().setRejection(invalid.setReason(e.getMessage())).build());
+      return refused(Rejection.Kind.KIND_INVALID, String.valueOf(e.getMessage()));
     }
-    Request.Builder stamped = request.toBuilder();
+    Request canonical = Requests.canonical(request);
+    if (canonical.getSerializedSize() > Limits.REQUEST_BYTES) {
+      return refused(
+          Rejection.Kind.KIND_TOO_LARGE,
+          "the request's names take over " + Limits.REQUEST_BYTES + " bytes; split it");
+    }
+    Request.Builder stamped = canonical.toBuilder();
     if (request.hasRevoke()) {
       stamped.getRevokeBuilder().setRequested(now());
     }
@@ -197,6 +202,11 @@ public final class LogNode implements Service, AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static CompletableFuture<Answer> refused(Rejection.Kind kind, String reason) {
+    Rejection.Builder rejection = Rejection.newBuilder().setKind(kind).setReason(reason);
+    return CompletableFuture.completedFuture(Answer.newBuilder().setRejection(rejection).build());
   }
 
   private Moment now() {

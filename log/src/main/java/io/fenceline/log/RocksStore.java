@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -70,10 +70,10 @@ final class RocksStore implements Store, AutoCloseable {
   }
 
   @Override
-  public void scan(byte family, Consumer<byte[]> visitor) {
+  public void scan(byte family, BiConsumer<byte[], byte[]> visitor) {
     try (RocksIterator rows = db.newIterator()) {
       for (rows.seek(new byte[] {family}); rows.isValid() && rows.key()[0] == family; rows.next()) {
-        visitor.accept(rows.value());
+        visitor.accept(rows.key(), rows.value());
       }
       rows.status();
     } catch (RocksDBException e) {

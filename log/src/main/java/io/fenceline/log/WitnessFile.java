@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
  * leader before any host has found them. It is of use only within one boot, so it is never synced.
  */
 final class WitnessFile implements AutoCloseable {
+  private static final int VERSION = 1;
   private static final Logger LOG = LoggerFactory.getLogger(WitnessFile.class);
   private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
   private static final long PERIOD_MILLIS = 1_000;
@@ -52,7 +53,7 @@ final class WitnessFile implements AutoCloseable {
   void load() {
     try {
       SavedTestimony saved = SavedTestimony.parseFrom(Files.readAllBytes(file));
-      Ledger.checkVersion("the file", saved.getVersion());
+      Ledger.checkVersion("the file", saved.getVersion(), VERSION);
       if (saved.getBootId().equals(bootId) && saved.getBootNanos() <= clock.bootNanos()) {
         witnesses.add(saved.getWitnessesList(), saved.getBootNanos(), saved.getBootNanos());
       }
@@ -67,7 +68,7 @@ final class WitnessFile implements AutoCloseable {
     long nowNanos = clock.bootNanos();
     SavedTestimony saved =
         SavedTestimony.newBuilder()
-            .setVersion(Ledger.FORMAT_VERSION)
+            .setVersion(VERSION)
             .setBootId(bootId)
             .setBootNanos(nowNanos)
             .addAllWitnesses(witnesses.testify(nowNanos))

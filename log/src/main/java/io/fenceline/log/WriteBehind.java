@@ -12,7 +12,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +62,7 @@ final class WriteBehind implements Store, AutoCloseable {
   }
 
   @Override
-  public void scan(byte family, Consumer<byte[]> visitor) {
+  public void scan(byte family, BiConsumer<byte[], byte[]> visitor) {
     written.join();
     store.scan(family, visitor);
   }

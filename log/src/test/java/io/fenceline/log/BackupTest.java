@@ -6,6 +6,7 @@ import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.ReadAhead;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.LogEntry;
+import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.Target;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -48,6 +49,7 @@ class BackupTest extends OnOneNode {
     List<LogEntry> later = List.of(revoking(LABS), revoking(NOTES));
     try (WorkingState state = open(directory.resolve("lost"))) {
       apply(state, founding());
+      apply(state, entryOf(OneNode.granting(List.of(LABS, NOTES))));
       for (int i = 0; i < BEFORE; i++) {
         apply(state, later.getFirst());
       }
@@ -68,7 +70,11 @@ class BackupTest extends OnOneNode {
   }
 
   private LogEntry revoking(Target target) throws IOException {
-    node.offer(OneNode.revoking("", target)).cancel(false);
+    return entryOf(OneNode.revoking("", target));
+  }
+
+  private LogEntry entryOf(Request request) throws IOException {
+    node.offer(request).cancel(false);
     return LogEntry.parseFrom(node.entries.getLast().data().duplicate());
   }
 

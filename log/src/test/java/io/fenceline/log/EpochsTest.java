@@ -109,15 +109,15 @@ class EpochsTest extends OnOneNode {
   void badTargetsAreNamed() {
     assertThatThrownBy(() -> Limits.check(revoking("", LABS, target("p1 ", "", ""))))
         .hasMessage("item 2: the patient starts or ends with white space");
-    assertThatThrownBy(() -> Limits.check(revoking("", target("p1", "diary", ""))))
-        .hasMessageContaining("or a patient alone");
+    assertThatThrownBy(() -> Limits.check(revoking("", target("p1", "", "labs"))))
+        .hasMessage("the app is missing");
     assertThatThrownBy(() -> Limits.check(granting(target("p1", "", ""), 0)))
         .hasMessage("the app is missing");
   }
 
   @Test
   void replayOverASnapshotTakenMidwayGivesTheSameState() throws IOException {
-    node.grant(LABS, 0);
+    node.grantAll(List.of(LABS, OTHER));
     node.ask(revoking("k", LABS, target("", "diary", "")));
     node.checkpoint(directory.resolve("copy"));
     int eventsInCopy = node.events.size();

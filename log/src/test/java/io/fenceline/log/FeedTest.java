@@ -42,6 +42,7 @@ class FeedTest extends OnOneNode {
 
   @Test
   void anAgentTooFarBehindGetsTheWholeTableAndThenTheFeed() {
+    node.grant(OTHER, 0);
     IntStream.range(0, 100).forEach(_ -> node.revoke(OTHER));
     node.revoke(target("", "diary", ""));
     var agent = subscribe(1, 0, 0);

@@ -39,6 +39,7 @@ class LargeFleetTest {
   void start(@TempDir Path directory) throws IOException {
     node = new OneNode(directory, 100_000);
     node.elect();
+    node.grant(target("p0", "a", "s"), 0);
   }
 
   @AfterEach
@@ -231,10 +232,12 @@ class LargeFleetTest {
   }
 
   private long revoke(int first, int count) {
-    node.revoke(
-        IntStream.range(first, first + count)
-            .mapToObj(i -> target("p" + i, "a", "s"))
-            .toArray(Target[]::new));
+    List<Target> grants =
+        IntStream.range(first, first + count).mapToObj(i -> target("p" + i, "a", "s")).toList();
+    if (first + count > node.ledger.grantCount()) {
+      node.grantAll(grants);
+    }
+    node.revoke(grants.toArray(Target[]::new));
     return node.ledger.position();
   }
 

@@ -61,7 +61,7 @@ final class LedgerBenchmark {
     var founded = Founded.newBuilder().setCluster(1).setSecret(ByteString.copyFrom(new byte[32]));
     ledger.apply(
         ++index,
-        LogEntry.newBuilder().setVersion(1).setFound(founded).build(),
+        LogEntry.newBuilder().setVersion(Ledger.FORMAT_VERSION).setFound(founded).build(),
         ReadAhead.NONE,
         true);
   }
@@ -182,7 +182,11 @@ final class LedgerBenchmark {
     try {
       entry =
           LogEntry.parseFrom(
-              LogEntry.newBuilder().setVersion(1).setRequest(ordered).build().toByteArray());
+              LogEntry.newBuilder()
+                  .setVersion(Ledger.FORMAT_VERSION)
+                  .setRequest(ordered)
+                  .build()
+                  .toByteArray());
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException(e);
     }

@@ -7,6 +7,7 @@ import io.fenceline.log.core.Core;
 import io.fenceline.log.core.Link;
 import io.fenceline.log.core.Witnesses;
 import io.fenceline.log.ledger.Ledger;
+import io.fenceline.log.ledger.Requests;
 import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Call;
@@ -96,6 +97,12 @@ final class OneNode implements ReplicatedLog, Clock {
     return Request.newBuilder().setGrant(GrantRequest.newBuilder().addItems(item)).build();
   }
 
+  static Request granting(List<Target> targets) {
+    var grant = GrantRequest.newBuilder();
+    targets.forEach(target -> grant.addItemsBuilder().setTarget(target));
+    return Request.newBuilder().setGrant(grant).build();
+  }
+
   void checkpoint(Path directory) {
     writes.written().join();
     store.checkpoint(directory);
@@ -126,7 +133,7 @@ final class OneNode implements ReplicatedLog, Clock {
 
   CompletableFuture<Reply> offer(Request request) {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
-    core.call(Call.newBuilder().setRequest(request).build(), reply::complete);
+    core.call(Call.newBuilder().setRequest(Requests.canonical(request)).build(), reply::complete);
     return reply;
   }
 
@@ -138,6 +145,11 @@ final class OneNode implements ReplicatedLog, Clock {
 
   GrantState grant(Target target, int epoch) {
     return ask(granting(target, epoch)).getGrants(0);
+  }
+
+  /** Only what has been granted has a cell for a revoke to raise. */
+  void grantAll(List<Target> targets) {
+    ask(granting(targets));
   }
 
   long revoke(Target... targets) {

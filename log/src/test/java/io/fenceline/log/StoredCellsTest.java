@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.log.ledger.Cells;
+import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.ReadAhead;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.GrantState;
@@ -38,6 +39,8 @@ class StoredCellsTest extends OnOneNode {
       LogEntry founding = LogEntry.parseFrom(node.entries.getFirst().data().duplicate());
       state.ledger().apply(++index, founding, ReadAhead.NONE, false);
       for (int first = 0; first < GRANTS; first += Limits.BATCH_ITEMS) {
+        IntStream numbers = IntStream.range(first, GRANTS).limit(Limits.BATCH_ITEMS);
+        apply(state, granting(numbers.mapToObj(StoredCellsTest::numbered).toList()));
         revoke(state, expected, IntStream.range(first, GRANTS).limit(Limits.BATCH_ITEMS));
       }
       for (int round = 0; round < 12; round++) {
@@ -73,8 +76,12 @@ class StoredCellsTest extends OnOneNode {
   private void revoke(WorkingState state, int[] expected, IntStream grants) {
     int[] numbers = grants.toArray();
     Arrays.stream(numbers).forEach(number -> expected[number]++);
-    var targets = Arrays.stream(numbers).mapToObj(n -> target("p" + n / 4, "diary", "s" + n % 4));
+    var targets = Arrays.stream(numbers).mapToObj(StoredCellsTest::numbered);
     apply(state, revoking("", targets.toArray(Target[]::new)));
+  }
+
+  private static Target numbered(int number) {
+    return target("p" + number / 4, "diary", "s" + number % 4);
   }
 
   private GrantState grant(WorkingState state, Target target, int epoch) {
@@ -86,7 +93,7 @@ class StoredCellsTest extends OnOneNode {
   }
 
   private Answer apply(WorkingState state, Request request) {
-    var entry = LogEntry.newBuilder().setVersion(1);
+    var entry = LogEntry.newBuilder().setVersion(Ledger.FORMAT_VERSION);
     entry.setRequest(OrderedRequest.newBuilder().setRequest(request));
     return state.ledger().apply(++index, entry.build(), state.readAhead(entry.build()), true);
   }

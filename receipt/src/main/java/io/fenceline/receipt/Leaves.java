@@ -15,26 +15,27 @@ public final class Leaves {
   /** The leaf hash of a revoke. */
   public static byte[] revoke(Revoke revoke, byte[] salt) {
     Target target = revoke.target();
-    return start('R')
-        .raw(salt)
-        .text(revoke.cluster())
-        .u64(revoke.id())
-        .text(target.patient())
-        .text(target.app())
-        .text(target.scope())
-        .u32(revoke.epoch())
-        .u8(revoke.known() ? 1 : 0)
-        .text(revoke.requester())
-        .moment(revoke.requested())
-        .moment(revoke.accepted())
-        .u32(revoke.boundMillis())
-        .u64(revoke.registryVersion())
-        .leafHash();
+    Leaves leaf =
+        start(revoke.format(), 'R')
+            .raw(salt)
+            .text(revoke.cluster())
+            .u64(revoke.id())
+            .text(target.patient())
+            .text(target.app())
+            .text(target.scope())
+            .u32(revoke.epoch())
+            .u8(revoke.known() ? 1 : 0)
+            .text(revoke.requester())
+            .moment(revoke.requested())
+            .moment(revoke.accepted())
+            .u32(revoke.boundMillis())
+            .u64(revoke.registryVersion());
+    return (revoke.ended() == null ? leaf : leaf.u32(revoke.ended())).leafHash();
   }
 
   /** The leaf hash of a seal. */
   public static byte[] seal(Seal seal) {
-    Leaves leaf = start('S').u64(seal.first()).u64(seal.last()).moment(seal.at());
+    Leaves leaf = start(1, 'S').u64(seal.first()).u64(seal.last()).moment(seal.at());
     leaf.u32(seal.fenced().size());
     seal.fenced().forEach(f -> leaf.u32(f.component()).u64(f.after()).u8(f.cause().code()));
     leaf.u32(seal.expiredTables().size());
@@ -54,7 +55,7 @@ public final class Leaves {
 
   /** The leaf hash of a registry version. */
   public static byte[] registry(long version, Roster roster) {
-    return start('V').u64(version).raw(roster.digest()).leafHash();
+    return start(1, 'V').u64(version).raw(roster.digest()).leafHash();
   }
 
   static byte[] bucket(List<Member> members) {
@@ -72,8 +73,9 @@ public final class Leaves {
     return Sha256.start().digest(bucket.bytes());
   }
 
-  private static Leaves start(char kind) {
-    return new Leaves().u8(Receipt.FORMAT).u8(kind);
+  /** Each kind of leaf has its own version, since one receipt's leaves can span an upgrade. */
+  private static Leaves start(int version, char kind) {
+    return new Leaves().u8(version).u8(kind);
   }
 
   private byte[] leafHash() {

@@ -11,11 +11,12 @@ import org.jspecify.annotations.Nullable;
  * What became of one revoke. The compact form has no {@code components} and no {@code proof}. The
  * full form of a complete receipt has both, and a {@link Verifier} can check it offline.
  *
- * @param format always {@link #FORMAT}
+ * @param format from 1 to {@link #FORMAT}. A receipt keeps the format that it was made in.
  * @param cluster the cluster's number, as 16 hexadecimal digits
  * @param id the revoke's position in the log
- * @param epoch a grant's new epoch; for a patient or an app, how often it was revoked as a whole
+ * @param epoch a grant's new epoch; for a wider target, how often that was revoked as a whole
  * @param known false if the log had never granted anything that the target covers
+ * @param ended how many live grants it ended; null for a revoke from before they were counted
  * @param boundMillis the published bound
  * @param lastStale the latest moment at which stale work could have run
  * @param completed absent while the receipt is pending
@@ -32,6 +33,7 @@ public record Receipt(
     Target target,
     int epoch,
     boolean known,
+    @Nullable Integer ended,
     String requester,
     Moment requested,
     Moment accepted,
@@ -44,7 +46,7 @@ public record Receipt(
     List<ExpiredHost> expiredHosts,
     @Nullable List<Component> components,
     @Nullable Proof proof) {
-  public static final int FORMAT = 1;
+  public static final int FORMAT = 2;
 
   /** Keeps the compact form small when thousands are fenced. The counts are always whole. */
   public static final int LIST_LIMIT = 256;
@@ -76,9 +78,9 @@ public record Receipt(
   }
 
   static void requireFormat(int format) {
-    if (format != FORMAT) {
+    if (format < 1 || format > FORMAT) {
       throw new IllegalArgumentException(
-          "this is receipt format " + format + ", and only format " + FORMAT + " is known");
+          "this is receipt format " + format + ", and only formats 1 to " + FORMAT + " are known");
     }
   }
 
@@ -88,13 +90,14 @@ public record Receipt(
     Instant lastStale =
         completed != null && completed.latest().isBefore(deadline) ? completed.latest() : deadline;
     return new Receipt(
-        FORMAT,
+        revoke.format(),
         revoke.cluster(),
         revoke.id(),
         completed == null ? State.PENDING : State.COMPLETE,
         revoke.target(),
         revoke.epoch(),
         revoke.known(),
+        revoke.ended(),
         revoke.requester(),
         revoke.requested(),
         revoke.accepted(),
@@ -131,6 +134,7 @@ public record Receipt(
         target,
         epoch,
         known,
+        ended,
         requester,
         requested,
         accepted,
@@ -149,6 +153,11 @@ public record Receipt(
     return state == State.COMPLETE;
   }
 
+  /** Whether the revoke is known to have ended no live grant. */
+  public boolean endedNothing() {
+    return ended == null ? !known : ended == 0;
+  }
+
   /** Whether the limit cut {@code fenced} or {@code expiredHosts} short. */
   public boolean isAbridged() {
     return counts.fenced()
@@ -162,6 +171,7 @@ public record Receipt(
         target,
         epoch,
         known,
+        ended,
         requester,
         requested,
         accepted,

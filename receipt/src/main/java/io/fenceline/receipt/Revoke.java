@@ -1,6 +1,7 @@
 package io.fenceline.receipt;
 
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
 /** What the log recorded when it accepted a revoke. {@link Receipt} explains each part. */
 public record Revoke(
@@ -9,11 +10,17 @@ public record Revoke(
     Target target,
     int epoch,
     boolean known,
+    @Nullable Integer ended,
     String requester,
     Moment requested,
     Moment accepted,
     int boundMillis,
     long registryVersion) {
+  /** The version of its leaf. Format 1 did not count the grants that a revoke ended. */
+  int format() {
+    return ended == null ? 1 : 2;
+  }
+
   /** The moment by which every lease that lacks this revoke has run out. */
   public Instant deadline() {
     return accepted.latest().plusMillis(boundMillis);

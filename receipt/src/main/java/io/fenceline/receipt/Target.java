@@ -4,8 +4,9 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Objects;
 
 /**
- * What a revoke names. A grant has all three parts, a patient only the first, and an app only the
- * second. A part that is absent is empty here, and left out of the JSON.
+ * What a revoke names. A grant has all three parts. Without a scope, it is every grant of a
+ * patient, to an app, or of a patient to an app. A part that is absent is empty here, and left out
+ * of the JSON.
  */
 @JsonInclude(JsonInclude.Include.NON_EMPTY)
 public record Target(String patient, String app, String scope) {

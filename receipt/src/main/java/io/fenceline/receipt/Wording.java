@@ -25,7 +25,11 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
 
   static Wording of(Receipt r) {
     return new Wording(
-        "Revocation receipt " + r.id() + ": " + (r.isComplete() ? "complete" : "pending"),
+        "Revocation receipt %d: %s%s"
+            .formatted(
+                r.id(),
+                r.isComplete() ? "complete" : "pending",
+                r.endedNothing() ? ", but it ended no grant" : ""),
         List.of(
             subject(r),
             standing(r),
@@ -41,6 +45,12 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
       withdrawn = "Every app's access to the records of patient " + quote(t.patient());
     } else if (t.patient().isEmpty()) {
       withdrawn = "The access of app " + quote(t.app()) + " to every patient's records";
+    } else if (t.scope().isEmpty()) {
+      withdrawn =
+          "The access of app "
+              + quote(t.app())
+              + " to all records of patient "
+              + quote(t.patient());
     } else {
       withdrawn =
           "The access of app "
@@ -50,9 +60,21 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
               + " records of patient "
               + quote(t.patient());
     }
-    return withdrawn
-        + " was withdrawn."
-        + (r.known() ? "" : " No such access had ever been granted, so check the spelling.");
+    return withdrawn + effect(r);
+  }
+
+  private static String effect(Receipt r) {
+    if (!r.known()) {
+      return " was to be withdrawn, but no grant ended. No such access had ever been granted, so check the spelling.";
+    }
+    if (r.ended() == null) {
+      return " was withdrawn.";
+    }
+    if (r.ended() == 0) {
+      return " was to be withdrawn, but no grant ended. Every such grant had ended before, so check whether another was meant.";
+    }
+    return " was withdrawn. That ended %d live %s."
+        .formatted(r.ended(), r.ended() == 1 ? "grant" : "grants");
   }
 
   private static String standing(Receipt r) {

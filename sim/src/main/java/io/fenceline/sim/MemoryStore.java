@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The ledger's rows, in a map that is cheap to copy. */
@@ -24,8 +24,8 @@ final class MemoryStore implements Store {
   }
 
   @Override
-  public void scan(byte family, Consumer<byte[]> visitor) {
-    rows.subMap(new byte[] {family}, new byte[] {(byte) (family + 1)}).values().forEach(visitor);
+  public void scan(byte family, BiConsumer<byte[], byte[]> visitor) {
+    rows.subMap(new byte[] {family}, new byte[] {(byte) (family + 1)}).forEach(visitor);
   }
 
   @Override

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 
 /**
  * Decides when a request goes into the log. Entries are applied in order, so what is let in is what
- * a later revoke or renewal waits behind. Work is weighed in items.
+ * a later revoke or renewal waits behind. Work is weighed in items: see {@link Scale}.
  *
  * <p>A large batch of grants or lookups waits here for its turn, since sending it again would cost
  * more than applying it. So does a large batch of revokes while the hosts are still being fed the
@@ -28,9 +28,6 @@ final class Intake {
 
   /** Grants and queries are refused earlier, which leaves revokes the rest. */
   private static final int OTHER_ROOM = 30_000;
-
-  /** What an entry costs beside its items. */
-  private static final int ENTRY_WEIGHT = 10;
 
   private static final int BULK_ABOVE = 500;
 
@@ -53,13 +50,7 @@ final class Intake {
   }
 
   /** A request, and where its one reply goes. */
-  record Asking(Request request, Consumer<Reply> reply, long sinceNanos) {
-    int weight() {
-      return ENTRY_WEIGHT
-          + request.getGrant().getItemsCount()
-          + request.getRevoke().getTargetsCount()
-          + request.getLookup().getTargetsCount();
-    }
+  record Asking(Request request, int weight, Consumer<Reply> reply, long sinceNanos) {
 
     boolean isLarge() {
       return weight() > BULK_ABOVE;

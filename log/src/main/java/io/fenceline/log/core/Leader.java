@@ -68,6 +68,7 @@ final class Leader {
   private final Sealer sealer;
   private final Stages stages;
   private final Intake intake;
+  private final Scale scale;
   private final RangeSet<Long> sealing = TreeRangeSet.create();
   private final Map<TableWatch, Asked> renewals = new LinkedHashMap<>();
   private final Set<TableKey> amending = new HashSet<>();
@@ -93,6 +94,7 @@ final class Leader {
     this.sealer = new Sealer(ledger, fleet);
     this.stages = stages;
     this.intake = new Intake(this::order, this::refuse, fleet::keepsUp, nowNanos);
+    this.scale = new Scale(ledger.loads(), intake);
     this.lastRenewalsNanos = nowNanos - RENEWAL_SPACING_NANOS;
     this.lastEvictionNanos = nowNanos;
     this.nextSealNanos = nowNanos;
@@ -113,7 +115,7 @@ final class Leader {
   }
 
   void request(Request request, Consumer<Reply> reply, long nowNanos) {
-    intake.offer(new Intake.Asking(request, reply, nowNanos));
+    scale.offer(request, reply, nowNanos);
   }
 
   private void refuse(Intake.Asking asking) {

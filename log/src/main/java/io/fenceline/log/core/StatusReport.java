@@ -23,7 +23,8 @@ final class StatusReport {
             .setLeaseMillis(ledger.founded() ? ledger.terms().leaseMillis() : 0)
             .setPosition(ledger.position())
             .setOpenReceipts(ledger.openCount())
-            .setGrants(ledger.grantCount())
+            .setGrants(ledger.apps().liveGrants())
+            .setRevokes(ledger.revokeCount())
             .setRegistryVersion(ledger.registry().version());
     for (ReplicatedLog.NodeView node : log.nodes()) {
       status.addNodes(

@@ -1,17 +1,23 @@
 package io.fenceline.log.ledger;
 
+import io.fenceline.base.Texts;
 import io.fenceline.protocol.pb.AppRow;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
-/** Every app's number and revokes. There are few enough to keep in memory. */
+/** The apps that have numbers. There are few enough to keep in memory. */
 public final class Apps {
   private final Rows rows;
-  private final List<AppRow> byNumber = new ArrayList<>();
-  private final Map<String, AppRow> byName = new ConcurrentHashMap<>();
+  private final List<App> byNumber = new ArrayList<>();
+  private final Map<String, List<App>> byCanonicalName = new ConcurrentHashMap<>();
+  private final Set<App> changed = new LinkedHashSet<>();
+  private int granted;
+  private int liveGrants;
 
   Apps(Rows rows) {
     this.rows = rows;
@@ -24,31 +30,86 @@ public final class Apps {
 
   /** The app's cell in the epoch table. */
   public int revokes(int number) {
-    return byNumber.get(number).getRevokes();
+    return get(number).cell;
   }
 
-  /** Any thread may call. */
-  @Nullable AppRow find(String name) {
-    return byName.get(name);
+  /** Over all apps. */
+  public int liveGrants() {
+    return liveGrants;
   }
 
-  AppRow findOrAdd(String name) {
-    AppRow app = byName.get(name);
-    return app != null ? app : put(AppRow.newBuilder().setName(name).setNumber(count()));
+  /** How many have been granted anything. */
+  int granted() {
+    return granted;
   }
 
-  AppRow put(AppRow.Builder changed) {
-    AppRow app = changed.build();
-    rows.put(Rows.key(Rows.APP, app.getNumber()), app);
-    remember(app);
+  App get(int number) {
+    return byNumber.get(number);
+  }
+
+  /**
+   * The app with this canonical name, if it has a number. Entries of version 1 numbered each
+   * spelling of a name, so there may be several. Any thread may call.
+   */
+  List<App> named(String canonicalName) {
+    return byCanonicalName.getOrDefault(canonicalName, List.of());
+  }
+
+  App add(String name, int earlierRevokes) {
+    App app =
+        remember(
+            AppRow.newBuilder().setName(name).setNumber(count()).setBase(earlierRevokes).build());
+    changed.add(app);
     return app;
   }
 
-  private void remember(AppRow app) {
-    if (byName.put(app.getName(), app) == null) {
-      byNumber.add(app);
-    } else {
-      byNumber.set(app.getNumber(), app);
+  void markGranted(App app) {
+    if (!app.granted) {
+      app.granted = true;
+      granted++;
+      changed.add(app);
     }
+  }
+
+  void addLiveGrants(App app, int change) {
+    if (change != 0) {
+      app.liveGrants += change;
+      liveGrants += change;
+      changed.add(app);
+    }
+  }
+
+  /** Counts a revoke of the whole app, and returns how many live grants that ends. */
+  int revoke(App app) {
+    int ended = app.liveGrants;
+    addLiveGrants(app, -ended);
+    app.cell++;
+    changed.add(app);
+    return ended;
+  }
+
+  void endAllGrants() {
+    byNumber.forEach(app -> addLiveGrants(app, -app.liveGrants));
+  }
+
+  /** Adds the apps that have changed to the entry's rows. */
+  void write() {
+    // Clearing the set would cost as much as the most that it has ever held.
+    for (var each = changed.iterator(); each.hasNext(); each.remove()) {
+      App app = each.next();
+      rows.put(Rows.key(Rows.APP, app.number), app.row());
+    }
+  }
+
+  private App remember(AppRow row) {
+    App app = new App(row);
+    byNumber.add(app);
+    byCanonicalName.merge(
+        Texts.canonical(app.name),
+        List.of(app),
+        (known, added) -> Stream.concat(known.stream(), added.stream()).toList());
+    granted += app.granted ? 1 : 0;
+    liveGrants += app.liveGrants;
+    return app;
   }
 }

@@ -1,38 +1,45 @@
 package io.fenceline.log.ledger;
 
+import com.google.common.base.Utf8;
+import io.fenceline.base.Texts;
 import io.fenceline.base.Ticket;
 import io.fenceline.log.Limits;
-import io.fenceline.protocol.pb.AppRow;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.GrantRow;
 import io.fenceline.protocol.pb.GrantState;
 import io.fenceline.protocol.pb.HeadRow;
+import io.fenceline.protocol.pb.ListedGrant;
 import io.fenceline.protocol.pb.Rejection;
-import io.fenceline.protocol.pb.RevokedItem;
 import io.fenceline.protocol.pb.Target;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Grants and their epochs. A grant's epoch is the number of revokes that have covered it: its own,
- * its patient's and its app's, including those from before it was first granted. Nothing here is
- * ever deleted, which is why a late request or a late import always has an epoch to lose to.
- */
+/** Granting, and saying what is granted. */
 final class Grants {
   private final Rows rows;
+  private final Epochs epochs;
   private final HeadRow.Builder head;
   private final Apps apps;
-  private final StoredCells cells;
-  private final RecentRevokes recent;
+  private final Loads loads;
+  private long grantedAgain;
 
-  Grants(Rows rows, HeadRow.Builder head, Apps apps, StoredCells cells, RecentRevokes recent) {
+  Grants(Rows rows, Epochs epochs, Loads loads) {
     this.rows = rows;
-    this.head = head;
-    this.apps = apps;
-    this.cells = cells;
-    this.recent = recent;
+    this.epochs = epochs;
+    this.head = epochs.head();
+    this.apps = epochs.apps();
+    this.loads = loads;
+  }
+
+  /** Rises whenever a grant that had ended is granted again. It is not stored. */
+  long grantedAgain() {
+    return grantedAgain;
   }
 
   List<GrantState> lookup(List<Target> targets) {
@@ -42,11 +49,35 @@ final class Grants {
         .toList();
   }
 
+  /** Whatever has been granted of a patient's records, to every app or to one. */
+  List<ListedGrant> list(Target target) {
+    Patient patient = new Patients(rows, List.of(target)).of(0);
+    List<ListedGrant> listed = new ArrayList<>();
+    for (int place : epochs.find(patient, target)) {
+      GrantRow grant = patient.get(place);
+      if (grant.hasGrantedIn()) {
+        Target named =
+            target.toBuilder()
+                .setApp(Texts.canonical(apps.get(grant.getApp()).name))
+                .setScope(grant.getScope())
+                .build();
+        listed.add(
+            ListedGrant.newBuilder()
+                .setApp(named.getApp())
+                .setScope(named.getScope())
+                .setEpoch(epochs.of(patient, named, epochs.find(patient, named)))
+                .setLive(epochs.isLive(grant))
+                .build());
+      }
+    }
+    return listed;
+  }
+
   /** Returns each item's state if {@code answered}, and otherwise nothing. */
   List<GrantState> grant(List<GrantItem> items, boolean answered) throws Rejected {
     List<Target> targets = items.stream().map(GrantItem::getTarget).toList();
     Patients patients = new Patients(rows, targets);
-    checkRoom(patients, targets, ReadAhead.NONE);
+    checkRoom(patients, targets);
     List<GrantState> states = new ArrayList<>();
     for (int i = 0; i < items.size(); i++) {
       boolean granted = grant(patients.of(i), targets.get(i), items.get(i).getEpoch());
@@ -55,155 +86,104 @@ final class Grants {
         states.add(granted ? state : state.toBuilder().clearTicket().build());
       }
     }
+    patients.distinct().stream().filter(Patient::hasGrown).forEach(loads::record);
     patients.write();
     return states;
   }
 
   /** False, with nothing changed, if the grant is in another epoch. */
   private boolean grant(Patient patient, Target target, int expectedEpoch) {
-    AppRow known = apps.find(target.getApp());
-    GrantRow before = find(patient, known, target);
-    if (epoch(patient, before, known) != expectedEpoch) {
+    List<Integer> places = epochs.find(patient, target);
+    if (epochs.of(patient, target, places) != expectedEpoch) {
       return false;
     }
-    if (before == null || !isGrantedIn(before, expectedEpoch)) {
-      AppRow app = apps.findOrAdd(target.getApp());
-      if (!app.getGranted()) {
-        apps.put(app.toBuilder().setGranted(true));
-      }
-      int index = findOrAdd(patient, app, target.getScope());
-      patient.set(index, patient.get(index).toBuilder().setGrantedIn(expectedEpoch));
+    if (places.isEmpty()) {
+      makeLive(patient, add(patient, target), expectedEpoch);
+    } else if (live(patient, places) == null) {
+      places.removeIf(place -> epochs.of(patient.get(place)) != expectedEpoch);
+      makeLive(patient, places.getFirst(), expectedEpoch);
+      grantedAgain++;
     }
     return true;
   }
 
-  /** Gives each target the next position. */
-  List<RevokedItem> revoke(List<Target> targets, ReadAhead ahead, long acceptedMicros)
-      throws Rejected {
-    Patients patients = new Patients(rows, targets, ahead);
-    checkRoom(patients, targets, ahead);
-    List<RevokedItem> items = new ArrayList<>(targets.size());
-    for (int i = 0; i < targets.size(); i++) {
-      Target target = targets.get(i);
-      RevokedItem.Builder item = RevokedItem.newBuilder().setTarget(target);
-      if (ahead.has(i)) {
-        item.setEpoch(revokeGrant(ahead.number(i), ahead.base(i), ahead.app(i))).setKnown(true);
-      } else if (target.getPatient().isEmpty()) {
-        revokeApp(target.getApp(), item);
-      } else if (target.getApp().isEmpty()) {
-        revokePatient(patients.of(i), item);
-      } else {
-        revokeGrant(patients.of(i), target, item);
-      }
-      recent.endRevoke(acceptedMicros);
-      items.add(item.build());
+  private int add(Patient patient, Target target) {
+    App app = epochs.app(target.getApp());
+    if (app == null) {
+      app = apps.add(target.getApp(), epochs.revokesOfApp(target.getApp()));
     }
-    patients.write();
-    cells.write();
-    return items;
+    int number = head.getGrantCount();
+    head.setGrantCount(number + 1);
+    return patient.add(app.number, target.getScope(), number, epochs.base(patient, target));
   }
 
-  private void revokeApp(String name, RevokedItem.Builder item) {
-    AppRow before = apps.findOrAdd(name);
-    AppRow app = apps.put(before.toBuilder().setRevokes(before.getRevokes() + 1));
-    recent.change(-1 - app.getNumber(), app.getRevokes());
-    item.setEpoch(app.getRevokes()).setKnown(app.getGranted());
-  }
-
-  private void revokePatient(Patient patient, RevokedItem.Builder item) {
-    patient.countRevoke();
-    item.setEpoch(patient.revokes());
-    for (int i = 0; i < patient.size(); i++) {
-      raise(patient.get(i).getNumber());
-      if (patient.get(i).hasGrantedIn()) {
-        item.setKnown(true);
-      }
-    }
-  }
-
-  private void revokeGrant(Patient patient, Target target, RevokedItem.Builder item) {
-    AppRow app = apps.findOrAdd(target.getApp());
-    GrantRow grant = patient.get(findOrAdd(patient, app, target.getScope()));
-    item.setEpoch(revokeGrant(grant.getNumber(), grant.getBase(), grant.getApp()));
-    item.setKnown(grant.hasGrantedIn());
-  }
-
-  /** Returns its new epoch. */
-  private int revokeGrant(int number, int base, int app) {
-    raise(number);
-    return epoch(base + cells.get(number), apps.revokes(app));
-  }
-
-  private void raise(int number) {
-    recent.change(number, cells.raise(number));
-  }
-
-  private int findOrAdd(Patient patient, AppRow app, String scope) {
-    int index = patient.indexOf(app.getNumber(), scope);
-    if (index >= 0) {
-      return index;
-    }
-    head.setGrantCount(head.getGrantCount() + 1);
-    return patient.add(app.getNumber(), scope, head.getGrantCount() - 1);
+  private void makeLive(Patient patient, int place, int epoch) {
+    patient.grantIn(place, epoch);
+    App app = apps.get(patient.get(place).getApp());
+    apps.markGranted(app);
+    apps.addLiveGrants(app, 1);
   }
 
   private GrantState state(Patient patient, Target target) {
-    AppRow app = apps.find(target.getApp());
-    GrantRow grant = find(patient, app, target);
-    GrantState.Builder state = GrantState.newBuilder().setEpoch(epoch(patient, grant, app));
-    if (app != null && grant != null && isGrantedIn(grant, state.getEpoch())) {
+    List<Integer> places = epochs.find(patient, target);
+    GrantState.Builder state = GrantState.newBuilder().setEpoch(epochs.of(patient, target, places));
+    GrantRow grant = live(patient, places);
+    if (grant != null) {
+      int stamp = epochs.cells().get(grant.getNumber()) + apps.revokes(grant.getApp());
       long cluster = head.getFounded().getCluster();
-      int stamp = cells.get(grant.getNumber()) + app.getRevokes();
-      state.setTicket(new Ticket(cluster, grant.getNumber(), app.getNumber(), stamp).toString());
+      state.setTicket(new Ticket(cluster, grant.getNumber(), grant.getApp(), stamp).toString());
     }
     return state.build();
   }
 
-  private static @Nullable GrantRow find(Patient patient, @Nullable AppRow app, Target target) {
-    int index = app == null ? -1 : patient.indexOf(app.getNumber(), target.getScope());
-    return index < 0 ? null : patient.get(index);
+  private @Nullable GrantRow live(Patient patient, List<Integer> places) {
+    for (int place : places) {
+      if (epochs.isLive(patient.get(place))) {
+        return patient.get(place);
+      }
+    }
+    return null;
   }
 
-  private static boolean isGrantedIn(GrantRow grant, int epoch) {
-    return grant.hasGrantedIn() && grant.getGrantedIn() == epoch;
-  }
-
-  private int epoch(Patient patient, @Nullable GrantRow grant, @Nullable AppRow app) {
-    int own = grant == null ? patient.revokes() : grant.getBase() + cells.get(grant.getNumber());
-    return epoch(own, app == null ? 0 : app.getRevokes());
-  }
-
-  private int epoch(int ownAndPatientRevokes, int appRevokes) {
-    return head.getEpochFloor() + ownAndPatientRevokes + appRevokes;
-  }
-
-  /** A limit stops requests that need a new number once it is reached; one batch may pass it. */
-  private void checkRoom(Patients patients, List<Target> targets, ReadAhead ahead) throws Rejected {
+  /** Counts what the whole request would add, so that it passes no limit by any amount. */
+  private void checkRoom(Patients patients, List<Target> targets) throws Rejected {
+    record Growth(Set<List<String>> grants, int scopeBytes) {}
+    Map<Patient, Growth> growths = new HashMap<>();
+    Set<String> newApps = new HashSet<>();
+    int newGrants = 0;
     for (int i = 0; i < targets.size(); i++) {
-      if (ahead.has(i)) {
-        continue;
-      }
       Target target = targets.get(i);
-      AppRow app = apps.find(target.getApp());
-      if (app == null && !target.getApp().isEmpty() && apps.count() >= Limits.APPS) {
-        throw full(i, "the cluster has " + Limits.APPS + " apps");
-      }
-      if (target.getScope().isEmpty()) {
+      Patient patient = patients.of(i);
+      if (!epochs.find(patient, target).isEmpty()) {
         continue;
       }
-      Patient patient = patients.of(i);
-      boolean patientFull = patient.size() >= Limits.GRANTS_PER_PATIENT;
-      if ((patientFull || head.getGrantCount() >= Limits.GRANTS)
-          && find(patient, app, target) == null) {
-        throw patientFull
-            ? full(i, "the patient has " + Limits.GRANTS_PER_PATIENT + " distinct grants")
-            : full(i, "the cluster has " + Limits.GRANTS + " distinct grants");
+      Growth before = growths.computeIfAbsent(patient, _ -> new Growth(new HashSet<>(4), 0));
+      if (!before.grants().add(List.of(target.getApp(), target.getScope()))) {
+        continue;
+      }
+      Growth after =
+          new Growth(before.grants(), before.scopeBytes() + Utf8.encodedLength(target.getScope()));
+      growths.put(patient, after);
+      if (patient.size() + after.grants().size() > Limits.GRANTS_PER_PATIENT) {
+        throw full(i, "a patient can have " + Limits.GRANTS_PER_PATIENT + " distinct grants");
+      }
+      if (patient.scopeBytes() + after.scopeBytes() > Limits.SCOPE_BYTES_PER_PATIENT) {
+        throw full(i, "a patient's scopes can take " + Limits.SCOPE_BYTES_PER_PATIENT + " bytes");
+      }
+      if (head.getGrantCount() + ++newGrants > Limits.GRANTS) {
+        throw full(i, "a cluster can have " + Limits.GRANTS + " distinct grants");
+      }
+      if (apps.named(target.getApp()).isEmpty()
+          && newApps.add(target.getApp())
+          && (apps.granted() + newApps.size() > Limits.APPS
+              || apps.count() + newApps.size() > Limits.APP_NUMBERS)) {
+        throw full(i, "a cluster can have " + Limits.APPS + " apps");
       }
     }
   }
 
-  private static Rejected full(int item, String what) {
+  private static Rejected full(int item, String limit) {
     return new Rejected(
-        Rejection.Kind.KIND_INVALID, "item " + (item + 1) + ": " + what + ", which is the limit");
+        Rejection.Kind.KIND_INVALID, "item " + (item + 1) + " is past a limit: " + limit);
   }
 }

@@ -10,7 +10,8 @@ import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.protocol.pb.Target;
 import java.nio.ByteBuffer;
-import java.util.OptionalLong;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * Keeps a retried revoke from acting twice. Keys are kept in two generations, and age by the count
@@ -29,33 +30,33 @@ final class IdempotencyKeys {
     this.keysPerGeneration = keysPerGeneration;
   }
 
-  /** The first position that the request was given before, if it was. */
-  OptionalLong earlier(RevokeRequest request) throws Rejected {
+  /** What came of the request before, if it has been made. */
+  Optional<KeyRow> earlier(RevokeRequest request) throws Rejected {
     if (request.getIdempotencyKey().isEmpty()) {
-      return OptionalLong.empty();
+      return Optional.empty();
     }
     for (int age = 0; age < 2; age++) {
       byte[] stored = rows.get(key(generation() - age, request));
       if (stored != null) {
         KeyRow row = Rows.parse(KeyRow.parser(), stored);
-        if (row.getFingerprint() != fingerprint(request)) {
+        if (!isOf(request, row)) {
           throw new Rejected(
               Rejection.Kind.KIND_KEY_REUSED,
               "this idempotency key was used for a different revoke, receipt "
                   + row.getFirstPosition());
         }
-        return OptionalLong.of(row.getFirstPosition());
+        return Optional.of(row);
       }
     }
-    return OptionalLong.empty();
+    return Optional.empty();
   }
 
-  void remember(RevokeRequest request, long firstPosition) {
+  void remember(RevokeRequest request, KeyRow.Builder outcome) {
     if (request.getIdempotencyKey().isEmpty()) {
       return;
     }
-    KeyRow.Builder row = KeyRow.newBuilder().setFingerprint(fingerprint(request));
-    rows.put(key(generation(), request), row.setFirstPosition(firstPosition).build());
+    outcome.setFingerprint(fingerprint(request.getTargetsList()));
+    rows.put(key(generation(), request), outcome.build());
     head.setKeyedRequests(head.getKeyedRequests() + 1);
     if (head.getKeyedRequests() % keysPerGeneration == 0 && generation() >= 2) {
       rows.deleteRange(Rows.key(Rows.KEY, generation() - 2), Rows.key(Rows.KEY, generation() - 1));
@@ -75,9 +76,15 @@ final class IdempotencyKeys {
         .array();
   }
 
-  private static long fingerprint(RevokeRequest request) {
+  private static boolean isOf(RevokeRequest request, KeyRow row) {
+    return row.getFingerprint() == fingerprint(request.getTargetsList())
+        || (request.hasFingerprintAsSpelled()
+            && row.getFingerprint() == request.getFingerprintAsSpelled());
+  }
+
+  static long fingerprint(List<Target> targets) {
     StringBuilder text = new StringBuilder();
-    for (Target target : request.getTargetsList()) {
+    for (Target target : targets) {
       text.append(target.getPatient()).append('\0').append(target.getApp()).append('\0');
       text.append(target.getScope()).append('\0');
     }

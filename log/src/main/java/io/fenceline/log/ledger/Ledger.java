@@ -8,7 +8,9 @@ import io.fenceline.log.Limits;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Event;
 import io.fenceline.protocol.pb.Founded;
+import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.HeadRow;
+import io.fenceline.protocol.pb.KeyRow;
 import io.fenceline.protocol.pb.LogEntry;
 import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.OrderedRequest;
@@ -22,10 +24,11 @@ import io.fenceline.protocol.pb.Seal;
 import io.fenceline.protocol.pb.Sealed;
 import io.fenceline.protocol.pb.SettingRequest;
 import io.fenceline.protocol.pb.TableRow;
+import io.fenceline.protocol.pb.Target;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
@@ -39,11 +42,14 @@ import java.util.function.Consumer;
 public final class Ledger {
   public static final String WITHDRAWN = "withdrawn/";
 
-  /** Of the log's entries and the messages between log nodes. */
-  public static final int FORMAT_VERSION = 1;
+  /** Of the log's entries and the messages between log nodes. Entries of version 1 still apply. */
+  public static final int FORMAT_VERSION = 2;
 
-  /** Of the stored rows. Version 1 is upgraded as it is opened. */
-  private static final int ROWS_VERSION = 2;
+  /**
+   * Of the stored rows. Version 1 becomes 2 as it is opened. Log entries of version 1 need rows of
+   * version 2, so these stay, even in an empty store, until the first later entry.
+   */
+  private static final int ROWS_VERSION = 3;
 
   /**
    * How much is remembered.
@@ -67,16 +73,23 @@ public final class Ledger {
   private static final long POSITIONS_SPREAD_BY_RESTORE = 100_000_000_000_000L;
 
   private final Rows rows;
-  private final HeadRow.Builder head = HeadRow.newBuilder().setVersion(ROWS_VERSION);
+  private final HeadRow.Builder head = HeadRow.newBuilder().setVersion(2);
   private final Consumer<Event> history;
   private final StoredCells cells;
   private final RecentRevokes recent;
   private final Apps apps;
+  private final Loads loads;
+  private final Epochs epochs;
   private final Grants grants;
+  private final Revokes revokes;
+  private final Version1Requests version1;
   private final IdempotencyKeys keys;
   private final Registry registry;
   private final RangeSet<Long> open = TreeRangeSet.create();
   private final Map<String, String> settings = new ConcurrentHashMap<>();
+
+  /** {@link Grants#grantedAgain} as of the store, or -1 while its rows are of an older version. */
+  private volatile long storedGrantedAgain = -1;
 
   /**
    * Opens the state that a store holds.
@@ -87,14 +100,14 @@ public final class Ledger {
     this.rows = new Rows(store);
     this.history = history;
     rows.scan(Rows.HEAD, HeadRow.parser(), head::mergeFrom);
-    if (head.getVersion() != 1) {
+    if (head.getVersion() > 2) {
       checkVersion("the snapshot", head.getVersion(), ROWS_VERSION);
     }
     cells = new StoredCells(rows, head);
     if (head.getVersion() == 1) {
       // The pages and the new version reach the store together, with the next entry.
       cells.upgradeFromVersion1();
-      head.setVersion(ROWS_VERSION);
+      head.setVersion(2);
     }
     if (!head.hasCalledThrough()) {
       head.setCalledThrough(head.getPosition());
@@ -105,7 +118,11 @@ public final class Ledger {
     rows.scan(Rows.SETTING, SettingRequest.parser(), s -> settings.put(s.getKey(), s.getValue()));
     recent = new RecentRevokes(retention.recentRevokes(), head.getPosition(), head.getDigest());
     apps = new Apps(rows);
-    grants = new Grants(rows, head, apps, cells, recent);
+    loads = new Loads(rows);
+    epochs = new Epochs(head, apps, cells, new EarlyRevokes(rows));
+    grants = new Grants(rows, epochs, loads);
+    revokes = new Revokes(rows, epochs, recent);
+    version1 = new Version1Requests(rows, epochs, recent);
     keys = new IdempotencyKeys(rows, head, retention.idempotencyKeys());
     registry = new Registry(rows, head, this::emit);
   }
@@ -120,7 +137,7 @@ public final class Ledger {
     checkVersion(what, version, FORMAT_VERSION);
   }
 
-  private static void checkVersion(String what, int version, int expected) {
+  public static void checkVersion(String what, int version, int expected) {
     if (version != expected) {
       throw new IllegalStateException(
           "%s has format version %d, and this release reads version %d"
@@ -141,7 +158,11 @@ public final class Ledger {
 
   /** Does an entry's slowest part before its turn. Any thread may call. */
   public ReadAhead readAhead(LogEntry entry) {
-    return ReadAhead.of(entry.getRequest().getRequest().getRevoke().getTargetsList(), rows, apps);
+    long grantedAgain = storedGrantedAgain;
+    List<Target> targets = entry.getRequest().getRequest().getRevoke().getTargetsList();
+    return grantedAgain < 0
+        ? ReadAhead.NONE
+        : ReadAhead.of(targets, rows, apps, loads, grantedAgain);
   }
 
   /**
@@ -150,7 +171,10 @@ public final class Ledger {
    * @param answered whether anyone waits for the answer. If not, it lists no grants.
    */
   public Answer apply(long index, LogEntry entry, ReadAhead ahead, boolean answered) {
-    checkVersion("a log entry", entry.getVersion());
+    if (entry.getVersion() != 1 || (isUpgraded() && entry.hasRequest())) {
+      checkVersion("a log entry", entry.getVersion());
+      upgrade();
+    }
     Answer.Builder answer = Answer.newBuilder();
     switch (entry.getKindCase()) {
       case FOUND -> found(entry.getFound());
@@ -199,6 +223,15 @@ public final class Ledger {
     return head.getGrantCount();
   }
 
+  /** How many revokes there have been. */
+  public long revokeCount() {
+    return position() - head.getSkippedPositions();
+  }
+
+  public Loads loads() {
+    return loads;
+  }
+
   /** A copy of the positions that are not sealed. */
   public RangeSet<Long> open() {
     return TreeRangeSet.create(open);
@@ -244,6 +277,28 @@ public final class Ledger {
     return settings.containsKey(WITHDRAWN + credential);
   }
 
+  private boolean isUpgraded() {
+    return head.getVersion() == ROWS_VERSION;
+  }
+
+  /** Its rows are written by themselves, since the entry at hand may read them. */
+  private void upgrade() {
+    if (isUpgraded()) {
+      return;
+    }
+    Version2Rows.upgrade(rows, epochs, loads);
+    // Only the last two clusters' numbers were kept.
+    int restores = head.getEpochFloor() / EPOCHS_SKIPPED_BY_RESTORE;
+    long byLast = restores > 0 ? positionsSkipped(cluster()) : 0;
+    long before = restores > 1 ? positionsSkipped(head.getFounded().getRestoredCluster()) : 0;
+    head.setVersion(ROWS_VERSION).setSkippedPositions(byLast + before);
+    commit(head.getAppliedIndex());
+  }
+
+  private static long positionsSkipped(long restoredAs) {
+    return POSITIONS_SKIPPED_BY_RESTORE + Math.floorMod(restoredAs, POSITIONS_SPREAD_BY_RESTORE);
+  }
+
   private void found(Founded founded) {
     if (founded()) {
       return;
@@ -254,9 +309,10 @@ public final class Ledger {
               + " the same one on every node of a restored cluster, and none on any other");
     }
     if (head.getRestoring()) {
-      recent.skip(
-          POSITIONS_SKIPPED_BY_RESTORE
-              + Math.floorMod(founded.getCluster(), POSITIONS_SPREAD_BY_RESTORE));
+      long skipped = positionsSkipped(founded.getCluster());
+      recent.skip(skipped);
+      head.setSkippedPositions(head.getSkippedPositions() + skipped);
+      apps.endAllGrants();
       head.setPosition(recent.position()).setCalledThrough(recent.position()).setRestoring(false);
       head.setEpochFloor(head.getEpochFloor() + EPOCHS_SKIPPED_BY_RESTORE);
     }
@@ -267,14 +323,21 @@ public final class Ledger {
   private void request(
       OrderedRequest ordered, ReadAhead ahead, Answer.Builder answer, boolean answered) {
     Request request = ordered.getRequest();
+    // The leader has weighed it, but an earlier leader's entries may have made its rows larger.
+    Rejection excess = Loads.excess(loads.of(request, Map.of()));
+    if (excess != null) {
+      answer.setRejection(excess);
+      return;
+    }
     try {
       switch (request.getKindCase()) {
-        case GRANT ->
-            answer.addAllGrants(grants.grant(request.getGrant().getItemsList(), answered));
-        case LOOKUP ->
-            answer.addAllGrants(
-                answered ? grants.lookup(request.getLookup().getTargetsList()) : List.of());
-        case REVOKE -> revoke(request.getRevoke(), ahead, ordered.getOrdered(), answer);
+        case GRANT -> grant(request.getGrant().getItemsList(), answer, answered);
+        case REVOKE -> revoke(request.getRevoke(), ahead, ordered.getOrdered(), answer, answered);
+        case LOOKUP, PREVIEW, LIST -> {
+          if (answered) {
+            query(request, answer);
+          }
+        }
         case SETTING -> set(request.getSetting());
         case SYNC -> {}
         case KIND_NOT_SET -> throw new IllegalStateException("a request is of an unknown kind");
@@ -284,18 +347,55 @@ public final class Ledger {
     }
   }
 
-  private void revoke(
-      RevokeRequest request, ReadAhead ahead, Moment accepted, Answer.Builder answer)
+  private void query(Request request, Answer.Builder answer) {
+    if (request.hasLookup()) {
+      answer.addAllGrants(grants.lookup(request.getLookup().getTargetsList()));
+    } else if (request.hasList()) {
+      answer.addAllListed(grants.list(request.getList()));
+    } else {
+      List<RevokedItem> items = revokes.preview(request.getPreview().getTargetsList());
+      answer.setTally(Revokes.tally(items));
+      items.forEach(item -> answer.addLive(item.getEnded()));
+    }
+  }
+
+  private void grant(List<GrantItem> items, Answer.Builder answer, boolean answered)
       throws Rejected {
-    OptionalLong earlier = keys.earlier(request);
+    if (isUpgraded()) {
+      answer.addAllGrants(grants.grant(items, answered));
+    } else {
+      version1.grant(items);
+    }
+  }
+
+  private void revoke(
+      RevokeRequest request,
+      ReadAhead ahead,
+      Moment accepted,
+      Answer.Builder answer,
+      boolean answered)
+      throws Rejected {
+    List<Target> targets = request.getTargetsList();
+    Optional<KeyRow> earlier = keys.earlier(request);
     if (earlier.isPresent()) {
-      answer.setFirstPosition(earlier.getAsLong()).setRepeated(true);
+      answer.setFirstPosition(earlier.get().getFirstPosition()).setRepeated(true);
+      answer.setTally(earlier.get().getTally());
+      if (answered) {
+        revokes.preview(targets).forEach(item -> answer.addLive(item.getEnded()));
+      }
       return;
     }
     long first = position() + 1;
-    List<RevokedItem> items =
-        grants.revoke(request.getTargetsList(), ahead, accepted.getLatestMicros());
-    keys.remember(request, first);
+    KeyRow.Builder outcome = KeyRow.newBuilder().setFirstPosition(first);
+    List<RevokedItem> items;
+    if (isUpgraded()) {
+      ahead.confirm(grants.grantedAgain(), epochs::isLive);
+      items = revokes.revoke(targets, ahead, accepted.getLatestMicros());
+      answer.setTally(outcome.setTally(Revokes.tally(items)).getTally());
+    } else {
+      items = version1.revoke(targets, accepted.getLatestMicros());
+    }
+    keys.remember(request, outcome);
     head.setPosition(recent.position()).setDigest(recent.digest());
     open.add(positions(first, position()));
     answer.setFirstPosition(first);
@@ -351,16 +451,21 @@ public final class Ledger {
 
   private void emit(Event.Builder event) {
     head.setEvent(head.getEvent() + 1);
-    history.accept(event.setNumber(head.getEvent()).build());
+    event.setNumber(head.getEvent()).setEntryVersion(isUpgraded() ? FORMAT_VERSION : 1);
+    history.accept(event.build());
   }
 
   private void commit(long index) {
     registry.forgetDepartedBefore(firstOpen());
+    cells.write();
+    apps.write();
+    epochs.early().write();
     head.setAppliedIndex(index).clearOpen();
     for (Range<Long> range : open.asRanges()) {
       head.addOpen(range.lowerEndpoint()).addOpen(range.upperEndpoint() - 1);
     }
     rows.put(new byte[] {Rows.HEAD}, head.build());
     rows.commit();
+    storedGrantedAgain = isUpgraded() ? grants.grantedAgain() : -1;
   }
 }

@@ -1,28 +1,65 @@
 package io.fenceline.log.ledger;
 
+import com.google.common.base.Utf8;
+import io.fenceline.base.Texts;
 import io.fenceline.protocol.pb.GrantRow;
 import io.fenceline.protocol.pb.PatientRow;
+import io.fenceline.protocol.pb.Target;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One patient's row while a request works on it. */
 final class Patient {
+  /** A row is indexed once searching it has cost this many times more than an index would. */
+  private static final int SCANS_BEFORE_INDEX = 8;
+
+  private static final int SMALLEST_INDEXED = 16;
+
+  private record Key(int app, String scope) {}
+
   private final String name;
   private final List<GrantRow> grants = new ArrayList<>();
+  private @Nullable Map<Key, List<Integer>> index;
+  private int scans;
   private int revokes;
+  private int scopeBytes;
+  private int loadAsRead;
+  private boolean earlyRevokes;
+  private boolean canonical = true;
   private boolean changed;
 
   Patient(String name) {
     this.name = name;
   }
 
+  /** Reads the row, with each scope in its canonical form. */
   void read(Rows rows) {
-    byte[] stored = rows.get(key());
-    if (stored != null) {
-      PatientRow row = Rows.parse(PatientRow.parser(), stored);
-      revokes = row.getRevokes();
-      grants.addAll(row.getGrantsList());
-    }
+    PatientRow row = stored(rows);
+    take(row, !row.getCanonical());
+  }
+
+  /** Reads the row with its scopes as they were spelled, as entries of version 1 need it. */
+  void readAsSpelled(Rows rows) {
+    take(stored(rows), false);
+    canonical = false;
+  }
+
+  /** Takes in a row that holds the same patient under another spelling. */
+  void absorb(PatientRow other) {
+    int own = revokes;
+    grants.replaceAll(grant -> coveredBy(other.getRevokes(), grant));
+    PatientRow.Builder rest = PatientRow.newBuilder().setRevokes(own + other.getRevokes());
+    other.getGrantsList().forEach(grant -> rest.addGrants(coveredBy(own, grant)));
+    take(rest.build(), true);
+    changed = true;
+  }
+
+  String name() {
+    return name;
   }
 
   boolean changed() {
@@ -30,7 +67,13 @@ final class Patient {
   }
 
   Store.Put row() {
-    PatientRow row = PatientRow.newBuilder().setRevokes(revokes).addAllGrants(grants).build();
+    PatientRow row =
+        PatientRow.newBuilder()
+            .setRevokes(revokes)
+            .addAllGrants(grants)
+            .setEarlyRevokes(earlyRevokes)
+            .setCanonical(canonical)
+            .build();
     return new Store.Put(key(), row.toByteArray());
   }
 
@@ -43,40 +86,125 @@ final class Patient {
     changed = true;
   }
 
+  /** False if {@link EarlyRevokes} holds nothing of this patient, which spares a read. */
+  boolean hasEarlyRevokes() {
+    return earlyRevokes;
+  }
+
+  void markEarlyRevokes() {
+    changed |= !earlyRevokes;
+    earlyRevokes = true;
+  }
+
   int size() {
     return grants.size();
   }
 
-  /** The grant's place in this row, or -1. */
-  int indexOf(int app, String scope) {
-    for (int i = 0; i < grants.size(); i++) {
-      if (grants.get(i).getApp() == app && grants.get(i).getScope().equals(scope)) {
-        return i;
-      }
+  int scopeBytes() {
+    return scopeBytes;
+  }
+
+  int load() {
+    return Loads.of(size(), scopeBytes);
+  }
+
+  boolean hasGrown() {
+    return load() > loadAsRead;
+  }
+
+  /**
+   * The places in this row of what a target covers, given the apps that have its app's name. A
+   * grant has several only if entries of version 1 spelled it in several ways.
+   */
+  List<Integer> find(Target target, List<App> apps) {
+    List<Integer> places = new ArrayList<>(1);
+    if (target.getApp().isEmpty()) {
+      IntStream.range(0, size()).forEach(places::add);
     }
-    return -1;
+    for (App app : apps) {
+      find(app.number, target.getScope(), places);
+    }
+    return places;
   }
 
-  GrantRow get(int index) {
-    return grants.get(index);
+  GrantRow get(int place) {
+    return grants.get(place);
   }
 
-  void set(int index, GrantRow.Builder grant) {
-    grants.set(index, grant.build());
+  void grantIn(int place, int epoch) {
+    grants.set(place, grants.get(place).toBuilder().setGrantedIn(epoch).build());
     changed = true;
   }
 
   /** Adds a grant that has not been granted yet, and returns its place. */
-  int add(int app, String scope, int number) {
-    grants.add(
-        GrantRow.newBuilder()
-            .setApp(app)
-            .setScope(scope)
-            .setNumber(number)
-            .setBase(revokes)
-            .build());
+  int add(int app, String scope, int number, int base) {
+    append(
+        GrantRow.newBuilder().setApp(app).setScope(scope).setNumber(number).setBase(base).build());
     changed = true;
-    return grants.size() - 1;
+    return size() - 1;
+  }
+
+  private void find(int app, String scope, List<Integer> places) {
+    if (!scope.isEmpty() && size() >= SMALLEST_INDEXED && ++scans > SCANS_BEFORE_INDEX) {
+      places.addAll(index().getOrDefault(new Key(app, scope), List.of()));
+      return;
+    }
+    for (int i = 0; i < size(); i++) {
+      if (get(i).getApp() == app && (scope.isEmpty() || get(i).getScope().equals(scope))) {
+        places.add(i);
+      }
+    }
+  }
+
+  private Map<Key, List<Integer>> index() {
+    if (index == null) {
+      index = HashMap.newHashMap(size());
+      for (int i = 0; i < size(); i++) {
+        enter(index, i);
+      }
+    }
+    return index;
+  }
+
+  private void enter(Map<Key, List<Integer>> into, int place) {
+    Key key = new Key(get(place).getApp(), get(place).getScope());
+    into.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(place);
+  }
+
+  private void append(GrantRow grant) {
+    grants.add(grant);
+    scopeBytes += Utf8.encodedLength(grant.getScope());
+    if (index != null) {
+      enter(index, size() - 1);
+    }
+  }
+
+  private PatientRow stored(Rows rows) {
+    byte[] stored = rows.get(key());
+    return stored == null
+        ? PatientRow.getDefaultInstance()
+        : Rows.parse(PatientRow.parser(), stored);
+  }
+
+  private void take(PatientRow row, boolean respell) {
+    revokes = row.getRevokes();
+    earlyRevokes = row.getEarlyRevokes();
+    for (GrantRow grant : row.getGrantsList()) {
+      String scope = respell ? Texts.canonicalScope(grant.getScope()) : grant.getScope();
+      append(scope.equals(grant.getScope()) ? grant : grant.toBuilder().setScope(scope).build());
+    }
+    loadAsRead = load();
+  }
+
+  /**
+   * Raises its epoch, so that a late grant loses to these revokes too, and keeps it live if it is.
+   */
+  private static GrantRow coveredBy(int revokes, GrantRow grant) {
+    GrantRow.Builder covered = grant.toBuilder().setBase(grant.getBase() + revokes);
+    if (grant.hasGrantedIn()) {
+      covered.setGrantedIn(grant.getGrantedIn() + revokes);
+    }
+    return covered.build();
   }
 
   private byte[] key() {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /** The rows of the patients that one request names, each read once. */
@@ -17,11 +18,11 @@ final class Patients {
   private final Patient[] byItem;
 
   Patients(Rows rows, List<Target> targets) {
-    this(rows, targets, ReadAhead.NONE);
+    this(rows, targets, ReadAhead.NONE, Patient::read);
   }
 
   /** Leaves out the items that were read ahead. */
-  Patients(Rows rows, List<Target> targets, ReadAhead ahead) {
+  Patients(Rows rows, List<Target> targets, ReadAhead ahead, BiConsumer<Patient, Rows> reader) {
     this.rows = rows;
     byItem = new Patient[targets.size()];
     Map<String, Patient> byName = HashMap.newHashMap(targets.size());
@@ -30,12 +31,16 @@ final class Patients {
         byItem[i] = byName.computeIfAbsent(targets.get(i).getPatient(), this::add);
       }
     }
-    all().forEach(patient -> patient.read(rows));
+    all().forEach(patient -> reader.accept(patient, rows));
   }
 
   /** An item that names no patient gets one with no grants. */
   Patient of(int item) {
     return byItem[item];
+  }
+
+  List<Patient> distinct() {
+    return distinct;
   }
 
   /** Adds the rows that have changed to the entry's. */

@@ -8,6 +8,7 @@ import com.google.protobuf.Parser;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,9 +17,11 @@ final class Rows {
   static final byte APP = 'a';
   static final byte CHANGED_CELLS = 'c';
   static final byte DEPARTED = 'd';
+  static final byte EARLY_REVOKES = 'e';
   static final byte PAGE = 'g';
   static final byte HEAD = 'h';
   static final byte KEY = 'k';
+  static final byte LOAD = 'l';
   static final byte PATIENT = 'p';
   static final byte SETTING = 's';
   static final byte TABLE = 't';
@@ -53,7 +56,15 @@ final class Rows {
   }
 
   <T> void scan(byte family, Parser<T> parser, Consumer<T> visitor) {
-    store.scan(family, row -> visitor.accept(parse(parser, row)));
+    store.scan(family, (_, row) -> visitor.accept(parse(parser, row)));
+  }
+
+  /** As {@link #scan}, for rows that are stored under a name. */
+  <T> void scanNamed(byte family, Parser<T> parser, BiConsumer<String, T> visitor) {
+    store.scan(
+        family,
+        (key, row) ->
+            visitor.accept(new String(key, 1, key.length - 1, UTF_8), parse(parser, row)));
   }
 
   void put(byte[] key, MessageLite row) {

@@ -1,7 +1,7 @@
 package io.fenceline.log.ledger;
 
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The ledger's rows. It need not be durable: a node starts from a snapshot and the log. */
@@ -22,8 +22,8 @@ public interface Store {
   /** The key's value, or null. Any thread may call. The ledger never asks for a deleted key. */
   byte @Nullable [] get(byte[] key);
 
-  /** Visits the value of every key that starts with this byte, in key order. */
-  void scan(byte family, Consumer<byte[]> visitor);
+  /** Visits every key that starts with this byte, and its value, in key order. */
+  void scan(byte family, BiConsumer<byte[], byte[]> visitor);
 
   /** Makes all the changes, in order, as one. */
   void write(List<Change> changes);

@@ -43,10 +43,20 @@ final class StoredCells {
 
   /** Counts a revoke, and returns the grant's new cell. */
   int raise(int grant) {
+    int cell = raiseInMemory(grant);
+    store(grant);
+    return cell;
+  }
+
+  /** As {@link #raise}, for a caller that will {@link #store} the cell before the entry ends. */
+  int raiseInMemory(int grant) {
     int cell = cells.get(grant) + 1;
     cells.raise(grant, cell);
-    changed.addGrants(grant).addCells(cell);
     return cell;
+  }
+
+  void store(int grant) {
+    changed.addGrants(grant).addCells(cells.get(grant));
   }
 
   /** Adds the changes since the last call to the entry's rows. */

@@ -1,0 +1,61 @@
+package io.fenceline.log.core;
+
+import io.fenceline.log.Limits;
+import io.fenceline.log.ledger.Loads;
+import io.fenceline.log.ledger.Requests;
+import io.fenceline.protocol.pb.GrantRequest;
+import io.fenceline.protocol.pb.Rejection;
+import io.fenceline.protocol.pb.Reply;
+import io.fenceline.protocol.pb.Request;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Weighs each request on its way to the {@link Intake}, and refuses one that is too heavy for any
+ * node to apply at once. The unit is the time and memory that an ordinary item takes. A request
+ * weighs as much as its items, its bytes or the grants that it goes through, whichever is most.
+ */
+final class Scale {
+  /** What an entry costs beside its items. */
+  private static final int ENTRY_WEIGHT = 10;
+
+  private static final int BYTES_PER_ITEM = 256;
+
+  private final Loads loads;
+  private final Intake intake;
+
+  /** What unanswered grant requests may add to patients' rows, which the ledger does not show. */
+  private final Map<String, Integer> growing = new HashMap<>();
+
+  Scale(Loads loads, Intake intake) {
+    this.loads = loads;
+    this.intake = intake;
+  }
+
+  void offer(Request request, Consumer<Reply> reply, long nowNanos) {
+    Rejection excess = Loads.excess(loads.of(request, Map.of()));
+    if (excess != null) {
+      reply.accept(Reply.newBuilder().setRejection(excess).build());
+      return;
+    }
+    long load = Math.min(loads.of(request, growing), Limits.REQUEST_LOAD);
+    int items = Math.max(Requests.targets(request).size(), (int) load / Loads.OF_AN_ITEM);
+    int weight = ENTRY_WEIGHT + Math.max(items, request.getSerializedSize() / BYTES_PER_ITEM);
+    Consumer<Reply> answer = request.hasGrant() ? growingUntil(request.getGrant(), reply) : reply;
+    intake.offer(new Intake.Asking(request, weight, answer, nowNanos));
+  }
+
+  private Consumer<Reply> growingUntil(GrantRequest request, Consumer<Reply> reply) {
+    Map<String, Integer> growth = Map.copyOf(Loads.growth(request));
+    growth.forEach(this::grow);
+    return answer -> {
+      growth.forEach((patient, load) -> grow(patient, -load));
+      reply.accept(answer);
+    };
+  }
+
+  private void grow(String patient, int load) {
+    growing.merge(patient, load, (sum, change) -> sum + change == 0 ? null : sum + change);
+  }
+}

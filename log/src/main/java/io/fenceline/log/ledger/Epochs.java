@@ -1,0 +1,68 @@
+package io.fenceline.log.ledger;
+
+import io.fenceline.protocol.pb.GrantRow;
+import io.fenceline.protocol.pb.HeadRow;
+import io.fenceline.protocol.pb.Target;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works out grants' epochs. A grant's epoch is the number of revokes that have covered it: its own,
+ * its patient's, its app's and those of the two together, including those from before it was first
+ * granted. None is ever forgotten, which is why a late request or a late import always has an epoch
+ * to lose to. A grant is live while its epoch is the one in which it was last granted.
+ */
+record Epochs(HeadRow.Builder head, Apps apps, StoredCells cells, EarlyRevokes early) {
+  /** The places in the patient's row of the grants that a target covers. */
+  List<Integer> find(Patient patient, Target target) {
+    return patient.find(target, apps.named(target.getApp()));
+  }
+
+  int of(GrantRow grant) {
+    return of(grant.getNumber(), grant.getBase(), grant.getApp());
+  }
+
+  int of(int number, int base, int app) {
+    return head.getEpochFloor() + base + cells.get(number) + apps.get(app).revokes();
+  }
+
+  /** The epoch of a grant that is at these places. With several spellings, the highest counts. */
+  int of(Patient patient, Target grant, List<Integer> places) {
+    if (places.isEmpty()) {
+      return head.getEpochFloor() + base(patient, grant) + revokesOfApp(grant.getApp());
+    }
+    int highest = 0;
+    for (int place : places) {
+      highest = Math.max(highest, of(patient.get(place)));
+    }
+    return highest;
+  }
+
+  boolean isLive(GrantRow grant) {
+    return grant.hasGrantedIn() && grant.getGrantedIn() == of(grant);
+  }
+
+  /** The revokes, other than its app's, that have covered a grant that has no number. */
+  int base(Patient patient, Target grant) {
+    if (!patient.hasEarlyRevokes()) {
+      return patient.revokes();
+    }
+    return patient.revokes() + early.of(grant) + early.of(grant.toBuilder().clearScope().build());
+  }
+
+  int revokesOfApp(String name) {
+    App app = app(name);
+    return app == null ? early.of(Target.newBuilder().setApp(name).build()) : app.revokes();
+  }
+
+  /** The app that new grants go to. Of several spellings, it is the one revoked most often. */
+  @Nullable App app(String name) {
+    App most = null;
+    for (App app : apps.named(name)) {
+      if (most == null || app.revokes() > most.revokes()) {
+        most = app;
+      }
+    }
+    return most;
+  }
+}

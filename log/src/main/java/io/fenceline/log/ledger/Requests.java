@@ -1,0 +1,68 @@
+package io.fenceline.log.ledger;
+
+import com.google.common.collect.Lists;
+import io.fenceline.base.Texts;
+import io.fenceline.protocol.pb.GrantItem;
+import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.Target;
+import java.util.List;
+
+/** The targets of a request of any kind. */
+public final class Requests {
+  private Requests() {}
+
+  public static List<Target> targets(Request request) {
+    return switch (request.getKindCase()) {
+      case GRANT -> Lists.transform(request.getGrant().getItemsList(), GrantItem::getTarget);
+      case REVOKE -> request.getRevoke().getTargetsList();
+      case LOOKUP -> request.getLookup().getTargetsList();
+      case PREVIEW -> request.getPreview().getTargetsList();
+      case LIST -> List.of(request.getList());
+      case SETTING, SYNC, KIND_NOT_SET -> List.of();
+    };
+  }
+
+  /**
+   * The request with each name in its one canonical form. That is decided before it enters the log,
+   * so that applying it does not depend on a node's Unicode tables.
+   */
+  public static Request canonical(Request request) {
+    List<Target> given = targets(request);
+    List<Target> targets = given.stream().map(Requests::canonical).toList();
+    if (targets.equals(given)) {
+      return request;
+    }
+    Request.Builder changed = request.toBuilder();
+    switch (request.getKindCase()) {
+      case GRANT -> {
+        for (int i = 0; i < targets.size(); i++) {
+          changed.getGrantBuilder().getItemsBuilder(i).setTarget(targets.get(i));
+        }
+      }
+      case REVOKE ->
+          changed
+              .getRevokeBuilder()
+              .setFingerprintAsSpelled(IdempotencyKeys.fingerprint(given))
+              .clearTargets()
+              .addAllTargets(targets);
+      case LOOKUP -> changed.getLookupBuilder().clearTargets().addAllTargets(targets);
+      case PREVIEW -> changed.getPreviewBuilder().clearTargets().addAllTargets(targets);
+      case LIST -> changed.setList(targets.getFirst());
+      case SETTING, SYNC, KIND_NOT_SET -> {}
+    }
+    return changed.build();
+  }
+
+  private static Target canonical(Target target) {
+    String patient = Texts.canonical(target.getPatient());
+    String app = Texts.canonical(target.getApp());
+    String scope = Texts.canonicalScope(target.getScope());
+    boolean same =
+        patient.equals(target.getPatient())
+            && app.equals(target.getApp())
+            && scope.equals(target.getScope());
+    return same
+        ? target
+        : Target.newBuilder().setPatient(patient).setApp(app).setScope(scope).build();
+  }
+}

@@ -1,0 +1,142 @@
+package io.fenceline.log.ledger;
+
+import com.google.protobuf.ByteString;
+import io.fenceline.protocol.pb.GrantRow;
+import io.fenceline.protocol.pb.RevokedItem;
+import io.fenceline.protocol.pb.Tally;
+import io.fenceline.protocol.pb.Target;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Revoking. No limit on what is stored can stop it.
+ *
+ * <p>A revoke raises the cell of every grant that it covers, live or not. An effect under an older
+ * ticket may still be open, and the changed cell is what makes this receipt wait for it too.
+ */
+final class Revokes {
+  private final Rows rows;
+  private final Epochs epochs;
+  private final Apps apps;
+  private final EarlyRevokes early;
+  private final RecentRevokes recent;
+
+  Revokes(Rows rows, Epochs epochs, RecentRevokes recent) {
+    this.rows = rows;
+    this.epochs = epochs;
+    this.apps = epochs.apps();
+    this.early = epochs.early();
+    this.recent = recent;
+  }
+
+  /** Gives each target the next position. */
+  List<RevokedItem> revoke(List<Target> targets, ReadAhead ahead, long acceptedMicros) {
+    Patients patients = new Patients(rows, targets, ahead, Patient::read);
+    List<RevokedItem> items = new ArrayList<>(targets.size());
+    for (int i = 0; i < targets.size(); i++) {
+      Target target = targets.get(i);
+      RevokedItem.Builder item = RevokedItem.newBuilder().setTarget(target).setEnded(0);
+      if (ahead.has(i)) {
+        raise(ahead.grant(i), item);
+        item.setEpoch(epochs.of(ahead.grant(i)));
+      } else if (target.getPatient().isEmpty()) {
+        revokeApp(target, item);
+      } else {
+        revokeOfPatient(patients.of(i), target, item);
+      }
+      recent.endRevoke(acceptedMicros);
+      items.add(item.build());
+    }
+    patients.write();
+    return items;
+  }
+
+  /** What {@link #revoke} would say of each target, but for its epoch. It changes nothing. */
+  List<RevokedItem> preview(List<Target> targets) {
+    Patients patients = new Patients(rows, targets);
+    Set<Integer> endedGrants = new HashSet<>();
+    Map<App, Integer> leftInApp = new HashMap<>();
+    List<RevokedItem> items = new ArrayList<>(targets.size());
+    for (int i = 0; i < targets.size(); i++) {
+      Target target = targets.get(i);
+      int ended = 0;
+      boolean known = false;
+      if (target.getPatient().isEmpty()) {
+        for (App app : apps.named(target.getApp())) {
+          known |= app.granted;
+          ended += leftInApp.getOrDefault(app, app.liveGrants);
+          leftInApp.put(app, 0);
+        }
+      }
+      for (int place : epochs.find(patients.of(i), target)) {
+        GrantRow grant = patients.of(i).get(place);
+        App app = apps.get(grant.getApp());
+        int left = leftInApp.getOrDefault(app, app.liveGrants);
+        known |= grant.hasGrantedIn();
+        if (left > 0 && epochs.isLive(grant) && endedGrants.add(grant.getNumber())) {
+          leftInApp.put(app, left - 1);
+          ended++;
+        }
+      }
+      items.add(RevokedItem.newBuilder().setEnded(ended).setKnown(known).build());
+    }
+    return items;
+  }
+
+  static Tally tally(List<RevokedItem> items) {
+    long ended = 0;
+    BitSet endedNothing = new BitSet(0);
+    BitSet neverGranted = new BitSet(0);
+    for (int i = 0; i < items.size(); i++) {
+      ended += items.get(i).getEnded();
+      endedNothing.set(i, items.get(i).getEnded() == 0);
+      neverGranted.set(i, !items.get(i).getKnown());
+    }
+    return Tally.newBuilder()
+        .setEnded(ended)
+        .setEndedNothing(ByteString.copyFrom(endedNothing.toByteArray()))
+        .setNeverGranted(ByteString.copyFrom(neverGranted.toByteArray()))
+        .build();
+  }
+
+  private void revokeApp(Target target, RevokedItem.Builder item) {
+    List<App> numbered = apps.named(target.getApp());
+    for (App app : numbered) {
+      item.setEnded(item.getEnded() + apps.revoke(app)).setKnown(item.getKnown() || app.granted);
+      recent.change(-1 - app.number, app.cell);
+    }
+    item.setEpoch(numbered.isEmpty() ? early.add(target) : epochs.revokesOfApp(target.getApp()));
+  }
+
+  private void revokeOfPatient(Patient patient, Target target, RevokedItem.Builder item) {
+    List<Integer> places = epochs.find(patient, target);
+    for (int place : places) {
+      raise(patient.get(place), item);
+    }
+    if (target.getApp().isEmpty()) {
+      patient.countRevoke();
+      item.setEpoch(patient.revokes());
+    } else if (target.getScope().isEmpty()) {
+      item.setEpoch(early.add(patient, target));
+    } else {
+      if (places.isEmpty()) {
+        early.add(patient, target);
+      }
+      item.setEpoch(epochs.of(patient, target, places));
+    }
+  }
+
+  private void raise(GrantRow grant, RevokedItem.Builder item) {
+    if (epochs.isLive(grant)) {
+      apps.addLiveGrants(apps.get(grant.getApp()), -1);
+      item.setEnded(item.getEnded() + 1);
+    }
+    item.setKnown(item.getKnown() || grant.hasGrantedIn());
+    recent.change(grant.getNumber(), epochs.cells().raise(grant.getNumber()));
+  }
+}

@@ -33,6 +33,14 @@ public interface Permit extends AutoCloseable {
     return NestedPermit.addWatcher(watcher);
   }
 
+  /**
+   * Leaves the thread with no current permit until the scope is closed. Use it inside an effect to
+   * start a thread or a process that serves everyone, and carries none of the effect's data.
+   */
+  static Scope outside() {
+    return NestedPermit.outside();
+  }
+
   /** The guard that it came from. */
   Guard guard();
 

@@ -20,32 +20,24 @@ final class Abort {
   private static final long MIN_POLL_NANOS = 500_000;
 
   /** An effect may swallow an interrupt, and the kill would follow. */
-  private static final long REPEAT_NANOS = 100_000_000;
+  private static final long REPEAT_NANOS = 50_000_000;
 
-  private final @Nullable Runnable ownHook;
-  private final Thread thread;
+  private final OpenEffect effect;
   private final Executor executor;
   private final long graceNanos;
-  private final BooleanSupplier closed;
 
   /** Held while the effect's own hook runs, and while its thread is interrupted. */
   private final Object acting = new Object();
 
   private final List<SinkHook> sinks = new ArrayList<>();
-  private boolean started;
+  private volatile boolean started;
+  private volatile long startNanos;
   private boolean interrupted;
 
-  Abort(
-      @Nullable Runnable ownHook,
-      Thread thread,
-      Executor executor,
-      long graceNanos,
-      BooleanSupplier closed) {
-    this.ownHook = ownHook;
-    this.thread = thread;
-    this.executor = executor;
-    this.graceNanos = graceNanos;
-    this.closed = closed;
+  Abort(OpenEffect effect) {
+    this.effect = effect;
+    executor = effect.core.hooks();
+    graceNanos = effect.core.abortLeadNanos() / 2;
   }
 
   Permit.Scope add(Runnable hook) {
@@ -64,48 +56,60 @@ final class Abort {
   void start() {
     List<SinkHook> due;
     synchronized (this) {
+      startNanos = System.nanoTime();
       started = true;
       due = List.copyOf(sinks);
     }
     due.forEach(executor::execute);
+    Runnable ownHook = effect.hook;
     if (ownHook == null) {
-      look(System.nanoTime());
+      look();
       return;
     }
     synchronized (acting) {
-      if (!closed.getAsBoolean()) {
+      if (!effect.closed) {
         ownHook.run();
       }
     }
   }
 
-  private void look(long startNanos) {
-    long waitedNanos = System.nanoTime() - startNanos;
+  long elapsedNanos() {
+    return started ? System.nanoTime() - startNanos : -1;
+  }
+
+  private void look() {
+    long waitedNanos = elapsedNanos();
     boolean late = waitedNanos >= graceNanos;
+    boolean killIsNear = late && effect.remaining().toNanos() <= graceNanos;
     synchronized (acting) {
-      if (closed.getAsBoolean()) {
+      if (effect.closed) {
         return;
       }
-      if (late || (!interrupted && !hasSinks() && Waits.endsOnInterrupt(thread))) {
+      boolean due = late || (!interrupted && !hasSinks() && Waits.endsOnInterrupt(effect.beginner));
+      if (killIsNear || (due && !effect.interruptsDeferred)) {
         interrupted = true;
-        thread.interrupt();
+        effect.beginner.interrupt();
       }
+    }
+    Runnable lastResort = effect.lastResort;
+    if (killIsNear && lastResort != null) {
+      executor.execute(lastResort);
     }
     long pauseNanos =
         late
             ? REPEAT_NANOS
             : Math.min(Math.max(MIN_POLL_NANOS, waitedNanos / 8), graceNanos - waitedNanos);
-    var unused = Timer.THREAD.schedule(() -> look(startNanos), pauseNanos, TimeUnit.NANOSECONDS);
+    Daemons.schedule(this::look, pauseNanos);
   }
 
   private synchronized boolean hasSinks() {
     return !sinks.isEmpty();
   }
 
-  /** Keeps a late hook, or the interrupt that it left, from hitting the thread's next job. */
-  void awaitEnd() {
+  /** Waits for a hook that is running, and clears the calling thread's interrupt if it is ours. */
+  void takeInterruptBack() {
     synchronized (acting) {
-      if (interrupted && Thread.currentThread().equals(thread)) {
+      if (interrupted && Thread.currentThread().equals(effect.beginner)) {
         interrupted = false;
         Thread.interrupted();
       }
@@ -135,10 +139,5 @@ final class Abort {
         sinks.remove(this);
       }
     }
-  }
-
-  private static final class Timer {
-    static final ScheduledExecutorService THREAD =
-        Executors.newSingleThreadScheduledExecutor(Daemons.named("fenceline-interrupt"));
   }
 }

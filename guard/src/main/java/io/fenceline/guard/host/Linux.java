@@ -15,6 +15,7 @@ enum Linux {
   LSEEK(8, 62),
   MMAP(9, 222),
   MUNMAP(11, 215),
+  IOCTL(16, 29),
   SOCKET(41, 198),
   CONNECT(42, 203),
   SENDMSG(46, 211),
@@ -22,9 +23,14 @@ enum Linux {
   SHUTDOWN(48, 210),
   BIND(49, 200),
   LISTEN(50, 201),
+  GETSOCKNAME(51, 204),
+  GETPEERNAME(52, 205),
   SETSOCKOPT(54, 208),
+  GETSOCKOPT(55, 209),
+  KILL(62, 129),
   FCNTL(72, 25),
   FLOCK(73, 32),
+  GETSID(124, 156),
   FUTEX(202, 98),
   TIMER_CREATE(222, 107),
   TIMER_SETTIME(223, 110),
@@ -33,6 +39,7 @@ enum Linux {
   FALLOCATE(285, 47),
   ACCEPT4(288, 242),
   PRLIMIT64(302, 261),
+  PIPE2(293, 59),
   MEMFD_CREATE(319, 279);
 
   private final long number;

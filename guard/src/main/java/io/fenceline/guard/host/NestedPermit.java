@@ -34,6 +34,12 @@ public abstract class NestedPermit implements Permit {
     return () -> watchers.remove(watcher);
   }
 
+  public static Scope outside() {
+    NestedPermit before = CURRENT.get();
+    CURRENT.set(null);
+    return () -> CURRENT.set(before);
+  }
+
   /** Called once, before anyone else has the permit. */
   public final void setGuard(Guard guard) {
     this.guard = guard;

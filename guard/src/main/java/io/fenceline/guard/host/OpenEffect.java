@@ -33,9 +33,12 @@ public final class OpenEffect extends NestedPermit {
   volatile @Nullable Refused abortedBy;
   volatile boolean hookStarted;
 
-  private final GuardCore core;
-  private final @Nullable Runnable hook;
-  private final Thread beginner = Thread.currentThread();
+  volatile boolean interruptsDeferred;
+  volatile @Nullable Runnable lastResort;
+
+  final GuardCore core;
+  final @Nullable Runnable hook;
+  final Thread beginner = Thread.currentThread();
 
   /** Made on first use, under this permit's lock, as most effects never need it. */
   private volatile @Nullable Abort abort;
@@ -45,6 +48,7 @@ public final class OpenEffect extends NestedPermit {
   // Only the beginner uses these.
   private boolean performing;
   private @Nullable Deque<Finisher> finishers;
+  private @Nullable Deque<Runnable> endings;
 
   OpenEffect(GuardCore core, List<Ticket> tickets, EffectOptions options) {
     this.core = core;
@@ -64,14 +68,79 @@ public final class OpenEffect extends NestedPermit {
       finish();
       return result;
     } finally {
-      performing = false;
-      scope.close();
+      try {
+        while (endings != null && !endings.isEmpty()) {
+          endings.remove().run();
+        }
+      } finally {
+        performing = false;
+        scope.close();
+      }
     }
+  }
+
+  /** The innermost open effect that this thread is performing, or null. */
+  public static @Nullable OpenEffect inProgress() {
+    for (NestedPermit permit = current(); permit != null; permit = permit.enclosing()) {
+      if (permit instanceof OpenEffect effect && effect.isPerformedHere()) {
+        return effect;
+      }
+    }
+    return null;
+  }
+
+  private boolean isPerformedHere() {
+    return beginner.equals(Thread.currentThread()) && performing && !closed;
+  }
+
+  /** Adds a step for the end of an effect in progress, whether it succeeds or fails. */
+  public void atEnd(Runnable step) {
+    if (endings == null) {
+      endings = new ArrayDeque<>();
+    }
+    endings.add(step);
+  }
+
+  /**
+   * Keeps the guard's interrupts from this thread while it uses a file channel. They could not end
+   * the disk's wait, and would close the channel.
+   */
+  public static void deferInterrupts(boolean deferred) {
+    for (NestedPermit permit = current(); permit != null; permit = permit.enclosing()) {
+      if (permit instanceof OpenEffect effect && effect.beginner.equals(Thread.currentThread())) {
+        effect.interruptsDeferred = deferred;
+        Abort started = effect.abort;
+        if (deferred && started != null) {
+          started.takeInterruptBack();
+        }
+      }
+    }
+  }
+
+  /** How long ago the guard began to abort it, or a negative number. */
+  public long abortedForNanos() {
+    Abort started = abort;
+    return started == null ? -1 : started.elapsedNanos();
+  }
+
+  /** Whether the kernel holds its deadline. */
+  public boolean isDirect() {
+    return direct;
+  }
+
+  /** Whether it left its abort to the guard. */
+  public boolean hasDefaultAbort() {
+    return hook == null;
+  }
+
+  /** Names what to try just before the kill, in place of any earlier one. Null for nothing. */
+  public void setLastResort(@Nullable Runnable step) {
+    lastResort = step;
   }
 
   @Override
   public boolean onFinish(Finisher step) {
-    if (!beginner.equals(Thread.currentThread()) || !performing || closed) {
+    if (!isPerformedHere()) {
       return false;
     }
     if (finishers == null) {
@@ -127,7 +196,7 @@ public final class OpenEffect extends NestedPermit {
   private synchronized Abort abort() {
     Abort made = abort;
     if (made == null) {
-      made = new Abort(hook, beginner, core.hooks(), core.abortLeadNanos() / 2, () -> closed);
+      made = new Abort(this);
       abort = made;
     }
     return made;
@@ -176,7 +245,7 @@ public final class OpenEffect extends NestedPermit {
     core.close(this);
     Abort started = abort;
     if (started != null) {
-      started.awaitEnd();
+      started.takeInterruptBack();
     }
     enclosingAbort.close();
   }

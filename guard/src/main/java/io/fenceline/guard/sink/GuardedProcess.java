@@ -1,0 +1,206 @@
+package io.fenceline.guard.sink;
+
+import io.fenceline.guard.EffectOptions;
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.Refused;
+import io.fenceline.guard.host.Daemons;
+import io.fenceline.guard.host.SystemCalls;
+import java.io.File;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A child process under the current permit's tickets. It runs in a session of its own, and a permit
+ * stays open until that session is empty. An abort kills the whole session. So does this process's
+ * death: a small watchdog in the session waits on a pipe that only this process holds open.
+ */
+public final class GuardedProcess {
+  private static final String WATCHDOG = "fenceline-watch";
+  private static final long POLL_MILLIS = 100;
+
+  /** Dash drops variables whose names are not identifiers, such as {@code log.level}. */
+  private static final String SHELL = new File("/bin/bash").canExecute() ? "/bin/bash" : "/bin/sh";
+
+  /** Its arguments are the pipe and the command. The second fork hides it from the command. */
+  private static final String SCRIPT =
+      """
+      exec 3<"$1" || exit 126
+      shift
+      ( (
+        trap '' HUP INT TERM
+        printf %s >/proc/self/comm
+        read -r me _ </proc/self/stat
+        read -r _ <&3
+        for stat in /proc/[0-9]*/stat; do
+          read -r line <"$stat" || continue
+          set -- ${line##*) }
+          [ "$4" = $$ ] && [ "${line%%%% *}" != "$me" ] && kill -KILL "${line%%%% *}"
+        done
+        kill -KILL 0
+      ) </dev/null >/dev/null 2>&1 & )
+      exec "$@" 3<&-
+      """
+          .formatted(WATCHDOG);
+
+  private final Permit permit;
+  private final int[] pipe;
+  private final CountDownLatch changed = new CountDownLatch(1);
+
+  private GuardedProcess(Permit outer) throws Refused, IOException {
+    // The pipe closes only after a killed process's memory is freed, as its sockets do.
+    permit =
+        outer.join(EffectOptions.sending(EffectOptions.DEFAULT.budget()).withAbort(changed::countDown));
+    try {
+      pipe = SystemCalls.pipe();
+    } catch (IOException e) {
+      permit.close();
+      throw e;
+    }
+  }
+
+  /** Starts the builder's command. It needs {@code setsid} and a shell. */
+  public static Process start(ProcessBuilder builder) throws Refused, IOException {
+    List<String> command = builder.command();
+    if (!isRunnable(command.get(0), builder.directory())) {
+      throw new IOException("cannot run program \"" + command.get(0) + "\"");
+    }
+    GuardedProcess guarded = prepare();
+    Process process = null;
+    try (Permit.Scope covered = Permit.outside()) {
+      process = builder.command(guarded.wrap(command)).start();
+      return process;
+    } finally {
+      builder.command(command);
+      guarded.started(process);
+    }
+  }
+
+  /** Whether the program exists. The shell would report one that does not only by its status. */
+  public static boolean isRunnable(String program, @Nullable File directory) {
+    if (program.contains("/")) {
+      return isProgram(program.startsWith("/") ? new File(program) : new File(directory, program));
+    }
+    return onPath(program) != null;
+  }
+
+  private static @Nullable String onPath(String program) {
+    for (String directory : System.getenv().getOrDefault("PATH", "/bin:/usr/bin").split(":", -1)) {
+      File file = new File(directory.isEmpty() ? "." : directory, program);
+      if (isProgram(file)) {
+        return file.getAbsolutePath();
+      }
+    }
+    return null;
+  }
+
+  private static boolean isProgram(File file) {
+    return file.isFile() && file.canExecute();
+  }
+
+  /**
+   * Opens the permit, for code that starts the process itself. It must start {@link #wrap}'s
+   * command, and then call {@link #started} whatever happens.
+   */
+  public static GuardedProcess prepare() throws Refused, IOException {
+    if (onPath("setsid") == null) {
+      throw new IOException("a child process of an effect needs setsid; install util-linux");
+    }
+    return new GuardedProcess(Sinks.currentPermit("a guarded process"));
+  }
+
+  /** The command that runs the given one in a watched session. */
+  public List<String> wrap(List<String> command) {
+    String lifeline = "/proc/" + ProcessHandle.current().pid() + "/fd/" + pipe[0];
+    List<String> all = new ArrayList<>(List.of("setsid", SHELL, "-c", SCRIPT, WATCHDOG, lifeline));
+    // Java looks a program up on its own path, and the shell would use the child's.
+    String found = command.get(0).contains("/") ? null : onPath(command.get(0));
+    all.add(found == null ? command.get(0) : found);
+    all.addAll(command.subList(1, command.size()));
+    return all;
+  }
+
+  /** Takes over the process, or null if it could not be started. */
+  public void started(@Nullable Process process) {
+    if (process == null) {
+      release();
+      return;
+    }
+    var unused = process.onExit().thenRun(changed::countDown);
+    Daemons.named("fenceline-child").newThread(() -> follow(process)).start();
+  }
+
+  private void follow(Process process) {
+    try {
+      changed.await();
+      for (List<Long> left = members(process); !left.isEmpty(); left = members(process)) {
+        if (permit.abortedBy() == null) {
+          awaitAbort();
+        } else {
+          process.descendants().forEach(ProcessHandle::destroyForcibly);
+          SystemCalls.kill(-process.pid());
+          left.forEach(SystemCalls::kill);
+          Thread.sleep(1);
+        }
+      }
+      release();
+    } catch (InterruptedException | IOException e) {
+      // The permit stays open, so at its deadline the kernel ends this process and the session.
+      throw new IllegalStateException("lost track of a child process", e);
+    }
+  }
+
+  private void awaitAbort() throws InterruptedException {
+    CountDownLatch aborted = new CountDownLatch(1);
+    try (Permit.Scope scope = permit.onAbort(aborted::countDown)) {
+      var unused = aborted.await(POLL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void release() {
+    SystemCalls.close(pipe[0]);
+    SystemCalls.close(pipe[1]);
+    permit.close();
+  }
+
+  /** The live processes of its session. Two looks, as one can miss a fork followed by an exit. */
+  private static List<Long> members(Process leader) throws IOException {
+    List<Long> members = scan(leader.pid());
+    if (members.isEmpty() && leader.isAlive()) {
+      return List.of(leader.pid());
+    }
+    return members.isEmpty() ? scan(leader.pid()) : members;
+  }
+
+  private static List<Long> scan(long session) throws IOException {
+    String[] names = new File("/proc").list();
+    if (names == null) {
+      throw new IOException("cannot list /proc");
+    }
+    List<Long> members = new ArrayList<>();
+    for (String name : names) {
+      if (Character.isDigit(name.charAt(0)) && SystemCalls.sessionOf(Long.parseLong(name)) == session && isWorking(name)) {
+        members.add(Long.parseLong(name));
+      }
+    }
+    return members;
+  }
+
+  private static boolean isWorking(String pid) {
+    try (InputStream in = new FileInputStream("/proc/" + pid + "/stat")) {
+      String stat = new String(in.readAllBytes(), StandardCharsets.ISO_8859_1);
+      String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
+      // A zombie whose other threads still run counts more than one.
+      boolean ended = fields[0].equals("Z") && fields[17].equals("1");
+      return !ended && !stat.contains("(" + WATCHDOG + ")");
+    } catch (IOException | IndexOutOfBoundsException unreadable) {
+      return new File("/proc/" + pid).exists();
+    }
+  }
+}

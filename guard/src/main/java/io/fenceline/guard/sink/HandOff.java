@@ -1,0 +1,99 @@
+package io.fenceline.guard.sink;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.EffectOptions;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.Refused;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries the current permit's tickets to another thread, with any executor, future or queue. The
+ * task then runs as an effect of its own. Nothing is held open while it is queued, so it delays no
+ * receipt. It waits for a lease before it starts, and throws {@code UncheckedRefused} if a ticket
+ * has been revoked, or if it is aborted.
+ *
+ * {@snippet :
+ * guard.run(ticket, permit -> executor.submit(HandOff.runnable(() -> index.add(record))));
+ * }
+ */
+public final class HandOff {
+  private static final Duration LEASE_WAIT = Duration.ofSeconds(1);
+
+  private final Guard guard;
+  private final List<Ticket> tickets;
+
+  private HandOff() {
+    Permit permit = Sinks.currentPermit("a hand-off");
+    guard = permit.guard();
+    tickets = permit.tickets();
+  }
+
+  public static Runnable runnable(Runnable task) {
+    Supplier<Boolean> carried =
+        supplier(
+            () -> {
+              task.run();
+              return true;
+            });
+    return () -> {
+      var unused = carried.get();
+    };
+  }
+
+  public static <T extends @Nullable Object> Supplier<T> supplier(Supplier<T> task) {
+    HandOff handOff = new HandOff();
+    return () -> handOff.<T, RuntimeException>perform(task::get);
+  }
+
+  public static <T extends @Nullable Object> Callable<T> callable(Callable<T> task) {
+    HandOff handOff = new HandOff();
+    return () -> handOff.<T, Exception>perform(task::call);
+  }
+
+  private interface Task<T extends @Nullable Object, X extends Exception> {
+    T run() throws X;
+  }
+
+  private <T extends @Nullable Object, X extends Exception> T perform(Task<T, X> task) throws X {
+    if (tickets.isEmpty()) {
+      return task.run();
+    }
+    AtomicBoolean started = new AtomicBoolean();
+    while (true) {
+      try {
+        return guard.<T, X>call(
+            tickets,
+            EffectOptions.DEFAULT,
+            permit -> {
+              started.set(true);
+              return task.run();
+            });
+      } catch (Refused refused) {
+        // A thread that is inside an effect must not wait, as that effect's deadline is near too.
+        boolean mayWait = !started.get() && Permit.current() == null;
+        if (!mayWait || refused.reason() == Refused.Reason.REVOKED || !awaitLease()) {
+          throw refused.unchecked();
+        }
+      }
+    }
+  }
+
+  /** False if the thread was interrupted. */
+  private boolean awaitLease() {
+    try {
+      // A fault that leaves the lease standing must not make this spin.
+      Thread.sleep(10);
+      guard.awaitLease(LEASE_WAIT);
+      return true;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+}

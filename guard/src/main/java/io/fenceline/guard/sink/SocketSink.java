@@ -1,0 +1,281 @@
+package io.fenceline.guard.sink;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.EffectOptions;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.Refused;
+import io.fenceline.guard.host.Daemons;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps permits open until the bytes written under them have been acknowledged or thrown away. A
+ * revoke resets the connection only if bytes under that ticket are still stuck in the send queue.
+ * Any number of threads may share one.
+ *
+ * {@snippet :
+ * try (Permit.Scope writing = sink.writing(guard, tickets)) {
+ *   out.write(row);
+ *   out.flush(); // The bytes must be in the kernel before the scope closes.
+ * }
+ * }
+ */
+public final class SocketSink implements AutoCloseable {
+  /** With this many tickets open, the socket is drained before more are taken on. */
+  private static final int MAX_OPEN_TICKETS = 256;
+
+  /** How long a revoke lets a reader take its bytes. It outlasts Linux's delayed ACK of 40 ms. */
+  private static final long REVOKE_GRACE_NANOS = 50_000_000;
+
+  private static final long FIRST_POLL_NANOS = 100_000;
+  private static final long LAST_WAIT_POLL_NANOS = 2_000_000;
+  private static final long LAST_BACKGROUND_POLL_NANOS = 20_000_000;
+
+  /** A permit, and how far the peer must have acknowledged for it to close. */
+  private static final class Hold {
+    final Permit permit;
+    final List<Ticket> tickets;
+    final Runnable release;
+    int writers;
+    long endOffset;
+    boolean released;
+
+    Hold(Permit permit, List<Ticket> tickets, Runnable release) {
+      this.permit = permit;
+      this.tickets = tickets;
+      this.release = release;
+    }
+  }
+
+  private final TcpSocket socket;
+  private final List<Hold> holds = new ArrayList<>();
+  private final Map<Ticket, Hold> byTicket = new HashMap<>();
+  private @Nullable Refused abort;
+  private boolean polling;
+  private boolean closed;
+
+  /** It closes the socket in the end. */
+  public SocketSink(TcpSocket socket) {
+    this.socket = socket;
+  }
+
+  /**
+   * Checks the tickets, and covers what is written to the socket until the scope is closed.
+   *
+   * @throws Refused also if the connection has been reset for an earlier write
+   */
+  public Permit.Scope writing(Guard guard, List<Ticket> tickets) throws Refused, IOException {
+    if (isFullFor(tickets)) {
+      await(() -> holds.stream().allMatch(hold -> hold.writers > 0));
+    }
+    Set<Hold> used = new LinkedHashSet<>();
+    boolean covered = false;
+    try {
+      List<Ticket> missing = reuse(tickets, used);
+      for (Hold hold : used) {
+        hold.permit.check();
+      }
+      if (!missing.isEmpty()) {
+        EffectOptions options = EffectOptions.sending(EffectOptions.DEFAULT.budget());
+        Permit permit = guard.begin(missing, options.withAbort(() -> {}));
+        add(new Hold(permit, missing, permit::close), used);
+      }
+      covered = true;
+      return () -> endWriting(used, true);
+    } finally {
+      if (!covered) {
+        endWriting(used, false);
+      }
+    }
+  }
+
+  /** Covers a write with the caller's own permit, which it must keep open until it has drained. */
+  public Permit.Scope writingUnder(Permit permit) throws IOException {
+    Set<Hold> used = new LinkedHashSet<>();
+    add(new Hold(permit, List.of(), () -> {}), used);
+    return () -> endWriting(used, true);
+  }
+
+  private synchronized boolean isFullFor(List<Ticket> tickets) {
+    return byTicket.size() >= MAX_OPEN_TICKETS && !byTicket.keySet().containsAll(tickets);
+  }
+
+  /** Takes up the holds that cover any of the tickets, and returns the other tickets. */
+  private synchronized List<Ticket> reuse(List<Ticket> tickets, Set<Hold> used) throws Refused {
+    if (abort != null) {
+      throw abort;
+    }
+    List<Ticket> missing = new ArrayList<>();
+    Set<Ticket> wanted = new LinkedHashSet<>(tickets);
+    for (Ticket ticket : wanted) {
+      Hold hold = byTicket.get(ticket);
+      // A hold for other tickets too would let their revoke refuse this write.
+      if (hold != null && (used.contains(hold) || wanted.containsAll(hold.tickets))) {
+        hold.writers += used.add(hold) ? 1 : 0;
+      } else {
+        missing.add(ticket);
+      }
+    }
+    return missing;
+  }
+
+  private void add(Hold hold, Set<Hold> used) throws IOException {
+    boolean added = false;
+    try {
+      synchronized (this) {
+        if (closed || abort != null) {
+          throw new IOException("the socket's sink is closed", abort);
+        }
+        socket.discardOnExit(true);
+        hold.writers = 1;
+        holds.add(hold);
+        hold.tickets.forEach(ticket -> byTicket.put(ticket, hold));
+        added = used.add(hold);
+        Unfinished.add(this);
+      }
+    } finally {
+      if (!added) {
+        hold.release.run();
+      }
+    }
+    // The scope stays open: closing it waits for the hook, which does nothing once it is released.
+    var unused = hold.permit.onAbort(() -> abort(hold));
+  }
+
+  private synchronized void endWriting(Set<Hold> used, boolean wrote) {
+    try {
+      // In this order an acknowledgement between the two readings errs on the late side.
+      boolean counts = wrote && !used.isEmpty() && abort == null;
+      long endOffset = counts ? socket.unsentBytes() + socket.acknowledgedBytes() : 0;
+      for (Hold hold : used) {
+        hold.writers--;
+        hold.endOffset = Math.max(hold.endOffset, endOffset);
+      }
+      used.clear();
+      settle();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    if (!holds.isEmpty() && !polling) {
+      polling = true;
+      pollAfter(10 * FIRST_POLL_NANOS);
+    }
+  }
+
+  private void pollAfter(long nanos) {
+    Daemons.schedule(
+        () -> {
+          synchronized (this) {
+            polling = !isDrained();
+            if (polling) {
+              pollAfter(Math.min(2 * nanos, LAST_BACKGROUND_POLL_NANOS));
+            }
+          }
+        },
+        nanos);
+  }
+
+  /** Closes the permits whose bytes have gone. */
+  private void settle() throws IOException {
+    if (!holds.isEmpty()) {
+      long acknowledged = socket.unsentBytes() == 0 ? Long.MAX_VALUE : socket.acknowledgedBytes();
+      for (Hold hold : holds) {
+        if (abort != null || (hold.writers == 0 && hold.endOffset <= acknowledged)) {
+          hold.released = true;
+          hold.tickets.forEach(ticket -> byTicket.remove(ticket, hold));
+          hold.release.run();
+        }
+      }
+      holds.removeIf(hold -> hold.released);
+    }
+    if (holds.isEmpty()) {
+      Unfinished.remove(this);
+      socket.discardOnExit(false);
+      if (closed) {
+        socket.close();
+      }
+    }
+  }
+
+  private void abort(Hold hold) {
+    Refused why = hold.permit.abortedBy();
+    boolean urgent = why == null || why.reason() == Refused.Reason.REVOKED;
+    long spareNanos = hold.permit.remaining().toNanos() / 4;
+    long graceNanos = urgent ? Math.min(REVOKE_GRACE_NANOS, spareNanos) : spareNanos;
+    long startNanos = System.nanoTime();
+    try {
+      await(() -> hold.released || System.nanoTime() - startNanos >= graceNanos);
+      synchronized (this) {
+        if (!hold.released) {
+          socket.reset();
+          abort = why != null ? why : Refused.leaseExpired("the effect was aborted");
+          settle();
+        }
+      }
+    } catch (IOException e) {
+      // The permit stays open, so the kernel ends the process and drops the queue.
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Whether nothing that it covered can still land. */
+  public synchronized boolean isDrained() {
+    try {
+      settle();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return holds.isEmpty();
+  }
+
+  /**
+   * Waits until the peer has acknowledged all that was covered, or has gone away.
+   *
+   * @throws Refused if the guard reset the connection
+   */
+  public void drain() throws Refused, IOException {
+    await(holds::isEmpty);
+    Refused why = abortedBy();
+    if (why != null) {
+      throw why;
+    }
+  }
+
+  /** Why the guard reset the connection, or null if it has not. */
+  public synchronized @Nullable Refused abortedBy() {
+    return abort;
+  }
+
+  private void await(BooleanSupplier done) throws IOException {
+    for (long pause = FIRST_POLL_NANOS; ; pause = Math.min(2 * pause, LAST_WAIT_POLL_NANOS)) {
+      synchronized (this) {
+        settle();
+        if (done.getAsBoolean()) {
+          return;
+        }
+      }
+      if (Thread.currentThread().isInterrupted()) {
+        throw new InterruptedIOException("interrupted while the socket drained");
+      }
+      LockSupport.parkNanos(pause);
+    }
+  }
+
+  /** Covers nothing more. It returns at once, and what is queued stays covered until it has gone. */
+  @Override
+  public synchronized void close() throws IOException {
+    closed = true;
+    settle();
+  }
+}

@@ -1,0 +1,188 @@
+package io.fenceline.guard.sink;
+
+import io.fenceline.guard.host.SystemCalls;
+import java.io.File;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The kernel's side of a TCP connection that some other code owns. It has a descriptor of its own,
+ * so the connection does not end in good order until this is closed too.
+ */
+public final class TcpSocket implements AutoCloseable {
+  private static final int SOL_SOCKET = 1;
+  private static final int SO_LINGER = 13;
+  private static final int SO_COOKIE = 57;
+  private static final int SOL_TCP = 6;
+  private static final int TCP_INFO = 11;
+  private static final int TCP_INFO_BYTES = 128;
+  private static final int TCPI_BYTES_ACKED = 120;
+  private static final int TCP_CLOSE = 7;
+  private static final int AF_INET = 2;
+  private static final int AF_INET6 = 10;
+  private static final int RESET_ATTEMPTS = 100;
+  private static final byte[] LINGER_ZERO =
+      ByteBuffer.allocate(8).order(ByteOrder.nativeOrder()).putInt(1).array();
+
+  /** By the kernel's id of the socket, since two of these may stand for one connection. */
+  private static final Map<Long, SavedLinger> SAVED = new HashMap<>();
+
+  private static final class SavedLinger {
+    final byte[] value;
+    int users;
+
+    SavedLinger(byte[] value) {
+      this.value = value;
+    }
+  }
+
+  private final long cookie;
+  private int descriptor;
+  private boolean discarding;
+
+  private TcpSocket(int descriptor, long cookie) {
+    this.descriptor = descriptor;
+    this.cookie = cookie;
+  }
+
+  /** Whether the descriptor is that of a TCP socket. */
+  public static boolean isTcp(int descriptor) {
+    return SystemCalls.option(descriptor, SOL_TCP, TCP_INFO, 1) != null;
+  }
+
+  /** Copies a descriptor, which its owner must not close during the call. */
+  public static TcpSocket of(int descriptor) throws IOException {
+    int copy = SystemCalls.duplicate(descriptor);
+    ByteBuffer cookie = SystemCalls.option(copy, SOL_SOCKET, SO_COOKIE, 8);
+    if (cookie == null || !isTcp(copy)) {
+      SystemCalls.close(copy);
+      throw new IOException("descriptor " + descriptor + " is not a TCP socket");
+    }
+    return new TcpSocket(copy, cookie.getLong(0));
+  }
+
+  /** Looks through this process's descriptors for the connection between those two addresses. */
+  public static TcpSocket find(SocketAddress local, SocketAddress remote) throws IOException {
+    String[] names = new File("/proc/self/fd").list();
+    for (int i = names == null ? -1 : names.length - 1; names != null && i >= 0; i--) {
+      int candidate = Integer.parseInt(names[i]);
+      if (connects(candidate, local, remote)) {
+        TcpSocket socket = of(candidate);
+        // The number may have been closed and used again since the first look.
+        if (connects(socket.descriptor(), local, remote)) {
+          return socket;
+        }
+        socket.close();
+      }
+    }
+    throw new IOException("this process has no TCP connection from " + local + " to " + remote);
+  }
+
+  private static boolean connects(int descriptor, SocketAddress local, SocketAddress remote)
+      throws IOException {
+    return remote.equals(parse(SystemCalls.address(descriptor, true)))
+        && local.equals(parse(SystemCalls.address(descriptor, false)))
+        && isTcp(descriptor);
+  }
+
+  private static @Nullable SocketAddress parse(@Nullable ByteBuffer sockaddr) throws IOException {
+    int family = sockaddr == null ? 0 : sockaddr.getShort(0);
+    if (sockaddr == null || (family != AF_INET && family != AF_INET6)) {
+      return null;
+    }
+    byte[] all = sockaddr.array();
+    byte[] host = family == AF_INET ? Arrays.copyOfRange(all, 4, 8) : Arrays.copyOfRange(all, 8, 24);
+    int port = Short.toUnsignedInt(sockaddr.order(ByteOrder.BIG_ENDIAN).getShort(2));
+    return new InetSocketAddress(InetAddress.getByAddress(host), port);
+  }
+
+  /** The number of its own descriptor, or -1 once it is closed. */
+  public synchronized int descriptor() {
+    return descriptor;
+  }
+
+  /** The bytes that can still land: unsent, or sent and not acknowledged. */
+  public synchronized int unsentBytes() throws IOException {
+    int bytes = SystemCalls.sendQueue(descriptor);
+    if (bytes < 0) {
+      throw new IOException("the kernel would not give the socket's send queue");
+    }
+    // A connection that was reset has dropped its queue, but goes on counting it.
+    return bytes > 0 && hasEnded() ? 0 : bytes;
+  }
+
+  /** Whether the connection is over, by a reset or in good order. */
+  public synchronized boolean hasEnded() throws IOException {
+    return info().get(0) == TCP_CLOSE;
+  }
+
+  /** How many bytes the peer has acknowledged so far. */
+  synchronized long acknowledgedBytes() throws IOException {
+    return info().getLong(TCPI_BYTES_ACKED);
+  }
+
+  private ByteBuffer info() throws IOException {
+    ByteBuffer info = SystemCalls.option(descriptor, SOL_TCP, TCP_INFO, TCP_INFO_BYTES);
+    if (info == null) {
+      throw new IOException("the kernel would not give the socket's state");
+    }
+    return info;
+  }
+
+  /** While this is on, the kernel drops the send queue if the process dies. It sets SO_LINGER 0. */
+  public synchronized void discardOnExit(boolean on) throws IOException {
+    if (on == discarding) {
+      return;
+    }
+    synchronized (SAVED) {
+      SavedLinger saved = SAVED.get(cookie);
+      if (saved == null) {
+        ByteBuffer before = SystemCalls.option(descriptor, SOL_SOCKET, SO_LINGER, 8);
+        if (before == null
+            || !SystemCalls.setOption(descriptor, SOL_SOCKET, SO_LINGER, LINGER_ZERO)) {
+          throw new IOException("cannot set SO_LINGER");
+        }
+        saved = new SavedLinger(before.array());
+        SAVED.put(cookie, saved);
+      }
+      saved.users += on ? 1 : -1;
+      if (saved.users == 0) {
+        SAVED.remove(cookie);
+        SystemCalls.setOption(descriptor, SOL_SOCKET, SO_LINGER, saved.value);
+      }
+    }
+    discarding = on;
+  }
+
+  /** Drops the send queue and resets the connection, whoever else has it open. */
+  public synchronized void reset() throws IOException {
+    for (int i = 0; i < RESET_ATTEMPTS; i++) {
+      if (SystemCalls.disconnect(descriptor)) {
+        return;
+      }
+      // Some kernels refuse while a thread is blocked on the socket. This wakes it.
+      SystemCalls.shutDown(descriptor);
+      LockSupport.parkNanos(1_000_000);
+    }
+    throw new IOException("the kernel would not reset the connection");
+  }
+
+  /** Gives up this descriptor, and leaves the connection to its owner. */
+  @Override
+  public synchronized void close() throws IOException {
+    if (descriptor >= 0) {
+      discardOnExit(false);
+      SystemCalls.close(descriptor);
+      descriptor = -1;
+    }
+  }
+}

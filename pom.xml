@@ -34,6 +34,7 @@
     <module>integrations/kafka</module>
     <module>integrations/export</module>
     <module>integrations/sidecar</module>
+    <module>examples/effects</module>
     <module>examples/pipeline</module>
     <module>cli</module>
     <module>dist</module>

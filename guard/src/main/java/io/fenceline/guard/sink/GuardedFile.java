@@ -79,7 +79,9 @@ public final class GuardedFile extends OutputStream {
   public void write(byte[] bytes, int offset, int length) throws IOException {
     Permit permit = Sinks.currentPermit("a guarded file");
     ByteArrayOutputStream buffer = buffers.get(permit);
-    if (buffer == null && permit instanceof OpenEffect effect && effect.onFinish(() -> flush(effect))) {
+    if (buffer == null
+        && permit instanceof OpenEffect effect
+        && effect.onFinish(() -> flush(effect))) {
       effect.atEnd(() -> buffers.remove(effect));
       buffer = new ByteArrayOutputStream();
       buffers.put(effect, buffer);

@@ -56,7 +56,8 @@ public final class GuardedProcess {
   private GuardedProcess(Permit outer) throws Refused, IOException {
     // The pipe closes only after a killed process's memory is freed, as its sockets do.
     permit =
-        outer.join(EffectOptions.sending(EffectOptions.DEFAULT.budget()).withAbort(changed::countDown));
+        outer.join(
+            EffectOptions.sending(EffectOptions.DEFAULT.budget()).withAbort(changed::countDown));
     try {
       pipe = SystemCalls.pipe();
     } catch (IOException e) {
@@ -185,7 +186,9 @@ public final class GuardedProcess {
     }
     List<Long> members = new ArrayList<>();
     for (String name : names) {
-      if (Character.isDigit(name.charAt(0)) && SystemCalls.sessionOf(Long.parseLong(name)) == session && isWorking(name)) {
+      if (Character.isDigit(name.charAt(0))
+          && SystemCalls.sessionOf(Long.parseLong(name)) == session
+          && isWorking(name)) {
         members.add(Long.parseLong(name));
       }
     }

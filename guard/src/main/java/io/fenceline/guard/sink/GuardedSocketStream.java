@@ -20,7 +20,9 @@ public final class GuardedSocketStream extends OutputStream {
   public GuardedSocketStream(Socket socket) throws IOException {
     this.socket = socket;
     out = socket.getOutputStream();
-    sink = new SocketSink(TcpSocket.find(socket.getLocalSocketAddress(), socket.getRemoteSocketAddress()));
+    sink =
+        new SocketSink(
+            TcpSocket.find(socket.getLocalSocketAddress(), socket.getRemoteSocketAddress()));
   }
 
   @Override

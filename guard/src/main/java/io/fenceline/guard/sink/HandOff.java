@@ -36,11 +36,10 @@ public final class HandOff {
 
   public static Runnable runnable(Runnable task) {
     Supplier<Boolean> carried =
-        supplier(
-            () -> {
-              task.run();
-              return true;
-            });
+        supplier(() -> {
+          task.run();
+          return true;
+        });
     return () -> {
       var unused = carried.get();
     };

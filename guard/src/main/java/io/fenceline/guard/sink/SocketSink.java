@@ -272,7 +272,9 @@ public final class SocketSink implements AutoCloseable {
     }
   }
 
-  /** Covers nothing more. It returns at once, and what is queued stays covered until it has gone. */
+  /**
+   * Covers nothing more. It returns at once, and what is queued stays covered until it has gone.
+   */
   @Override
   public synchronized void close() throws IOException {
     closed = true;

@@ -8,7 +8,6 @@ import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
@@ -37,12 +36,8 @@ public final class TcpSocket implements AutoCloseable {
   private static final Map<Long, SavedLinger> SAVED = new HashMap<>();
 
   private static final class SavedLinger {
-    final byte[] value;
+    final byte[] value = new byte[8];
     int users;
-
-    SavedLinger(byte[] value) {
-      this.value = value;
-    }
   }
 
   private final long cookie;
@@ -99,8 +94,8 @@ public final class TcpSocket implements AutoCloseable {
     if (sockaddr == null || (family != AF_INET && family != AF_INET6)) {
       return null;
     }
-    byte[] all = sockaddr.array();
-    byte[] host = family == AF_INET ? Arrays.copyOfRange(all, 4, 8) : Arrays.copyOfRange(all, 8, 24);
+    byte[] host = new byte[family == AF_INET ? 4 : 16];
+    sockaddr.get(family == AF_INET ? 4 : 8, host);
     int port = Short.toUnsignedInt(sockaddr.order(ByteOrder.BIG_ENDIAN).getShort(2));
     return new InetSocketAddress(InetAddress.getByAddress(host), port);
   }
@@ -151,7 +146,8 @@ public final class TcpSocket implements AutoCloseable {
             || !SystemCalls.setOption(descriptor, SOL_SOCKET, SO_LINGER, LINGER_ZERO)) {
           throw new IOException("cannot set SO_LINGER");
         }
-        saved = new SavedLinger(before.array());
+        saved = new SavedLinger();
+        before.get(saved.value);
         SAVED.put(cookie, saved);
       }
       saved.users += on ? 1 : -1;

@@ -12,7 +12,8 @@ final class Unfinished {
 
   static {
     try {
-      Runtime.getRuntime().addShutdownHook(Daemons.named("fenceline-drain").newThread(Unfinished::await));
+      Runtime.getRuntime()
+          .addShutdownHook(Daemons.named("fenceline-drain").newThread(Unfinished::await));
     } catch (IllegalStateException alreadyExiting) {
       // What is still queued at the end is dropped, as when the wait runs out.
     }

@@ -32,6 +32,11 @@ public final class Child implements AutoCloseable {
 
   /** Starts a main class from this JVM's class path. */
   public static Child java(Path log, String mainClass, Object... arguments) throws IOException {
+    return start(log, javaCommand(mainClass, arguments));
+  }
+
+  /** The command that {@link #java} starts. */
+  public static List<String> javaCommand(String mainClass, Object... arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of("-Xmx1g", "--enable-native-access=ALL-UNNAMED"));
@@ -40,7 +45,7 @@ public final class Child implements AutoCloseable {
     for (Object argument : arguments) {
       command.add(argument.toString());
     }
-    return start(log, command);
+    return command;
   }
 
   /** Waits for the process to exit, and fails with its log unless it succeeded. */

@@ -7,21 +7,25 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
- * One real Kafka broker in a process of its own, with a log cleaner that runs often. The caller
- * puts {@code org.apache.kafka:kafka_2.13} on the class path.
+ * Real Kafka brokers, each in a process of its own, with a log cleaner that runs often. They are
+ * numbered from 1, and the first is also the controller. The caller puts {@code
+ * org.apache.kafka:kafka_2.13} on the class path.
  */
 public final class TestKafka implements AutoCloseable {
   private static final String CONFIG =
       """
-      process.roles=broker,controller
-      node.id=1
-      listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d
+      node.id=%d
+      process.roles=%s
+      listeners=%s
       controller.listener.names=CONTROLLER
-      controller.quorum.voters=1@127.0.0.1:%2$d
-      log.dirs=%3$s
+      controller.quorum.voters=1@127.0.0.1:%d
+      log.dirs=%s
       offsets.topic.replication.factor=1
       offsets.topic.num.partitions=1
       group.initial.rebalance.delay.ms=0
@@ -30,61 +34,111 @@ public final class TestKafka implements AutoCloseable {
       log.cleaner.dedupe.buffer.size=8388608
       """;
 
-  private final Path directory;
-  private final int port;
-  private Child broker;
+  private final List<Broker> brokers = new ArrayList<>();
 
-  /** Formats a new directory and starts the broker in it. */
+  /** Formats a new directory and starts one broker in it. */
   public TestKafka(Path directory) throws Exception {
-    this.directory = Files.createDirectories(directory);
-    port = FreePorts.one();
-    Files.writeString(config(), CONFIG.formatted(port, FreePorts.one(), directory.resolve("data")));
-    var format = List.of("format", "-t", "fenceline-test-kafka-A", "-c", config());
-    try (Child tool =
-        Child.java(directory.resolve("format.log"), "kafka.tools.StorageTool", format.toArray())) {
-      tool.finish();
+    this(directory, List.of(Duration.ZERO));
+  }
+
+  /**
+   * Starts a broker for each clock. One that is wrong needs Debian's {@code libfaketime}.
+   *
+   * @param clockErrors how far each broker's wall clock is ahead, in whole seconds
+   */
+  public TestKafka(Path directory, List<Duration> clockErrors) throws Exception {
+    int controllerPort = FreePorts.one();
+    for (Duration error : clockErrors) {
+      int id = brokers.size() + 1;
+      Path own = id == 1 ? directory : directory.resolve("broker-" + id);
+      brokers.add(new Broker(Files.createDirectories(own), id, controllerPort, error));
     }
-    broker = launch();
+    startAll();
   }
 
   /** The value for {@code bootstrap.servers}. */
   public String address() {
-    return "127.0.0.1:" + port;
+    return brokers.stream().map(each -> "127.0.0.1:" + each.port).collect(Collectors.joining(","));
   }
 
-  /** Shuts the broker down, and starts it again on the same data and port. */
+  /** Shuts the brokers down, and starts them again on the same data and ports. */
   public void restart() throws Exception {
-    broker.process().destroy();
-    broker.process().waitFor();
-    broker.close();
-    broker = launch();
+    for (Broker broker : brokers.reversed()) {
+      broker.child.process().destroy();
+      broker.child.process().waitFor();
+      broker.child.close();
+    }
+    startAll();
   }
 
-  /** Sends the broker a signal by its name, such as STOP or CONT. */
+  /** Sends the first broker a signal by its name, such as STOP or CONT. */
   public void signal(String name) throws IOException, InterruptedException {
-    broker.signal(name);
+    signal(1, name);
+  }
+
+  public void signal(int broker, String name) throws IOException, InterruptedException {
+    brokers.get(broker - 1).child.signal(name);
   }
 
   @Override
   public void close() {
-    broker.close();
+    brokers.forEach(broker -> broker.child.close());
   }
 
-  private Path config() {
-    return directory.resolve("server.properties");
+  private void startAll() throws Exception {
+    for (Broker broker : brokers) {
+      broker.start();
+    }
+    for (Broker broker : brokers) {
+      broker.child.await("Kafka to listen", broker::listens);
+    }
   }
 
-  private Child launch() throws Exception {
-    Child child = Child.java(directory.resolve("broker.log"), "kafka.Kafka", config());
-    child.await("Kafka to listen", this::listens);
-    return child;
-  }
+  private static final class Broker {
+    final int port = FreePorts.one();
+    final Path config;
+    final Duration clockError;
 
-  private boolean listens() throws IOException {
-    try (var _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
-      return true;
-    } catch (ConnectException notYet) {
-      return false;
+    @SuppressWarnings("NullAway.Init") // TestKafka's constructor starts it.
+    Child child;
+
+    Broker(Path directory, int id, int controllerPort, Duration clockError) throws Exception {
+      this.clockError = clockError;
+      config = directory.resolve("server.properties");
+      String roles = "broker";
+      String listeners = "PLAINTEXT://127.0.0.1:" + port;
+      if (id == 1) {
+        roles += ",controller";
+        listeners += ",CONTROLLER://127.0.0.1:" + controllerPort;
+      }
+      Files.writeString(
+          config,
+          CONFIG.formatted(id, roles, listeners, controllerPort, directory.resolve("data")));
+      Object[] format = {"format", "-t", "fenceline-test-kafka-A", "-c", config};
+      try (Child tool =
+          Child.java(directory.resolve("format.log"), "kafka.tools.StorageTool", format)) {
+        tool.finish();
+      }
+    }
+
+    void start() throws IOException {
+      List<String> command = new ArrayList<>();
+      if (!clockError.isZero()) {
+        // The loader puts the machine's library directory in place of $LIB.
+        command.addAll(List.of("env", "LD_PRELOAD=/usr/$LIB/faketime/libfaketime.so.1"));
+        command.add("FAKETIME=%+d".formatted(clockError.toSeconds()));
+        command.addAll(List.of("FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_FORCE_MONOTONIC_FIX=0"));
+      }
+      command.addAll(Child.javaCommand("kafka.Kafka", config));
+      child = Child.start(config.resolveSibling("broker.log"), command);
+    }
+
+    boolean listens() throws IOException {
+      try (var _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
+        return true;
+      } catch (ConnectException notYet) {
+        return false;
+      }
     }
   }
 }

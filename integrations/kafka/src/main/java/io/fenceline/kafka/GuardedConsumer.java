@@ -24,7 +24,6 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.serialization.Deserializer;
 
 /**
@@ -99,8 +98,8 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
   }
 
   /**
-   * Passes the jobs that have arrived, less those known to be revoked, to the handler, which must
-   * be safe to repeat.
+   * Passes the jobs that have arrived to the handler, which must be safe to repeat. It gets only
+   * jobs that a lease has just confirmed.
    *
    * @return how many records were run or skipped
    */
@@ -147,10 +146,13 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
         advance.run();
       }
     } catch (Refused refused) {
-      if (refused.reason() == Refused.Reason.REVOKED) {
-        throw new IllegalStateException("a batch handler must leave revoked jobs out", refused);
+      pauseFor(refused);
+    } catch (Exception failure) {
+      Refused refused = Refused.find(failure);
+      if (refused == null) {
+        throw failure;
       }
-      paused = true;
+      pauseFor(refused);
     } finally {
       noteProgress(polled);
     }
@@ -158,6 +160,13 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
       consumer.commitAsync(Map.copyOf(resumeAt), null);
     }
     return finished;
+  }
+
+  private void pauseFor(Refused refused) {
+    if (refused.reason() == Refused.Reason.REVOKED) {
+      throw new IllegalStateException("a batch handler must leave revoked jobs out", refused);
+    }
+    paused = true;
   }
 
   private ConsumerRecords<K, V> fetch(Duration timeout) {
@@ -202,7 +211,7 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
 
   private <X extends Exception> void runNextBatch(BatchHandler<K, V, X> handler) throws Refused, X {
     List<Ticketed<ConsumerRecord<K, V>>> jobs = nextJobs();
-    BitSet stale = Batches.findRevoked(guard, jobs);
+    BitSet stale = Batches.skippingRevoked(guard, jobs, some -> guard.check(Tickets.of(some)));
     List<Ticketed<ConsumerRecord<K, V>>> rest = Batches.without(jobs, stale);
     BitSet leftOut = rest.isEmpty() ? new BitSet() : handler.handle(rest);
     stale.stream().mapToObj(jobs::get).forEach(this::reportRevoked);
@@ -218,7 +227,7 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     List<Ticketed<ConsumerRecord<K, V>>> jobs = new ArrayList<>(records.size() - finished);
     try {
       for (int i = finished; i < records.size(); i++) {
-        jobs.add(job(records.get(i)));
+        jobs.add(Jobs.of(guard, records.get(i)));
       }
     } catch (IllegalArgumentException noJob) {
       if (jobs.isEmpty()) {
@@ -237,39 +246,24 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
   }
 
   private void reportNoJob(ConsumerRecord<K, V> record, IllegalArgumentException cause) {
-    if (record.value() == null && record.headers().lastHeader(Tickets.HEADER) == null) {
+    if (Jobs.isDeletion(record)) {
       skipped.deleted(record);
     } else {
       skipped.unreadable(record, cause);
     }
   }
 
-  private Ticketed<ConsumerRecord<K, V>> job(ConsumerRecord<K, V> record) {
-    Header header = record.headers().lastHeader(Tickets.HEADER);
-    if (header == null || header.value() == null) {
-      throw new IllegalArgumentException("it has no " + Tickets.HEADER + " header");
-    }
-    List<Ticket> tickets = Tickets.parse(header.value());
-    for (int i = 0; i < tickets.size(); i++) {
-      if (guard.isForeign(tickets.get(i))) {
-        throw new IllegalArgumentException("its ticket is from another cluster");
-      }
-    }
-    return Ticketed.of(tickets, record);
-  }
-
   private void noteProgress(ConsumerRecords<K, V> polled) {
     for (ConsumerRecord<K, V> record : records.subList(finished, records.size())) {
       rewinds.putIfAbsent(partitionOf(record), record.offset());
     }
-    // Kafka's next offsets also pass over transaction markers, but an interceptor can drop them.
     for (TopicPartition partition : polled.partitions()) {
       List<ConsumerRecord<K, V>> fetched = polled.records(partition);
       if (!fetched.isEmpty()) {
-        resumeAt.put(partition, new OffsetAndMetadata(fetched.getLast().offset() + 1));
+        resumeAt.put(
+            partition, new OffsetAndMetadata(fetched.get(fetched.size() - 1).offset() + 1));
       }
     }
-    resumeAt.putAll(polled.nextOffsets());
     rewinds.forEach((partition, offset) -> resumeAt.put(partition, new OffsetAndMetadata(offset)));
   }
 

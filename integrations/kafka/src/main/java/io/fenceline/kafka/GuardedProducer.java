@@ -1,40 +1,37 @@
 package io.fenceline.kafka;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-import static org.apache.kafka.clients.producer.ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG;
 import static org.apache.kafka.clients.producer.ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG;
+import static org.apache.kafka.clients.producer.ProducerConfig.TRANSACTIONAL_ID_CONFIG;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Batches;
 import io.fenceline.data.Ticketed;
 import io.fenceline.data.Tickets;
-import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
-import java.time.Duration;
-import java.util.ArrayList;
+import io.fenceline.kafka.Encoder.Encoded;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.producer.KafkaProducer;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.Producer;
-import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.serialization.Serializer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Queues jobs with their tickets in a header, so that the broker holds the deadline. Any number of
- * threads may share one.
+ * Queues jobs with their tickets in a header, so that the partition's leader holds the deadline.
+ * Any number of threads may share one. A send inside {@code guard.run} needs that permit's tickets
+ * as well as the job's.
  *
- * <p>A record's timestamp is a reading of the brokers' clock from before the check, and the topic
- * turns down a record that is a second older than that. A job that came too late is checked and
- * sent again, for as long as {@code delivery.timeout.ms}, so it may be stored twice.
+ * <p>A job that came too late, or whose partition moved, is checked and sent again, for as long as
+ * {@code delivery.timeout.ms}. So it may be stored twice.
  *
  * @param <K> the key's type
  * @param <V> the value's type
@@ -43,69 +40,81 @@ public final class GuardedProducer<K, V> implements AutoCloseable {
   /** The settings that a topic must have to be sent to, as {@code NewTopic.configs} takes them. */
   public static final Map<String, String> TOPIC_CONFIG = TopicRules.SETTINGS;
 
-  /** For the difference between two brokers' clocks, and for an append that has just begun. */
-  private static final Duration MARGIN = Duration.ofMillis(400);
-
-  /** A request that has been sent cannot be called back, so an abort does nothing. */
-  private static final EffectOptions OPTIONS =
-      EffectOptions.receiverEnforced(TopicRules.WINDOW.plus(MARGIN)).withAbort(() -> {});
-
-  /** Kafka reports several late records as it does invalid ones, so only time tells them apart. */
-  private static final long MAYBE_LATE_NANOS = TopicRules.WINDOW.minus(MARGIN).toNanos();
-
   private final Guard guard;
-  private final Producer<K, V> producer;
-  private final Admin admin;
-  private final BrokerClock clock;
-  private final TopicRules rules;
-  private final long patienceNanos;
-
-  private interface Attempt<X extends Exception> {
-    List<RecordMetadata> send(long timestamp) throws X, ExecutionException, InterruptedException;
-  }
+  private final Encoder<K, V> encoder;
+  private final Delivery delivery;
 
   /**
-   * Connects to Kafka.
+   * Connects to Kafka. A serializer that is null is taken from the settings.
    *
    * @param config Kafka's producer settings
    */
   public GuardedProducer(
-      Guard guard, Map<String, ?> config, Serializer<K> keys, Serializer<V> values) {
+      Guard guard,
+      Map<String, ?> config,
+      @Nullable Serializer<K> keys,
+      @Nullable Serializer<V> values) {
     Map<String, Object> settings = new HashMap<>(config);
     // Otherwise a stray copy of a request could be appended after its permit had closed.
     if ("false".equalsIgnoreCase(String.valueOf(settings.put(ENABLE_IDEMPOTENCE_CONFIG, true)))) {
       throw new IllegalArgumentException(
           ENABLE_IDEMPOTENCE_CONFIG + " must be on: a send must be over once it is answered");
     }
-    var defaults = ProducerConfig.configDef().defaultValues();
-    Object millis =
-        settings.getOrDefault(DELIVERY_TIMEOUT_MS_CONFIG, defaults.get(DELIVERY_TIMEOUT_MS_CONFIG));
-    patienceNanos = Duration.ofMillis(Long.parseLong(String.valueOf(millis))).toNanos();
+    if (settings.get(TRANSACTIONAL_ID_CONFIG) != null) {
+      throw new IllegalArgumentException(
+          TRANSACTIONAL_ID_CONFIG + " must not be set: " + ProducerView.NO_TRANSACTIONS);
+    }
     this.guard = guard;
-    producer = new KafkaProducer<>(settings, keys, values);
-    admin = Admin.create(settings);
-    clock = new BrokerClock(admin, producer);
-    rules = new TopicRules(admin, producer);
+    encoder = new Encoder<>(settings, keys, values);
+    delivery = new Delivery(guard, settings, encoder);
   }
 
   /** Sends a job, and waits until it is stored. {@link #sendAll} is far quicker for many. */
   public RecordMetadata send(Ticketed<ProducerRecord<K, V>> job)
       throws Refused, ExecutionException, InterruptedException {
-    requireSendable(job.uncheckedValue());
-    return store(List.of(job)).getFirst();
+    return store(List.of(job)).get(0);
+  }
+
+  /**
+   * Sends a job under the tickets in its header or, if it has none, those of the permit that this
+   * is called in. A record with a key and neither value nor tickets is a deletion marker.
+   *
+   * @throws IllegalStateException if a job has no tickets
+   */
+  public RecordMetadata send(ProducerRecord<K, V> record)
+      throws Refused, ExecutionException, InterruptedException {
+    return send(record, ticketsOf(record));
+  }
+
+  private static List<Ticket> ticketsOf(ProducerRecord<?, ?> record) {
+    Header header = record.headers().lastHeader(Tickets.HEADER);
+    return header == null || header.value() == null
+        ? withCurrent(List.of())
+        : Tickets.parse(header.value());
+  }
+
+  RecordMetadata send(ProducerRecord<K, V> record, List<Ticket> tickets)
+      throws Refused, ExecutionException, InterruptedException {
+    if (!tickets.isEmpty()) {
+      return send(Ticketed.of(tickets, record));
+    }
+    if (record.value() == null && record.key() != null) {
+      return deliver(List.of(encoder.encode(record, tickets)), tickets).get(0);
+    }
+    throw new IllegalStateException(
+        "a job for %s has no ticket: send it inside guard.run, or name its tickets in the %s header"
+            .formatted(record.topic(), Tickets.HEADER));
   }
 
   /**
    * Sends the jobs that are not revoked, and waits until they are stored.
    *
    * @return the indexes of the jobs that were left out as revoked
-   * @throws Refused if the lease expired
+   * @throws Refused if the lease expired, or the permit that this is called in is revoked
    */
   public BitSet sendAll(List<Ticketed<ProducerRecord<K, V>>> jobs)
       throws Refused, ExecutionException, InterruptedException {
-    for (Ticketed<ProducerRecord<K, V>> job : jobs) {
-      requireSendable(job.uncheckedValue());
-    }
+    Batches.without(jobs, Batches.findRevoked(guard, jobs)).forEach(this::requireNoTimestamp);
     try {
       return Batches.skippingRevoked(guard, jobs, this::store);
     } catch (Refused | ExecutionException | InterruptedException | RuntimeException declared) {
@@ -118,89 +127,70 @@ public final class GuardedProducer<K, V> implements AutoCloseable {
   /** Stores a deletion marker in a compacted topic. Deleting needs no ticket. */
   public RecordMetadata delete(String topic, K key)
       throws ExecutionException, InterruptedException {
-    return this.<RuntimeException>untilInTime(timestamp ->
-            append(List.of(new ProducerRecord<>(topic, null, timestamp, key, null, null))))
-        .getFirst();
+    Encoded marker = encoder.encode(new ProducerRecord<>(topic, key, null), List.of());
+    try {
+      return deliver(List.of(marker), List.of()).get(0);
+    } catch (Refused impossible) {
+      throw new AssertionError("nothing is checked without tickets", impossible);
+    }
+  }
+
+  /** {@link #asProducer(Function)}, with the tickets that {@link #send(ProducerRecord)} takes. */
+  public Producer<K, V> asProducer() {
+    return asProducer(GuardedProducer::ticketsOf);
+  }
+
+  /**
+   * This producer under Kafka's own interface, for frameworks. Each send waits, so it returns a
+   * finished future; a refusal is that future's cause. It has no transactions, and closing it does
+   * nothing.
+   *
+   * @param stored gives the tickets to store with a record, on the caller's thread
+   */
+  public Producer<K, V> asProducer(Function<ProducerRecord<K, V>, List<Ticket>> stored) {
+    return ProducerView.of(this, delivery, stored);
   }
 
   @Override
   public void close() {
-    try (admin) {
-      producer.close();
+    try (encoder) {
+      delivery.close();
     }
   }
 
-  private void requireSendable(ProducerRecord<K, V> record)
-      throws ExecutionException, InterruptedException {
-    if (record.timestamp() != null) {
+  private void requireNoTimestamp(Ticketed<ProducerRecord<K, V>> job) {
+    if (job.uncheckedValue().timestamp() != null) {
       throw new IllegalArgumentException(
           "a job's timestamp holds its deadline, so put the event's time in a header or the value");
     }
-    rules.require(record.topic());
   }
 
-  /** A repeat sends every job again, so that the last copies of them are in order. */
   private List<RecordMetadata> store(List<Ticketed<ProducerRecord<K, V>>> jobs)
       throws Refused, ExecutionException, InterruptedException {
-    List<Ticket> tickets = Tickets.of(jobs);
-    return this.<Refused>untilInTime(timestamp -> {
-      var records = jobs.stream().map(job -> stamped(job, timestamp)).toList();
-      try (Permit permit = guard.begin(tickets, OPTIONS)) {
-        return appendUnder(permit, records);
-      }
-    });
+    List<Ticket> tickets = withCurrent(Tickets.of(jobs));
+    // Interceptors and serializers read the jobs. The check that holds the deadline comes later.
+    guard.check(tickets);
+    jobs.forEach(this::requireNoTimestamp);
+    return deliver(
+        jobs.stream().map(job -> encoder.encode(job.uncheckedValue(), job.tickets())).toList(),
+        tickets);
   }
 
-  private <X extends Exception> List<RecordMetadata> untilInTime(Attempt<X> attempt)
-      throws X, ExecutionException, InterruptedException {
-    long startNanos = System.nanoTime();
-    while (true) {
-      BrokerClock.Reading reading = clock.read();
-      try {
-        return attempt.send(reading.brokerMillis());
-      } catch (ExecutionException failure) {
-        if (reading.ageNanos() < MAYBE_LATE_NANOS
-            || System.nanoTime() - startNanos > patienceNanos) {
-          throw failure;
-        }
-      }
-    }
-  }
-
-  private List<RecordMetadata> appendUnder(Permit permit, List<ProducerRecord<K, V>> records)
-      throws ExecutionException, InterruptedException {
+  private List<RecordMetadata> deliver(List<Encoded> records, List<Ticket> tickets)
+      throws Refused, ExecutionException, InterruptedException {
     try {
-      return append(records);
-    } catch (Exception | Error failure) {
-      permit.outcomeUnknown();
+      List<RecordMetadata> stored = delivery.store(records, tickets);
+      stored.forEach(metadata -> encoder.acknowledge(metadata, null));
+      return stored;
+    } catch (Refused | ExecutionException | InterruptedException | RuntimeException failure) {
+      records.forEach(record -> encoder.acknowledge(null, failure));
       throw failure;
     }
   }
 
-  private List<RecordMetadata> append(List<ProducerRecord<K, V>> records)
-      throws ExecutionException, InterruptedException {
-    List<Future<RecordMetadata>> sent = records.stream().map(producer::send).toList();
-    producer.flush();
-    List<RecordMetadata> stored = new ArrayList<>(sent.size());
-    for (Future<RecordMetadata> future : sent) {
-      stored.add(future.get());
-    }
-    return stored;
-  }
-
-  /** Makes a copy, since the given record's headers may be shared with another job. */
-  private ProducerRecord<K, V> stamped(Ticketed<ProducerRecord<K, V>> job, long timestamp) {
-    ProducerRecord<K, V> given = job.uncheckedValue();
-    var record =
-        new ProducerRecord<>(
-            given.topic(),
-            given.partition(),
-            timestamp,
-            given.key(),
-            given.value(),
-            List.of(given.headers().toArray()));
-    record.headers().remove(Tickets.HEADER);
-    record.headers().add(Tickets.HEADER, Tickets.format(job.tickets()).getBytes(US_ASCII));
-    return record;
+  private static List<Ticket> withCurrent(List<Ticket> own) {
+    Permit current = Permit.current();
+    List<Ticket> enclosing = current == null ? List.of() : current.tickets();
+    return Stream.concat(own.stream(), enclosing.stream()).distinct().toList();
   }
 }

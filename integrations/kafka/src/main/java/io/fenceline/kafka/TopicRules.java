@@ -1,18 +1,21 @@
 package io.fenceline.kafka;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.apache.kafka.common.config.TopicConfig.MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG;
 import static org.apache.kafka.common.config.TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG;
 
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
 
 /** Makes sure that a topic's brokers turn down a record whose timestamp is too old. */
@@ -27,31 +30,80 @@ final class TopicRules {
           MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG,
           Long.toString(WINDOW.toMillis()));
 
-  private static final long RECHECK_NANOS = Duration.ofSeconds(30).toNanos();
+  /** How long a new topic is given to reach the broker that is asked. */
+  private static final long NEW_TOPIC_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** A topic may be altered or made again, so an answer serves only for a moment. */
+  private record Checked(PinnedProducer producer, long version, long atNanos) {}
 
   private final Admin admin;
-  private final Producer<?, ?> producer;
-  private final Map<String, Long> checkedAtNanos = new ConcurrentHashMap<>();
+  private final Map<String, Checked> checked = new ConcurrentHashMap<>();
 
-  TopicRules(Admin admin, Producer<?, ?> producer) {
-    this.producer = producer;
+  TopicRules(Admin admin) {
     this.admin = admin;
   }
 
-  /** Throws an {@link IllegalStateException} unless the topic has the {@link #SETTINGS}. */
-  void require(String topic) throws ExecutionException, InterruptedException {
+  /**
+   * Throws an {@link IllegalStateException} unless the topic has the {@link #SETTINGS}.
+   *
+   * @param version of the producer's metadata. An answer from before it may be an older topic's.
+   */
+  void require(String topic, PinnedProducer producer, long version)
+      throws ExecutionException, InterruptedException {
     long nowNanos = System.nanoTime();
-    Long checked = checkedAtNanos.get(topic);
-    if (checked != null && nowNanos - checked < RECHECK_NANOS) {
+    Checked last = checked.get(topic);
+    if (last != null
+        && last.producer().equals(producer)
+        && last.version() == version
+        && nowNanos - last.atNanos() < BrokerClock.REUSE_NANOS) {
       return;
     }
-    // A new topic may not have reached the broker yet, and this waits for it as a send would.
-    var _ = producer.partitionsFor(topic);
-    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-    for (Config config : admin.describeConfigs(List.of(resource)).all().get().values()) {
-      SETTINGS.forEach((name, needed) -> compare(topic, config.get(name), name + "=" + needed));
+    describe(topic).forEach(config -> compare(topic, config));
+    checked.put(topic, new Checked(producer, version, nowNanos));
+  }
+
+  /** Asks again. It is false if there is no answer in the time that a send has. */
+  boolean holdFor(List<String> topics) {
+    var resources = topics.stream().map(TopicRules::resource).toList();
+    try {
+      var configs = admin.describeConfigs(resources).all();
+      configs
+          .get(WINDOW.toMillis(), MILLISECONDS)
+          .forEach((topic, all) -> compare(topic.name(), all));
+      return true;
+    } catch (ExecutionException
+        | InterruptedException
+        | TimeoutException
+        | IllegalStateException no) {
+      return false;
     }
-    checkedAtNanos.put(topic, nowNanos);
+  }
+
+  private static ConfigResource resource(String topic) {
+    return new ConfigResource(ConfigResource.Type.TOPIC, topic);
+  }
+
+  private Collection<Config> describe(String topic)
+      throws ExecutionException, InterruptedException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      try {
+        return admin.describeConfigs(List.of(resource(topic))).all().get().values();
+      } catch (ExecutionException e) {
+        if (!(e.getCause() instanceof UnknownTopicOrPartitionException)) {
+          throw e;
+        }
+        if (System.nanoTime() - startNanos > NEW_TOPIC_NANOS) {
+          throw new IllegalStateException(
+              "the topic %s does not exist. Create it with %s".formatted(topic, SETTINGS), e);
+        }
+        Thread.sleep(50);
+      }
+    }
+  }
+
+  private static void compare(String topic, Config config) {
+    SETTINGS.forEach((name, needed) -> compare(topic, config.get(name), name + "=" + needed));
   }
 
   private static void compare(String topic, @Nullable ConfigEntry found, String needed) {

@@ -13,6 +13,7 @@ import io.fenceline.data.Ticketed;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.UnitOfWork;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestHost;
 import io.fenceline.testkit.TestKafka;
@@ -41,7 +42,6 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerInterceptor;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -299,9 +299,7 @@ class GuardedQueueIT {
     assertThat(events).containsExactly("0 its ticket is from another cluster", "a");
   }
 
-  /**
-   * The hold-up comes after the check: the job waits in the producer, or in the broker's socket.
-   */
+  /** The job waits in its serializer, or for the broker. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aSendThatIsHeldUpIsNotStoredAfterTheReceipt(boolean stallBroker) throws Exception {
@@ -333,7 +331,55 @@ class GuardedQueueIT {
       }
       assertThat(leftOut.get().stream()).containsExactly(0);
     }
-    assertThat(storedValues()).containsOnly("b");
+    assertThat(Topics.values(kafka, topic)).containsOnly("b");
+  }
+
+  @Test
+  void aFencedConsumerHandsOverNoBatch() throws Exception {
+    TestHost host = cluster.addHost("fenced");
+    Guard alone = host.guard("consumer");
+    producer.sendAll(
+        Stream.of("dead", "kept").map(id -> job(cluster.grant(id, topic), id)).toList());
+    host.cutOff();
+    cluster.revoke("dead", topic);
+    GuardedConsumer.BatchHandler<String, String, RuntimeException> careless =
+        jobs -> {
+          jobs.forEach(job -> events.add(job.uncheckedValue().value()));
+          return new BitSet();
+        };
+    try (var consumer = consumer(alone)) {
+      var patient = await().pollInSameThread().atMost(Duration.ofMinutes(1));
+      patient.until(() -> consumer.pollBatch(TICK, careless) > 0 || consumer.isPaused());
+      assertThat(events).isEmpty();
+      host.heal();
+      patient.until(() -> consumer.pollBatch(TICK, careless) > 0);
+    }
+    assertThat(events).containsExactly("kept", "0 REVOKED");
+  }
+
+  @Test
+  void aSendJoinsThePermitThatItIsUsedIn() throws Exception {
+    Ticket reader = cluster.grant("reader", topic);
+    Ticket own = cluster.grant("own", topic);
+    var view = producer.asProducer();
+    guard.run(reader, _ -> producer.send(new ProducerRecord<>(topic, "a")));
+    guard.run(reader, _ -> view.send(new ProducerRecord<>(topic, "b")).get());
+    guard.run(reader, _ -> producer.send(job(own, "c")));
+    assertThatThrownBy(() -> producer.send(new ProducerRecord<>(topic, "d")))
+        .hasMessageContaining("has no ticket");
+
+    var unit = new UnitOfWork(guard);
+    unit.add(List.of(reader));
+    cluster.revoke("reader", topic);
+    try (var _ = unit.makeCurrent()) {
+      assertThatThrownBy(() -> producer.sendAll(List.of(job(own, "e"))))
+          .hasMessageStartingWith("revoked");
+      assertThatThrownBy(view.send(new ProducerRecord<>(topic, "f"))::get)
+          .hasCauseInstanceOf(Refused.class);
+    }
+    assertThat(Topics.records(kafka, topic))
+        .map(record -> record.value() + Jobs.of(guard, record).tickets())
+        .containsExactly("a" + List.of(reader), "b" + List.of(reader), "c" + List.of(own));
   }
 
   @Test
@@ -347,7 +393,7 @@ class GuardedQueueIT {
     var dated = new ProducerRecord<>(topic, null, Long.MAX_VALUE, "key", "a");
     assertThatThrownBy(() -> producer.send(Ticketed.of(ticket, dated)))
         .hasMessageContaining("timestamp holds its deadline");
-    assertThat(storedValues()).isEmpty();
+    assertThat(Topics.values(kafka, topic)).isEmpty();
   }
 
   @Test
@@ -418,23 +464,6 @@ class GuardedQueueIT {
 
   private Ticketed<ProducerRecord<String, String>> job(Ticket ticket, String value) {
     return Ticketed.of(ticket, new ProducerRecord<>(topic, value));
-  }
-
-  /** What a reader without a guard finds in the topic. */
-  private List<String> storedValues() {
-    var strings = new StringDeserializer();
-    var partition = new TopicPartition(topic, 0);
-    List<String> values = new ArrayList<>();
-    try (var reader =
-        new KafkaConsumer<>(Map.of("bootstrap.servers", kafka.address()), strings, strings)) {
-      reader.assign(List.of(partition));
-      reader.seek(partition, 0);
-      long end = reader.endOffsets(List.of(partition)).get(partition);
-      while (reader.position(partition) < end) {
-        reader.poll(TICK).forEach(record -> values.add(record.value()));
-      }
-    }
-    return values;
   }
 
   private List<String> members() throws Exception {

@@ -1,0 +1,303 @@
+package io.fenceline.kafka;
+
+import static org.apache.kafka.clients.CommonClientConfigs.DEFAULT_API_TIMEOUT_MS_CONFIG;
+import static org.apache.kafka.clients.producer.ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG;
+import static org.apache.kafka.clients.producer.ProducerConfig.REQUEST_TIMEOUT_MS_CONFIG;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.data.ReceiverClock;
+import io.fenceline.guard.EffectOptions;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.Refused;
+import io.fenceline.kafka.BrokerClock.Reading;
+import io.fenceline.kafka.Encoder.Encoded;
+import io.fenceline.kafka.PinnedProducer.Moved;
+import io.fenceline.kafka.PinnedProducer.Outcome;
+import io.fenceline.kafka.PinnedProducer.Pin;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.PartitionInfo;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores records so that each partition's leader holds the deadline. A record's timestamp is a
+ * reading of that leader's own clock from before the check, and the topic turns down a record that
+ * is a second older. What came too late is checked and sent again.
+ */
+final class Delivery implements AutoCloseable {
+  /** For an append that has just passed the broker's check. */
+  private static final Duration MARGIN = Duration.ofMillis(400);
+
+  /** A request that has been sent cannot be called back, so an abort does nothing. */
+  private static final EffectOptions OPTIONS =
+      EffectOptions.receiverEnforced(TopicRules.WINDOW.plus(MARGIN)).withAbort(() -> {});
+
+  /** Kafka reports several late records as it does invalid ones, so only time tells them apart. */
+  private static final long MAYBE_LATE_NANOS = TopicRules.WINDOW.minus(MARGIN).toNanos();
+
+  /** After this long the admin client asks another broker. */
+  private static final int ADMIN_REQUEST_MILLIS = 2_000;
+
+  private static final long MAX_PAUSE_MILLIS = 200;
+
+  /** How often a partition that is missing is looked up again. */
+  private static final long REFRESH_GAP_NANOS = 1_000_000_000;
+
+  private final Guard guard;
+  private final Encoder<?, ?> encoder;
+  private final Map<String, Object> settings;
+  private final Admin admin;
+  private final TopicRules rules;
+  private final Map<Integer, BrokerClock> clocks = new ConcurrentHashMap<>();
+  private final long patienceNanos;
+  private PinnedProducer current;
+  private boolean closed;
+
+  Delivery(Guard guard, Map<String, Object> config, Encoder<?, ?> encoder) {
+    this.guard = guard;
+    this.encoder = encoder;
+    settings = new HashMap<>(config);
+    settings.keySet().removeAll(Encoder.SETTINGS);
+    long patienceMillis = millis(DELIVERY_TIMEOUT_MS_CONFIG);
+    patienceNanos = TimeUnit.MILLISECONDS.toNanos(patienceMillis);
+    current = new PinnedProducer(settings);
+    Map<String, Object> adminSettings = new HashMap<>(settings);
+    adminSettings.put(REQUEST_TIMEOUT_MS_CONFIG, ADMIN_REQUEST_MILLIS);
+    adminSettings.put(
+        DEFAULT_API_TIMEOUT_MS_CONFIG, (int) Math.max(patienceMillis, ADMIN_REQUEST_MILLIS));
+    admin = Admin.create(adminSettings);
+    rules = new TopicRules(admin);
+  }
+
+  private long millis(String name) {
+    Object value =
+        settings.getOrDefault(name, ProducerConfig.configDef().defaultValues().get(name));
+    return Long.parseLong(String.valueOf(value).strip());
+  }
+
+  /** Waits until all are stored. With no tickets nothing is checked, which is for deletions. */
+  List<RecordMetadata> store(List<Encoded> records, List<Ticket> tickets)
+      throws Refused, ExecutionException, InterruptedException {
+    var call = new Call(records, tickets);
+    long startNanos = System.nanoTime();
+    for (long pauseMillis = 0; ; pauseMillis = Math.min(2 * pauseMillis + 1, MAX_PAUSE_MILLIS)) {
+      Throwable failure = call.tryOnce();
+      if (failure == null) {
+        return List.of(call.stored);
+      }
+      if (!call.mayPass(failure) || System.nanoTime() - startNanos > patienceNanos) {
+        throw failure instanceof ExecutionException same ? same : new ExecutionException(failure);
+      }
+      Thread.sleep(pauseMillis);
+    }
+  }
+
+  /** The producer to use now. */
+  synchronized PinnedProducer producer() {
+    if (closed) {
+      throw new IllegalStateException("the producer is closed");
+    }
+    if (current.isRetired()) {
+      current = new PinnedProducer(settings);
+    }
+    return current;
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    current.close();
+    admin.close(Duration.ZERO);
+  }
+
+  /** Where a record goes. */
+  private record Route(TopicPartition partition, BrokerClock clock) {}
+
+  /** One call's records, over all attempts. */
+  private final class Call {
+    private final List<Encoded> records;
+    private final List<Ticket> tickets;
+    private final RecordMetadata[] stored;
+    private final int turn = ThreadLocalRandom.current().nextInt();
+    private final Map<BrokerClock, Reading> readings = new HashMap<>();
+    private List<Integer> unstored;
+
+    Call(List<Encoded> records, List<Ticket> tickets) {
+      this.records = records;
+      this.tickets = tickets;
+      stored = new RecordMetadata[records.size()];
+      unstored = IntStream.range(0, records.size()).boxed().toList();
+    }
+
+    boolean mayPass(Throwable failure) {
+      return failure instanceof RetriableException
+          || failure.getCause() instanceof RetriableException
+          || readings.values().stream().anyMatch(read -> read.ageNanos() >= MAYBE_LATE_NANOS);
+    }
+
+    /** Returns why not all is stored, or null. */
+    @Nullable Throwable tryOnce() throws Refused, InterruptedException {
+      readings.clear();
+      try {
+        return attempt(producer());
+      } catch (ExecutionException | RetriableException failure) {
+        return failure;
+      }
+    }
+
+    private @Nullable Throwable attempt(PinnedProducer producer)
+        throws Refused, ExecutionException, InterruptedException {
+      long version = producer.version();
+      List<Route> routes = route(producer, version);
+      readClocks(producer, routes);
+      List<ProducerRecord<byte[], byte[]>> stamped = new ArrayList<>(routes.size());
+      for (int i = 0; i < routes.size(); i++) {
+        Route route = routes.get(i);
+        long timestamp = timestamp(route.clock());
+        stamped.add(records.get(unstored.get(i)).stamped(route.partition().partition(), timestamp));
+      }
+      return note(routes, send(producer, pin(version, routes), stamped));
+    }
+
+    private Pin pin(long version, List<Route> routes) {
+      Map<TopicPartition, Integer> leaders = new HashMap<>();
+      routes.forEach(route -> leaders.put(route.partition(), route.clock().broker));
+      var topics = leaders.keySet().stream().map(TopicPartition::topic).distinct().toList();
+      return new Pin(version, leaders, () -> rules.holdFor(topics));
+    }
+
+    private List<Route> route(PinnedProducer producer, long version)
+        throws ExecutionException, InterruptedException {
+      Map<String, List<PartitionInfo>> topics = new HashMap<>();
+      Map<TopicPartition, Route> known = new HashMap<>();
+      List<Route> routes = new ArrayList<>(unstored.size());
+      for (int index : unstored) {
+        Encoded record = records.get(index);
+        List<PartitionInfo> partitions = topics.get(record.topic());
+        if (partitions == null) {
+          // First, since the producer's look-up would have brokers create a missing topic.
+          rules.require(record.topic(), producer, version);
+          partitions = producer.partitions(record.topic());
+          topics.put(record.topic(), partitions);
+        }
+        var chosen =
+            new TopicPartition(record.topic(), encoder.partition(record, partitions, turn));
+        Route route = known.get(chosen);
+        if (route == null) {
+          route = new Route(chosen, leadersClock(producer, chosen, partitions));
+          known.put(chosen, route);
+        }
+        routes.add(route);
+      }
+      return routes;
+    }
+
+    private BrokerClock leadersClock(
+        PinnedProducer producer, TopicPartition chosen, List<PartitionInfo> partitions)
+        throws ExecutionException, InterruptedException {
+      for (PartitionInfo partition : partitions) {
+        if (partition.partition() == chosen.partition() && partition.leader() != null) {
+          BrokerClock clock =
+              clocks.computeIfAbsent(
+                  partition.leader().id(), broker -> new BrokerClock(guard, admin, broker));
+          clock.prepare(producer);
+          return clock;
+        }
+      }
+      // Kafka's client looks for a missing leader by itself, but not for added partitions.
+      if (chosen.partition() >= partitions.size() && producer.ageNanos() > REFRESH_GAP_NANOS) {
+        producer.retire();
+      }
+      throw new Moved("the partition " + chosen + " does not exist, or has no leader");
+    }
+
+    /** Reads each leader's clock, until the lease is known to outlast the send by that clock. */
+    private void readClocks(PinnedProducer producer, List<Route> routes)
+        throws Refused, ExecutionException, InterruptedException {
+      List<BrokerClock> leaders = routes.stream().map(Route::clock).distinct().toList();
+      long sinceNanos = 0;
+      for (int round = 0; ; round++) {
+        for (BrokerClock clock : leaders) {
+          readings.put(clock, clock.read(producer));
+        }
+        if (tickets.isEmpty() || leaders.stream().allMatch(this::isCovered)) {
+          return;
+        }
+        guard.check(tickets);
+        // From the first answers, so that a broker that stalls does not use the time up.
+        sinceNanos = round == 0 ? System.nanoTime() : sinceNanos;
+        ReceiverClock.requirePatience(sinceNanos);
+        Thread.sleep(ReceiverClock.RETRY.toMillis());
+      }
+    }
+
+    private boolean isCovered(BrokerClock clock) {
+      return clock.lease.covers(timestamp(clock) + OPTIONS.budget().toMillis());
+    }
+
+    private long timestamp(BrokerClock clock) {
+      return Objects.requireNonNull(readings.get(clock)).brokerMillis();
+    }
+
+    private List<Outcome> send(
+        PinnedProducer producer, Pin pin, List<ProducerRecord<byte[], byte[]>> stamped)
+        throws Refused, InterruptedException {
+      if (tickets.isEmpty()) {
+        return producer.send(pin, stamped);
+      }
+      try (Permit permit = guard.begin(tickets, OPTIONS)) {
+        boolean over = false;
+        try {
+          List<Outcome> outcomes = producer.send(pin, stamped);
+          over = outcomes.stream().allMatch(outcome -> outcome.stored() != null);
+          return outcomes;
+        } catch (Moved nothingSent) {
+          over = true;
+          throw nothingSent;
+        } finally {
+          if (!over) {
+            permit.outcomeUnknown();
+          }
+        }
+      }
+    }
+
+    /** From a partition's first failure on, all is sent again, so the last copies are in order. */
+    private @Nullable Throwable note(List<Route> routes, List<Outcome> outcomes) {
+      Throwable first = null;
+      Set<TopicPartition> failed = new HashSet<>();
+      List<Integer> again = new ArrayList<>();
+      for (int i = 0; i < outcomes.size(); i++) {
+        RecordMetadata metadata = outcomes.get(i).stored();
+        TopicPartition partition = routes.get(i).partition();
+        if (metadata != null && !failed.contains(partition)) {
+          stored[unstored.get(i)] = metadata;
+        } else {
+          first = first != null ? first : outcomes.get(i).failure();
+          failed.add(partition);
+          again.add(unstored.get(i));
+        }
+      }
+      unstored = again;
+      return first;
+    }
+  }
+}

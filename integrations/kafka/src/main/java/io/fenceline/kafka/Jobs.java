@@ -1,0 +1,38 @@
+package io.fenceline.kafka;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.data.Ticketed;
+import io.fenceline.data.Tickets;
+import io.fenceline.guard.Guard;
+import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.Header;
+
+/** Reads the tickets of consumed records, for a consumer other than {@link GuardedConsumer}. */
+public final class Jobs {
+  private Jobs() {}
+
+  /**
+   * The record under the tickets in its header. They are not checked yet.
+   *
+   * @throws IllegalArgumentException if it has none, a damaged one or another cluster's
+   */
+  public static <K, V> Ticketed<ConsumerRecord<K, V>> of(Guard guard, ConsumerRecord<K, V> record) {
+    Header header = record.headers().lastHeader(Tickets.HEADER);
+    if (header == null || header.value() == null) {
+      throw new IllegalArgumentException("it has no " + Tickets.HEADER + " header");
+    }
+    List<Ticket> tickets = Tickets.parse(header.value());
+    for (int i = 0; i < tickets.size(); i++) {
+      if (guard.isForeign(tickets.get(i))) {
+        throw new IllegalArgumentException("its ticket is from another cluster");
+      }
+    }
+    return Ticketed.of(tickets, record).checkedBy(guard);
+  }
+
+  /** Whether it is a deletion marker: a record with neither value nor tickets. */
+  public static boolean isDeletion(ConsumerRecord<?, ?> record) {
+    return record.value() == null && record.headers().lastHeader(Tickets.HEADER) == null;
+  }
+}

@@ -1,0 +1,361 @@
+package io.fenceline.kafka;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.data.Ticketed;
+import io.fenceline.data.Tickets;
+import io.fenceline.guard.EffectOptions;
+import io.fenceline.guard.Enforcement;
+import io.fenceline.guard.Guard;
+import io.fenceline.testkit.TestCluster;
+import io.fenceline.testkit.TestKafka;
+import io.fenceline.testkit.Wait;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerInterceptor;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Sends that are held up after their check, on brokers whose clocks are far apart. */
+class ThreeBrokersIT {
+  private static final int RIGHT = 1;
+  private static final int BEHIND = 2;
+  private static final int AHEAD = 3;
+  private static final Duration ERROR = Duration.ofSeconds(30);
+  private static final StringSerializer TEXT = new StringSerializer();
+
+  private static TestCluster cluster;
+  private static TestKafka kafka;
+  private static Guard guard;
+  private static Admin admin;
+
+  private final String topic = UUID.randomUUID().toString();
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+  private final AtomicBoolean holdNext = new AtomicBoolean();
+  private final CompletableFuture<Boolean> checked = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> resume = new CompletableFuture<>();
+
+  @BeforeAll
+  static void start(@TempDir Path directory) throws Exception {
+    kafka =
+        new TestKafka(directory.resolve("kafka"), List.of(Duration.ZERO, ERROR.negated(), ERROR));
+    cluster = new TestCluster(directory, 1);
+    guard = cluster.addHost("host").guard("sender");
+    admin = Admin.create(Map.of("bootstrap.servers", kafka.address()));
+    until("three brokers", () -> admin.describeCluster().nodes().get().size() == 3);
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    admin.close();
+    kafka.close();
+    cluster.close();
+  }
+
+  @AfterEach
+  void release() {
+    resume.complete(true);
+    threads.shutdownNow();
+  }
+
+  @Test
+  void eachJobIsStampedByItsOwnLeadersClock() throws Exception {
+    create(GuardedProducer.TOPIC_CONFIG, RIGHT, BEHIND, AHEAD);
+    Ticket ticket = cluster.grant("clocks", topic);
+    try (var producer = producer(Map.of())) {
+      List<Duration> errors = List.of(Duration.ZERO, ERROR.negated(), ERROR);
+      for (int i = 0; i < 3; i++) {
+        var job = Ticketed.of(ticket, new ProducerRecord<>(topic, i, "key", "" + i));
+        long before = System.currentTimeMillis();
+        long stamp = producer.send(job).timestamp() - errors.get(i).toMillis();
+        assertThat(stamp).isBetween(before - 1_000, System.currentTimeMillis());
+      }
+    }
+    assertThat(Topics.values(kafka, topic)).contains("0", "1", "2");
+  }
+
+  @Test
+  void aKeyGoesWhereKafkasOwnProducerPutsIt() throws Exception {
+    create(GuardedProducer.TOPIC_CONFIG, RIGHT, RIGHT, RIGHT, RIGHT, RIGHT);
+    Ticket ticket = cluster.grant("keys", topic);
+    try (var producer = producer(Map.of());
+        var plain = new KafkaProducer<>(Map.of("bootstrap.servers", kafka.address()), TEXT, TEXT)) {
+      for (int i = 0; i < 20; i++) {
+        var record = new ProducerRecord<>(topic, "patient-" + i, "value");
+        int partition = producer.send(Ticketed.of(ticket, record)).partition();
+        var ahead = System.currentTimeMillis() + 60_000;
+        var same = new ProducerRecord<>(topic, null, ahead, record.key(), "value");
+        assertThat(partition).isEqualTo(plain.send(same).get().partition());
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {BEHIND, AHEAD})
+  void aFrozenLeaderWithAWrongClockStoresNothingLate(int leader) throws Exception {
+    create(GuardedProducer.TOPIC_CONFIG, leader);
+    try (var producer = producer(Map.of())) {
+      Future<BitSet> leftOut = sendAndHold(producer);
+      whileFrozen(leader, () -> cluster.revoke("late", topic));
+      assertThat(leftOut.get().stream()).containsExactly(0);
+    }
+    assertThat(Topics.values(kafka, topic)).containsOnly("valid");
+  }
+
+  @Test
+  void aJobDoesNotFollowItsPartitionToALeaderWhoseClockIsBehind() throws Exception {
+    create(GuardedProducer.TOPIC_CONFIG, RIGHT);
+    try (var producer = producer(Map.of())) {
+      Future<BitSet> leftOut = sendAndHold(producer);
+      cluster.revoke("late", topic);
+      move(0, BEHIND);
+      resume.complete(true);
+      assertThat(leftOut.get().stream()).containsExactly(0);
+    }
+    assertThat(Topics.values(kafka, topic)).containsOnly("valid");
+  }
+
+  @Test
+  void aJobDoesNotFollowItsTopicsNameToATopicWithoutTheRule() throws Exception {
+    create(GuardedProducer.TOPIC_CONFIG, RIGHT);
+    try (var producer = producer(Map.of())) {
+      Future<BitSet> leftOut = sendAndHold(producer);
+      cluster.revoke("late", topic);
+      remake(topic, RIGHT);
+      resume.complete(true);
+      assertThat(catchThrowable(leftOut::get)).hasMessageContaining("before.max.ms=1000");
+    }
+    assertThat(Topics.values(kafka, topic)).isEmpty();
+  }
+
+  @Test
+  void aTopicThatWasMadeAgainWithoutTheRuleIsRefused() throws Exception {
+    create(GuardedProducer.TOPIC_CONFIG, BEHIND);
+    try (var producer = producer(Map.of())) {
+      producer.send(job("first"));
+      remake(topic, BEHIND);
+      assertThatThrownBy(() -> producer.send(job("second")))
+          .hasMessageContaining("before.max.ms=1000");
+    }
+    assertThat(Topics.values(kafka, topic)).isEmpty();
+  }
+
+  @Test
+  void aClockTopicThatIsOnAnotherBrokerIsMadeAgain() throws Exception {
+    create(GuardedProducer.TOPIC_CONFIG, BEHIND);
+    try (var producer = producer(Map.of())) {
+      producer.send(job("first"));
+      remake("fenceline-clock-" + BEHIND, AHEAD);
+      Thread.sleep(300);
+      assertThat(producer.send(job("second")).timestamp())
+          .isLessThanOrEqualTo(System.currentTimeMillis() - ERROR.toMillis());
+    }
+  }
+
+  @Test
+  void anInterceptorThatRebuildsRecordsRemovesNeitherDeadlineNorTickets() throws Exception {
+    create(GuardedProducer.TOPIC_CONFIG, RIGHT);
+    try (var producer = producer(Map.of("interceptor.classes", Rebuilding.class.getName()))) {
+      Future<BitSet> leftOut = sendAndHold(producer);
+      cluster.revoke("late", topic);
+      resume.complete(true);
+      assertThat(leftOut.get().stream()).containsExactly(0);
+    }
+    assertThat(Topics.records(kafka, topic))
+        .isNotEmpty()
+        .allSatisfy(record -> {
+          assertThat(record.value()).isEqualTo("VALID");
+          assertThat(new String(record.headers().lastHeader(Tickets.HEADER).value(), US_ASCII))
+              .isEqualTo(cluster.grant("valid", topic).toString());
+        });
+  }
+
+  @Test
+  void noAcknowledgedJobIsLostWhileLeadersMoveUnderLoad() throws Exception {
+    create(GuardedProducer.TOPIC_CONFIG, RIGHT, BEHIND, AHEAD);
+    Ticket ticket = cluster.grant("load", topic);
+    Set<String> acknowledged = ConcurrentHashMap.newKeySet();
+    try (var producer = producer(Map.of())) {
+      List<Future<?>> senders = new ArrayList<>();
+      for (int i = 0; i < 4; i++) {
+        senders.add(
+            threads.submit(() -> {
+              while (!resume.isDone()) {
+                var values = IntStream.range(0, 20).mapToObj(_ -> "" + UUID.randomUUID()).toList();
+                producer.sendAll(
+                    values.stream()
+                        .map(v -> Ticketed.of(ticket, new ProducerRecord<>(topic, v, v)))
+                        .toList());
+                acknowledged.addAll(values);
+                Thread.sleep(5);
+              }
+              return null;
+            }));
+      }
+      for (int[] step : new int[][] {{0, BEHIND}, {1, AHEAD}, {2, RIGHT}, {0, AHEAD}}) {
+        move(step[0], step[1]);
+        int before = acknowledged.size();
+        until(
+            "more sends",
+            () -> acknowledged.size() > before + 200 || senders.stream().anyMatch(Future::isDone));
+      }
+      resume.complete(true);
+      for (Future<?> sender : senders) {
+        sender.get();
+      }
+    }
+    List<String> stored = Topics.values(kafka, topic);
+    System.out.printf("%d acknowledged, %d stored%n", acknowledged.size(), stored.size());
+    assertThat(Set.copyOf(stored)).isEqualTo(acknowledged);
+  }
+
+  /** Keeps neither timestamp nor headers. */
+  public static final class Rebuilding implements ProducerInterceptor<String, String> {
+    @Override
+    public ProducerRecord<String, String> onSend(ProducerRecord<String, String> record) {
+      return record.value() == null
+          ? record
+          : new ProducerRecord<>(record.topic(), record.value().toUpperCase(Locale.ROOT));
+    }
+
+    @Override
+    public void onAcknowledgement(RecordMetadata stored, Exception failure) {}
+
+    @Override
+    public void configure(Map<String, ?> config) {}
+
+    @Override
+    public void close() {}
+  }
+
+  /** Returns once a job that will be revoked, and a valid one, have passed their check. */
+  private Future<BitSet> sendAndHold(GuardedProducer<String, String> producer) throws Exception {
+    var jobs = List.of(job("late"), job("valid"));
+    producer.send(jobs.getLast());
+    holdNext.set(true);
+    Future<BitSet> leftOut = threads.submit(() -> producer.sendAll(jobs));
+    checked.get(1, TimeUnit.MINUTES);
+    return leftOut;
+  }
+
+  /** The held jobs go into the frozen broker's socket. */
+  private void whileFrozen(int broker, Runnable action) throws Exception {
+    kafka.signal(broker, "STOP");
+    try {
+      resume.complete(true);
+      action.run();
+    } finally {
+      kafka.signal(broker, "CONT");
+    }
+  }
+
+  private GuardedProducer<String, String> producer(Map<String, ?> more) {
+    Map<String, Object> config = new HashMap<>(more);
+    config.put("bootstrap.servers", kafka.address());
+    return new GuardedProducer<>(pausingAfterTheCheck(), config, TEXT, TEXT);
+  }
+
+  /** The real guard, in a process that can be made to pause as soon as it has a send's permit. */
+  private Guard pausingAfterTheCheck() {
+    return (Guard)
+        Proxy.newProxyInstance(
+            Guard.class.getClassLoader(),
+            new Class<?>[] {Guard.class},
+            (_, method, arguments) -> {
+              try {
+                Object result = method.invoke(guard, arguments);
+                if (method.getName().equals("begin")
+                    && ((EffectOptions) arguments[1]).enforcement() == Enforcement.RECEIVER
+                    && holdNext.getAndSet(false)) {
+                  checked.complete(true);
+                  resume.join();
+                }
+                return result;
+              } catch (InvocationTargetException thrown) {
+                throw thrown.getCause();
+              }
+            });
+  }
+
+  private Ticketed<ProducerRecord<String, String>> job(String patient) {
+    return Ticketed.of(cluster.grant(patient, topic), new ProducerRecord<>(topic, patient));
+  }
+
+  private void create(Map<String, String> config, int... leaders) throws Exception {
+    create(topic, config, leaders);
+  }
+
+  private static void create(String name, Map<String, String> config, int... leaders)
+      throws Exception {
+    Map<Integer, List<Integer>> replicas = new HashMap<>();
+    for (int leader : leaders) {
+      replicas.put(replicas.size(), List.of(leader));
+    }
+    admin.createTopics(List.of(new NewTopic(name, replicas).configs(config))).all().get();
+    awaitBrokers();
+  }
+
+  private static void remake(String name, int leader) throws Exception {
+    admin.deleteTopics(List.of(name)).all().get();
+    create(name, Map.of(), leader);
+  }
+
+  private void move(int partition, int broker) throws Exception {
+    var target = Optional.of(new NewPartitionReassignment(List.of(broker)));
+    var which = new TopicPartition(topic, partition);
+    admin.alterPartitionReassignments(Map.of(which, target)).all().get();
+    until("the move", () -> admin.listPartitionReassignments().reassignments().get().isEmpty());
+    awaitBrokers();
+  }
+
+  /** Waits until every broker has fetched what the controller has decided so far. */
+  private static void awaitBrokers() throws Exception {
+    long end = admin.describeMetadataQuorum().quorumInfo().get().highWatermark();
+    until(
+        "the brokers to catch up",
+        () ->
+            admin.describeMetadataQuorum().quorumInfo().get().observers().stream()
+                .allMatch(broker -> broker.logEndOffset() > end));
+  }
+
+  private static void until(String what, Callable<Boolean> done) throws Exception {
+    Wait.until(what, Duration.ofMinutes(1), done);
+  }
+}

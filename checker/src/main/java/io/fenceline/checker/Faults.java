@@ -30,6 +30,11 @@ final class Faults {
       };
     }
 
+    /** No report of the agent of a component that it hit can reach the log. */
+    boolean silencesHost() {
+      return silences() && !target.equals("component");
+    }
+
     /** A component with a wrong clock is still expected to acknowledge. */
     boolean disables() {
       return !kind.startsWith("clock_");

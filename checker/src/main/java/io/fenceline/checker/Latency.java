@@ -29,6 +29,14 @@ final class Latency {
     return new Sample(measured.stream().mapToDouble(revoke -> revoke.millisTo(revoke.completed)));
   }
 
+  /** Of those that got a roll call. One that is owed and missing is a violation. */
+  Sample toRollCall() {
+    return new Sample(
+        measured.stream()
+            .filter(revoke -> revoke.called.happened())
+            .mapToDouble(revoke -> revoke.millisTo(revoke.called)));
+  }
+
   List<Revoke> dueIn(int second) {
     return bySecond.getOrDefault(second, List.of());
   }

@@ -1,4 +1,8 @@
 package io.fenceline.checker;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+import java.lang.annotation.ElementType;
 
 /**
  * One line of a drill's history. docs/drill-history.md describes the files.
@@ -11,6 +15,11 @@ package io.fenceline.checker;
 public sealed interface Line {
   /** The moment that the line is about. */
   long at();
+
+  /** A last field that older histories lack. It then reads as 0, or as empty. */
+  @Retention(RetentionPolicy.RUNTIME)
+  @Target(ElementType.RECORD_COMPONENT)
+  @interface Added {}
 
   /** Second 0: set-up is over. Once in a history. */
   record Run(
@@ -61,6 +70,7 @@ public sealed interface Line {
    * @param acknowledged how many of them it says have acknowledged
    * @param repeats fenced entries that the sets hide: a component that outlived its host's table is
    *     listed under both tables, perhaps with one cause
+   * @param blocked how many it says were blocked at their hosts, and not asked
    */
   record Completed(
       long at,
@@ -75,16 +85,37 @@ public sealed interface Line {
       IdSet exited,
       IdSet released,
       IdSet leaseExpired,
-      int repeats)
+      int repeats,
+      @Added int blocked)
+      implements Line {}
+
+  /**
+   * The client has the roll call of the revokes at these positions, which says the same of each.
+   *
+   * @param confirmed how many components it says have themselves seen the revoke
+   * @param gone those among the silent that it shows as exited or released
+   * @param repeats silent entries that the set hides, as in {@link Completed}
+   * @param problem empty, or what the drill itself found wrong with it
+   */
+  record RollCall(
+      long at,
+      long first,
+      long last,
+      int confirmed,
+      IdSet silent,
+      IdSet gone,
+      int repeats,
+      String problem)
       implements Line {}
 
   /**
    * A sampled receipt, fetched again with every component listed.
    *
    * @param problem what the offline verifier found wrong; empty if it accepted the receipt
+   * @param blocked those among the fenced that were blocked at their hosts
    */
   record FullReceipt(
-      long at, int request, IdSet acknowledged, IdSet fenced, IdSet pending, String problem)
+      long at, int request, IdSet acknowledged, IdSet fenced, IdSet pending, String problem, @Added IdSet blocked)
       implements Line {}
 
   /** How a grant request ended. */

@@ -62,6 +62,10 @@ final class LineFormat {
       throw new IllegalArgumentException("no kind of line is called '" + parts[0] + "'");
     }
     Object[] values = new Object[format.fields.length];
+    RecordComponent last = format.fields[values.length - 1];
+    if (parts.length == values.length && last.isAnnotationPresent(Line.Added.class)) {
+      return parse(text + (last.getType() == int.class ? "\t0" : "\t"));
+    }
     if (parts.length != values.length + 1) {
       throw new IllegalArgumentException(parts[0] + " needs " + values.length + " fields");
     }

@@ -1,4 +1,5 @@
 package io.fenceline.checker;
+import java.util.function.Predicate;
 
 import io.fenceline.checker.Faults.Fault;
 import io.fenceline.checker.Fleet.Life;
@@ -26,6 +27,9 @@ final class Presence {
   /** One component's spans do not overlap. */
   final Spans silent = new Spans();
 
+  /** Its host's agent could not report. One component's spans do not overlap. */
+  final Spans unreported = new Spans();
+
   final Spans unwell = new Spans();
 
   /** How far two machines' times may be from their true order. */
@@ -40,14 +44,16 @@ final class Presence {
     Map<Integer, NavigableSet<Long>> expiries = expiries(revokes);
     for (Life life : fleet.lives) {
       List<Fault> its = hits.getOrDefault(life.component, List.of());
-      addSilences(life, its);
+      addSilences(silent, life, its, Fault::silences);
+      silent.add(life.component, life.ended, Fleet.NEVER);
+      addSilences(unreported, life, its, Fault::silencesHost);
       addUnwell(life, its);
       addRegistered(life, its, expiries.getOrDefault(life.component, new TreeSet<>()), history);
     }
   }
 
   /** Lifting one fault may undo another on the same victim, so any lift ends a silence. */
-  private void addSilences(Life life, List<Fault> faults) {
+  private static void addSilences(Spans spans, Life life, List<Fault> faults, Predicate<Fault> silences) {
     long covered = 0;
     for (Fault fault : faults) {
       long firstLift =
@@ -55,12 +61,11 @@ final class Presence {
               .mapToLong(Fault::lifted)
               .filter(lifted -> lifted >= fault.began())
               .reduce(life.ended, Math::min);
-      if (fault.silences()) {
-        silent.add(life.component, Math.max(covered, fault.inForce() + SIGNAL_MICROS), firstLift);
+      if (silences.test(fault)) {
+        spans.add(life.component, Math.max(covered, fault.inForce() + SIGNAL_MICROS), firstLift);
         covered = Math.max(covered, firstLift);
       }
     }
-    silent.add(life.component, life.ended, Fleet.NEVER);
   }
 
   private void addUnwell(Life life, List<Fault> faults) {

@@ -1,4 +1,6 @@
 package io.fenceline.checker;
+import java.util.function.IntPredicate;
+import static io.fenceline.checker.Answers.first;
 
 import static io.fenceline.checker.Findings.Violation.FALSE_RECEIPTS;
 import static io.fenceline.checker.Findings.Violation.INCOMPLETE_RECEIPTS;
@@ -24,7 +26,8 @@ final class ReceiptRules {
   private final Revokes revokes;
   private final Fleet fleet;
   private final Presence presence;
-  private final long[] starts;
+  private final Answers answers;
+  private final RollCallRules rollCalls;
   private final Map<Integer, FullReceipt> sampled = new HashMap<>();
   private final Map<Long, IdSet> membersOfVersion = new HashMap<>();
   private final Map<Long, Integer> sizeOfVersion = new HashMap<>();
@@ -36,7 +39,8 @@ final class ReceiptRules {
     this.revokes = revokes;
     this.fleet = fleet;
     this.presence = presence;
-    starts = fleet.lives.stream().mapToLong(life -> life.started).toArray();
+    answers = new Answers(fleet, presence);
+    rollCalls = new RollCallRules(history, fleet, presence, answers);
     history.all(FullReceipt.class).forEach(full -> sampled.put(full.line().request(), full.line()));
     for (Revoke revoke : revokes.all()) {
       Completed receipt = revoke.receipt;
@@ -55,6 +59,7 @@ final class ReceiptRules {
       if (revoke.accepted.happened() && revoke.receipt == null && history.finish.happened()) {
         findings.add(INCOMPLETE_RECEIPTS, () -> revoke + " was accepted and never completed");
       }
+      rollCalls.judgeAbsence(revoke, findings);
     }
     List<String> untruths =
         List.copyOf(revokes.all()).parallelStream()
@@ -68,10 +73,12 @@ final class ReceiptRules {
   }
 
   /**
-   * Of the entries in receipts that are acknowledged or about a healthy component, those fenced.
+   * Of the entries in receipts and roll calls that say that a component answered, or that a healthy
+   * one did not, the latter. Being blocked says neither.
    */
   double healthyFencedShare() {
-    return (double) healthyFenced.sum() / Math.max(1, healthyFenced.sum() + acknowledged.sum());
+    long unheard = healthyFenced.sum() + rollCalls.healthySilent.sum();
+    return (double) unheard / Math.max(1, unheard + acknowledged.sum() + rollCalls.confirmed.sum());
   }
 
   private Optional<String> untruth(Revoke revoke) {
@@ -88,11 +95,13 @@ final class ReceiptRules {
     long to = revoke.completed.micros();
     acknowledged.add(receipt.acknowledged());
     healthyFenced.add(fenced.stream().filter(c -> !presence.unwell.touches(c, from, to)).count());
+    IdSet members = membersOfVersion.getOrDefault(receipt.registryVersion(), IdSet.EMPTY);
     return untrueTime(revoke, receipt)
         .or(() -> untrueCause(revoke, receipt, fenced))
         .or(() -> untrueInFull(revoke, receipt, fenced))
         .or(() -> missingComponent(revoke, receipt))
-        .or(() -> impossibleAcknowledgement(revoke, receipt, fenced));
+        .or(() -> impossibleAnswer(revoke, receipt, c -> members.contains(c) && !fenced.contains(c)))
+        .or(() -> rollCalls.untruth(revoke, receipt, members, fenced));
   }
 
   private Optional<String> untrueTime(Revoke revoke, Completed receipt) {
@@ -129,19 +138,21 @@ final class ReceiptRules {
       return Optional.of("does not verify offline: " + full.problem());
     } else if (full.pending().size() > 0) {
       return Optional.of("is marked complete with " + full.pending() + " pending");
-    } else if (!full.fenced().equals(fenced)
+    } else if (!IdSet.of(full.fenced().stream().filter(c -> !full.blocked().contains(c))).equals(fenced)
+        || full.blocked().size() != receipt.blocked()
         || full.acknowledged().size() != receipt.acknowledged()) {
       return Optional.of("changed after it was complete");
     } else if (!Objects.equals(members(full), membersOfVersion.get(receipt.registryVersion()))) {
       return Optional.of("lists other components than another receipt of its registry version");
     }
     return first(
-        full.acknowledged().stream().filter(c -> !fleet.has(c)), "names %d, which never started");
+        members(full).stream().filter(c -> !fleet.has(c)), "names %d, which never started");
   }
 
   private Optional<String> missingComponent(Revoke revoke, Completed receipt) {
     int accounted =
         receipt.acknowledged()
+            + receipt.blocked()
             + receipt.barred().size()
             + receipt.exited().size()
             + receipt.released().size()
@@ -162,20 +173,14 @@ final class ReceiptRules {
         : first(IntStream.of(owed).filter(c -> !members.contains(c)), "leaves out component %d");
   }
 
-  private Optional<String> impossibleAcknowledgement(
-      Revoke revoke, Completed receipt, IdSet fenced) {
-    int[] silent = presence.silent.throughout(early(revoke.due), late(revoke.completed));
-    int found = Arrays.binarySearch(starts, late(revoke.completed));
-    int able = (found < 0 ? -found - 1 : starts.length) - silent.length;
-    if (receipt.acknowledged() > able) {
-      return Optional.of(
-          "shows %d acknowledgements, though only %d components could give one"
-              .formatted(receipt.acknowledged(), able));
+  /** A receipt has one default outcome, which every component that it does not list has. */
+  private Optional<String> impossibleAnswer(Revoke revoke, Completed receipt, IntPredicate unlisted) {
+    if (receipt.blocked() > 0 && receipt.acknowledged() > 0) {
+      return Optional.of("shows some components as blocked and others as acknowledged");
     }
-    IdSet members = membersOfVersion.getOrDefault(receipt.registryVersion(), IdSet.EMPTY);
-    return first(
-        IntStream.of(silent).filter(c -> members.contains(c) && !fenced.contains(c)),
-        "shows component %d as acknowledged, though it was stopped or cut off throughout");
+    Answers.Kind kind = receipt.blocked() > 0 ? Answers.Kind.BLOCKED : Answers.Kind.ACKNOWLEDGED;
+    int count = receipt.blocked() + receipt.acknowledged();
+    return answers.impossible(kind, revoke.due, revoke.completed, count, unlisted);
   }
 
   private long early(Stamp at) {
@@ -188,9 +193,5 @@ final class ReceiptRules {
 
   private static IdSet members(FullReceipt full) {
     return IdSet.of(IntStream.concat(full.acknowledged().stream(), full.fenced().stream()));
-  }
-
-  private static Optional<String> first(IntStream components, String format) {
-    return components.boxed().findFirst().map(format::formatted);
   }
 }

@@ -13,6 +13,7 @@ final class Report {
       revokes   {/revokes/sent} sent, {/revokes/accepted} accepted, {/revokes/complete} complete
       accepted  p50 {/revokes/accept_ms/p50} ms, p99 {/revokes/accept_ms/p99} ms, longest stall {/revokes/longest_accept_stall_ms} ms
       complete  p50 {/revokes/complete_ms/p50} ms, p99 {/revokes/complete_ms/p99} ms, max {/revokes/complete_ms/max} ms, worst 10 s p99 {/revokes/complete_ms/worst_10s_p99} ms
+      roll call p50 {/revokes/roll_call_ms/p50} ms, p99 {/revokes/roll_call_ms/p99} ms
       jobs      {/jobs/ran} ran, {/jobs/refused_revoked} refused as revoked, {/jobs/refused_lease_expired} as lease expired, {/jobs/valid_refused} refused while valid
       """;
 

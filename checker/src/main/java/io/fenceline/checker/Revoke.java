@@ -20,6 +20,8 @@ final class Revoke {
   Stamp completed = Stamp.NEVER;
   Stamp lastStale = Stamp.NEVER;
   @Nullable Completed receipt;
+  Stamp called = Stamp.NEVER;
+  Line.@Nullable RollCall rollCall;
 
   /** When the last effect ended that was open on one of its grants as it went in; else 0. */
   long openUntilMicros;

@@ -1,4 +1,6 @@
 package io.fenceline.checker;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 import io.fenceline.checker.Line.Completed;
 import io.fenceline.checker.Line.RevokeAccepted;
@@ -46,7 +48,14 @@ final class Revokes {
         throw new HistoryFiles.Unreadable(revoke + " has a receipt but no line for its acceptance");
       }
     }
+    NavigableMap<Long, History.Timed<Line.RollCall>> calls = new TreeMap<>();
+    history.all(Line.RollCall.class).forEach(call -> calls.putIfAbsent(call.line().first(), call));
     for (Revoke revoke : all()) {
+      var call = calls.floorEntry(revoke.position);
+      if (call != null && revoke.position <= call.getValue().line().last()) {
+        revoke.called = call.getValue().at();
+        revoke.rollCall = call.getValue().line();
+      }
       Target target = new Target(revoke.request.scope(), revoke.target());
       byTarget.computeIfAbsent(target, _ -> new ArrayList<>(1)).add(revoke);
     }

@@ -80,6 +80,11 @@ record Summary(History history, Fleet fleet, Faults faults, Latency latency, Ser
         .put("p999", complete.percentile(99.9))
         .put("max", complete.max())
         .put("worst_10s_p99", latency.worstWindowP99());
+    Sample called = latency.toRollCall();
+    json.putObject("roll_call_ms")
+        .put("p50", called.percentile(50))
+        .put("p99", called.percentile(99))
+        .put("max", called.max());
     json.put("longest_accept_stall_ms", latency.longestAcceptStall());
     double met = (double) count(revoke -> revoke.openUntilMicros > 0);
     json.put("met_open_effect_share", met / Math.max(1, latency.measured.size()));

@@ -1,4 +1,6 @@
 package io.fenceline.checker;
+import static io.fenceline.checker.Story.blocked;
+import static io.fenceline.checker.Story.rollCall;
 
 import static io.fenceline.checker.Story.NONE;
 import static io.fenceline.checker.Story.at;
@@ -43,7 +45,7 @@ class PromisesTest {
   private static final String AFTER = "effects_after_complete late_effects";
 
   @ParameterizedTest(name = "{0}")
-  @MethodSource({"effects", "reads", "epochs", "unknownOutcomes", "receipts", "samples", "jobs"})
+  @MethodSource({"effects", "reads", "epochs", "unknownOutcomes", "receipts", "samples", "blocking", "rollCalls", "jobs"})
   void judges(UnaryOperator<Story> change, String violations, @TempDir Path out)
       throws IOException {
     assertThat(String.join(" ", change.apply(new Story(out)).violations().keySet()))
@@ -117,6 +119,7 @@ class PromisesTest {
             IdSet.of(0),
             NONE,
             NONE,
+            0,
             0);
     return Stream.of(
         tale("no receipt", "incomplete_receipts", s -> s.without(Completed.class)),
@@ -172,6 +175,88 @@ class PromisesTest {
                     .fault("pause", "component", 9_000, 11_000, 0)));
   }
 
+  static Stream<Arguments> blocking() {
+    IdSet all = IdSet.of(0, 1, 2);
+    IdSet first = IdSet.of(0);
+    Line firstSilent = rollCall(2, first);
+    return Stream.of(
+        tale("all are blocked", HELD, s -> scanned(s, rollCall(3, NONE))),
+        tale(
+            "one is neither blocked nor listed",
+            FALSE,
+            s -> s.instead(blocked(3, 2, NONE)).add(rollCall(3, NONE))),
+        tale(
+            "a paused one is blocked",
+            HELD,
+            s -> scanned(s, firstSilent).fault("pause", "component", 9_000, 11_000, 0)),
+        tale(
+            "one on a cut-off host is blocked",
+            FALSE,
+            s -> scanned(s, firstSilent).fault("split", "host", 9_000, 11_000, 0)),
+        tale(
+            "one whose agent is paused is blocked",
+            FALSE,
+            s -> scanned(s, firstSilent).fault("pause", "host_service", 9_000, 11_000, 0)),
+        tale(
+            "one on a cut-off host has expired",
+            HELD,
+            s -> s.instead(blocked(3, 2, first)).add(firstSilent).fault("split", "host", 5_000, 11_000, 0)),
+        tale(
+            "a healthy one has expired in place of a cut-off one",
+            FALSE,
+            s ->
+                s.instead(blocked(3, 2, IdSet.of(2)))
+                    .add(firstSilent, new FullReceipt(at(60_000), 0, NONE, all, NONE, "", IdSet.of(0, 1)))
+                    .fault("split", "host", 5_000, 11_000, 0)),
+        tale(
+            "a sample shows a blocked one as acknowledged",
+            FALSE,
+            s ->
+                scanned(s, rollCall(3, NONE))
+                    .add(new FullReceipt(at(60_000), 0, first, IdSet.of(1, 2), NONE, "", IdSet.of(1, 2)))));
+  }
+
+  static Stream<Arguments> rollCalls() {
+    IdSet all = IdSet.of(0, 1, 2);
+    IdSet first = IdSet.of(0);
+    Line everyone = rollCall(3, NONE);
+    return Stream.of(
+        tale("no roll call comes", "incomplete_receipts", s -> s.instead(blocked(3, 3, NONE))),
+        tale("it leaves one out", FALSE, s -> scanned(s, rollCall(2, NONE))),
+        tale("it names a stranger", FALSE, s -> scanned(s, rollCall(2, IdSet.of(9)))),
+        tale(
+            "a paused one confirms",
+            FALSE,
+            s -> scanned(s, everyone).fault("pause", "component", 9_000, 11_000, 0)),
+        tale(
+            "one that woke in time confirms",
+            HELD,
+            s -> scanned(s, everyone).fault("pause", "component", 9_000, 10_300, 0)),
+        tale(
+            "a dead one confirms",
+            FALSE,
+            s -> scanned(s, everyone).add(new ComponentEnded(at(9_000), 0, Ending.KILLED))),
+        tale(
+            "a healthy one is silent in place of a paused one",
+            FALSE,
+            s ->
+                scanned(s, rollCall(2, IdSet.of(2)))
+                    .add(new FullReceipt(at(60_000), 0, NONE, all, NONE, "", all))
+                    .fault("pause", "component", 9_000, 11_000, 0)),
+        tale(
+            "one that it shows as gone works on",
+            FALSE,
+            s -> scanned(s, new Line.RollCall(at(10_500), 1, 1, 2, first, first, 0, "")).add(effect(30_000, 1))),
+        tale(
+            "it changes",
+            FALSE,
+            s -> scanned(s, new Line.RollCall(at(10_500), 1, 1, 3, NONE, NONE, 0, "changed"))));
+  }
+
+  private static Story scanned(Story story, Line rollCall) {
+    return story.instead(blocked(3, 3, NONE)).add(rollCall);
+  }
+
   static Stream<Arguments> jobs() {
     Line[] queued = {
       new JobQueued(at(0), 0, 7, 0), new JobQueued(at(0), 1, 7, 0), effect(1_000, 0)
@@ -218,7 +303,7 @@ class PromisesTest {
   }
 
   private static Line full(IdSet acknowledged, IdSet fenced, IdSet pending, String problem) {
-    return new FullReceipt(at(60_000), 0, acknowledged, fenced, pending, problem);
+    return new FullReceipt(at(60_000), 0, acknowledged, fenced, pending, problem, NONE);
   }
 
   private static Arguments tale(String name, String violations, UnaryOperator<Story> change) {

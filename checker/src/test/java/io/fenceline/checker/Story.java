@@ -67,7 +67,19 @@ final class Story {
         NONE,
         NONE,
         NONE,
+        0,
         0);
+  }
+
+  /** The story's receipt as it is when the hosts blocked so many components, and asked none. */
+  static Completed blocked(int registered, int blocked, IdSet expired) {
+    return new Completed(
+        at(10_020), 0, at(10_001), at(10_002), at(10_018), 1, registered, 0, NONE, NONE, NONE, expired, 0, blocked);
+  }
+
+  /** The roll call of the story's revoke, half a second later. */
+  static Line.RollCall rollCall(int confirmed, IdSet silent) {
+    return new Line.RollCall(at(10_500), 1, 1, confirmed, silent, NONE, 0, "");
   }
 
   /** An effect on grant 7 that had been open for 30 ms. */

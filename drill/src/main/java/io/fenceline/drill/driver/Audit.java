@@ -37,9 +37,9 @@ record Audit(FencelineClient client, Verifier verifier, Tickets tickets, Recorde
   private static final int FENCED_SAMPLES = 300;
   private static final int FETCHES_AT_ONCE = 4;
 
-  void run(List<Request> requests) {
+  void run(List<Request> requests, List<RollCalls.Heard> rollCalls) {
     requests.forEach(this::recordAcceptance);
-    List<Runnable> fetches = new ArrayList<>();
+    List<Runnable> fetches = new ArrayList<>(new RollCallAudit(client, recorder).fetches(rollCalls, requests));
     requests.stream()
         .filter(request -> request.unresolved != null)
         .collect(groupingBy(Audit::likeness))
@@ -91,7 +91,7 @@ record Audit(FencelineClient client, Verifier verifier, Tickets tickets, Recorde
   }
 
   private void resolve(List<Request> alike) {
-    Receipt full = await(client.fullReceipt(positionOf(alike.getFirst())));
+    Receipt full = await(client.fullReceipt(alike.getFirst().position()));
     Receipts.Fenced fenced = Receipts.Fenced.among(Receipts.componentsOf(full));
     for (Request request : alike) {
       recorder.buffer(
@@ -110,7 +110,7 @@ record Audit(FencelineClient client, Verifier verifier, Tickets tickets, Recorde
   private void verify(Request request) {
     byte[] file;
     try {
-      file = await(client.receiptFile(positionOf(request)));
+      file = await(client.receiptFile(request.position()));
     } catch (FencelineException e) {
       throwUnlessLost(e);
       recorder.buffer(Receipts.missing(Recorder.now(), request));
@@ -119,8 +119,11 @@ record Audit(FencelineClient client, Verifier verifier, Tickets tickets, Recorde
     Receipt receipt = ReceiptJson.read(file);
     String problem = "";
     try {
-      verifier.verify(file);
-      if (receipt.id() != positionOf(request) || receipt.epoch() != request.epoch) {
+      Receipt proven = verifier.verify(file);
+      if (proven.hasRollCall()) {
+        verifier.verifyRollCall(await(client.rollCallFile(proven.id())), proven);
+      }
+      if (receipt.id() != request.position() || receipt.epoch() != request.epoch) {
         problem = "the log answered with another revoke's receipt";
       }
     } catch (VerificationException e) {
@@ -151,9 +154,5 @@ record Audit(FencelineClient client, Verifier verifier, Tickets tickets, Recorde
     if (!e.problem().is(Problem.Kind.NOT_FOUND)) {
       throw e;
     }
-  }
-
-  private static long positionOf(Request request) {
-    return Objects.requireNonNull(request.accepted).first();
   }
 }

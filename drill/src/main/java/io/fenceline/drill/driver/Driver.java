@@ -70,7 +70,7 @@ public final class Driver implements AutoCloseable {
     Duration patience = DELIVERY_PATIENCE;
     try (Traffic traffic = new Traffic(stage, parts, tickets, queue)) {
       measure(traffic, setUp(traffic));
-      audit(traffic.revoker().requests());
+      audit(traffic.revoker());
     } catch (RuntimeException e) {
       voided(Stage.causeOf(e));
       patience = BRIEF_PATIENCE;
@@ -167,9 +167,9 @@ public final class Driver implements AutoCloseable {
     }
   }
 
-  private void audit(List<Request> requests) throws IOException {
+  private void audit(Revoker revoker) throws IOException {
     String publicKey = Files.readString(stage.site().secrets().files().publicKeyFile());
-    new Audit(client, Verifier.parse(publicKey), tickets, recorder).run(requests);
+    new Audit(client, Verifier.parse(publicKey), tickets, recorder).run(revoker.requests(), revoker.rollCalls().heard());
   }
 
   /** A log part's records are not needed for a verdict, so a lost log machine voids nothing. */

@@ -33,7 +33,7 @@ final class Receipts {
     private static int repeats(List<Component> components) {
       List<String> fenced =
           components.stream()
-              .filter(c -> c.cause() != null)
+              .filter(c -> c.cause() != null && c.cause() != Cause.BLOCKED_AT_HOST)
               .map(c -> c.name() + " " + c.cause())
               .toList();
       return fenced.size() - Set.copyOf(fenced).size();
@@ -56,7 +56,8 @@ final class Receipts {
         fenced.exited(),
         fenced.released(),
         fenced.leaseExpired(),
-        fenced.repeats());
+        fenced.repeats(),
+        receipt.counts().blocked());
   }
 
   static Line inFull(long at, Request request, Receipt receipt, String problem) {
@@ -67,12 +68,13 @@ final class Receipts {
         numbers(all, c -> c.outcome() == Outcome.ACKNOWLEDGED),
         numbers(all, c -> c.outcome() == Outcome.FENCED),
         numbers(all, c -> c.outcome() == Outcome.PENDING),
-        problem);
+        problem,
+        numbers(all, c -> c.cause() == Cause.BLOCKED_AT_HOST));
   }
 
   static Line missing(long at, Request request) {
     return new Line.FullReceipt(
-        at, request.number(), IdSet.EMPTY, IdSet.EMPTY, IdSet.EMPTY, "the log no longer has it");
+        at, request.number(), IdSet.EMPTY, IdSet.EMPTY, IdSet.EMPTY, "the log no longer has it", IdSet.EMPTY);
   }
 
   static List<Component> componentsOf(Receipt full) {

@@ -1,4 +1,5 @@
 package io.fenceline.drill.driver;
+import java.util.Objects;
 
 import io.fenceline.checker.Line;
 import io.fenceline.client.Accepted;
@@ -19,6 +20,9 @@ final class Request {
   /** From its complete receipt; 0 until then. */
   int epoch;
 
+  long registryVersion;
+
+  /** Whether its receipt lists any component as an exception. */
   boolean showsFenced;
 
   /** A complete receipt that does not name every fenced component, until those are known. */
@@ -27,6 +31,11 @@ final class Request {
   Request(Line.RevokeSent sent, int witness) {
     this.sent = sent;
     this.witness = witness;
+  }
+
+  /** Only once it is accepted. */
+  long position() {
+    return Objects.requireNonNull(accepted).first();
   }
 
   int number() {

@@ -42,6 +42,7 @@ final class Revoker implements AutoCloseable {
   private final Population population;
   private final Picker picker;
   private final Granter granter;
+  private final RollCalls rollCalls;
   private final Queue<Due> schedule;
   private final Queue<BulkRevoke> bulk;
   private final List<Request> requests = new ArrayList<>();
@@ -61,6 +62,7 @@ final class Revoker implements AutoCloseable {
     this.population = tickets.population();
     this.picker = picker;
     this.granter = granter;
+    this.rollCalls = new RollCalls(stage, client);
     this.schedule = new ArrayDeque<>(RevokeSchedule.of(workload, population));
     this.bulk =
         new ArrayDeque<>(
@@ -93,6 +95,10 @@ final class Revoker implements AutoCloseable {
   /** How many requests have neither a complete receipt nor a failure. Any thread may ask. */
   int open() {
     return open.get();
+  }
+
+  RollCalls rollCalls() {
+    return rollCalls;
   }
 
   /** For any thread, once none is open. */
@@ -169,6 +175,7 @@ final class Revoker implements AutoCloseable {
 
   private void accepted(Request request, double regrantAfterS) {
     picker.accepted(request.witness);
+    rollCalls.accepted(request.position());
     if (stage.nowS() + regrantAfterS < stage.workload().durationS()) {
       stage.after(regrantAfterS, () -> regrant(request));
     }
@@ -187,8 +194,9 @@ final class Revoker implements AutoCloseable {
   private void completed(Request request, long at, Receipt receipt) {
     request.completedAt = at;
     request.epoch = receipt.epoch();
-    request.showsFenced = receipt.counts().fenced() > 0;
-    if (receipt.counts().fenced() > receipt.fenced().size()) {
+    request.registryVersion = receipt.registryVersion();
+    request.showsFenced = receipt.counts().exceptions() > 0;
+    if (receipt.counts().exceptions() > receipt.fenced().size()) {
       request.unresolved = receipt;
     } else {
       Receipts.Fenced fenced = Receipts.Fenced.among(receipt.fenced());

@@ -65,9 +65,9 @@ final class Traffic implements AutoCloseable {
     stage.gauge(() -> stage.run(this::recordDepth));
   }
 
-  /** Whether the last second is over, and every revoke has been answered or given up. */
+  /** Whether the last second is over, and every revoke and roll call has come or been given up. */
   boolean isSettled() {
-    return ended && revoker.open() == 0;
+    return ended && revoker.open() == 0 && revoker.rollCalls().isSettled();
   }
 
   Revoker revoker() {

@@ -1,0 +1,50 @@
+package io.fenceline.history;
+
+import io.fenceline.receipt.Checkpoint;
+import io.fenceline.receipt.Leaves;
+import io.fenceline.receipt.Revoke;
+import io.fenceline.receipt.RollCall;
+import io.fenceline.receipt.Signer;
+import java.util.Optional;
+
+/** Derives a receipt's roll call, and its proof, from the stored statement. */
+record RollCalls(Reading reading) {
+
+  Optional<RollCall> of(long position, Signer signer) {
+    return reading
+        .chunk(position)
+        .flatMap(chunk -> stored(position).map(c -> proven(chunk.revoke(position), c, signer)));
+  }
+
+  /** A roll call is in the era in which it was made: its revoke's, or seldom the next. */
+  private Optional<StoredRollCall> stored(long position) {
+    Head head = reading.head;
+    if (position > head.calledThrough()) {
+      return Optional.empty();
+    }
+    for (int era = head.eraOfPosition(position).number(); era <= head.eras().size(); era++) {
+      Optional<Cursor.Entry> next =
+          reading.shelves.ceiling(Key.of(era, Key.Kind.ROLL_CALL, position));
+      if (next.isPresent()) {
+        return next.map(entry -> StoredRollCall.unpack(entry.number, entry.unpacker()))
+            .filter(call -> call.statement().first() <= position);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private RollCall proven(Revoke revoke, StoredRollCall call, Signer signer) {
+    Receipts receipts = new Receipts(reading);
+    Checkpoint.Signed signed = receipts.checkpoint(signer);
+    byte[] leaf = Leaves.rollCall(call.statement());
+    return RollCall.of(
+        revoke.cluster(),
+        revoke.id(),
+        reading.registry(revoke.registryVersion()).roster(),
+        call.statement(),
+        new RollCall.Proof(
+            receipts.inclusion(reading.subtrees(), call.leaf(), leaf),
+            signed.checkpoint(),
+            signed.endorsement()));
+  }
+}

@@ -1,11 +1,14 @@
 #!/usr/bin/env node
 // Verifies Fenceline receipts offline, as docs/receipt-format.md describes. Needs Node 18 or later.
 // Usage: node verify.mjs KEY_FILE RECEIPT...
+// A roll call beside a receipt, as NAME.roll-call beside NAME.json, is verified with it.
 // Prints a line for each receipt. Exits with 0 if all hold, 1 if any does not, and 2 on bad usage.
 import { createHash, createPublicKey, verify as verifySignature } from 'node:crypto';
-import { readFileSync } from 'node:fs';
+import { existsSync, readFileSync } from 'node:fs';
 
-const CAUSES = ['barred', 'exited', 'released', 'lease_expired'];
+const CAUSES = ['barred', 'exited', 'released', 'lease_expired', 'blocked_at_host'];
+/** In order of their bits in a seal's leaf. */
+const SEAL_FLAGS = ['blocked_at_host'];
 const LIST_LIMIT = 256;
 const HOST_LIMIT = 32;
 
@@ -177,48 +180,94 @@ function registryDigest(components) {
   return sha256(...buckets.map((bucket) => bucket.digest()));
 }
 
-/** @param {{first: number, last: number, at: any, fenced: any[], expired_tables: number[]}} seal */
-function sealFields(seal) {
-  only(seal, 'first last at fenced expired_tables');
-  const fences = seal.fenced.flatMap((fence) => {
+/**
+ * What seals and roll calls have in common.
+ * @param {{first: number, last: number, at: any}} range @param {any[]} fences @param {number[]} tables
+ */
+function statementFields(range, fences, tables) {
+  const each = fences.flatMap((fence) => {
     only(fence, 'component after cause');
     return [u32(fence.component), u64(fence.after), u8(CAUSES.indexOf(fence.cause) + 1)];
   });
   return [
-    u64(seal.first), u64(seal.last), moment(seal.at), u32(seal.fenced.length), ...fences,
-    u32(seal.expired_tables.length), ...seal.expired_tables.map(u32),
+    u64(range.first), u64(range.last), moment(range.at), u32(fences.length), ...each,
+    u32(tables.length), ...tables.map(u32),
   ];
 }
 
-/** @param {any} r @param {{fenced: any[], expired_tables: number[]}} seal */
-function checkOutcomes(r, seal) {
-  const causes = new Map(seal.fenced.filter((f) => f.after < r.id).map((f) => [f.component, f.cause]));
-  const expired = new Set(seal.expired_tables);
-  const hosts = new Map();
-  const counts = { total: r.components.length, acknowledged: 0, fenced: 0, pending: 0 };
-  for (const c of r.components) {
-    const { number, name, kind, owner, host, table, enforcement } = c;
-    const cause = causes.get(number) ?? (expired.has(table) ? 'lease_expired' : undefined);
-    const outcome = cause ? 'fenced' : 'acknowledged';
-    same(c, { number, name, kind, owner, host, table, enforcement, outcome, cause }, `component ${number}`);
-    counts[outcome]++;
-    if (cause && !causes.has(number)) {
-      hosts.set(table, { host, table, components: (hosts.get(table)?.components ?? 0) + 1 });
-    }
-  }
-  const fenced = r.components.filter((/** @type {any} */ c) => causes.has(c.number));
-  const byTable = [...hosts.values()].sort((a, b) => a.table - b.table);
-  same(r.counts, counts, 'counts');
-  same(r.fenced, fenced.slice(0, LIST_LIMIT), 'fenced');
-  same(r.expired_hosts, byTable.slice(0, HOST_LIMIT), 'expired_hosts');
+/** @param {any} seal @returns {[number, Buffer[]]} its leaf's version and fields */
+function sealLeaf(seal) {
+  const set = SEAL_FLAGS.filter((flag) => seal[flag] === true);
+  only(seal, ['first last at fenced expired_tables', ...set].join(' '));
+  const fields = statementFields(seal, seal.fenced, seal.expired_tables);
+  const flags = set.reduce((sum, flag) => sum + 2 ** SEAL_FLAGS.indexOf(flag), 0);
+  return flags === 0 ? [1, fields] : [2, [...fields, u8(flags)]];
 }
 
-/** @param {Buffer} bytes @param {Trust} trust @returns {string} what was proven */
-function verifyReceipt(bytes, trust) {
-  const r = parseStrictly(bytes);
+/**
+ * Whom a seal's or a roll call's lists name for one receipt.
+ * @param {any} r @param {any[]} fences @param {number[]} tables
+ */
+function exceptions(r, fences, tables) {
+  const causes = new Map(fences.filter((f) => f.after < r.id).map((f) => [f.component, f.cause]));
+  const listed = new Set(tables);
+  const hosts = new Map();
+  const named = [];
+  let count = 0;
+  for (const c of r.components) {
+    const { host, table } = c;
+    if (causes.has(c.number)) {
+      named.push({ ...c, outcome: 'fenced', cause: causes.get(c.number) });
+    } else if (listed.has(table)) {
+      hosts.set(table, { host, table, components: (hosts.get(table)?.components ?? 0) + 1 });
+    } else {
+      continue;
+    }
+    count++;
+  }
+  const byTable = [...hosts.values()].sort((a, b) => a.table - b.table);
+  return { causes, listed, count, named: named.slice(0, LIST_LIMIT), hosts: byTable.slice(0, HOST_LIMIT) };
+}
+
+/** @param {any} r @param {any} seal */
+function checkOutcomes(r, seal) {
+  const found = exceptions(r, seal.fenced, seal.expired_tables);
+  const otherwise = seal.blocked_at_host ? 'blocked_at_host' : undefined;
+  for (const c of r.components) {
+    const { number, name, kind, owner, host, table, enforcement } = c;
+    const cause = found.causes.get(number) ?? (found.listed.has(table) ? 'lease_expired' : otherwise);
+    const outcome = cause ? 'fenced' : 'acknowledged';
+    same(c, { number, name, kind, owner, host, table, enforcement, outcome, cause }, `component ${number}`);
+  }
+  const total = r.components.length;
+  const blocked = otherwise ? total - found.count : 0;
+  const fenced = found.count + blocked;
+  same(r.counts, { total, acknowledged: total - fenced, fenced, pending: 0, blocked: blocked || undefined }, 'counts');
+  same(r.fenced, found.named, 'fenced');
+  same(r.expired_hosts, found.hosts, 'expired_hosts');
+}
+
+/** @param {Buffer} bytes @param {any} r a verified receipt @param {Trust} trust @returns {string} */
+function verifyRollCall(bytes, r, trust) {
+  const call = parseStrictly(bytes);
+  const { statement, proof } = call;
+  only(statement, 'first last at silent silent_tables');
+  only(proof, 'leaf checkpoint endorsement');
+  const fields = statementFields(statement, statement.silent, statement.silent_tables);
+  checkLeaf(openLog(proof, trust), proof.leaf, 1, 'C', fields, 'the roll call');
+  check(statement.first <= r.id && r.id <= statement.last, 'the roll call is for other revokes');
+  const found = exceptions(r, statement.silent, statement.silent_tables);
+  const counts = { total: r.counts.total, confirmed: r.counts.total - found.count, silent: found.count };
+  const lists = { silent: found.named, silent_hosts: found.hosts };
+  same(call, { format: 1, cluster: r.cluster, id: r.id, counts, ...lists, statement, proof }, 'the roll call');
+  return `; ${counts.confirmed} confirmed; ${counts.silent} silent`;
+}
+
+/** @param {string} file @param {Trust} trust @returns {string} what was proven */
+function verifyReceipt(file, trust) {
+  const r = parseStrictly(readFileSync(file));
   check([1, 2].includes(r.format), `this is receipt format ${r.format}, and only formats 1 to 2 are known`);
   const revokeVersion = 'ended' in r ? 2 : 1;
-  check(r.format === revokeVersion, 'format was changed');
   check(r.state === 'complete' && r.proof, 'only the full form of a complete receipt has a proof');
   only(r, 'format cluster id state target epoch known requester requested accepted bound_millis ' +
     'last_stale completed registry_version counts fenced expired_hosts components proof' +
@@ -229,7 +278,9 @@ function verifyReceipt(bytes, trust) {
   const registry = [u64(r.registry_version), registryDigest(r.components)];
   checkLeaf(log, proof.revoke_leaf, revokeVersion, 'R', revokeFields(r), 'the revoke');
   checkLeaf(log, proof.registry_leaf, 1, 'V', registry, 'the list of components');
-  checkLeaf(log, proof.seal_leaf, 1, 'S', sealFields(proof.seal), 'the seal');
+  const [sealVersion, sealFields] = sealLeaf(proof.seal);
+  checkLeaf(log, proof.seal_leaf, sealVersion, 'S', sealFields, 'the seal');
+  check(r.format === Math.max(revokeVersion, sealVersion), 'format was changed');
   check(proof.seal.first <= r.id && r.id <= proof.seal.last, 'the seal is for other revokes');
   checkOutcomes(r, proof.seal);
   same(r.completed, proof.seal.at, 'completed');
@@ -237,7 +288,9 @@ function verifyReceipt(bytes, trust) {
   const deadline = micros(r.accepted.latest) + BigInt(r.bound_millis) * 1000n;
   check(micros(r.last_stale) === (sealed < deadline ? sealed : deadline), 'last_stale was changed');
   const ended = 'ended' in r ? `; live grants ended: ${r.ended}` : '';
-  return `receipt ${r.id}: all ${r.counts.total} components stopped by ${r.last_stale}${ended}`;
+  const beside = `${file.replace(/\.json$/, '')}.roll-call`;
+  const called = existsSync(beside) ? verifyRollCall(readFileSync(beside), r, trust) : '';
+  return `receipt ${r.id}: all ${r.counts.total} components stopped by ${r.last_stale}${called}${ended}`;
 }
 
 /** A reason may quote the file, so only plain characters are printed. @param {any} error */
@@ -256,7 +309,7 @@ function main([keyFile, ...receipts]) {
   let status = 0;
   for (const file of receipts) {
     try {
-      console.log(`VERIFIED ${file}: ${verifyReceipt(readFileSync(file), trust)}`);
+      console.log(`VERIFIED ${file}: ${verifyReceipt(file, trust)}`);
     } catch (error) {
       console.log(`REFUSED ${file}: ${reasonOf(error)}`);
       status = 1;

@@ -67,6 +67,7 @@ final class HttpApi implements AutoCloseable {
                 new MonitorEndpoints(node, service, meters, pool("monitor", 1)).all(),
                 new GrantEndpoints(log, pool("grant-batches", Math.clamp(CORES / 2, 1, 4))).all(),
                 new ReceiptEndpoints(receipts, keys.signer(), queries).all(),
+                new RollCallEndpoints(receipts, keys.signer(), queries).all(),
                 new AuditEndpoints(receipts, keys, queries).all(),
                 new AdminEndpoints(log, receipts).all(),
                 StaticFiles.all())

@@ -9,6 +9,7 @@ import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.ReceiptHtml;
 import io.fenceline.receipt.ReceiptJson;
 import io.fenceline.receipt.ReceiptText;
+import io.fenceline.receipt.RollCall;
 import io.fenceline.receipt.Signer;
 import io.vertx.core.Future;
 import java.time.Instant;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Receipts by id, for auditors and for whoever asked for the revoke.
@@ -67,10 +69,16 @@ record ReceiptEndpoints(Receipts receipts, Signer signer, Executor workers) {
             ? receipts.history().full(receipt.id(), signer).orElseThrow()
             : receipt;
     return switch (format) {
-      case "text" -> Reply.of(Reply.TEXT, ReceiptText.render(full));
-      case "html" -> Reply.of(Reply.HTML, ReceiptHtml.render(full));
+      case "text" -> Reply.of(Reply.TEXT, ReceiptText.render(full, rollCall(full)));
+      case "html" -> Reply.of(Reply.HTML, ReceiptHtml.render(full, rollCall(full)));
       default -> Reply.json(200, ReceiptJson.write(full));
     };
+  }
+
+  private @Nullable RollCall rollCall(Receipt receipt) {
+    return receipt.hasRollCall()
+        ? receipts.history().rollCall(receipt.id(), signer).orElse(null)
+        : null;
   }
 
   private Future<Reply> completion(Call call) {
@@ -116,7 +124,7 @@ record ReceiptEndpoints(Receipts receipts, Signer signer, Executor workers) {
       ended += Objects.requireNonNullElse(receipt.ended(), 0);
       pending += receipt.isComplete() ? 0 : 1;
       mostComponents = Math.max(mostComponents, receipt.counts().total());
-      mostFenced = Math.max(mostFenced, receipt.counts().fenced());
+      mostFenced = Math.max(mostFenced, receipt.counts().exceptions());
       lastStale = Collections.max(List.of(lastStale, receipt.lastStale()));
     }
     return new Summary(
@@ -131,7 +139,7 @@ record ReceiptEndpoints(Receipts receipts, Signer signer, Executor workers) {
         endedNothing);
   }
 
-  private static void checkReader(Token token, Receipt receipt) {
+  static void checkReader(Token token, Receipt receipt) {
     if (!token.roles().contains(Role.AUDIT) && !token.name().equals(receipt.requester())) {
       throw FORBIDDEN.because(
           "receipt " + receipt.id() + " has another requester, so it needs the role audit");

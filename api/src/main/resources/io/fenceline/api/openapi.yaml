@@ -274,6 +274,22 @@ paths:
             text/plain: { schema: { type: string } }
             text/html: { schema: { type: string } }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/roll-calls/{id}:
+    get:
+      operationId: rollCall
+      summary: Which components themselves confirmed a revoke
+      description: |
+        It waits up to 2 s for the roll call, and then says 503. The role `revoke` reads only those of
+        receipts whose requester is the token's name. A receipt from before an upgrade or a restore may have none.
+      security: [token: [audit], token: [revoke]]
+      parameters:
+        - { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/Id" } }
+      responses:
+        "200":
+          description: The roll call, with its proof.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/RollCall" } }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/completion:
     get:
       operationId: completion
@@ -760,7 +776,7 @@ components:
       properties:
         earliest: { type: string, format: date-time }
         latest: { type: string, format: date-time }
-    Cause: { type: string, enum: [barred, exited, released, lease_expired] }
+    Cause: { type: string, enum: [barred, exited, released, lease_expired, blocked_at_host] }
     Member:
       type: object
       required: [number, name, kind, owner, host, table, enforcement]
@@ -816,8 +832,9 @@ components:
             acknowledged: { type: integer }
             fenced: { type: integer }
             pending: { type: integer }
+            blocked: { type: integer, description: How many of the fenced were blocked at their hosts. Absent if none. }
         fenced:
-          description: The components fenced one by one, up to 256.
+          description: The components fenced one by one, and not blocked at their hosts, up to 256.
           type: array
           items: { $ref: "#/components/schemas/Component" }
         expired_hosts:
@@ -828,6 +845,27 @@ components:
             required: [host, table, components]
             properties: { host: { type: string }, table: { type: integer }, components: { type: integer } }
         components: { type: array, items: { $ref: "#/components/schemas/Component" } }
+        proof: { type: object, description: What `fenceline verify` checks. }
+    RollCall:
+      type: object
+      required: [format, cluster, id, counts, silent, silent_hosts, statement, proof]
+      properties:
+        format: { type: integer, enum: [1] }
+        cluster: { type: string }
+        id: { $ref: "#/components/schemas/Id" }
+        counts:
+          type: object
+          required: [total, confirmed, silent]
+          properties: { total: { type: integer }, confirmed: { type: integer }, silent: { type: integer } }
+        silent:
+          description: The components that are silent one by one, up to 256.
+          type: array
+          items: { $ref: "#/components/schemas/Component" }
+        silent_hosts:
+          description: The hosts that are silent as a whole, up to 32, in the form of a receipt's `expired_hosts`.
+          type: array
+          items: { type: object }
+        statement: { type: object, description: What the log recorded for this and neighbouring revokes. }
         proof: { type: object, description: What `fenceline verify` checks. }
     Status:
       type: object

@@ -1,8 +1,9 @@
 package io.fenceline.checker;
+
+import java.lang.annotation.ElementType;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
-import java.lang.annotation.ElementType;
 
 /**
  * One line of a drill's history. docs/drill-history.md describes the files.
@@ -115,7 +116,13 @@ public sealed interface Line {
    * @param blocked those among the fenced that were blocked at their hosts
    */
   record FullReceipt(
-      long at, int request, IdSet acknowledged, IdSet fenced, IdSet pending, String problem, @Added IdSet blocked)
+      long at,
+      int request,
+      IdSet acknowledged,
+      IdSet fenced,
+      IdSet pending,
+      String problem,
+      @Added IdSet blocked)
       implements Line {}
 
   /** How a grant request ended. */

@@ -1,5 +1,4 @@
 package io.fenceline.checker;
-import java.util.function.Predicate;
 
 import io.fenceline.checker.Faults.Fault;
 import io.fenceline.checker.Fleet.Life;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * When each component was surely registered, surely unable to acknowledge, or unwell. The first two
@@ -53,7 +53,8 @@ final class Presence {
   }
 
   /** Lifting one fault may undo another on the same victim, so any lift ends a silence. */
-  private static void addSilences(Spans spans, Life life, List<Fault> faults, Predicate<Fault> silences) {
+  private static void addSilences(
+      Spans spans, Life life, List<Fault> faults, Predicate<Fault> silences) {
     long covered = 0;
     for (Fault fault : faults) {
       long firstLift =

@@ -1,19 +1,18 @@
 package io.fenceline.checker;
-import java.util.function.IntPredicate;
-import static io.fenceline.checker.Answers.first;
 
+import static io.fenceline.checker.Answers.first;
 import static io.fenceline.checker.Findings.Violation.FALSE_RECEIPTS;
 import static io.fenceline.checker.Findings.Violation.INCOMPLETE_RECEIPTS;
 
 import io.fenceline.checker.Line.Completed;
 import io.fenceline.checker.Line.FullReceipt;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -100,7 +99,8 @@ final class ReceiptRules {
         .or(() -> untrueCause(revoke, receipt, fenced))
         .or(() -> untrueInFull(revoke, receipt, fenced))
         .or(() -> missingComponent(revoke, receipt))
-        .or(() -> impossibleAnswer(revoke, receipt, c -> members.contains(c) && !fenced.contains(c)))
+        .or(() ->
+            impossibleAnswer(revoke, receipt, c -> members.contains(c) && !fenced.contains(c)))
         .or(() -> rollCalls.untruth(revoke, receipt, members, fenced));
   }
 
@@ -138,7 +138,8 @@ final class ReceiptRules {
       return Optional.of("does not verify offline: " + full.problem());
     } else if (full.pending().size() > 0) {
       return Optional.of("is marked complete with " + full.pending() + " pending");
-    } else if (!IdSet.of(full.fenced().stream().filter(c -> !full.blocked().contains(c))).equals(fenced)
+    } else if (!IdSet.of(full.fenced().stream().filter(c -> !full.blocked().contains(c)))
+            .equals(fenced)
         || full.blocked().size() != receipt.blocked()
         || full.acknowledged().size() != receipt.acknowledged()) {
       return Optional.of("changed after it was complete");
@@ -174,7 +175,8 @@ final class ReceiptRules {
   }
 
   /** A receipt has one default outcome, which every component that it does not list has. */
-  private Optional<String> impossibleAnswer(Revoke revoke, Completed receipt, IntPredicate unlisted) {
+  private Optional<String> impossibleAnswer(
+      Revoke revoke, Completed receipt, IntPredicate unlisted) {
     if (receipt.blocked() > 0 && receipt.acknowledged() > 0) {
       return Optional.of("shows some components as blocked and others as acknowledged");
     }

@@ -1,6 +1,4 @@
 package io.fenceline.checker;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 
 import io.fenceline.checker.Line.Completed;
 import io.fenceline.checker.Line.RevokeAccepted;
@@ -13,6 +11,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** Every revoke request, by number and by what it covers. */
 final class Revokes {

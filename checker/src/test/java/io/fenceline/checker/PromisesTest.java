@@ -1,11 +1,11 @@
 package io.fenceline.checker;
-import static io.fenceline.checker.Story.blocked;
-import static io.fenceline.checker.Story.rollCall;
 
 import static io.fenceline.checker.Story.NONE;
 import static io.fenceline.checker.Story.at;
+import static io.fenceline.checker.Story.blocked;
 import static io.fenceline.checker.Story.effect;
 import static io.fenceline.checker.Story.receipt;
+import static io.fenceline.checker.Story.rollCall;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Named.named;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
@@ -45,7 +45,17 @@ class PromisesTest {
   private static final String AFTER = "effects_after_complete late_effects";
 
   @ParameterizedTest(name = "{0}")
-  @MethodSource({"effects", "reads", "epochs", "unknownOutcomes", "receipts", "samples", "blocking", "rollCalls", "jobs"})
+  @MethodSource({
+    "effects",
+    "reads",
+    "epochs",
+    "unknownOutcomes",
+    "receipts",
+    "samples",
+    "blocking",
+    "rollCalls",
+    "jobs"
+  })
   void judges(UnaryOperator<Story> change, String violations, @TempDir Path out)
       throws IOException {
     assertThat(String.join(" ", change.apply(new Story(out)).violations().keySet()))
@@ -200,20 +210,27 @@ class PromisesTest {
         tale(
             "one on a cut-off host has expired",
             HELD,
-            s -> s.instead(blocked(3, 2, first)).add(firstSilent).fault("split", "host", 5_000, 11_000, 0)),
+            s ->
+                s.instead(blocked(3, 2, first))
+                    .add(firstSilent)
+                    .fault("split", "host", 5_000, 11_000, 0)),
         tale(
             "a healthy one has expired in place of a cut-off one",
             FALSE,
             s ->
                 s.instead(blocked(3, 2, IdSet.of(2)))
-                    .add(firstSilent, new FullReceipt(at(60_000), 0, NONE, all, NONE, "", IdSet.of(0, 1)))
+                    .add(
+                        firstSilent,
+                        new FullReceipt(at(60_000), 0, NONE, all, NONE, "", IdSet.of(0, 1)))
                     .fault("split", "host", 5_000, 11_000, 0)),
         tale(
             "a sample shows a blocked one as acknowledged",
             FALSE,
             s ->
                 scanned(s, rollCall(3, NONE))
-                    .add(new FullReceipt(at(60_000), 0, first, IdSet.of(1, 2), NONE, "", IdSet.of(1, 2)))));
+                    .add(
+                        new FullReceipt(
+                            at(60_000), 0, first, IdSet.of(1, 2), NONE, "", IdSet.of(1, 2)))));
   }
 
   static Stream<Arguments> rollCalls() {
@@ -246,7 +263,9 @@ class PromisesTest {
         tale(
             "one that it shows as gone works on",
             FALSE,
-            s -> scanned(s, new Line.RollCall(at(10_500), 1, 1, 2, first, first, 0, "")).add(effect(30_000, 1))),
+            s ->
+                scanned(s, new Line.RollCall(at(10_500), 1, 1, 2, first, first, 0, ""))
+                    .add(effect(30_000, 1))),
         tale(
             "it changes",
             FALSE,

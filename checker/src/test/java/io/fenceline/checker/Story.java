@@ -74,7 +74,20 @@ final class Story {
   /** The story's receipt as it is when the hosts blocked so many components, and asked none. */
   static Completed blocked(int registered, int blocked, IdSet expired) {
     return new Completed(
-        at(10_020), 0, at(10_001), at(10_002), at(10_018), 1, registered, 0, NONE, NONE, NONE, expired, 0, blocked);
+        at(10_020),
+        0,
+        at(10_001),
+        at(10_002),
+        at(10_018),
+        1,
+        registered,
+        0,
+        NONE,
+        NONE,
+        NONE,
+        expired,
+        0,
+        blocked);
   }
 
   /** The roll call of the story's revoke, half a second later. */

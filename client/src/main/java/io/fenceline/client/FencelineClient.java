@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.fenceline.receipt.Checkpoint;
 import io.fenceline.receipt.ConsistencyProof;
 import io.fenceline.receipt.Receipt;
+import io.fenceline.receipt.RollCall;
 import io.fenceline.receipt.Target;
 import io.vertx.core.http.HttpMethod;
 import java.io.IOException;
@@ -162,6 +163,19 @@ public final class FencelineClient implements AutoCloseable {
   /** The full receipt as the node wrote it, to keep or to verify. */
   public CompletableFuture<byte[]> receiptFile(long id) {
     return bulk(new Query<>(fullReceiptRequest(id), Function.identity()));
+  }
+
+  /**
+   * Which components themselves confirmed a revoke. It comes about a second after the revoke. A
+   * receipt from before an upgrade or a restore may have none: {@link Problem.Kind#NOT_FOUND}.
+   */
+  public CompletableFuture<RollCall> rollCall(long id) {
+    return quick(query(Exchange.waiting("/v1/roll-calls/" + id), RollCall.class));
+  }
+
+  /** The roll call as the node wrote it, to keep or to verify. */
+  public CompletableFuture<byte[]> rollCallFile(long id) {
+    return quick(new Query<>(Exchange.waiting("/v1/roll-calls/" + id), Function.identity()));
   }
 
   /** Completes once every receipt from {@code first} to {@code last} is complete. */

@@ -104,6 +104,6 @@ final class Events {
     Set<Integer> pendingTables = new HashSet<>(progress.getPendingTablesList());
     Set<Integer> expiredTables = new HashSet<>(progress.getExpiredTablesList());
     expiredTables.removeAll(pendingTables);
-    return new Outcomes(roster, fenced, pending, expiredTables, pendingTables);
+    return new Outcomes(roster, fenced, pending, expiredTables, pendingTables, true);
   }
 }

@@ -10,6 +10,7 @@ import java.util.function.Predicate;
  * not use.
  *
  * @param position the last revoke
+ * @param calledThrough no roll call is still to come for a revoke up to here
  * @param open the positions that no seal has covered yet
  * @param zone the revokes since the last stored zone
  * @param postings the part of the index that is not stored yet
@@ -17,6 +18,7 @@ import java.util.function.Predicate;
 record Head(
     long event,
     long position,
+    long calledThrough,
     RegistryVersion registry,
     RangeSet<Long> open,
     Span zone,
@@ -46,6 +48,16 @@ record Head(
     }
     RangeSet<Long> incomplete = open.subRangeSet(Range.closedOpen(first, last + 1));
     return incomplete.isEmpty() ? 0 : incomplete.span().upperEndpoint() - 1;
+  }
+
+  boolean isComplete(long id) {
+    return id <= position && !open.contains(id);
+  }
+
+  /** Whether any position of a range exists and is sealed. */
+  boolean anyComplete(long first, long last) {
+    return first <= position
+        && !open.encloses(Range.closedOpen(first, Math.min(last, position) + 1));
   }
 
   private Era lastEra(Predicate<Era> started) {

@@ -9,13 +9,17 @@ import io.fenceline.receipt.Checkpoint;
 import io.fenceline.receipt.ConsistencyProof;
 import io.fenceline.receipt.Member;
 import io.fenceline.receipt.Receipt;
+import io.fenceline.receipt.RollCall;
 import io.fenceline.receipt.Signer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedSet;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -140,6 +144,50 @@ public final class History implements AutoCloseable {
     checkArgument(
         1 <= first && first <= last, "%s to %s is not a range of receipt ids", first, last);
     return writer.forSeals.await(() -> writer.head().lastIncomplete(first, last));
+  }
+
+  /**
+   * Completes once any of these receipts exists and is complete. The limits of {@link #completion}
+   * apply.
+   */
+  public CompletableFuture<Void> anyCompletion(SortedSet<Long> ids) {
+    List<CompletableFuture<Void>> runs = new ArrayList<>();
+    long first = ids.first();
+    long last = first - 1;
+    for (long id : ids) {
+      if (id != last + 1 || id - first == Writer.LONGEST_RUN) {
+        runs.add(writer.anySealed(first, last));
+        first = id;
+      }
+      last = id;
+    }
+    runs.add(writer.anySealed(first, last));
+    if (runs.size() == 1) {
+      return runs.getFirst();
+    }
+    CompletableFuture<Void> any =
+        CompletableFuture.anyOf(runs.toArray(CompletableFuture<?>[]::new)).thenAccept(_ -> {});
+    var _ = any.whenComplete((_, _) -> runs.forEach(run -> run.cancel(false)));
+    return any;
+  }
+
+  /** The compact receipts of those that are complete, in the order given. */
+  public List<Receipt> complete(Collection<Long> ids) {
+    return read(reading -> new Receipts(reading).complete(ids));
+  }
+
+  /**
+   * Completes once no roll call is still to come for this receipt. The limits of {@link
+   * #completion} apply.
+   */
+  public CompletableFuture<Void> called(long position) {
+    return writer.forRollCalls.await(
+        () -> writer.head().calledThrough() >= position ? 0 : position);
+  }
+
+  /** A receipt's roll call. One from before there were roll calls has none. */
+  public Optional<RollCall> rollCall(long position, Signer signer) {
+    return read(reading -> new RollCalls(reading).of(position, signer));
   }
 
   /** The id of the newest receipt, or 0. */

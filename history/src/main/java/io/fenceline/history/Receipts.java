@@ -17,7 +17,9 @@ import io.fenceline.receipt.Revoke;
 import io.fenceline.receipt.Roster;
 import io.fenceline.receipt.Seal;
 import io.fenceline.receipt.Signer;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,16 @@ final class Receipts {
         .map(seal -> Receipt.of(revoke, seal.at(), summary(revoke, seal)))
         .orElseGet(
             () -> Receipt.of(revoke, null, Outcomes.Summary.allPending(roster(revoke).size())));
+  }
+
+  List<Receipt> complete(Collection<Long> positions) {
+    List<Receipt> complete = new ArrayList<>(positions.size());
+    for (long position : positions) {
+      if (reading.head.isComplete(position)) {
+        compact(position).ifPresent(complete::add);
+      }
+    }
+    return complete;
   }
 
   Optional<Receipt> full(long position, Signer signer) {
@@ -119,7 +131,7 @@ final class Receipts {
   }
 
   /** Checks the path too, so that damage which got past the checksums is not handed out. */
-  private Proof.Inclusion inclusion(Merkle.Subtrees subtrees, long index, byte[] leaf) {
+  Proof.Inclusion inclusion(Merkle.Subtrees subtrees, long index, byte[] leaf) {
     Tree tree = reading.head.tree();
     List<byte[]> path = Merkle.inclusionPath(subtrees, index, tree.size());
     if (!Merkle.includes(tree.root(), tree.size(), index, leaf, path)) {

@@ -39,6 +39,7 @@ final class Recorder {
   private List<Era> eras = List.of();
   private Tree tree = new Tree();
   private long event;
+  private long calledThrough;
   private Postings postings = new Postings();
   private Span zone = Span.emptyAfter(0);
   private RegistryVersion registry = new RegistryVersion(0, 0, Roster.EMPTY);
@@ -67,6 +68,7 @@ final class Recorder {
     r.exceptions = ExceptionSet.unpack(in);
     r.exceptionsLeaf = in.number();
     r.exceptionsChainWeight = in.number();
+    r.calledThrough = format == 1 ? 0 : in.number();
     r.recent.versions.put(r.registry.version(), r.registry);
     return r;
   }
@@ -78,7 +80,12 @@ final class Recorder {
     tree.pack(out);
     zone.pack(postings.pack(out).number(event));
     registry.whole().pack(out.number(registry.version())).number(registryChainWeight);
-    return exceptions.pack(out).number(exceptionsLeaf).number(exceptionsChainWeight).finish();
+    return exceptions
+        .pack(out)
+        .number(exceptionsLeaf)
+        .number(exceptionsChainWeight)
+        .number(calledThrough)
+        .finish();
   }
 
   Recent recent() {
@@ -89,6 +96,7 @@ final class Recorder {
     return new Head(
         event,
         zone.last(),
+        calledThrough,
         registry,
         ImmutableRangeSet.copyOf(open),
         zone,
@@ -109,7 +117,10 @@ final class Recorder {
       startEra(era().founding(), sink);
     }
     switch (next.getKindCase()) {
-      case FOUNDED -> startEra(Founding.of(next.getFounded()), sink);
+      case FOUNDED -> {
+        calledThrough = zone.last();
+        startEra(Founding.of(next.getFounded()), sink);
+      }
       case REVOKED -> revoked(next.getRevoked(), sink);
       case SEALED ->
           next.getSealed()
@@ -215,13 +226,15 @@ final class Recorder {
             at,
             exceptionsLeaf,
             exceptions,
-            Events.partialFences(seal));
+            Events.partialFences(seal),
+            seal.getBlockedAtHost());
     addLeaf(Leaves.seal(stored.seal()), sink);
     sink.put(key(Key.Kind.SEAL, stored.last()), stored.pack());
     recent.seals.put(stored.last(), stored);
   }
 
   private void called(StoredRollCall call, Sink sink) {
+    calledThrough = call.statement().last();
     addLeaf(Leaves.rollCall(call.statement()), sink);
     sink.put(key(Key.Kind.ROLL_CALL, call.statement().last()), call.pack());
   }

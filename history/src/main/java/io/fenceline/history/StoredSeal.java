@@ -21,7 +21,9 @@ record StoredSeal(
     Moment at,
     long setLeaf,
     ExceptionSet exceptions,
-    List<Seal.Fence> partial) {
+    List<Seal.Fence> partial,
+    boolean blockedAtHost) {
+  private static final int BLOCKED_AT_HOST = 1;
   private static final Comparator<Seal.Fence> ORDER =
       Comparator.comparingInt(Seal.Fence::component).thenComparingLong(Seal.Fence::after);
 
@@ -38,16 +40,26 @@ record StoredSeal(
     List<Seal.Fence> partial =
         in.list(
             () -> new Seal.Fence(in.integer(), first + in.number(), Cause.ofCode(in.integer())));
-    return new StoredSeal(first, last, leaf, at, setLeaf, sets.apply(setLeaf), partial);
+    int flags = in.isAtEnd() ? 0 : in.integer();
+    return new StoredSeal(
+        first,
+        last,
+        leaf,
+        at,
+        setLeaf,
+        sets.apply(setLeaf),
+        partial,
+        (flags & BLOCKED_AT_HOST) != 0);
   }
 
   byte[] pack() {
     Packer out =
         new Packer().number(last - first).number(leaf - last).moment(at, 0).number(leaf - setLeaf);
-    return out.list(
-            partial,
-            f -> out.number(f.component()).number(f.after() - first).number(f.cause().code()))
-        .finish();
+    out.list(
+        partial, f -> out.number(f.component()).number(f.after() - first).number(f.cause().code()));
+    int flags = blockedAtHost ? BLOCKED_AT_HOST : 0;
+    // A seal of version 1 has no flags, and replaying it must write the same record.
+    return (flags == 0 ? out : out.number(flags)).finish();
   }
 
   Seal seal() {
@@ -56,6 +68,7 @@ record StoredSeal(
         last,
         at,
         Stream.concat(exceptions.fences(), partial.stream()).sorted(ORDER).toList(),
-        exceptions.expiredTables());
+        exceptions.expiredTables(),
+        blockedAtHost);
   }
 }

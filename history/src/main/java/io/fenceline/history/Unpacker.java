@@ -22,6 +22,10 @@ final class Unpacker {
     length = record.length;
   }
 
+  boolean isAtEnd() {
+    return read(in::isAtEnd);
+  }
+
   long number() {
     return read(in::readSInt64);
   }

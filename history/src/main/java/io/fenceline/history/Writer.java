@@ -35,8 +35,12 @@ final class Writer {
   /** Keeps a seal's waiters from waiting for the large batches that came after it. */
   private static final int MERGED_WEIGHT = 512;
 
+  /** The most positions that one {@link #anySealed} may wait for. */
+  static final int LONGEST_RUN = 64;
+
   final Waiters forEvents = new Waiters();
   final Waiters forSeals = new Waiters();
+  final Waiters forRollCalls = new Waiters();
 
   private final Path directory;
   private final Consumer<Throwable> fatal;
@@ -64,6 +68,11 @@ final class Writer {
 
   Head head() {
     return store.head();
+  }
+
+  /** It waits under its first position, so each seal also wakes those that start just before it. */
+  CompletableFuture<Void> anySealed(long first, long last) {
+    return forSeals.await(() -> head().anyComplete(first, last) ? 0 : first);
   }
 
   /** The current store, which the caller must release. */
@@ -111,6 +120,7 @@ final class Writer {
       old.release();
       forEvents.wake(1, Long.MAX_VALUE);
       forSeals.wake(1, Long.MAX_VALUE);
+      forRollCalls.wake(1, Long.MAX_VALUE);
     });
   }
 
@@ -150,9 +160,10 @@ final class Writer {
       event
           .getSealed()
           .getSealsList()
-          .forEach(seal -> forSeals.wake(seal.getFirst(), seal.getLast()));
+          .forEach(seal -> forSeals.wake(seal.getFirst() - LONGEST_RUN + 1, seal.getLast()));
     }
     forEvents.wake(1, head().event());
+    forRollCalls.wake(1, head().calledThrough());
   }
 
   private CompletableFuture<Void> checkpoint(Store marked, Path snapshot) {
@@ -214,6 +225,7 @@ final class Writer {
     stopped = cause;
     forEvents.fail(cause);
     forSeals.fail(cause);
+    forRollCalls.fail(cause);
   }
 
   private static long weight(List<Event> events) {

@@ -63,7 +63,7 @@ class HistoryTest extends Nodes {
         .containsExactly(5_000L, 4_000_000L, 4_000_000L);
     assertThat(history.compact(2).orElseThrow().expiredHosts())
         .containsExactly(new ExpiredHost("host-1", 1, 3));
-    assertThat(history.compact(3).orElseThrow().counts()).isEqualTo(new Counts(3, 0, 0, 3));
+    assertThat(history.compact(3).orElseThrow().counts()).isEqualTo(new Counts(3, 0, 0, 3, 0));
     assertThat(history.compact(0)).isEmpty();
     assertThat(history.compact(4)).isEmpty();
   }
@@ -83,7 +83,7 @@ class HistoryTest extends Nodes {
     History history = open("n1", script);
 
     Receipt compact = history.compact(1).orElseThrow();
-    assertThat(compact.counts()).isEqualTo(new Counts(2_599, 500, 2_099, 0));
+    assertThat(compact.counts()).isEqualTo(new Counts(2_599, 500, 2_099, 0, 0));
     assertThat(compact.isAbridged()).isTrue();
     assertThat(ReceiptJson.write(compact).length).isLessThan(64 << 10);
     script.assertHeldBy(history, 1);
@@ -137,8 +137,8 @@ class HistoryTest extends Nodes {
             "FENCED LEASE_EXPIRED",
             "FENCED LEASE_EXPIRED",
             "PENDING null",
-            "ACKNOWLEDGED null");
-    assertThat(receipt.counts()).isEqualTo(new Counts(6, 1, 3, 2));
+            "FENCED BLOCKED_AT_HOST");
+    assertThat(receipt.counts()).isEqualTo(new Counts(6, 0, 4, 2, 1));
     assertThat(history.pending(1, Progress.getDefaultInstance()).orElseThrow().isComplete())
         .isFalse();
     assertThat(

@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 
-/** The bytes of the Merkle log's three kinds of leaf, as docs/receipt-format.md lays them out. */
+/** The bytes of the Merkle log's leaves, as docs/receipt-format.md lays them out. */
 public final class Leaves {
   public static final int SALT_BYTES = 16;
 
@@ -35,17 +35,17 @@ public final class Leaves {
 
   /** The leaf hash of a seal. */
   public static byte[] seal(Seal seal) {
-    Leaves leaf = start(1, 'S').u64(seal.first()).u64(seal.last()).moment(seal.at());
+    Leaves leaf = start(seal.format(), 'S').u64(seal.first()).u64(seal.last()).moment(seal.at());
     leaf.u32(seal.fenced().size());
     seal.fenced().forEach(f -> leaf.u32(f.component()).u64(f.after()).u8(f.cause().code()));
     leaf.u32(seal.expiredTables().size());
     seal.expiredTables().forEach(leaf::u32);
-    return leaf.leafHash();
+    return (seal.format() == 1 ? leaf : leaf.u8(seal.flags())).leafHash();
   }
 
   /** The leaf hash of a roll call. */
   public static byte[] rollCall(RollCall.Statement call) {
-    Leaves leaf = new Leaves().u8(RollCall.FORMAT).u8('C');
+    Leaves leaf = start(RollCall.FORMAT, 'C');
     leaf.u64(call.first()).u64(call.last()).moment(call.at()).u32(call.silent().size());
     call.silent().forEach(f -> leaf.u32(f.component()).u64(f.after()).u8(f.cause().code()));
     leaf.u32(call.silentTables().size());

@@ -16,40 +16,43 @@ import java.util.stream.Stream;
  *
  * @param fenced components fenced one by one, in order of number
  * @param pending components still awaited one by one. Both take precedence over the tables.
+ * @param othersBlocked whether all the others are blocked at their hosts; if not, they acknowledged
  */
 public record Outcomes(
     Roster roster,
     NavigableMap<Integer, Cause> fenced,
     Set<Integer> pending,
     Set<Integer> expiredTables,
-    Set<Integer> pendingTables) {
-  /** What the compact form says about the components. */
-  public record Summary(Counts counts, List<Component> fenced, List<ExpiredHost> expiredHosts) {
+    Set<Integer> pendingTables,
+    boolean othersBlocked) {
+  /** What the compact form says about the components, and the least format that can say it. */
+  public record Summary(
+      int format, Counts counts, List<Component> fenced, List<ExpiredHost> expiredHosts) {
     /** Nothing is known yet about any of this many components. */
     public static Summary allPending(int total) {
-      return new Summary(new Counts(total, 0, 0, total), List.of(), List.of());
+      return new Summary(1, new Counts(total, 0, 0, total, 0), List.of(), List.of());
     }
   }
 
   /** What a seal says about one of its revokes. */
   public static Outcomes of(Roster roster, Seal seal, long id) {
-    return of(roster, seal.fenced(), seal.expiredTables(), id);
+    return of(roster, seal.fenced(), seal.expiredTables(), seal.blockedAtHost(), id);
   }
 
   /** What a roll call says about one of its revokes. Those who confirmed it have acknowledged. */
   static Outcomes of(Roster roster, RollCall.Statement call, long id) {
-    return of(roster, call.silent(), call.silentTables(), id);
+    return of(roster, call.silent(), call.silentTables(), false, id);
   }
 
   private static Outcomes of(
-      Roster roster, List<Seal.Fence> fences, List<Integer> tables, long id) {
+      Roster roster, List<Seal.Fence> fences, List<Integer> tables, boolean blocked, long id) {
     NavigableMap<Integer, Cause> fenced = new TreeMap<>();
     for (Seal.Fence fence : fences) {
       if (id > fence.after()) {
         fenced.put(fence.component(), fence.cause());
       }
     }
-    return new Outcomes(roster, fenced, Set.of(), new HashSet<>(tables), Set.of());
+    return new Outcomes(roster, fenced, Set.of(), new HashSet<>(tables), Set.of(), blocked);
   }
 
   /** Every component, in order of number. */
@@ -65,8 +68,11 @@ public record Outcomes(
     Collection<ExpiredHost> hosts = expiredHosts();
     int stopped = named.size() + hosts.stream().mapToInt(ExpiredHost::components).sum();
     int awaited = awaited();
+    int others = roster.size() - stopped - awaited;
+    int blocked = othersBlocked ? others : 0;
     return new Summary(
-        new Counts(roster.size(), roster.size() - stopped - awaited, stopped, awaited),
+        othersBlocked ? 2 : 1,
+        new Counts(roster.size(), others - blocked, stopped + blocked, awaited, blocked),
         limited(named, Receipt.LIST_LIMIT),
         limited(hosts, Receipt.HOST_LIMIT));
   }
@@ -79,8 +85,12 @@ public record Outcomes(
     if (expiresWithTable(member)) {
       return Component.of(member, Outcome.FENCED, Cause.LEASE_EXPIRED);
     }
-    boolean awaited = pending.contains(member.number()) || pendingTables.contains(member.table());
-    return Component.of(member, awaited ? Outcome.PENDING : Outcome.ACKNOWLEDGED, null);
+    if (pending.contains(member.number()) || pendingTables.contains(member.table())) {
+      return Component.of(member, Outcome.PENDING, null);
+    }
+    return othersBlocked
+        ? Component.of(member, Outcome.FENCED, Cause.BLOCKED_AT_HOST)
+        : Component.of(member, Outcome.ACKNOWLEDGED, null);
   }
 
   private boolean expiresWithTable(Member member) {

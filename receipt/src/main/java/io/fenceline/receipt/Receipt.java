@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param boundMillis the published bound
  * @param lastStale the latest moment at which stale work could have run
  * @param completed absent while the receipt is pending
- * @param fenced the components fenced one by one, up to {@link #LIST_LIMIT}
+ * @param fenced the components fenced one by one, and not blocked at their hosts, up to {@link
+ *     #LIST_LIMIT}
  * @param expiredHosts the hosts fenced as a whole, up to {@link #HOST_LIMIT}
  * @param components every component of the registry version, in order of number
  */
@@ -90,7 +91,7 @@ public record Receipt(
     Instant lastStale =
         completed != null && completed.latest().isBefore(deadline) ? completed.latest() : deadline;
     return new Receipt(
-        revoke.format(),
+        Math.max(revoke.format(), summary.format()),
         revoke.cluster(),
         revoke.id(),
         completed == null ? State.PENDING : State.COMPLETE,
@@ -158,9 +159,14 @@ public record Receipt(
     return ended == null ? !known : ended == 0;
   }
 
+  /** Whether its components were not asked, so that their own answers are in a {@link RollCall}. */
+  public boolean hasRollCall() {
+    return counts.blocked() > 0;
+  }
+
   /** Whether the limit cut {@code fenced} or {@code expiredHosts} short. */
   public boolean isAbridged() {
-    return counts.fenced()
+    return counts.exceptions()
         > fenced.size() + expiredHosts.stream().mapToInt(ExpiredHost::components).sum();
   }
 

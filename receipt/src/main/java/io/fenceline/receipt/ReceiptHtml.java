@@ -2,6 +2,7 @@ package io.fenceline.receipt;
 
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** A receipt as one printable page, which has no script and loads nothing. */
 public final class ReceiptHtml {
@@ -26,7 +27,12 @@ public final class ReceiptHtml {
   private ReceiptHtml() {}
 
   public static String render(Receipt receipt) {
-    Wording wording = Wording.of(receipt);
+    return render(receipt, null);
+  }
+
+  /** With the receipt's roll call, if there is one at hand. */
+  public static String render(Receipt receipt, @Nullable RollCall rollCall) {
+    Wording wording = Wording.of(receipt, rollCall);
     return """
     <!doctype html>
     <html lang="en">

@@ -27,8 +27,24 @@ public final class ReceiptJson {
   private ReceiptJson() {}
 
   public static byte[] write(Receipt receipt) {
+    return bytes(receipt);
+  }
+
+  public static byte[] write(RollCall rollCall) {
+    return bytes(rollCall);
+  }
+
+  static RollCall readRollCall(JsonNode tree) {
     try {
-      return MAPPER.writeValueAsBytes(receipt);
+      return MAPPER.treeToValue(tree, RollCall.class);
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException("not a roll call: " + explain(e), e);
+    }
+  }
+
+  private static byte[] bytes(Object value) {
+    try {
+      return MAPPER.writeValueAsBytes(value);
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException(e);
     }

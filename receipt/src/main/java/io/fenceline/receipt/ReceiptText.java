@@ -5,6 +5,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A receipt for a terminal. It lists every component if the receipt does. */
 public final class ReceiptText {
@@ -13,7 +14,12 @@ public final class ReceiptText {
   private ReceiptText() {}
 
   public static String render(Receipt receipt) {
-    Wording wording = Wording.of(receipt);
+    return render(receipt, null);
+  }
+
+  /** With the receipt's roll call, if there is one at hand. */
+  public static String render(Receipt receipt, @Nullable RollCall rollCall) {
+    Wording wording = Wording.of(receipt, rollCall);
     StringBuilder out = new StringBuilder(wording.title()).append("\n\n");
     wording.lead().forEach(paragraph -> wrap(paragraph, out));
     wording.tables().forEach(table -> table(table, out));

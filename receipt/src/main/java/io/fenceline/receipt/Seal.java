@@ -2,18 +2,26 @@ package io.fenceline.receipt;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 
 /**
  * The log's statement that the revokes from {@code first} to {@code last} were complete at a
- * moment. It names the exceptions only: every other component has acknowledged.
+ * moment. It names the exceptions only: every other component is blocked at its host, or in a seal
+ * of version 1 has acknowledged.
  *
  * @param fenced in order of component, and then of {@code after}
  * @param expiredTables in rising order
+ * @param blockedAtHost which of the two holds for the others. The JSON leaves it out if false.
  */
 @Json
 public record Seal(
-    long first, long last, Moment at, List<Fence> fenced, List<Integer> expiredTables) {
+    long first,
+    long last,
+    Moment at,
+    List<Fence> fenced,
+    List<Integer> expiredTables,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean blockedAtHost) {
   /** The component is fenced for those of the seal's revokes whose id is above {@code after}. */
   @Json
   public record Fence(int component, long after, Cause cause) {
@@ -26,5 +34,14 @@ public record Seal(
     requireNonNull(at, "at is missing");
     fenced = List.copyOf(requireNonNull(fenced, "fenced is missing"));
     expiredTables = List.copyOf(requireNonNull(expiredTables, "expired_tables is missing"));
+  }
+
+  /** What version 2 of the leaf adds. A seal with none is of version 1. */
+  int flags() {
+    return blockedAtHost ? 1 : 0;
+  }
+
+  int format() {
+    return flags() == 0 ? 1 : 2;
   }
 }

@@ -1,5 +1,7 @@
 package io.fenceline.receipt;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.HashSet;
 import java.util.List;
@@ -54,6 +56,32 @@ public final class Verifier {
     });
   }
 
+  /**
+   * Returns the roll call if every part of the file is proven.
+   *
+   * @param receipt the one that it belongs to, as {@link #verify(byte[])} returned it
+   */
+  public RollCall verifyRollCall(byte[] json, Receipt receipt) throws VerificationException {
+    return checked(() -> {
+      JsonNode given = ReceiptJson.tree(json);
+      require(given.isObject(), "not a roll call: it is no JSON object");
+      RollCall claimed = ReceiptJson.readRollCall(given);
+      RollCall.Statement call = claimed.statement();
+      RollCall.Proof proof = claimed.proof();
+      Checkpoint log = open(new Checkpoint.Signed(proof.checkpoint(), proof.endorsement()));
+      requireLeaf(log, proof.leaf(), Leaves.rollCall(call), "the roll call as stated");
+      require(
+          claimed.id() == receipt.id()
+              && call.first() <= receipt.id()
+              && receipt.id() <= call.last(),
+          "the roll call is for another receipt");
+      Roster roster = roster(requireNonNull(receipt.components(), "the receipt is not in full"));
+      RollCall proven = RollCall.of(receipt.cluster(), receipt.id(), roster, call, proof);
+      requireSame("", given, ReceiptJson.tree(ReceiptJson.write(proven)));
+      return proven;
+    });
+  }
+
   /** Returns the checkpoint if a key that the cluster's key endorses has signed it. */
   public Checkpoint verify(Checkpoint.Signed signed) throws VerificationException {
     return checked(() -> open(signed));
@@ -87,8 +115,7 @@ public final class Verifier {
     }
     Checkpoint log = open(new Checkpoint.Signed(proof.checkpoint(), proof.endorsement()));
     Revoke revoke = claimed.revoke();
-    Roster roster =
-        Roster.EMPTY.with(components.stream().map(Component::member).toList(), List.of());
+    Roster roster = roster(components);
     Seal seal = proof.seal();
     byte[] salt = Encodings.fromBase64(proof.salt(), Leaves.SALT_BYTES, "the salt");
     requireLeaf(log, proof.revokeLeaf(), Leaves.revoke(revoke, salt), "the revoke as stated");
@@ -102,6 +129,10 @@ public final class Verifier {
         seal.first() <= revoke.id() && revoke.id() <= seal.last(), "the seal is for other revokes");
     Outcomes outcomes = Outcomes.of(roster, seal, revoke.id());
     return Receipt.of(revoke, seal.at(), outcomes.summary()).with(outcomes.components(), proof);
+  }
+
+  private static Roster roster(List<Component> components) {
+    return Roster.EMPTY.with(components.stream().map(Component::member).toList(), List.of());
   }
 
   private Checkpoint open(Checkpoint.Signed signed) {

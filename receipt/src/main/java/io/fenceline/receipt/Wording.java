@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A receipt in plain words, for both readable forms. Every text in it is {@link Printable}. */
 record Wording(String title, List<String> lead, List<Table> tables, List<String> notes) {
@@ -23,7 +24,7 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
     tables = tables.stream().filter(table -> !table.rows().isEmpty()).toList();
   }
 
-  static Wording of(Receipt r) {
+  static Wording of(Receipt r, @Nullable RollCall call) {
     return new Wording(
         "Revocation receipt %d: %s%s"
             .formatted(
@@ -32,10 +33,10 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
                 r.endedNothing() ? ", but it ended no grant" : ""),
         List.of(
             subject(r),
-            standing(r),
+            standing(r, call),
             "Stopped is not deleted. This receipt does not say that copies made earlier were erased, or that data already sent elsewhere was recalled."),
-        List.of(facts(r), hosts(r), components(r)),
-        notes(r));
+        List.of(facts(r), hosts(r), silent(call), components(r)),
+        notes(r, call));
   }
 
   private static String subject(Receipt r) {
@@ -77,7 +78,7 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
         .formatted(r.ended(), r.ended() == 1 ? "grant" : "grants");
   }
 
-  private static String standing(Receipt r) {
+  private static String standing(Receipt r, @Nullable RollCall call) {
     Counts c = r.counts();
     if (!r.isComplete()) {
       return "Not every component is accounted for yet: %d of %d are pending. Even so, none can read, copy or export data under this access after %s."
@@ -85,6 +86,20 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
     }
     if (c.total() == 0) {
       return "No component was registered, so there was nothing to stop.";
+    }
+    if (c.acknowledged() == 0) {
+      return String.format(
+          Locale.ROOT,
+          "All %,d stopped%s. No registered component read, copied or exported data under this access after %s.",
+          c.total(),
+          call == null
+              ? ""
+              : String.format(
+                  Locale.ROOT,
+                  "; %,d confirmed; %,d silent",
+                  call.counts().confirmed(),
+                  call.counts().silent()),
+          time(r.lastStale()));
     }
     return "Every registered component has stopped. Of %d, %d acknowledged and %d %s fenced off. None read, copied or exported data under this access after %s."
         .formatted(
@@ -120,30 +135,60 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
             .toList());
   }
 
+  private static Table silent(@Nullable RollCall call) {
+    List<List<String>> rows = new ArrayList<>();
+    if (call != null) {
+      for (Component c : call.silent()) {
+        rows.add(List.of(c.name(), c.cause() == null ? "" : word(c.cause()), c.owner(), c.host()));
+      }
+      for (ExpiredHost host : call.silentHosts()) {
+        rows.add(List.of("(" + host.components() + " components)", "host silent", "", host.host()));
+      }
+    }
+    return new Table(
+        "Stopped, but silent in the roll call", List.of("name", "why", "owner", "host"), rows);
+  }
+
   /** The exceptions come first, since they are what a reader looks for. */
   private static Table components(Receipt r) {
     return new Table(
         r.components() == null ? "Fenced components" : "Components",
         List.of("name", "outcome", "kind", "owner", "host", "enforcement"),
         listed(r)
-            .sorted(Comparator.comparing(Component::outcome).reversed())
+            .sorted(
+                Comparator.comparing((Component c) -> c.cause() != Cause.BLOCKED_AT_HOST)
+                    .thenComparing(Component::outcome)
+                    .reversed())
             .map(c -> List.of(c.name(), outcome(c), c.kind(), c.owner(), c.host(), c.enforcement()))
             .toList());
   }
 
-  private static List<String> notes(Receipt r) {
+  private static List<String> notes(Receipt r, @Nullable RollCall call) {
     List<String> notes = new ArrayList<>();
     if (r.counts().acknowledged() > 0) {
       notes.add(
           "Acknowledged: the component itself confirmed the revoke, and had no work open under it.");
     }
-    Stream.concat(
-            listed(r).map(Component::cause).filter(Objects::nonNull),
-            r.expiredHosts().stream().map(_ -> Cause.LEASE_EXPIRED))
+    Stream.of(
+            listed(r).map(Component::cause),
+            r.expiredHosts().stream().map(_ -> Cause.LEASE_EXPIRED),
+            Stream.of(Cause.BLOCKED_AT_HOST).filter(_ -> r.hasRollCall()),
+            Stream.ofNullable(call).flatMap(c -> c.silent().stream()).map(Component::cause))
+        .flatMap(causes -> causes)
+        .filter(Objects::nonNull)
         .distinct()
         .sorted()
         .map(Wording::meaning)
         .forEach(notes::add);
+    if (call != null) {
+      notes.add(
+          "Confirmed: the component itself had seen the revoke by the roll call, at "
+              + time(call.statement().at().latest())
+              + ". A silent one has stopped all the same.");
+    } else if (r.hasRollCall()) {
+      notes.add(
+          "The roll call, a separate attachment, says which components confirmed it themselves.");
+    }
     if (r.components() == null && r.isAbridged()) {
       notes.add("Not every fenced component is shown here. The full receipt lists them all.");
     }
@@ -155,7 +200,7 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
   private static String meaning(Cause cause) {
     return switch (cause) {
       case BARRED ->
-          "Barred: it did not answer in time, but it had no work open under this access and can start none.";
+          "Barred: it did not answer in time, but it can start no work under this access.";
       case BLOCKED_AT_HOST ->
           "Blocked at its host: it had no work open under this access, and its host lets it start none. This is the usual way to stop.";
       case EXITED -> "Exited: its process had ended.";

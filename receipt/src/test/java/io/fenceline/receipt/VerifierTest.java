@@ -22,7 +22,7 @@ class VerifierTest {
     Receipt receipt =
         Example.VERIFIER.verify(
             Example.replaced("step-counter", "st\\u0065p-counter").getBytes(UTF_8));
-    assertThat(receipt.counts()).isEqualTo(new Counts(6, 3, 3, 0));
+    assertThat(receipt.counts()).isEqualTo(new Counts(6, 3, 3, 0, 0));
     assertThat(
             Example.VERIFIER.verify(
                 Example.edited(r -> r.set("format", r.remove("format"))).getBytes(UTF_8)))
@@ -110,7 +110,7 @@ class VerifierTest {
   private static byte[] signed(Signer signer, long sealed) {
     Revoke revoke = Example.receipt().revoke();
     byte[] salt = new byte[Leaves.SALT_BYTES];
-    Seal seal = new Seal(sealed, sealed, revoke.accepted(), List.of(), List.of());
+    Seal seal = new Seal(sealed, sealed, revoke.accepted(), List.of(), List.of(), false);
     Merkle.Subtrees tree =
         MerkleTest.treeOf(
             List.of(

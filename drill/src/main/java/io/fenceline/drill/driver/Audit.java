@@ -39,7 +39,8 @@ record Audit(FencelineClient client, Verifier verifier, Tickets tickets, Recorde
 
   void run(List<Request> requests, List<RollCalls.Heard> rollCalls) {
     requests.forEach(this::recordAcceptance);
-    List<Runnable> fetches = new ArrayList<>(new RollCallAudit(client, recorder).fetches(rollCalls, requests));
+    List<Runnable> fetches =
+        new ArrayList<>(new RollCallAudit(client, recorder).fetches(rollCalls, requests));
     requests.stream()
         .filter(request -> request.unresolved != null)
         .collect(groupingBy(Audit::likeness))

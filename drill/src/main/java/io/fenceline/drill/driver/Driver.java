@@ -169,7 +169,8 @@ public final class Driver implements AutoCloseable {
 
   private void audit(Revoker revoker) throws IOException {
     String publicKey = Files.readString(stage.site().secrets().files().publicKeyFile());
-    new Audit(client, Verifier.parse(publicKey), tickets, recorder).run(revoker.requests(), revoker.rollCalls().heard());
+    new Audit(client, Verifier.parse(publicKey), tickets, recorder)
+        .run(revoker.requests(), revoker.rollCalls().heard());
   }
 
   /** A log part's records are not needed for a verdict, so a lost log machine voids nothing. */

@@ -74,7 +74,13 @@ final class Receipts {
 
   static Line missing(long at, Request request) {
     return new Line.FullReceipt(
-        at, request.number(), IdSet.EMPTY, IdSet.EMPTY, IdSet.EMPTY, "the log no longer has it", IdSet.EMPTY);
+        at,
+        request.number(),
+        IdSet.EMPTY,
+        IdSet.EMPTY,
+        IdSet.EMPTY,
+        "the log no longer has it",
+        IdSet.EMPTY);
   }
 
   static List<Component> componentsOf(Receipt full) {

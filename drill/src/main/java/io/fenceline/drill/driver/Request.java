@@ -1,9 +1,9 @@
 package io.fenceline.drill.driver;
-import java.util.Objects;
 
 import io.fenceline.checker.Line;
 import io.fenceline.client.Accepted;
 import io.fenceline.receipt.Receipt;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One revoke, and what has been heard of it. Times are on the driver's real clock. */

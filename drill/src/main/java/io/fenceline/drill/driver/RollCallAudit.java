@@ -1,5 +1,4 @@
 package io.fenceline.drill.driver;
-import org.jspecify.annotations.Nullable;
 
 import static io.fenceline.client.FencelineClient.await;
 import static java.util.stream.Collectors.groupingBy;
@@ -18,8 +17,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the roll calls that were heard into lines of the history, with the silent ones' names. */
 record RollCallAudit(FencelineClient client, Recorder recorder) {

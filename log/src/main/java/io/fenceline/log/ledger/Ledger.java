@@ -109,9 +109,6 @@ public final class Ledger {
       cells.upgradeFromVersion1();
       head.setVersion(2);
     }
-    if (!head.hasCalledThrough()) {
-      head.setCalledThrough(head.getPosition());
-    }
     for (int i = 0; i < head.getOpenCount(); i += 2) {
       open.add(positions(head.getOpen(i), head.getOpen(i + 1)));
     }
@@ -244,7 +241,7 @@ public final class Ledger {
 
   /** The next roll call starts right after this position. */
   public long calledThrough() {
-    return head.getCalledThrough();
+    return isUpgraded() ? head.getCalledThrough() : firstOpen() - 1;
   }
 
   public long openCount() {
@@ -286,6 +283,7 @@ public final class Ledger {
     if (isUpgraded()) {
       return;
     }
+    head.setCalledThrough(calledThrough());
     Version2Rows.upgrade(rows, epochs, loads);
     // Only the last two clusters' numbers were kept.
     int restores = head.getEpochFloor() / EPOCHS_SKIPPED_BY_RESTORE;

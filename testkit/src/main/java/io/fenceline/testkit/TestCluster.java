@@ -3,6 +3,7 @@ package io.fenceline.testkit;
 import io.fenceline.api.ClusterFiles;
 import io.fenceline.api.Server;
 import io.fenceline.api.ServerConfig;
+import io.fenceline.base.Clock;
 import io.fenceline.base.FreePorts;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.base.Ticket;
@@ -69,7 +70,19 @@ public final class TestCluster implements AutoCloseable {
 
   public TestHost addHost(String name, @Nullable InetSocketAddress relay)
       throws IOException, InterruptedException {
-    TestHost host = new TestHost(directory.resolve(name), issueHost(name), agentPorts, relay);
+    return addHost(name, relay, Clock.system());
+  }
+
+  /** Starts a host whose agent and guards all go by that clock. */
+  public TestHost addHostOnClock(String name, Clock clock)
+      throws IOException, InterruptedException {
+    return addHost(name, null, clock);
+  }
+
+  private TestHost addHost(String name, @Nullable InetSocketAddress relay, Clock clock)
+      throws IOException, InterruptedException {
+    TestHost host =
+        new TestHost(directory.resolve(name), issueHost(name), agentPorts, relay, clock);
     hosts.add(host);
     return host;
   }

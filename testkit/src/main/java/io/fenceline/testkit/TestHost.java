@@ -2,6 +2,7 @@ package io.fenceline.testkit;
 
 import io.fenceline.agent.Agent;
 import io.fenceline.agent.AgentOptions;
+import io.fenceline.base.Clock;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
 import io.fenceline.protocol.Credential;
@@ -27,14 +28,15 @@ public final class TestHost {
       Path directory,
       Credential credential,
       List<Integer> logPorts,
-      @Nullable InetSocketAddress relay)
+      @Nullable InetSocketAddress relay,
+      Clock clock)
       throws IOException, InterruptedException {
     List<InetSocketAddress> logs = new ArrayList<>();
     for (int port : logPorts) {
       wires.add(new Wire(port));
       logs.add(new InetSocketAddress(InetAddress.getLoopbackAddress(), wires.getLast().port()));
     }
-    options = AgentOptions.of(directory, logs, credential).withRelay(relay);
+    options = AgentOptions.of(directory, logs, credential).withRelay(relay).withClock(clock);
     agent = start(options);
   }
 
@@ -45,7 +47,8 @@ public final class TestHost {
 
   /** Opens a guard in this JVM and waits for its lease. It is closed with the cluster. */
   public Guard guard(String name) throws IOException, InterruptedException {
-    Guard guard = Guard.open(GuardOptions.of(directory(), name, "test", "tests"));
+    Guard guard =
+        Guard.open(GuardOptions.of(directory(), name, "test", "tests").withClock(options.clock()));
     guards.add(guard);
     if (!guard.awaitLease(PATIENCE)) {
       throw new IOException(name + " got no lease");

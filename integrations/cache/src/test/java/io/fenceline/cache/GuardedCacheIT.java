@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.reflect.Reflection;
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Purger;
 import io.fenceline.data.Ticketed;
@@ -16,6 +18,8 @@ import io.fenceline.guard.Refused;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestHost;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,7 +27,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -92,6 +98,11 @@ class GuardedCacheIT {
     host.cutOff();
     await().until(() -> !alone.awaitLease(Duration.ZERO));
     assertThat(refusal(cache)).isEqualTo(LEASE_EXPIRED);
+    await().until(() -> !alone.hasLease());
+    assertThatThrownBy(() -> cache.fetch("key")).hasMessageStartingWith("lease expired");
+    assertThatThrownBy(() -> cache.fetch("other")).hasMessageStartingWith("lease expired");
+    assertThatThrownBy(() -> cache.read("other", handedOver::add))
+        .hasMessageStartingWith("lease expired");
     host.heal();
     assertThat(alone.awaitLease(Duration.ofSeconds(20))).isTrue();
     cache.read("key", handedOver::add);
@@ -136,6 +147,86 @@ class GuardedCacheIT {
               throw new IOException("down");
             });
     assertThatThrownBy(() -> broken.fetch("key")).hasCauseInstanceOf(IOException.class);
+  }
+
+  @Test
+  void aRevokedValueIsNeitherStoredNorReturned() {
+    source.put("key", Ticketed.of(cluster.grant("stale", "labs"), "secret"));
+    cluster.revoke("stale", "labs");
+    var cache = cache(guard);
+    assertThatThrownBy(cache.fetch("key").orElseThrow()::uncheckedValue)
+        .hasMessageStartingWith("revoked");
+    assertThat(cache.purge()).isZero();
+  }
+
+  @Test
+  void appsShareAnEntryAndEachNeedsItsOwnGrant() throws Exception {
+    var cache = cache(guard);
+    source.put("key", Ticketed.of(cluster.grant("shared", "labs"), "value"));
+    Ticket viewer = cluster.grant("shared", "viewer");
+    Ticket diary = cluster.grant("shared", "diary");
+    cache.read(viewer, "key", handedOver::add);
+    Ticketed<String> fetched = cache.fetch(viewer, "key").orElseThrow();
+
+    cluster.revoke("shared", "viewer");
+    assertThrows(Refused.class, () -> cache.read(viewer, "key", handedOver::add));
+    assertThrows(Refused.class, () -> cache.fetch(viewer, "key"));
+    assertThrows(Refused.class, () -> fetched.use(guard, handedOver::add));
+    cache.read(diary, "key", handedOver::add);
+    assertThat(handedOver).containsExactly("value", "value");
+    assertThat(loads).isEqualTo(1);
+  }
+
+  /** The guard comes to serve another cluster, as it does after a restore from backup. */
+  @Test
+  void anEntryOfAnotherClusterIsLoadedAgain(@TempDir Path directory) throws Exception {
+    AtomicReference<Guard> serving = new AtomicReference<>(guard);
+    InvocationHandler toServing =
+        (_, method, arguments) -> {
+          try {
+            return method.invoke(serving.get(), arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        };
+    var cache = cache(Reflection.newProxy(Guard.class, toServing));
+    source.put("key", Ticketed.of(cluster.grant("restored", "labs"), "old"));
+    source.put("unused", source.get("key"));
+    cache.read("key", handedOver::add);
+    cache.read("unused", _ -> {});
+    try (var restored = new TestCluster(directory, 1)) {
+      serving.set(restored.addHost("host").guard("cache"));
+      assertThatThrownBy(() -> cache.read("key", handedOver::add)).hasMessageContaining("cluster");
+      source.put("key", Ticketed.of(restored.grant("restored", "labs"), "new"));
+      cache.read("key", handedOver::add);
+      assertThat(handedOver).containsExactly("old", "new");
+      assertThat(cache.purge()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aPurgerEndsWithItsGuard() throws Exception {
+    Guard closing = cluster.addHost("closing").guard("purged");
+    AtomicReference<Thread> sweeper = new AtomicReference<>();
+    Purger purger = Purger.start(closing, () -> sweeper.set(Thread.currentThread()));
+    await().until(() -> sweeper.get() != null);
+    closing.close();
+    assertThat(sweeper.get().join(Duration.ofSeconds(30))).isTrue();
+    purger.close();
+  }
+
+  @Test
+  void aPurgerClosesEvenIfItsSweepSwallowsTheInterrupt() {
+    Semaphore sweeping = new Semaphore(0);
+    Purger purger =
+        Purger.start(
+            guard,
+            () -> {
+              sweeping.release();
+              assertThrows(InterruptedException.class, () -> Thread.sleep(60_000));
+            });
+    sweeping.acquireUninterruptibly();
+    assertTimeoutPreemptively(Duration.ofSeconds(10), purger::close);
   }
 
   private Refused.Reason refusal(GuardedCache<String, String> cache) {

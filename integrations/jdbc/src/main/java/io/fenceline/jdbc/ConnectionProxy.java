@@ -49,6 +49,9 @@ final class ConnectionProxy extends Forwarder {
         // What is done on the driver's own connection, such as COPY, is not seen here.
         if (!session.pooled.getAutoCommit()) {
           session.joinThread();
+        } else if (session.threadHasTickets()) {
+          throw SqlStates.unchecked(
+              "the driver's own connection would commit unchecked; call setAutoCommit(false) first");
         }
         return forward(method, arguments);
       }

@@ -1,6 +1,7 @@
 package io.fenceline.jdbc;
 
 import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -13,8 +14,11 @@ import org.postgresql.util.ServerErrorMessage;
 
 /** The driver and the server quote rows in their errors, and errors end up in unguarded logs. */
 final class Redacted {
-  /** Errors in a statement's names, types or privileges, but for syntax errors, which quote it. */
-  private static final Pattern NAMES_ONLY = Pattern.compile("42(?!601)...|" + SqlStates.UNCHECKED);
+  /**
+   * Errors whose own message holds only names: those in a statement's names, types or privileges,
+   * and broken keys, whose messages Hibernate reads. A syntax error quotes the statement.
+   */
+  private static final Pattern NAMES_ONLY = Pattern.compile("42(?!601)...|2350[35]");
 
   private static final Pattern PARAMETER = Pattern.compile("parameter \\$(\\d{1,5})[^\\n]*\\z");
 
@@ -27,7 +31,8 @@ final class Redacted {
    * @param parameters what to call the statement's parameters, if that is known
    */
   static SQLException copyOf(SQLException failure, String what, List<String> parameters) {
-    if (failure instanceof SqlStates.Stated) {
+    if (failure instanceof SqlStates.Stated
+        || (failure instanceof SQLFeatureNotSupportedException && failure.getCause() == null)) {
       return failure;
     }
     String state = failure.getSQLState();
@@ -64,9 +69,14 @@ final class Redacted {
             error.getColumn(),
             error.getConstraint(),
             number > 0 && number <= parameters.size() ? parameters.get(number - 1) : null,
-            NAMES_ONLY.matcher(String.valueOf(error.getSQLState())).matches()
-                ? error.getMessage()
-                : null)
+            holdsOnlyNames(error) ? error.getMessage() : null)
         .filter(Objects::nonNull);
+  }
+
+  /** A trigger can raise any state, with any message. */
+  private static boolean holdsOnlyNames(ServerErrorMessage error) {
+    String state = String.valueOf(error.getSQLState());
+    return state.equals(SqlStates.UNCHECKED)
+        || (NAMES_ONLY.matcher(state).matches() && !"exec_stmt_raise".equals(error.getRoutine()));
   }
 }

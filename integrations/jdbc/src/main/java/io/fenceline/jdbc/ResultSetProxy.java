@@ -80,8 +80,7 @@ final class ResultSetProxy extends Forwarder {
         return rows.getFetchSize() > 0 ? session.await("a query", this::next) : nextAtHand();
       }
       case "insertRow", "updateRow", "deleteRow" -> {
-        session.joinThread();
-        if (!ticketColumns.isEmpty() || session.transaction().hasTickets()) {
+        if (!ticketColumns.isEmpty() || session.threadHasTickets()) {
           throw SqlStates.unchecked("a result set's writes are not checked; use a statement");
         }
         return forward(method, arguments);
@@ -103,10 +102,7 @@ final class ResultSetProxy extends Forwarder {
     try {
       return next();
     } catch (Refused refused) {
-      if (!session.isClosed() && !session.driver.getAutoCommit()) {
-        session.transaction().setRollbackOnly(refused);
-      }
-      throw SqlStates.of(refused);
+      throw session.refusal(session.transaction(), refused);
     }
   }
 

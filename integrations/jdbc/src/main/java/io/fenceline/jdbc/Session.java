@@ -84,6 +84,11 @@ final class Session implements AutoCloseable {
     transaction.join(source.scope.tickets());
   }
 
+  boolean threadHasTickets() {
+    Permit effect = Permit.current();
+    return (effect != null && !effect.tickets().isEmpty()) || !source.scope.tickets().isEmpty();
+  }
+
   /** Refuses if a ticket that this thread works under, such as a reader's own, has ended. */
   void checkThread() throws Refused {
     Permit effect = Permit.current();
@@ -146,13 +151,11 @@ final class Session implements AutoCloseable {
         effect == null ? null : new Cancellation(effect, driver, () -> committing)) {
       return call.call();
     } catch (Refused refused) {
-      during.setRollbackOnly(refused);
-      throw SqlStates.of(refused);
+      throw refusal(during, refused);
     } catch (SQLException failure) {
       Refused abort = effect == null || effect instanceof UnitOfWork ? null : effect.abortedBy();
       if (abort != null && !SqlStates.OUTCOME_UNKNOWN.equals(failure.getSQLState())) {
-        during.setRollbackOnly(abort);
-        throw SqlStates.of(abort);
+        throw refusal(during, abort);
       }
       if (SqlStates.UNCHECKED.equals(failure.getSQLState())) {
         source.catalog.forget();
@@ -161,6 +164,14 @@ final class Session implements AutoCloseable {
     } finally {
       waiting = wasWaiting;
     }
+  }
+
+  /** Keeps the transaction from committing, if one is open, and returns what to throw. */
+  SQLException refusal(Transaction of, Refused why) throws SQLException {
+    if (!closed && !driver.isClosed() && !driver.getAutoCommit()) {
+      of.setRollbackOnly(why);
+    }
+    return SqlStates.of(why);
   }
 
   /** Runs a statement of a connection in auto-commit mode as a transaction that can be checked. */

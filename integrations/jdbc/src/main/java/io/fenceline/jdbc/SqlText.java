@@ -14,13 +14,13 @@ import org.jspecify.annotations.Nullable;
  * tables found here are admitted, so the server refuses a protected table that this overlooks.
  */
 final class SqlText {
-  /** Comments and strings, which are passed over; then names, and the marks that matter. */
+  /** Comments and strings, which are passed over; then names, numbers and the marks that matter. */
   private static final Pattern TOKEN =
       Pattern.compile(
           """
           --[^\\n]*+ | /\\*.*?\\*/ | [eE]'(?:[^'\\\\]++|\\\\.|'')*+' | '[^']*+'
           | \\$(?<tag>(?:[\\p{L}_]\\w*+)?)\\$.*?\\$\\k<tag>\\$
-          | (?<token>(?:"[^"]*+")++ | [\\p{L}_][\\p{L}\\w$]*+ | [(),;.])
+          | (?<token>(?:"[^"]*+")++ | [\\p{L}_][\\p{L}\\w$]*+ | \\d[\\w.]*+ | [(),;.*?])
           """,
           Pattern.COMMENTS | Pattern.DOTALL);
 
@@ -86,7 +86,8 @@ final class SqlText {
         tokens.add(token.startsWith("\"") ? token : token.toLowerCase(Locale.ROOT));
       }
     }
-    mixesRows |= statements + finishStatement() > 1;
+    statements += finishStatement();
+    mixesRows |= statements > 1;
   }
 
   /** Returns how many statements there were, which is 0 or 1. */

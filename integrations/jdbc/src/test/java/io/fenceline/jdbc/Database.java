@@ -1,13 +1,22 @@
 package io.fenceline.jdbc;
 
+import static org.awaitility.Awaitility.await;
+
+import com.zaxxer.hikari.HikariDataSource;
+import io.fenceline.data.Ticketed;
 import io.fenceline.guard.Guard;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestHost;
 import io.fenceline.testkit.TestPostgres;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,7 +52,7 @@ abstract class Database {
   void createTable() throws Exception {
     postgres.execute(
         """
-        DROP TABLE IF EXISTS notes;
+        DROP TABLE IF EXISTS notes CASCADE;
         CREATE TABLE notes (id int PRIMARY KEY, note_text text, tickets text[] NOT NULL);
         GRANT SELECT, INSERT, UPDATE, DELETE ON notes TO component
         """);
@@ -69,5 +78,55 @@ abstract class Database {
 
   static long stored() throws SQLException {
     return postgres.number("SELECT count(*) FROM notes");
+  }
+
+  /** A pool in the component's role, with the driver's options as in a URL. */
+  static HikariDataSource pool(int port, int size, String options) {
+    var pool = new HikariDataSource();
+    pool.setJdbcUrl(TestPostgres.url(port, "component") + options);
+    pool.setMaximumPoolSize(size);
+    return pool;
+  }
+
+  static Ticketed<Note> row(String patient, int id) {
+    return Ticketed.of(cluster.grant(patient, "labs"), new Note(id, patient));
+  }
+
+  static Connection hold(String lock) throws SQLException {
+    Connection connection = DriverManager.getConnection(postgres.url());
+    connection.setAutoCommit(false);
+    connection.createStatement().execute(lock);
+    return connection;
+  }
+
+  /** The server takes the setting up in its own time, so this waits until a commit feels it. */
+  static void setStandby(String name) throws Exception {
+    postgres.execute("ALTER SYSTEM SET synchronous_standby_names = '" + name + "'");
+    postgres.execute("SELECT pg_reload_conf()");
+    String probe = "SELECT pg_logical_emit_message(true, 'probe', '')";
+    String waiting = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+    while (!name.isEmpty() && postgres.number(waiting) == 0) {
+      var _ = inBackground(() -> postgres.number("SELECT count(*) FROM (" + probe + ") AS sent"));
+      Thread.sleep(100);
+    }
+  }
+
+  static void awaitWaiting(String event) {
+    String waiting = sessions() + " AND wait_event = '" + event + "'";
+    await().until(() -> postgres.number(waiting) == 1);
+  }
+
+  static void awaitNoComponentSession() {
+    await().until(() -> postgres.number(sessions()) == 0);
+  }
+
+  static String sessions() {
+    return "SELECT count(*) FROM pg_stat_activity WHERE usename = 'component'";
+  }
+
+  static <T> Future<T> inBackground(Callable<T> call) {
+    FutureTask<T> task = new FutureTask<>(call);
+    Thread.ofPlatform().daemon().start(task);
+    return task;
   }
 }

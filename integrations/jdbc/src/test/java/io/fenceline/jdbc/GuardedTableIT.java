@@ -2,6 +2,7 @@ package io.fenceline.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 import static org.awaitility.Awaitility.await;
 
 import io.fenceline.base.Ticket;
@@ -10,8 +11,10 @@ import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.testkit.TestHost;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -74,6 +77,7 @@ class GuardedTableIT extends Database {
     GuardedTable<Note> table = open(alone, postgres.port());
     Ticket ticket = cluster.grant("dee", "labs");
     table.putAll(rows(1, ticket));
+    Ticketed<Note> fetched = table.fetch("true").getFirst();
     host.cutOff();
     var briefest = EffectOptions.receiverEnforced(Duration.ofMillis(1));
     await().until(() -> !alone.awaitLease(briefest, Duration.ZERO));
@@ -83,6 +87,10 @@ class GuardedTableIT extends Database {
         .hasMessageStartingWith("lease expired");
     assertThat(postgres.number("SELECT pg_relation_size('notes')")).isEqualTo(heapBytes);
     assertThatThrownBy(() -> table.read(_ -> {}, "true")).hasMessageStartingWith("lease expired");
+    assertThatThrownBy(() -> table.fetch("true")).hasMessageStartingWith("lease expired");
+    assertThatThrownBy(() -> table.fetch("false")).hasMessageStartingWith("lease expired");
+    assertThatThrownBy(() -> fetched.map(_ -> fail("it ran")))
+        .hasMessageStartingWith("lease expired");
     assertThat(table.purge()).isZero();
     assertThat(stored()).isEqualTo(1);
     host.heal();
@@ -111,6 +119,104 @@ class GuardedTableIT extends Database {
     for (String tickets : List.of("{}", "{nonsense}", "{NULL}")) {
       postgres.execute("TRUNCATE notes; INSERT INTO notes VALUES (1, 'x', '" + tickets + "')");
       assertThatThrownBy(this::readable).hasMessageContaining("ticket");
+    }
+  }
+
+  @Test
+  void noFunctionRunsOnARevokedRowAndTheRestOfItsBatchGoesOn() throws Exception {
+    notes.putAll(List.of(row("gone", 1), row("kept", 2)));
+    var fetched = notes.fetch("true ORDER BY id");
+    cluster.revoke("gone", "labs");
+
+    List<String> seen = new ArrayList<>();
+    Function<Note, Note> copy =
+        note -> {
+          seen.add(note.noteText());
+          return new Note(note.id() + 10, note.noteText());
+        };
+    assertThat(notes.putAll(Ticketed.mapAll(fetched, copy)).stream()).containsExactly(0);
+    assertThat(Ticketed.combineBy(fetched, copy, List::size)).hasSize(1);
+    var both = Ticketed.combine(fetched, all -> copy.apply(all.getFirst()));
+    assertThatThrownBy(() -> notes.put(both)).hasMessageStartingWith("revoked");
+    assertThat(seen).containsExactly("kept", "kept");
+    assertThat(readable()).containsExactly("kept", "kept");
+  }
+
+  @Test
+  void eachAppReadsARecordOnlyWhileItsOwnGrantLasts() throws Exception {
+    notes.putAll(rows(3, cluster.grant("shared", "labs")));
+    Ticket viewer = cluster.grant("shared", "viewer");
+    Ticket diary = cluster.grant("shared", "diary");
+    var fetched = notes.fetch(viewer, "true");
+    List<Integer> seen = new ArrayList<>();
+    notes.read(viewer, note -> seen.add(note.id()), "true ORDER BY id");
+    assertThat(seen).containsExactly(0, 1, 2);
+
+    cluster.revoke("shared", "viewer");
+    assertThatThrownBy(() -> notes.read(viewer, _ -> fail("read"), "true"))
+        .hasMessageStartingWith("revoked");
+    assertThatThrownBy(() -> notes.fetch(viewer, "false")).hasMessageStartingWith("revoked");
+    assertThatThrownBy(() -> fetched.getFirst().use(guard, _ -> fail("used")))
+        .hasMessageStartingWith("revoked");
+    assertThat(notes.fetch(diary, "true")).hasSize(3);
+
+    cluster.revoke("shared", "labs");
+    assertThat(notes.fetch(diary, "true")).isEmpty();
+  }
+
+  @Test
+  void aReadThatItsAppsRevokeCutsShortSaysSo() throws Exception {
+    notes.putAll(rows(1_500, cluster.grant("midway", "labs")));
+    Ticket viewer = cluster.grant("midway", "viewer");
+    assertThatThrownBy(() -> notes.scan(viewer, _ -> cluster.revoke("midway", "viewer"), "true"))
+        .hasMessageStartingWith("revoked");
+  }
+
+  enum Status {
+    FINAL
+  }
+
+  @SuppressWarnings("ArrayRecordComponent") // It is compared field by field.
+  record Report(int id, Instant issued, Instant local, String body, Status status, byte[] scan) {}
+
+  record Misfit(int id, Instant noteText) {}
+
+  @Test
+  void instantsAndJsonAreStoredAsTheyAreAndAMisfitNamesItsColumn() throws Exception {
+    postgres.execute(
+        """
+        CREATE TABLE reports (id int PRIMARY KEY, issued timestamptz, local timestamp, body jsonb,
+          status text, scan bytea, tickets text[] NOT NULL);
+        GRANT ALL ON reports TO component
+        """);
+    postgres.protect("component", "reports");
+    Ticket ticket = cluster.grant("types", "labs");
+    Instant time = Instant.parse("2024-03-31T01:30:00.123456Z");
+    try (var pool = pool(postgres.port(), 1, "")) {
+      pool.setConnectionInitSql("SET TIME ZONE 'Asia/Kolkata'");
+      var reports = new GuardedTable<>(guard, pool, "reports", Report.class);
+      var full = new Report(1, time, time, "{\"a\": 1}", Status.FINAL, new byte[] {7});
+      var empty = new Report(2, null, null, null, null, null);
+      // The driver changes to its binary format after five uses.
+      for (int use = 0; use < 7; use++) {
+        reports.put(Ticketed.of(ticket, full));
+        reports.putAll(List.of(Ticketed.of(ticket, full), Ticketed.of(ticket, empty)));
+        assertThat(reports.fetch("issued = ? OR id = 2 ORDER BY id", time))
+            .map(Ticketed::uncheckedValue)
+            .usingRecursiveFieldByFieldElementComparator()
+            .containsExactly(full, empty);
+      }
+      assertThat(postgres.number("SELECT (body->>'a')::int FROM reports WHERE id = 1")).isOne();
+
+      var broken = Ticketed.of(ticket, new Report(3, time, time, "{diagnosis", null, null));
+      assertThatThrownBy(() -> reports.put(broken))
+          .hasMessageEndingWith("body")
+          .hasMessageNotContaining("diagnosis");
+      notes.put(Ticketed.of(ticket, new Note(1, "diagnosis")));
+      assertThatThrownBy(() -> new GuardedTable<>(guard, pool, "notes", Misfit.class).fetch("true"))
+          .hasMessageContaining("note_text")
+          .hasMessageNotContaining("diagnosis")
+          .hasNoCause();
     }
   }
 

@@ -9,17 +9,16 @@ import io.fenceline.data.Ticketed;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
 import io.fenceline.testkit.Child;
+import io.fenceline.testkit.PausableClock;
+import io.fenceline.testkit.TestHost;
 import io.fenceline.testkit.Wire;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,6 +29,9 @@ import org.postgresql.jdbc.AutoSave;
 
 /** Each test holds a write up somewhere, completes a revoke, and then lets the write go on. */
 class LateCommitIT extends Database {
+  private static final String NOTIFY_LOCKS =
+      "SELECT count(*) FROM pg_locks WHERE locktype = 'object' AND objid = 0";
+
   @Test
   void aWriteThatWaitsForALockLosesOnlyItsRevokedRows() throws Exception {
     var rows = List.of(row("lock", 1), row("bystander", 2));
@@ -175,6 +177,78 @@ class LateCommitIT extends Database {
     }
   }
 
+  /** NOTIFY takes a lock inside COMMIT, which another session holds as it waits for a standby. */
+  @Test
+  void aNotifyTriggerCannotHoldTheCommitUp() throws Exception {
+    postgres.execute(
+        """
+        CREATE FUNCTION ping() RETURNS trigger LANGUAGE plpgsql AS
+          'BEGIN NOTIFY changed; RETURN NULL; END';
+        CREATE TRIGGER ping AFTER INSERT ON notes EXECUTE FUNCTION ping()
+        """);
+    notes.put(row("notified", 1));
+    var rows = List.of(row("notify", 2));
+    Future<BitSet> write;
+    try {
+      setStandby("absent");
+      String notifying = "SELECT pg_logical_emit_message(true, 'x', ''), pg_notify('other', '')";
+      var _ =
+          inBackground(() -> postgres.number("SELECT count(*) FROM (" + notifying + ") AS sent"));
+      await().until(() -> postgres.number(NOTIFY_LOCKS + " AND granted") == 1);
+      write = inBackground(() -> notes.putAll(rows));
+      await()
+          .pollInterval(Duration.ofMillis(10))
+          .until(() -> write.isDone() || postgres.number(NOTIFY_LOCKS) == 2);
+      cluster.revoke("notify", "labs");
+    } finally {
+      setStandby("");
+    }
+    await().until(write::isDone);
+    assertThat(stored()).isEqualTo(1);
+    assertThatThrownBy(write::get).hasMessageContaining("missed its window");
+  }
+
+  @Test
+  void aCancelledWaitForTheStandbyIsNotReportedAsDurable() throws Exception {
+    var rows = List.of(row("cancelled", 1));
+    try {
+      setStandby("absent");
+      Future<BitSet> write = inBackground(() -> notes.putAll(rows));
+      awaitWaiting("SyncRep");
+      postgres.execute(sessions().replace("count(*)", "pg_cancel_backend(pid)"));
+      assertThatThrownBy(write::get).hasMessageContaining("not confirmed as durable");
+    } finally {
+      setStandby("");
+    }
+  }
+
+  /** The host is cut off too, so that no news of the revoke can come to its aid. */
+  @Test
+  void aLeaseFromBeforeAPauseThatTheClockMissedIsRefused() throws Exception {
+    var clock = new PausableClock();
+    TestHost host = cluster.addHostOnClock("paused", clock);
+    Guard guest = host.guard("store");
+    GuardedTable<Note> table = open(guest, postgres.port());
+    Ticketed<Note> revoked = row("paused", 1);
+    Ticketed<Note> valid = row("still-valid", 2);
+    table.put(valid);
+
+    clock.pause();
+    host.cutOff();
+    cluster.revoke("paused", "labs");
+    clock.resume();
+    assertThat(guest.awaitLease(Duration.ZERO)).as("the lease looks live").isTrue();
+    GuardedTable<Note> openedLate = open(guest, postgres.port());
+    var other = Ticketed.of(revoked.tickets(), new Note(3, "late"));
+    Future<?> late = inBackground(() -> openedLate.putAll(List.of(other)));
+    assertThatThrownBy(() -> table.put(revoked)).hasMessageStartingWith("lease expired");
+    assertThatThrownBy(late::get).cause().hasMessageStartingWith("lease expired");
+    assertThat(stored()).isEqualTo(1);
+
+    host.heal();
+    await().atMost(Duration.ofSeconds(30)).ignoreExceptions().untilAsserted(() -> table.put(valid));
+  }
+
   /** A component that writes one row. */
   static final class Writer {
     public static void main(String[] arguments) throws Exception {
@@ -183,47 +257,5 @@ class LateCommitIT extends Database {
       open(own, Integer.parseInt(arguments[1]))
           .put(Ticketed.of(Ticket.parse(arguments[2]), new Note(1, "late")));
     }
-  }
-
-  private static Ticketed<Note> row(String patient, int id) {
-    return Ticketed.of(cluster.grant(patient, "labs"), new Note(id, patient));
-  }
-
-  private static Connection hold(String lock) throws SQLException {
-    Connection connection = DriverManager.getConnection(postgres.url());
-    connection.setAutoCommit(false);
-    connection.createStatement().execute(lock);
-    return connection;
-  }
-
-  /** The server takes the setting up in its own time, so this waits until a commit feels it. */
-  private static void setStandby(String name) throws Exception {
-    postgres.execute("ALTER SYSTEM SET synchronous_standby_names = '" + name + "'");
-    postgres.execute("SELECT pg_reload_conf()");
-    String probe = "SELECT pg_logical_emit_message(true, 'probe', '')";
-    String waiting = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
-    while (!name.isEmpty() && postgres.number(waiting) == 0) {
-      var _ = inBackground(() -> postgres.number("SELECT count(*) FROM (" + probe + ") AS sent"));
-      Thread.sleep(100);
-    }
-  }
-
-  private static void awaitWaiting(String event) {
-    String waiting = sessions() + " AND wait_event = '" + event + "'";
-    await().until(() -> postgres.number(waiting) == 1);
-  }
-
-  private static void awaitNoComponentSession() {
-    await().until(() -> postgres.number(sessions()) == 0);
-  }
-
-  private static String sessions() {
-    return "SELECT count(*) FROM pg_stat_activity WHERE usename = 'component'";
-  }
-
-  private static <T> Future<T> inBackground(Callable<T> call) {
-    FutureTask<T> task = new FutureTask<>(call);
-    Thread.ofPlatform().daemon().start(task);
-    return task;
   }
 }

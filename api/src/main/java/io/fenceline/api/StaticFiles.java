@@ -20,7 +20,9 @@ final class StaticFiles {
         file("console/console.css", "text/css; charset=utf-8"),
         file("console/main.js", SCRIPT),
         file("console/api.js", SCRIPT),
+        file("console/dialog.js", SCRIPT),
         file("console/dom.js", SCRIPT),
+        file("console/wording.js", SCRIPT),
         file("console/fleet.js", SCRIPT),
         file("console/pace.js", SCRIPT),
         file("console/receipts.js", SCRIPT));

@@ -3,7 +3,6 @@ package io.fenceline.api;
 import static io.fenceline.client.FencelineClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Splitter;
 import io.fenceline.agent.Agent;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.FencelineClient;
@@ -11,12 +10,11 @@ import io.fenceline.client.Grant;
 import io.fenceline.client.Targets;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
-import java.io.File;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
@@ -26,12 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
-import org.openqa.selenium.OutputType;
-import org.openqa.selenium.WebDriverException;
-import org.openqa.selenium.WindowType;
-import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
 
 /**
  * The console in headless Chromium, on a real cluster. With {@code -Dconsole.hosts=16
@@ -50,7 +42,7 @@ class ConsoleIT {
   private static Cluster cluster;
   private static FencelineClient client;
   private static Guard worker;
-  private static ChromeDriver browser;
+  private static Browser browser;
 
   @BeforeAll
   static void start(@TempDir Path directory) throws Exception {
@@ -73,8 +65,7 @@ class ConsoleIT {
     Awaitility.await()
         .atMost(Duration.ofMinutes(2))
         .until(() -> await(client.status()).countComponents() == HOSTS * GUARDS);
-    browser = chromium();
-    cluster.closing(browser::quit);
+    browser = cluster.closing(new Browser());
   }
 
   @AfterAll
@@ -85,11 +76,16 @@ class ConsoleIT {
   @Test
   void itShowsTheFleetThePaceAndWhoHoldsAReceiptOpen() throws Exception {
     signIn(cluster.profile("auditor", Role.AUDIT).token());
-    shows("#health", "Healthy");
-    shows("#fleet", "%,d".formatted(HOSTS * GUARDS));
+    browser.shows("#health", "Healthy");
+    browser.shows("#fleet", "%,d".formatted(HOSTS * GUARDS));
     Ticket ticket =
         Ticket.parse(await(client.grant(Grant.of("patient-1207", "sleep-coach", "labs"))));
     FencelineClient portal = cluster.client(cluster.profile("patient-portal", Role.REVOKE));
+    List<Grant> grants =
+        IntStream.range(0, 2_000)
+            .mapToObj(i -> Grant.of("patient-" + i * 7919, "fit-track", "vitals"))
+            .toList();
+    await(client.grantBatch(grants, false));
     var storm =
         CompletableFuture.runAsync(() ->
             Load.run(
@@ -100,20 +96,21 @@ class ConsoleIT {
                         .revoke(Targets.grant("patient-" + i * 7919, "fit-track", "vitals"))
                         .complete()));
     Awaitility.await()
-        .until(() -> text("#rate").matches("[1-9].*") && text("#complete").endsWith("s"));
+        .until(() -> browser.text("#rate").matches("[1-9].*") && browser.text("#complete").endsWith("s"));
     Awaitility.await().until(() -> await(client.status()).position() > 200);
 
     String name = KINDS.get((HOSTS - 1) % KINDS.size()) + "-" + (HOSTS * GUARDS - 1);
     try (Permit _ = Cluster.beginStubbornEffect(worker, ticket)) {
       long id = await(portal.revoke(Targets.patient("patient-1207")).accepted()).first();
-      shows("#holders", name, "inside an effect", "" + id);
-      Files.write(Path.of("target/console.png"), browser.getScreenshotAs(OutputType.BYTES));
+      browser.shows("#holders", name, "inside an effect", "" + id);
+      browser.shows("#health", "in an effect on a revoked grant");
+      browser.screenshot("console");
     }
     storm.join();
-    shows("#holders", "Nothing is holding");
+    browser.shows("#holders", "Nothing is holding");
 
     Object millis =
-        browser.executeScript(
+        browser.driver.executeScript(
             """
             const start = performance.now();
             document.getElementById("filter").dispatchEvent(new Event("input"));
@@ -122,52 +119,58 @@ class ConsoleIT {
             """);
     System.out.println("redrawing " + HOSTS * GUARDS + " components took " + millis + " ms");
     System.out.println("the slowest request of each kind, in ms: " + slowestRequests());
-    assertThat(browser.findElements(By.cssSelector("#components tr"))).hasSize(101);
-    browser.findElement(By.id("filter")).sendKeys(name);
-    assertThat(browser.findElements(By.cssSelector("#components tr"))).hasSize(1);
+    assertThat(browser.driver.findElements(By.cssSelector("#components tr"))).hasSize(101);
+    browser.driver.findElement(By.id("filter")).sendKeys(name);
+    assertThat(browser.driver.findElements(By.cssSelector("#components tr"))).hasSize(1);
 
     AGENTS.getFirst().close();
     var held = portal.revoke(Targets.patient("patient-9"));
-    shows("#holders", "host-0", "agent is silent");
+    browser.shows("#holders", "host-0", "agent is silent");
     held.await();
-    shows("#hosts", "fenced: lease expired");
+    browser.shows("#hosts", "fenced: lease expired");
+    browser.shows("#health", "1 of " + HOSTS + " hosts fenced");
   }
 
   @Test
   void aSearchLeadsToTheReadableReceiptAndTextStaysText() throws Exception {
     long id = client.revoke(Targets.patient(MARKUP)).await().id();
     signIn(cluster.profile("auditor", Role.AUDIT).token());
-    shows("#health", "Healthy");
+    browser.shows("#cluster", "leader");
 
-    browser.findElement(By.name("patient")).sendKeys(MARKUP + "\n");
+    browser.driver.findElement(By.name("patient")).sendKeys(MARKUP + "\n");
     Awaitility.await()
-        .until(() -> text("#receipts").lines().count() == 1 && text("#receipts").contains(MARKUP));
-    browser.findElement(By.cssSelector("#receipts button")).click();
-    Awaitility.await().until(() -> browser.findElement(By.id("page")).isDisplayed());
-    browser.switchTo().frame("page");
-    shows("body", "" + id, "<img src=x", "importer-0");
-    assertThat(browser.findElements(By.tagName("img"))).isEmpty();
-    browser.switchTo().defaultContent();
+        .until(() -> browser.count("#receipts tr") == 1 && browser.text("#receipts").contains(MARKUP));
+    browser.driver.findElement(By.cssSelector("#receipts button")).click();
+    Awaitility.await().until(() -> browser.find("#save").isEnabled());
+    browser.driver.switchTo().frame("page");
+    browser.shows("body", "" + id, "<img src=x", "importer-0");
+    assertThat(browser.driver.findElements(By.tagName("img"))).isEmpty();
+    browser.driver.switchTo().defaultContent();
 
-    Files.write(Path.of("target/console-receipt.png"), browser.getScreenshotAs(OutputType.BYTES));
-    assertThat(browser.findElements(By.tagName("img"))).isEmpty();
+    browser.screenshot("console-receipt");
+    assertThat(browser.driver.findElements(By.tagName("img"))).isEmpty();
   }
 
   @Test
   void itShowsOnlyWhatTheTokenAllows() throws Exception {
     client.revoke(Targets.patient("hidden-patient")).await();
     signIn("wrong");
-    shows("#sign-in-error", "not a token");
+    browser.shows("#sign-in-error", "not a token");
 
     signIn(cluster.profile("operator", Role.MONITOR).token());
 
-    shows("#components", "importer-");
-    shows("#complete-note", "needs the role audit");
-    assertThat(text("body")).doesNotContain("hidden-patient");
+    browser.shows("#components", "importer-");
+    browser.shows("#complete-note", "needs the role audit");
+    browser.shows("#receipts", "needs the role audit");
+    browser.search(Map.of("patient", "hidden-patient"));
+    browser.shows("#search-error", "needs the role audit");
+    browser.search(Map.of());
+    browser.shows("#receipts", "needs the role audit");
+    assertThat(browser.text("body")).doesNotContain("hidden-patient", "no revoke yet");
   }
 
   private static Object slowestRequests() {
-    return browser.executeScript(
+    return browser.driver.executeScript(
         """
         const slowest = {};
         for (const { name, duration } of performance.getEntriesByType("resource")) {
@@ -179,56 +182,6 @@ class ConsoleIT {
   }
 
   private static void signIn(String token) throws Exception {
-    // Each tab has a session of its own.
-    browser.switchTo().newWindow(WindowType.TAB);
-    browser.get("https://" + cluster.files.config(cluster.follower()).apiListen());
-    browser.findElement(By.id("token")).sendKeys(token + "\n");
-  }
-
-  private static void shows(String selector, String... texts) {
-    Awaitility.await()
-        .atMost(Duration.ofSeconds(20))
-        // A script fails if it meets the reload after a refused sign-in.
-        .ignoreExceptionsInstanceOf(WebDriverException.class)
-        .untilAsserted(() -> assertThat(text(selector)).contains(texts));
-  }
-
-  private static String text(String selector) {
-    return (String)
-        browser.executeScript(
-            "return document.querySelector(arguments[0])?.innerText ?? ''", selector);
-  }
-
-  private static ChromeDriver chromium() {
-    ChromeOptions options =
-        new ChromeOptions()
-            .setBinary(onPath("chromium"))
-            .addArguments(
-                "--headless",
-                "--window-size=1320,1180",
-                "--disable-gpu",
-                "--disable-dev-shm-usage",
-                "--disable-quic",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--disable-sync");
-    if (System.getProperty("user.name").equals("root")) {
-      options.addArguments("--no-sandbox");
-    }
-    options.setAcceptInsecureCerts(true);
-    return new ChromeDriver(
-        new ChromeDriverService.Builder().usingDriverExecutable(onPath("chromedriver")).build(),
-        options);
-  }
-
-  private static File onPath(String program) {
-    return Splitter.on(File.pathSeparator)
-        .splitToStream(System.getenv("PATH"))
-        .map(directory -> new File(directory, program))
-        .filter(File::canExecute)
-        .findFirst()
-        .orElseThrow(() ->
-            new IllegalStateException(
-                program + " is not on the PATH: install chromium and chromium-driver"));
+    browser.signIn(cluster.files.config(cluster.follower()), token);
   }
 }

@@ -18,6 +18,7 @@ public final class ReceiptHtml {
       h2 { font-size: 1.1rem; margin: 1.6rem 0 .4rem; break-after: avoid }
       table { border-collapse: collapse; width: 100%; font-size: .9rem; font-variant-numeric: tabular-nums }
       th, td { text-align: left; vertical-align: top; padding: .25rem .75rem .25rem 0; border-bottom: 1px solid #ccc }
+      p, td { white-space: pre-wrap }
       tr { break-inside: avoid }
       footer { margin-top: 1.6rem; font-size: .85rem; color: #444 }
       @page { margin: 18mm }

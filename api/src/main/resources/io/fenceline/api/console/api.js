@@ -1,4 +1,3 @@
-// @ts-check
 // The parts of the HTTP API that the console uses. openapi.yaml has the whole.
 
 /**
@@ -7,21 +6,25 @@
  *   lease_expired: boolean, reported_through: number, trouble?: string, laggards: Laggard[]}} Host
  * @typedef {{name: string, address: string, reachable: boolean, trouble?: string}} LogNode
  * @typedef {{cluster: string, node: string, leader?: string, lease_millis: number,
- *   bound_millis: number, position: number, open_receipts: number, grants: number,
+ *   bound_millis: number, position: number, revokes: number, open_receipts: number, grants: number,
  *   registry_version: number, nodes: LogNode[], hosts: Host[]}} Status
  * @typedef {{number: number, name: string, kind: string, owner: string, host: string, table: number}} Member
  * @typedef {{earliest: string, latest: string}} Moment
  * @typedef {{id: number, target: {patient?: string, app?: string, scope?: string}, requester: string,
- *   requested: Moment, accepted: Moment, completed?: Moment,
+ *   known: boolean, ended?: number, requested: Moment, accepted: Moment, last_stale: string,
+ *   completed?: Moment,
  *   counts: {total: number, acknowledged: number, fenced: number, pending: number}}} Receipt
  * @typedef {{receipts: Receipt[], next?: number}} Page
  */
 
+const TIMEOUT_MILLIS = 5000;
+
+/** The node answered, and said no. */
 export class Refusal extends Error {
-  /** @param {{status: number, detail: string}} problem */
-  constructor(problem) {
-    super(problem.detail);
-    this.status = problem.status;
+  /** @param {number} status @param {string} detail */
+  constructor(status, detail) {
+    super(detail);
+    this.status = status;
   }
 }
 
@@ -31,10 +34,14 @@ export async function ask(path, body) {
     method: body ? "POST" : "GET",
     body: body && JSON.stringify(body),
     headers: { authorization: `Bearer ${sessionStorage.getItem("token")}` },
-    signal: AbortSignal.timeout(5000),
+    signal: AbortSignal.timeout(TIMEOUT_MILLIS),
+  }).catch((cause) => {
+    throw new Error("this node does not answer", { cause });
   });
-  if (!response.ok) throw new Refusal(await response.json());
-  return response;
+  if (response.ok) return response;
+  // A proxy in between answers with a page of its own.
+  const problem = await response.json().catch(() => ({ detail: `the answer was HTTP ${response.status}` }));
+  throw new Refusal(response.status, problem.detail);
 }
 
 /** @returns {Promise<Status>} */
@@ -46,10 +53,18 @@ export const registry = async () => (await ask("v1/registry")).json();
 /** @param {object} query @returns {Promise<Page>} */
 export const search = async (query) => (await ask("v1/searches", query)).json();
 
-/** @param {string} id @returns {Promise<Receipt>} */
+/** @param {string | number} id @returns {Promise<Receipt>} */
 export const receipt = async (id) => (await ask(`v1/receipts/${encodeURIComponent(id)}`)).json();
 
 /** Milliseconds from request to completion. @param {Receipt} receipt @returns {number | undefined} */
 export function took({ requested, completed }) {
   return completed && Math.max(0, Date.parse(completed.latest) - Date.parse(requested.latest));
 }
+
+/** Milliseconds from acceptance until no stale work could run. @param {Receipt} receipt @returns {number} */
+export function stoppedWithin({ accepted, last_stale }) {
+  return Math.max(0, Date.parse(last_stale) - Date.parse(accepted.latest));
+}
+
+/** Differs whenever a receipt has been added or completed. @param {Status} status @returns {string} */
+export const receiptsVersion = (status) => `${status.cluster} ${status.position} ${status.open_receipts}`;

@@ -1,51 +1,105 @@
-// @ts-check
 // Builds the page from text nodes only, so that no name or identifier is ever read as markup.
 
-/** @typedef {string | Node} Content */
+/**
+ * @typedef {string | Node} Content
+ * @typedef {"good" | "warn" | "bad" | "faint"} Tone
+ * @typedef {{tone: Tone, text: string}} State
+ * @typedef {{key: string | number, cells: Content[]}} Row
+ */
+
+const MAX_ROWS = 100;
+
+/** Control and formatting characters, and every space but the plain one. */
+const UNSEEN = /(?! )[\p{Cc}\p{Cf}\p{Cs}\p{Z}]/gu;
 
 /** @param {string} id @returns {HTMLElement} */
 export const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
 
+/** @param {string} character @returns {string} */
+export const codeOf = (character) => `U+${character.codePointAt(0)?.toString(16).toUpperCase().padStart(4, "0")}`;
+
+/** Spells out what could hide, or reorder the text around it. @param {Content} content @returns {Content} */
+const visible = (content) =>
+  typeof content === "string" ? content.replace(UNSEEN, (character) => `<${codeOf(character)}>`) : content;
+
 /** @param {string} tag @param {object} properties @param {...Content} children @returns {HTMLElement} */
 export function make(tag, properties, ...children) {
   const element = Object.assign(document.createElement(tag), properties);
-  element.append(...children);
+  element.append(...children.map(visible));
   return element;
 }
 
-/** @param {"good" | "warn" | "bad" | "faint"} tone @param {string} text */
-export const toned = (tone, text) => make("span", { className: tone }, text);
+/** @param {State} state @returns {HTMLElement} */
+export const toned = ({ tone, text }) => make("span", { className: tone }, text);
 
-/** @param {string} id @param {Content} content */
-export const show = (id, content) => byId(id).replaceChildren(content);
-
-const MAX_ROWS = 100;
+/** Leaves the element alone if nothing changed, or a screen reader would repeat it. @param {string} id @param {Content} content */
+export function show(id, content) {
+  const fresh = make("span", {}, content);
+  if (!byId(id).firstChild?.isEqualNode(fresh)) byId(id).replaceChildren(fresh);
+}
 
 /**
  * Fills a table's body. It draws a limited number of rows, so put those that matter first.
  * @template T
- * @param {string} id @param {T[]} items @param {(item: T) => Content[]} cells @param {string} ifEmpty
+ * @param {string} id @param {T[]} items @param {(item: T) => Row} rowOf @param {string} ifEmpty
  */
-export function fill(id, items, cells, ifEmpty) {
-  const rows = items
-    .slice(0, MAX_ROWS)
-    .map((item) => make("tr", {}, ...cells(item).map((cell) => make("td", {}, cell))));
-  const note = items.length > MAX_ROWS ? `and ${count(items.length - MAX_ROWS)} more` : "";
-  if (note || !rows.length) {
-    rows.push(make("tr", {}, make("td", { colSpan: 9, className: "faint" }, note || ifEmpty)));
-  }
-  // Rows that have not changed stay, so that a selection or a click survives a refresh.
+export function fill(id, items, rowOf, ifEmpty) {
   const body = byId(id);
-  const old = [...body.children];
-  rows.forEach((row, i) => (old[i] ? old[i].isEqualNode(row) || old[i].replaceWith(row) : body.append(row)));
-  old.slice(rows.length).forEach((row) => row.remove());
+  const table = /** @type {HTMLTableElement} */ (body.parentElement);
+  const labels = [...table.querySelectorAll("th")].map((heading) => heading.textContent ?? "");
+  const rows = items.slice(0, MAX_ROWS).map((item) => {
+    const { key, cells } = rowOf(item);
+    const row = make("tr", {}, ...cells.map((cell, i) => labelled(labels[i], cell)));
+    row.dataset.key = String(key);
+    return row;
+  });
+  const note = items.length > MAX_ROWS ? `and ${count(items.length - MAX_ROWS)} more` : rows.length ? "" : ifEmpty;
+  if (note) rows.push(make("tr", {}, make("td", { colSpan: labels.length, className: "faint" }, note)));
+
+  const focused = body.contains(document.activeElement) ? document.activeElement : null;
+  reconcile(body, rows);
+  if (focused instanceof HTMLElement && document.activeElement !== focused) {
+    const twin = [...body.querySelectorAll("button")].find((button) => button.isEqualNode(focused));
+    (twin ?? table).focus({ preventScroll: true });
+  }
 }
 
-/** @param {number} value */
+/** On a narrow screen each cell shows its heading. @param {string} label @param {Content} content */
+function labelled(label, content) {
+  const cell = make("td", {}, make("span", {}, content));
+  cell.dataset.label = label;
+  return cell;
+}
+
+/**
+ * Keeps the rows and cells that have not changed, so that focus and a selection survive a refresh.
+ * @param {HTMLElement} body @param {HTMLElement[]} rows
+ */
+function reconcile(body, rows) {
+  const wanted = new Set(rows.map((row) => row.dataset.key));
+  const kept = new Map();
+  for (const old of body.querySelectorAll("tr")) {
+    if (wanted.has(old.dataset.key) && !kept.has(old.dataset.key)) kept.set(old.dataset.key, old);
+    else old.remove();
+  }
+  rows.forEach((fresh, place) => {
+    const row = kept.get(fresh.dataset.key) ?? fresh;
+    kept.delete(fresh.dataset.key);
+    [...fresh.children].forEach((cell, i) => {
+      if (!row.children[i].isEqualNode(cell)) row.children[i].replaceWith(cell);
+    });
+    if (body.children[place] !== row) body.insertBefore(row, body.children[place] ?? null);
+  });
+}
+
+/** @param {number} value @returns {string} */
 export const count = (value) => Math.round(value).toLocaleString("en-US");
 
-/** @param {number} millis */
+/** @param {number} value @param {string} noun @returns {string} */
+export const counted = (value, noun) => `${count(value)} ${noun}${value === 1 ? "" : "s"}`;
+
+/** @param {number} millis @returns {string} */
 export const duration = (millis) => (millis < 1000 ? `${count(millis)} ms` : `${(millis / 1000).toFixed(1)} s`);
 
-/** @param {unknown} error */
+/** @param {unknown} error @returns {string} */
 export const messageOf = (error) => (error instanceof Error ? error.message : String(error));

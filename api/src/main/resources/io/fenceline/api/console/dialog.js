@@ -1,0 +1,75 @@
+// The readable receipt. It follows a pending one until that is complete, and only then has a proof to save.
+
+import * as api from "./api.js";
+import { byId, make, messageOf, show, toned } from "./dom.js";
+import { endedState } from "./wording.js";
+
+const FOLLOW_MILLIS = 500;
+const dialog = /** @type {HTMLDialogElement} */ (byId("receipt"));
+const frame = /** @type {HTMLIFrameElement} */ (byId("page"));
+const save = /** @type {HTMLButtonElement} */ (byId("save"));
+
+/** Counts openings and closings, so that a late answer is not drawn into another receipt's place. */
+let opening = 0;
+
+/** @param {number} id @returns {HTMLElement} */
+export const receiptLink = (id) =>
+  make("button", { className: "link", ariaLabel: `Receipt ${id}`, onclick: () => open(id) }, String(id));
+
+export function startDialog() {
+  byId("close").onclick = () => dialog.close();
+  byId("print").onclick = () => frame.contentWindow?.print();
+  dialog.onclose = () => {
+    if (!dialog.open) opening++;
+    // The link that opened it may have gone meanwhile.
+    if (document.activeElement === document.body) byId("receipts").parentElement?.focus();
+  };
+}
+
+/** @param {number} id */
+function open(id) {
+  frame.srcdoc = "";
+  save.disabled = true;
+  save.onclick = () => download(id).catch((error) => say("bad", `Nothing was saved: ${messageOf(error)}.`));
+  say("faint", "Loading.");
+  dialog.showModal();
+  void follow(id, ++opening);
+}
+
+/** @param {import("./dom.js").Tone} tone @param {string} text */
+const say = (tone, text) => show("receipt-note", toned({ tone, text }));
+
+/** @param {number} id @param {number} mine */
+async function follow(id, mine) {
+  if (mine !== opening) return;
+  try {
+    // In this order, a complete receipt never comes with a pending page.
+    const receipt = await api.receipt(id);
+    const page = await (await api.ask(`v1/receipts/${id}?format=html`)).text();
+    if (mine !== opening) return;
+    if (frame.srcdoc !== page) frame.srcdoc = page;
+    if (receipt.completed) {
+      const ended = endedState(receipt);
+      say("warn", ended.tone === "warn" ? `This revoke ended ${ended.text}.` : "");
+      save.disabled = false;
+      return;
+    }
+    say("warn", "Pending, so it has no proof to save yet.");
+  } catch (error) {
+    if (mine !== opening) return;
+    frame.srcdoc = "";
+    say("bad", `Cannot show receipt ${id}: ${messageOf(error)}.`);
+    if (error instanceof api.Refusal && error.status < 429) return;
+  }
+  setTimeout(follow, FOLLOW_MILLIS, id, mine);
+}
+
+/** @param {number} id */
+async function download(id) {
+  const file = await (await api.ask(`v1/receipts/${id}?format=full`)).blob();
+  if (!JSON.parse(await file.text()).proof) throw new Error("it has no proof yet");
+  const href = URL.createObjectURL(file);
+  make("a", { href, download: `receipt-${id}.json` }).click();
+  URL.revokeObjectURL(href);
+  say("faint", `Saved receipt-${id}.json.`);
+}

@@ -1,0 +1,108 @@
+// What the console says about receipts, components, hosts, log nodes and the whole. It claims only what the API's data shows.
+
+/** @import {Host, Laggard, LogNode, Receipt, Status} from "./api.js" */
+/** @import {State} from "./dom.js" */
+import { count, counted, duration } from "./dom.js";
+
+/** Agents renew several times a second. */
+const SILENT_MILLIS = 1000;
+
+/** Stands for any state while the view cannot be confirmed. @type {State} */
+export const UNKNOWN = { tone: "faint", text: "unknown" };
+
+/** Why a component counts as stopped without having acknowledged. Those that warn reach the headline. @type {Record<string, State>} */
+const CAUSES = {
+  barred: { tone: "warn", text: "fenced: it does not answer" },
+  exited: { tone: "warn", text: "fenced: its process has ended" },
+  released: { tone: "faint", text: "it has closed its guard" },
+  lease_expired: { tone: "bad", text: "fenced: lease expired" },
+  blocked_at_host: { tone: "faint", text: "blocked at its host" },
+};
+
+/** @param {string} cause @returns {State} */
+const causeState = (cause) => CAUSES[cause] ?? { tone: "warn", text: `fenced: ${cause}` };
+
+/** What a revoke ended. Receipts of format 1 have no count. @param {Receipt} receipt @returns {State} */
+export function endedState({ known, ended }) {
+  if (ended) return { tone: "good", text: counted(ended, "grant") };
+  if (!known) return { tone: "warn", text: "nothing: never granted" };
+  return ended === 0 ? { tone: "warn", text: "nothing: no live grant" } : { tone: "faint", text: "not recorded" };
+}
+
+/** @param {Receipt} receipt @param {boolean} current @returns {State} */
+export function outcome(receipt, current) {
+  const { total, acknowledged, fenced } = receipt.counts;
+  if (!receipt.completed) return { tone: "warn", text: current ? "pending" : "pending when last seen" };
+  if (endedState(receipt).tone === "warn") return { tone: "warn", text: "complete, but it ended nothing" };
+  if (!total) return { tone: "warn", text: "complete, but no component was registered" };
+  return { tone: "good", text: `complete: ${count(acknowledged)} acknowledged, ${count(fenced)} fenced` };
+}
+
+/** @param {Host} host @returns {boolean} */
+export const silent = (host) => host.millis_since_renewal > SILENT_MILLIS;
+
+/** @param {Host} host @returns {State} */
+export function hostState(host) {
+  if (host.lease_expired) return CAUSES.lease_expired;
+  if (silent(host)) return { tone: "warn", text: `silent for ${duration(host.millis_since_renewal)}` };
+  return host.trouble ? { tone: "warn", text: host.trouble } : { tone: "good", text: "renewing" };
+}
+
+/**
+ * A higher rank is listed first. Nothing here shows that a component is running, so none is called well.
+ * @param {Host | undefined} host @param {Laggard | undefined} laggard @returns {State & {rank: number}}
+ */
+export function componentState(host, laggard) {
+  if (!host) return { rank: 0, tone: "faint", text: "gone" };
+  if (host.lease_expired) return { rank: 2, ...CAUSES.lease_expired };
+  if (laggard?.held.length) return { rank: 4, tone: "warn", text: "in an effect on a revoked grant" };
+  if (laggard?.cause) return { rank: 3, ...causeState(laggard.cause) };
+  if (silent(host)) return { rank: 2, tone: "warn", text: "its host is silent" };
+  return { rank: 1, tone: "faint", text: laggard ? "catching up" : "no revoke waits for it" };
+}
+
+/** @param {Status} status @param {LogNode} node @returns {State} */
+export function nodeState(status, node) {
+  if (!node.reachable) return { tone: "bad", text: "unreachable" };
+  if (node.trouble) return { tone: "warn", text: node.trouble };
+  return { tone: "good", text: node.name === status.leader ? "leader" : "follower" };
+}
+
+/** A rebooted host has an expired table beside its new one for a while. @param {Status} status @returns {Host[]} */
+export function currentHosts(status) {
+  const leased = new Set(status.hosts.filter((host) => !host.lease_expired).map((host) => host.host));
+  return status.hosts.filter((host) => !host.lease_expired || !leased.has(host.host));
+}
+
+/** All that is wrong, the worst first; or that nothing is. @param {Status} status @returns {State[]} */
+export function headlines(status) {
+  const hosts = currentHosts(status);
+  const leased = hosts.filter((host) => !host.lease_expired);
+  const fenced = hosts.length - leased.length;
+  const laggards = leased.flatMap((host) => host.laggards);
+  const down = status.nodes.filter((node) => !node.reachable).length;
+  const spare = Math.ceil(status.nodes.length / 2) - 1 - down;
+  const unreachable = `${down} of ${counted(status.nodes.length, "log node")} unreachable`;
+  const holding = laggards.filter((laggard) => laggard.held.length).length;
+  const stopped = laggards.filter(({ cause }) => cause && causeState(cause).tone !== "faint").length;
+  const quiet = leased.filter(silent).length;
+  const hostTroubles = leased.filter((host) => host.trouble).length;
+  const nodeTroubles = status.nodes.filter((node) => node.reachable && node.trouble).length;
+
+  /** @type {[boolean, State["tone"], string][]} */
+  const checks = [
+    [spare < 0, "bad", `${unreachable}: no revoke can be accepted`],
+    [fenced > 0 && !leased.length, "bad", "Every host is fenced: no component can work"],
+    [fenced > 0 && leased.length > 0, "bad", `${count(fenced)} of ${counted(hosts.length, "host")} fenced`],
+    [down > 0 && spare === 0, "bad", `${unreachable}: one more stops everything`],
+    [holding > 0, "warn", `${counted(holding, "component")} in an effect on a revoked grant`],
+    [quiet > 0, "warn", `${counted(quiet, "host")} silent`],
+    [down > 0 && spare > 0, "warn", unreachable],
+    [nodeTroubles > 0, "warn", `${counted(nodeTroubles, "log node")} in trouble`],
+    [hostTroubles > 0, "warn", `${counted(hostTroubles, "host")} in trouble`],
+    [stopped > 0, "warn", `${counted(stopped, "component")} fenced`],
+    [!hosts.length, "warn", "No host has joined"],
+  ];
+  const wrong = checks.filter(([holds]) => holds).map(([, tone, text]) => ({ tone, text }));
+  return wrong.length ? wrong : [{ tone: "good", text: "Healthy: every log node and host answers" }];
+}

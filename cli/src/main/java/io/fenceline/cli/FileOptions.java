@@ -48,7 +48,7 @@ final class FileOptions {
   @Option(
       names = "--dry-run",
       order = 25,
-      description = "Check the file and look its grants up, but change nothing.")
+      description = "Check the input and count its grants, but change nothing.")
   boolean dryRun;
 
   @Option(

@@ -28,6 +28,9 @@ final class GrantCommand extends TargetAction {
 
   @Override
   Exit runOne() throws IOException {
+    if (file.dryRun) {
+      throw new IllegalArgumentException("--dry-run needs --file");
+    }
     Grant grant = new Grant(targetOptions.target(), epoch);
     try (FencelineClient client = connect()) {
       String ticket = FencelineClient.await(client.grant(grant));

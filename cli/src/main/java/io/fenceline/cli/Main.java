@@ -33,6 +33,7 @@ public final class Main {
           DownCommand.class,
           StatusCommand.class,
           GrantCommand.class,
+          GrantsCommand.class,
           RevokeCommand.class,
           ReceiptCommands.class,
           VerifyCommand.class,
@@ -52,7 +53,7 @@ public final class Main {
           HelpCommand.class);
 
   private static final Set<String> EVERYDAY_CALLS =
-      Set.of("status", "grant", "revoke", "receipt", "checkpoint");
+      Set.of("status", "grant", "grants", "revoke", "receipt", "checkpoint");
 
   private static final String FOOTER =
       """

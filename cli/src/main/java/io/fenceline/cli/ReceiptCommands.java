@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -122,7 +123,11 @@ final class ReceiptCommands {
 
     @Override
     Exit run() throws IOException {
-      Search search = new Search(target.target(), from, until, after, limit);
+      if (from != null && until != null && !from.isBefore(until)) {
+        throw new IllegalArgumentException("--from must be before --until");
+      }
+      Target named = target.target();
+      Search search = new Search(named, from, until, after, limit);
       List<Receipt> found = new ArrayList<>();
       Long next = after;
       try (FencelineClient client = connect()) {
@@ -134,6 +139,11 @@ final class ReceiptCommands {
         } while (next != null && found.size() < limit);
       }
       print(new Search.Page(found, next), () -> found.isEmpty() ? "None found." : table(found));
+      if (named.patient().isEmpty() != named.app().isEmpty() && !json) {
+        note(
+            "Revokes of a whole %1$s are left out; add --%1$s to see them."
+                .formatted(named.app().isEmpty() ? "app" : "patient"));
+      }
       if (next != null && !json) {
         note("There may be more: continue with --after " + next);
       }
@@ -141,7 +151,7 @@ final class ReceiptCommands {
     }
 
     private static String table(List<Receipt> receipts) {
-      Table table = new Table("ID", "ACCEPTED", "PATIENT", "APP", "SCOPE", "BY", "STATE");
+      Table table = new Table("ID", "ACCEPTED", "PATIENT", "APP", "SCOPE", "BY", "ENDED", "STATE");
       for (Receipt receipt : receipts) {
         Target target = receipt.target();
         table.add(
@@ -151,6 +161,7 @@ final class ReceiptCommands {
             orAll(target.app()),
             orAll(target.scope()),
             receipt.requester(),
+            Objects.toString(receipt.ended(), receipt.known() ? "?" : "0"),
             receipt.isComplete() ? "complete" : "pending");
       }
       return table.toString();

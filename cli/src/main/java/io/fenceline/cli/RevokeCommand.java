@@ -1,10 +1,16 @@
 package io.fenceline.cli;
 
+import static io.fenceline.cli.bulk.Outcome.liveGrants;
+import static io.fenceline.client.FencelineClient.await;
+
 import io.fenceline.cli.bulk.BulkFile;
+import io.fenceline.cli.bulk.OtherSpelling;
+import io.fenceline.client.FencelineException;
+import io.fenceline.client.LiveAgain;
+import io.fenceline.client.Preview;
 import io.fenceline.cli.bulk.BulkRevoke;
 import io.fenceline.cli.bulk.Progress;
 import io.fenceline.cli.bulk.Reach;
-import io.fenceline.cli.bulk.Standing;
 import io.fenceline.cli.bulk.Tally;
 import io.fenceline.client.Accepted;
 import io.fenceline.client.FencelineClient;
@@ -23,7 +29,8 @@ import picocli.CommandLine.Option;
     name = "revoke",
     description = {
       "Revokes access, waits until every component is accounted for, and prints the receipt.",
-      "--patient alone revokes all of a patient's grants, and --app alone all grants to an app."
+      "--patient with --app revokes every scope that the patient gave the app. --patient alone"
+          + " revokes all of a patient's grants, and --app alone all grants to an app."
     })
 final class RevokeCommand extends TargetAction {
   @Option(
@@ -63,29 +70,66 @@ final class RevokeCommand extends TargetAction {
   Exit runOne() throws IOException {
     Target target = targetOptions.target();
     try (FencelineClient client = connect()) {
-      Revocation<Receipt> revocation =
-          key == null ? client.revoke(target) : client.revoke(target, key);
-      Accepted accepted = FencelineClient.await(revocation.accepted());
-      boolean repeated = key != null && accepted.repeated();
-      if (repeated) {
-        note("This key had been used, so nothing more was revoked. Here is the first receipt.");
-      }
-      Receipt receipt =
-          noWait ? FencelineClient.await(client.receipt(accepted.first())) : revocation.await();
-      print(receipt, () -> ReceiptText.render(receipt));
-      if (!receipt.known()) {
-        note("This matches nothing that was ever granted: check the spelling.");
-      }
-      boolean grantedAgain = repeated && isGranted(client, target);
-      if (grantedAgain) {
-        note("It has been GRANTED AGAIN since. To revoke it now, give another key or none.");
-      }
-      return receipt.known() && !grantedAgain ? Exit.DONE : Exit.LOOK_AGAIN;
+      boolean inOrder = file.dryRun ? rehearse(client, target) : revoke(client, target);
+      boolean alone = hasNoOtherSpelling(client, target);
+      return inOrder && alone ? Exit.DONE : Exit.LOOK_AGAIN;
     }
   }
 
-  private static boolean isGranted(FencelineClient client, Target target) {
-    return FencelineClient.await(Standing.of(client, List.of(target))).contains(Standing.GRANTED);
+  private boolean rehearse(FencelineClient client, Target target) {
+    Preview preview = await(client.preview(List.of(target)));
+    print(
+        preview,
+        () -> "Dry run: nothing was changed.\nThis would end " + liveGrants(preview.ended()) + ".");
+    preview.endedNothing().forEach(missed -> noteNothingEnded(missed.known()));
+    return preview.ended() > 0;
+  }
+
+  private boolean revoke(FencelineClient client, Target target) {
+    Revocation<Receipt> revocation =
+        key == null ? client.revoke(target) : client.revoke(target, key);
+    Accepted accepted = await(revocation.accepted());
+    if (key != null && accepted.repeated()) {
+      note("This key had been used, so nothing more was revoked. Here is the first receipt.");
+    }
+    Receipt receipt = noWait ? await(client.receipt(accepted.first())) : revocation.await();
+    print(receipt, () -> ReceiptText.render(receipt));
+    boolean endedNothing = !receipt.known() || !accepted.endedNothing().isEmpty();
+    if (endedNothing) {
+      noteNothingEnded(receipt.known());
+    }
+    for (LiveAgain live : accepted.liveAgain()) {
+      note(
+          "It has been GRANTED AGAIN since, and covers %s. To revoke that, give another key or none."
+              .formatted(liveGrants(live.grants())));
+    }
+    return !endedNothing && accepted.liveAgain().isEmpty();
+  }
+
+  private void noteNothingEnded(boolean known) {
+    note(
+        (known
+                ? "This covers no live grant: all that it names was revoked before."
+                : "This matches nothing that was ever granted: check the spelling.")
+            + " 'fenceline grants --patient ID' lists what a patient has granted.");
+  }
+
+  private boolean hasNoOtherSpelling(FencelineClient client, Target target) {
+    Target other = OtherSpelling.of(target).orElse(null);
+    if (other == null) {
+      return true;
+    }
+    try {
+      long live = await(client.preview(List.of(other))).ended();
+      if (live > 0) {
+        note("Note: " + OtherSpelling.warning(other, live) + ".");
+      }
+      return live == 0;
+    } catch (FencelineException e) {
+      // The result above stands, so this must not end as a request whose outcome is unknown.
+      note("Could not look for another spelling of the patient: " + e.getMessage());
+      return true;
+    }
   }
 
   @Override

@@ -20,7 +20,6 @@ abstract class TargetAction extends ClientAction {
           "--column",
           "--ignore",
           "--skip-lines",
-          "--dry-run",
           "--report",
           "--whole",
           "--again",

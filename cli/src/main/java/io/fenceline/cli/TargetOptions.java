@@ -24,7 +24,7 @@ final class TargetOptions {
   }
 
   /** An unset shell variable must not widen a revoke from one grant to a whole app. */
-  private static String part(String option, @Nullable String value) {
+  static String part(String option, @Nullable String value) {
     if (value != null && value.isEmpty()) {
       throw new IllegalArgumentException(option + " is empty");
     }

@@ -30,7 +30,11 @@ class MainTest {
       value = {
         "revoke | give --patient",
         "revoke --patient= --app=sleep | --patient is empty",
-        "revoke --app=sleep --dry-run | --dry-run needs --file",
+        "grant --app=sleep --dry-run | --dry-run needs --file",
+        "revoke --app=sleep --whole=apps | --whole needs --file",
+        "revoke --file=x --whole | say which",
+        "revoke --file=x --column=MRN | as in --column",
+        "receipt search --from=2027-02-01T00:00Z --until=2027-01-01T00:00Z | must be before",
         "revoke --app=sleep --file=x | --app does not go with --file",
         "revoke --file=DIR/none.csv | none.csv does not exist",
         "revok | fenceline revoke",

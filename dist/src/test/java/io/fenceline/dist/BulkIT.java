@@ -11,12 +11,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BulkIT {
   private static Shell shell;
@@ -57,11 +60,14 @@ class BulkIT {
     var resumed = shell.fenceline("revoke --file big.csv --json").expect(4);
     assertThat(resumed.err()).contains("line 2: granted again since receipt " + (start + 1));
     assertThat(resumed.json().at("/results/revoked").asInt()).isEqualTo(rows - 1);
+    assertThat(resumed.json().at("/ended").asInt()).isEqualTo(rows);
     assertThat(resumed.json().at("/receipts/from_earlier_run").asInt()).isPositive();
     assertThat(position()).isEqualTo(start + rows);
     assertThat(FencelineClient.await(client.lookUp(regranted)).ticket()).isEqualTo(ticket);
 
-    shell.ok("revoke --file big.csv");
+    var again = shell.fenceline("revoke --file big.csv --json").expect(4).json();
+    assertThat(again.at("/ended").asInt()).isEqualTo(1);
+    assertThat(again.at("/results/not_granted_now").asInt()).isEqualTo(rows - 1);
     assertThat(position()).isEqualTo(start + 2L * rows);
     assertThat(FencelineClient.await(client.lookUp(regranted)).ticket()).isNull();
   }
@@ -79,7 +85,8 @@ class BulkIT {
     write("twice.csv.progress", "fenceline-progress 1 cluster=other rows=other run=first\n");
     long start = position();
     assertThat(shell.fenceline("revoke --file twice.csv").expect(2).err()).contains("--again");
-    shell.ok("revoke --file twice.csv --again");
+    assertThat(shell.fenceline("revoke --file twice.csv --again").expect(4).err())
+        .contains("line 2: ends no live grant");
     assertThat(position()).isEqualTo(start + 1);
 
     client.revoke(target, "case-1").await();
@@ -117,6 +124,80 @@ class BulkIT {
     assertThat(shell.fenceline("revoke --file gap.csv").expect(2).err())
         .contains("line 3: the patient is missing", "nothing was sent");
     assertThat(position()).isEqualTo(start);
+  }
+
+  @Test
+  void anUnknownHeadingRevokesNoMoreThanItsRows() throws Exception {
+    grant("m1 wide labs", "m1 wide meds", "m1 other labs", "m2 wide labs");
+    write("members.csv", "Member,App,Note\nm1,wide,phoned\n");
+    long start = position();
+    for (String whole : List.of("", " --whole", " --whole apps", " --whole pairs")) {
+      shell.fenceline("revoke --file members.csv" + whole).expect(2);
+    }
+    String mapped = "revoke --file members.csv --whole pairs --column patient=Member --ignore Note";
+    assertThat(shell.ok(mapped + " --dry-run").out()).contains("would end 2 live grants");
+    assertThat(shell.ok("revoke --app wide --dry-run").out()).contains("would end 3 live grants");
+    assertThat(position()).isEqualTo(start);
+
+    assertThat(shell.ok(mapped).out()).contains("ended 2 live grants");
+    write("apps.csv", "app\nwide\n");
+    assertThat(shell.ok("revoke --file apps.csv --whole apps").out()).contains("ended 1 live grant");
+    assertThat(shell.ok("grants --patient m1").out().lines().map(line -> line.replaceAll(" +", " ")))
+        .containsExactlyInAnyOrder(
+            "APP SCOPE EPOCH STATE", "other labs 0 live", "wide labs 2 revoked", "wide meds 2 revoked");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--patient P --app A --scope labs", "--patient P --app A", "--patient P", "--app A"})
+  void onlyATrueRetrySucceedsWithoutEndingAnything(String options) throws Exception {
+    String name = "retry" + options.length();
+    shell.ok("token issue " + name + " --role revoke --out " + name);
+    String revoke = "revoke --json --dir " + name + " " + options.replaceAll("[PA]", name);
+    Target target = Targets.grant(name, name, "labs");
+    FencelineClient.await(client.grant(new Grant(target, 0)));
+
+    assertThat(shell.ok(revoke + " --key k").json().at("/ended").asInt()).isEqualTo(1);
+    shell.ok(revoke + " --key k");
+    assertThat(shell.fenceline(revoke).expect(4).err()).contains("no live grant");
+    FencelineClient.await(client.grant(new Grant(target, 2)));
+    assertThat(shell.fenceline(revoke + " --key k").expect(4).err()).contains("GRANTED AGAIN");
+  }
+
+  @Test
+  void pointsOutAPatientsOtherSpelling() throws Exception {
+    grant("88 fhir labs", "Patient/88 fhir labs", "99 fhir labs", "Patient/99 fhir labs");
+    String warning = "patient 'Patient/88' has 1 live grant";
+    assertThat(shell.ok("grants --patient 88").err()).contains(warning);
+    assertThat(shell.fenceline("revoke --patient 88").expect(4).err()).contains(warning);
+
+    write("ids.csv", "patient\nPatient/88\nPatient/99\n");
+    assertThat(shell.fenceline("revoke --file ids.csv --whole patients --dry-run").expect(4).err())
+        .contains("line 3: patient '99' has 1 live grant");
+    write("ids.csv", "patient\nPatient/88\nPatient/99\n99\n");
+    shell.ok("revoke --file ids.csv --whole patients --dry-run");
+    shell.ok("revoke --file ids.csv --whole patients");
+  }
+
+  @Test
+  void rowsTooLargeForOneRequestGoInSeveral() throws Exception {
+    String scope = "s".repeat(2_000);
+    Stream<String> lines = IntStream.range(0, 5_000).mapToObj(i -> "h" + i + ",heavy," + scope);
+    Files.write(
+        shell.file("heavy.csv"), Stream.concat(Stream.of("patient,app,scope"), lines).toList());
+    shell.ok("grant --file heavy.csv");
+    long start = position();
+
+    assertThat(shell.ok("revoke --file heavy.csv --dry-run").out()).contains("5,000 live grants");
+    assertThat(shell.ok("revoke --file heavy.csv").out()).contains("ended 5,000 live grants");
+    assertThat(position()).isEqualTo(start + 5_000);
+  }
+
+  /** Each is a patient, an app and a scope. */
+  private static void grant(String... grants) {
+    for (String grant : grants) {
+      String[] parts = grant.split(" ", -1);
+      FencelineClient.await(client.grant(Grant.of(parts[0], parts[1], parts[2])));
+    }
   }
 
   private static void write(String name, String text) throws IOException {

@@ -6,39 +6,46 @@ import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
 import io.fenceline.client.Granted;
 import java.io.IOException;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Grants a file's rows. It needs no record of its progress: a grant names the epoch that it
  * expects, so a repeat changes nothing, and cannot undo a revoke that came in between.
  */
 public record BulkGrant(FencelineClient client, BulkFile file, Tally tally) {
+  private record Result(Fate fate, Object detail) {}
+
   public Outcome send() throws IOException {
     Pipeline.run(
-        file,
-        Pipeline.USUAL_WINDOW,
-        (_, rows) ->
-            client.grantBatch(
-                Lists.transform(rows, row -> new Grant(row.target(), row.epoch())),
-                tally.reportsEachRow()),
-        this::count);
-    return tally.outcome(false, null);
+        file, Pipeline.USUAL_WINDOW, (_, rows) -> Halves.call(rows, this::grant), this::count);
+    return tally.outcome(false, null, null);
   }
 
-  private void count(List<Row> rows, Granted granted) throws IOException {
-    Map<Integer, Integer> epochs = new HashMap<>();
-    granted.conflicts().forEach(conflict -> epochs.put(conflict.index(), conflict.epoch()));
+  private CompletableFuture<List<Result>> grant(List<Row> rows) {
+    List<Grant> grants = Lists.transform(rows, row -> new Grant(row.target(), row.epoch()));
+    return client
+        .grantBatch(grants, tally.reportsEachRow())
+        .thenApply(granted -> results(granted, rows.size()));
+  }
+
+  private static List<Result> results(Granted granted, int rows) {
+    List<Result> results = new ArrayList<>(rows);
+    for (int i = 0; i < rows; i++) {
+      String ticket = granted.tickets().isEmpty() ? "" : granted.tickets().get(i);
+      results.add(new Result(Fate.GRANTED, Objects.toString(ticket)));
+    }
+    for (var conflict : granted.conflicts()) {
+      results.set(conflict.index(), new Result(Fate.OTHER_EPOCH, conflict.epoch()));
+    }
+    return results;
+  }
+
+  private void count(List<Row> rows, List<Result> results) throws IOException {
     for (int i = 0; i < rows.size(); i++) {
-      Integer epoch = epochs.get(i);
-      if (epoch != null) {
-        tally.add(rows.get(i), Fate.OTHER_EPOCH, epoch);
-      } else {
-        String ticket = granted.tickets().isEmpty() ? "" : granted.tickets().get(i);
-        tally.add(rows.get(i), Fate.GRANTED, Objects.toString(ticket));
-      }
+      tally.add(rows.get(i), results.get(i).fate(), results.get(i).detail());
     }
   }
 
@@ -46,9 +53,9 @@ public record BulkGrant(FencelineClient client, BulkFile file, Tally tally) {
     Pipeline.run(
         file,
         Pipeline.USUAL_WINDOW,
-        (_, rows) -> client.lookUpBatch(Lists.transform(rows, Row::target)),
+        (_, rows) -> Halves.call(Lists.transform(rows, Row::target), client::lookUpBatch),
         this::foresee);
-    return tally.outcome(true, null);
+    return tally.outcome(true, null, null);
   }
 
   private void foresee(List<Row> rows, List<GrantState> states) throws IOException {

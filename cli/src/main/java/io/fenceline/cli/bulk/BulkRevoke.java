@@ -1,19 +1,25 @@
 package io.fenceline.cli.bulk;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.collect.Lists;
 import io.fenceline.client.Accepted;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.FencelineException;
+import io.fenceline.client.LiveAgain;
 import io.fenceline.client.Revocation;
 import io.fenceline.client.Summary;
 import io.fenceline.receipt.Target;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /**
  * Revokes a file's rows, each once however often the run is resumed. A row from before an
@@ -31,13 +37,16 @@ public final class BulkRevoke {
   private final Tally tally;
 
   private final List<Outcome.Ids> ids = new ArrayList<>();
+  private long ended;
   private long fromEarlierRun;
   private Instant lastStale = Instant.EPOCH;
   private int mostComponents;
   private int mostFenced;
 
-  /** A batch's complete receipts, and for one from an earlier attempt its rows' standing now. */
-  private record Done(Summary summary, @Nullable List<Standing> standings) {}
+  /** One request's complete receipts, and the places of its rows that are granted again. */
+  private record Done(List<Row> rows, Summary summary, Set<Integer> liveAgain) {}
+
+  private record Uncovered(Row row, int liveGrants) {}
 
   public BulkRevoke(FencelineClient client, BulkFile file, Tally tally) {
     this.client = client;
@@ -51,30 +60,57 @@ public final class BulkRevoke {
   }
 
   public Outcome send(Progress progress) throws IOException {
-    Pipeline.run(file, WINDOW, (batch, rows) -> start(batch, rows, progress), this::count);
+    Pipeline.run(
+        file,
+        WINDOW,
+        (batch, rows) -> start("" + batch, rows, progress),
+        (_, parts) -> {
+          for (Done part : parts) {
+            count(part);
+          }
+        });
+    pointOutOtherSpellings(false);
     return tally.outcome(
         false,
+        ended,
         new Outcome.Receipts(
             ids, fromEarlierRun, lastStale.toString(), mostComponents, mostFenced));
   }
 
-  private CompletableFuture<Done> start(int batch, List<Row> rows, Progress progress)
+  private CompletableFuture<List<Done>> start(String batch, List<Row> rows, Progress progress)
       throws IOException {
     OptionalLong earlier = progress.firstReceipt(batch);
     if (earlier.isPresent()) {
-      return recall(earlier.getAsLong(), rows);
+      return recall(earlier.getAsLong(), rows).thenApply(List::of);
     }
+    if (!progress.isSplit(batch)) {
+      try {
+        return revoke(batch, rows, progress).thenApply(List::of);
+      } catch (FencelineException refusal) {
+        if (!Halves.shouldSplit(rows, refusal)) {
+          throw refusal;
+        }
+        progress.split(batch);
+      }
+    }
+    return start(batch + "a", Halves.first(rows), progress)
+        .thenCombine(start(batch + "b", Halves.second(rows), progress), Halves::join);
+  }
+
+  private CompletableFuture<Done> revoke(String batch, List<Row> rows, Progress progress)
+      throws IOException {
     Revocation<Accepted> revocation =
         client.revokeBatch(targets(rows), progress.idempotencyKey(batch));
     Accepted accepted = FencelineClient.await(revocation.accepted());
     progress.accepted(batch, accepted.first());
     if (accepted.repeated() && progress.isResumed()) {
-      return recall(accepted.first(), rows);
+      fromEarlierRun += rows.size();
     }
+    Set<Integer> liveAgain = accepted.liveAgain().stream().map(LiveAgain::index).collect(toSet());
     return revocation
         .complete()
         .thenCompose(done -> client.summary(done.first(), done.last()))
-        .thenApply(summary -> new Done(summary, null));
+        .thenApply(summary -> new Done(rows, summary, liveAgain));
   }
 
   private CompletableFuture<Done> recall(long firstReceipt, List<Row> rows) {
@@ -82,17 +118,28 @@ public final class BulkRevoke {
     return client
         .completion(firstReceipt, firstReceipt + rows.size() - 1)
         .thenCompose(done -> client.summary(done.first(), done.last()))
-        .thenCombine(Standing.of(client, targets(rows)), Done::new);
+        .thenCombine(
+            Coverage.of(client, targets(rows)),
+            (summary, now) -> new Done(rows, summary, placesOfLive(now)));
   }
 
-  private void count(List<Row> rows, Done done) throws IOException {
+  private static Set<Integer> placesOfLive(List<Coverage> coverages) {
+    return IntStream.range(0, coverages.size())
+        .filter(i -> coverages.get(i).liveGrants() > 0)
+        .boxed()
+        .collect(toSet());
+  }
+
+  private void count(Done done) throws IOException {
     Summary summary = done.summary();
     Set<Long> unknown = Set.copyOf(summary.unknown());
-    for (int i = 0; i < rows.size(); i++) {
+    Set<Long> endedNothing = Set.copyOf(summary.endedNothing());
+    for (int i = 0; i < done.rows().size(); i++) {
       long id = summary.first() + i;
-      Standing standing = done.standings() == null ? Standing.REVOKED : done.standings().get(i);
-      tally.add(rows.get(i), fateOf(standing, unknown.contains(id)), id);
+      Fate fate = endedNothing.contains(id) ? missed(!unknown.contains(id)) : Fate.REVOKED;
+      tally.add(done.rows().get(i), done.liveAgain().contains(i) ? Fate.GRANTED_AGAIN : fate, id);
     }
+    ended += summary.ended();
     boolean adjoins = !ids.isEmpty() && ids.getLast().last() + 1 == summary.first();
     ids.add(new Outcome.Ids(adjoins ? ids.removeLast().first() : summary.first(), summary.last()));
     Instant stale = Instant.parse(summary.lastStale());
@@ -101,36 +148,56 @@ public final class BulkRevoke {
     mostFenced = Math.max(mostFenced, summary.mostFenced());
   }
 
-  private static Fate fateOf(Standing standing, boolean unknown) {
-    if (standing == Standing.GRANTED) {
-      return Fate.GRANTED_AGAIN;
-    }
-    if (unknown) {
-      return Fate.UNKNOWN;
-    }
-    return standing == Standing.CANNOT_TELL ? Fate.REVOKED_EARLIER : Fate.REVOKED;
+  private static Fate missed(boolean known) {
+    return known ? Fate.NOT_GRANTED_NOW : Fate.UNKNOWN;
   }
 
   public Outcome rehearse() throws IOException {
     Pipeline.run(
         file,
         Pipeline.USUAL_WINDOW,
-        (_, rows) -> Standing.lookUp(client, targets(rows)),
+        (_, rows) -> Coverage.of(client, targets(rows)),
         this::foresee);
-    return tally.outcome(true, null);
+    pointOutOtherSpellings(true);
+    return tally.outcome(true, ended, null);
   }
 
-  private void foresee(List<Row> rows, List<Standing> standings) throws IOException {
+  private void foresee(List<Row> rows, List<Coverage> coverages) throws IOException {
     for (int i = 0; i < rows.size(); i++) {
-      Fate fate =
-          switch (standings.get(i)) {
-            case GRANTED -> Fate.WOULD_REVOKE;
-            case REVOKED -> Fate.NOT_GRANTED_NOW;
-            case NEVER_GRANTED -> Fate.UNKNOWN;
-            case CANNOT_TELL -> Fate.WOULD_REVOKE_WHOLE;
-          };
-      tally.add(rows.get(i), fate, "");
+      Coverage coverage = coverages.get(i);
+      Fate fate = coverage.liveGrants() > 0 ? Fate.WOULD_REVOKE : missed(coverage.known());
+      tally.add(rows.get(i), fate, coverage.liveGrants());
+      ended += coverage.liveGrants();
     }
+  }
+
+  /** Comes last, so that it holds up no revoke, and a file that has both spellings is in order. */
+  private void pointOutOtherSpellings(boolean dryRun) throws IOException {
+    Map<Target, Uncovered> live = new LinkedHashMap<>();
+    Pipeline.run(
+        file,
+        Pipeline.USUAL_WINDOW,
+        (_, rows) -> findOtherSpellings(rows),
+        (_, found) -> found.forEach(each -> live.putIfAbsent(each.row().target(), each)));
+    if (dryRun && !live.isEmpty()) {
+      file.forEachBatch((_, rows) -> rows.forEach(row -> live.remove(row.target())));
+    }
+    for (Uncovered each : live.values()) {
+      tally.pointOut(each.row(), Fate.OTHER_SPELLING, each.liveGrants());
+    }
+  }
+
+  private CompletableFuture<List<Uncovered>> findOtherSpellings(List<Row> rows) {
+    List<Row> others = new ArrayList<>();
+    for (Row row : rows) {
+      OtherSpelling.of(row.target()).ifPresent(other -> others.add(new Row(row.line(), other, 0)));
+    }
+    return Coverage.of(client, targets(others))
+        .thenApply(now ->
+            placesOfLive(now).stream()
+                .sorted()
+                .map(i -> new Uncovered(others.get(i), now.get(i).liveGrants()))
+                .toList());
   }
 
   private static List<Target> targets(List<Row> rows) {

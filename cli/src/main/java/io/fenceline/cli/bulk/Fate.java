@@ -5,40 +5,35 @@ import java.util.Locale;
 
 /** What became of a row, or would. */
 public enum Fate {
-  GRANTED("granted"),
-  WOULD_GRANT("would be granted"),
-  OTHER_EPOCH("in another epoch, so not granted"),
-  REVOKED("revoked"),
-  GRANTED_AGAIN("revoked before the run was interrupted, and GRANTED AGAIN since"),
-  REVOKED_EARLIER("revoked before the run was interrupted, and not checked since"),
-  WOULD_REVOKE("granted now, and would be revoked"),
-  WOULD_REVOKE_WHOLE("a whole patient or app, and would be revoked"),
-  NOT_GRANTED_NOW("covered by an earlier revoke, and not granted since"),
-  UNKNOWN("matching no known grant");
+  GRANTED("granted", false),
+  WOULD_GRANT("would be granted", false),
+  OTHER_EPOCH("in another epoch, so not granted", true),
+  REVOKED("revoked", false),
+  GRANTED_AGAIN("revoked before the run was interrupted, and GRANTED AGAIN since", true),
+  WOULD_REVOKE("granted now, and would be revoked", false),
+  NOT_GRANTED_NOW("ending nothing, as an earlier revoke or row has covered them", true),
+  UNKNOWN("ending nothing, as they match no known grant", true),
+  /** Not a row itself: see {@link OtherSpelling}. */
+  OTHER_SPELLING("with live grants under another spelling of the patient", true);
 
   final String words;
+  final boolean needsAttention;
 
-  Fate(String words) {
+  Fate(String words, boolean needsAttention) {
     this.words = words;
-  }
-
-  boolean needsAttention() {
-    return this == OTHER_EPOCH
-        || this == UNKNOWN
-        || this == GRANTED_AGAIN
-        || this == REVOKED_EARLIER;
+    this.needsAttention = needsAttention;
   }
 
   /** What a person should do about such a row. */
-  String explain(Object detail) {
+  String explain(Row row, Object detail) {
     return switch (this) {
       case OTHER_EPOCH ->
           "not granted, as it is in epoch " + detail + "; name that only if consent was given anew";
       case UNKNOWN -> "matches no known grant; check the spelling, and any leading zeros";
+      case NOT_GRANTED_NOW -> "ends no live grant, as an earlier revoke or row has covered it";
       case GRANTED_AGAIN ->
           "granted again since receipt " + detail + "; run the file again to end that";
-      case REVOKED_EARLIER ->
-          "may have been granted again since receipt " + detail + "; run the file again to be sure";
+      case OTHER_SPELLING -> OtherSpelling.warning(row.target(), ((Number) detail).longValue());
       default -> words;
     };
   }

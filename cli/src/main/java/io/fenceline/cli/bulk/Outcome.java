@@ -5,9 +5,13 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The one summary of a bulk run. */
+/**
+ * The one summary of a bulk run.
+ *
+ * @param ended for a revoke, how many live grants it ended, or would
+ */
 public record Outcome(
-    boolean dryRun, long rows, Map<Fate, Long> results, @Nullable Receipts receipts) {
+    boolean dryRun, long rows, Map<Fate, Long> results, @Nullable Long ended, @Nullable Receipts receipts) {
   /** The receipts with ids from {@code first} to {@code last}. */
   public record Ids(long first, long last) {
     @Override
@@ -49,13 +53,20 @@ public record Outcome(
   }
 
   public boolean needsAttention() {
-    return results.keySet().stream().anyMatch(Fate::needsAttention);
+    return results.keySet().stream().anyMatch(fate -> fate.needsAttention);
   }
 
   public String describe() {
     StringBuilder text = new StringBuilder(dryRun ? "Dry run: nothing was changed.\n" : "");
     text.append("%,12d rows\n".formatted(rows));
     results.forEach((fate, count) -> text.append("%,12d %s\n".formatted(count, fate.words)));
+    if (ended != null) {
+      text.append(dryRun ? "This would end " : "This ended ").append(liveGrants(ended) + ".\n");
+    }
     return receipts == null ? text.toString() : text + receipts.describe();
+  }
+
+  public static String liveGrants(long count) {
+    return "%,d live grant%s".formatted(count, count == 1 ? "" : "s");
   }
 }

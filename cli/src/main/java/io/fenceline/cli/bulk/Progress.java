@@ -13,9 +13,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -26,18 +28,22 @@ import java.util.regex.Pattern;
  *
  * <p>A batch's idempotency key holds the run's id, so the log knows the batch even if a crash came
  * before its line here. Without this file there is no run to resume, and every row is revoked anew.
+ *
+ * <p>A batch is named by its number. Since format 2, one that was too large has halves, such as 3a
+ * and 3b. The split is noted first: once a half is revoked, the whole might be let through.
  */
 public final class Progress implements AutoCloseable {
   private static final String MAGIC = "fenceline-progress ";
   private static final Pattern HEADER =
-      Pattern.compile(MAGIC + "1 cluster=(\\S+) rows=(\\S+) run=(\\S+)");
-  private static final Pattern BATCH = Pattern.compile("batch=(\\d{1,9}) first=(\\d{1,18})");
+      Pattern.compile(MAGIC + "[12] cluster=(\\S+) rows=(\\S+) run=(\\S+)");
+  private static final Pattern BATCH = Pattern.compile("batch=(\\d{1,9}[ab]*) (?:first=(\\d{1,18})|split)");
   private static final int MAX_BYTES = 64 << 20;
 
   private final Path path;
   private final FileChannel channel;
   private final String rows;
-  private final Map<Integer, Long> firstReceipts = new HashMap<>();
+  private final Map<String, Long> firstReceipts = new HashMap<>();
+  private final Set<String> splits = new HashSet<>();
   private String run = UUID.randomUUID().toString();
   private boolean resumed;
 
@@ -82,7 +88,7 @@ public final class Progress implements AutoCloseable {
     String whole = again ? "" : text.substring(0, text.lastIndexOf('\n') + 1);
     if (whole.isEmpty()) {
       channel.truncate(0);
-      append(MAGIC + "1 cluster=" + cluster + " rows=" + rows + " run=" + run);
+      append(MAGIC + "2 cluster=" + cluster + " rows=" + rows + " run=" + run);
     } else {
       resume(Splitter.on('\n').omitEmptyStrings().splitToList(whole), cluster);
       channel.truncate(whole.length());
@@ -92,7 +98,7 @@ public final class Progress implements AutoCloseable {
   private void resume(List<String> lines, String cluster) {
     Matcher header = HEADER.matcher(lines.getFirst());
     if (!header.matches()) {
-      throw new IllegalArgumentException(path + " is not a progress file of format version 1");
+      throw new IllegalArgumentException(path + " is not a progress file of format version 1 or 2");
     }
     if (!header.group(1).equals(cluster) || !header.group(2).equals(rows)) {
       throw new IllegalArgumentException(
@@ -108,7 +114,11 @@ public final class Progress implements AutoCloseable {
       if (!batch.matches()) {
         throw new IllegalArgumentException(path + " is damaged; --again starts afresh");
       }
-      firstReceipts.put(Integer.valueOf(batch.group(1)), Long.valueOf(batch.group(2)));
+      if (batch.group(2) == null) {
+        splits.add(batch.group(1));
+      } else {
+        firstReceipts.put(batch.group(1), Long.valueOf(batch.group(2)));
+      }
     }
   }
 
@@ -123,18 +133,29 @@ public final class Progress implements AutoCloseable {
     return resumed;
   }
 
-  String idempotencyKey(int batch) {
+  String idempotencyKey(String batch) {
     return "file-" + rows + "-" + run + "-" + batch;
   }
 
-  OptionalLong firstReceipt(int batch) {
+  OptionalLong firstReceipt(String batch) {
     Long first = firstReceipts.get(batch);
     return first == null ? OptionalLong.empty() : OptionalLong.of(first);
   }
 
-  void accepted(int batch, long firstReceipt) throws IOException {
+  void accepted(String batch, long firstReceipt) throws IOException {
     append("batch=" + batch + " first=" + firstReceipt);
     firstReceipts.put(batch, firstReceipt);
+  }
+
+  boolean isSplit(String batch) {
+    return splits.contains(batch);
+  }
+
+  void split(String batch) throws IOException {
+    // A file that was begun in format 1 becomes format 2 here.
+    channel.write(ISO_8859_1.encode("2"), MAGIC.length());
+    append("batch=" + batch + " split");
+    splits.add(batch);
   }
 
   private void append(String line) throws IOException {

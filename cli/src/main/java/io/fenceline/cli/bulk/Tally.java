@@ -21,7 +21,6 @@ public final class Tally implements AutoCloseable {
   private final @Nullable CSVPrinter report;
   private final Map<Fate, Long> counts = new EnumMap<>(Fate.class);
   private long done;
-  private long named;
   private long lastProgressNanos = System.nanoTime();
 
   public Tally(long total, @Nullable Path reportFile, Consumer<Object> notes) throws IOException {
@@ -42,21 +41,28 @@ public final class Tally implements AutoCloseable {
   /**
    * Accounts for a row.
    *
-   * @param detail a receipt's id, a ticket, the current epoch, or empty
+   * @param detail a receipt's id, a ticket, the current epoch, or a count of grants
    */
   void add(Row row, Fate fate, Object detail) throws IOException {
+    pointOut(row, fate, detail);
+    if (++done % BulkFile.BATCH_ROWS == 0) {
+      showProgress(System.nanoTime());
+    }
+  }
+
+  /** As {@link #add}, for something more about a row that has been accounted for. */
+  void pointOut(Row row, Fate fate, Object detail) throws IOException {
     counts.merge(fate, 1L, Long::sum);
     if (report != null) {
       Target target = row.target();
       report.printRecord(row.line(), target.patient(), target.app(), target.scope(), fate, detail);
     }
-    if (fate.needsAttention() && ++named <= ROWS_NAMED) {
-      notes.accept(new Finding(row.line(), fate.explain(detail)));
-    } else if (fate.needsAttention() && named == ROWS_NAMED + 1) {
+    // Each kind has its own share of the screen, so that a common one hides no rare one.
+    long seen = counts.getOrDefault(fate, 0L);
+    if (fate.needsAttention && seen <= ROWS_NAMED) {
+      notes.accept(new Finding(row.line(), fate.explain(row, detail)));
+    } else if (fate.needsAttention && seen == ROWS_NAMED + 1) {
       notes.accept("There are more such rows; --report FILE lists every one.");
-    }
-    if (++done % BulkFile.BATCH_ROWS == 0) {
-      showProgress(System.nanoTime());
     }
   }
 
@@ -67,8 +73,8 @@ public final class Tally implements AutoCloseable {
     }
   }
 
-  Outcome outcome(boolean dryRun, Outcome.@Nullable Receipts receipts) {
-    return new Outcome(dryRun, done, counts, receipts);
+  Outcome outcome(boolean dryRun, @Nullable Long ended, Outcome.@Nullable Receipts receipts) {
+    return new Outcome(dryRun, done, counts, ended, receipts);
   }
 
   @Override

@@ -24,8 +24,8 @@ class ProgressTest {
     path = directory.resolve("progress");
     rows = rowsOf("ada");
     try (Progress progress = Progress.open(path, rows, "c1", false)) {
-      progress.accepted(0, 41);
-      firstKey = progress.idempotencyKey(0);
+      progress.accepted("0", 41);
+      firstKey = progress.idempotencyKey("0");
     }
   }
 
@@ -33,9 +33,9 @@ class ProgressTest {
   void dropsALineThatACrashCutShort() throws IOException {
     Files.writeString(path, "batch=1 first=50", APPEND);
     try (Progress progress = Progress.open(path, rows, "c1", false)) {
-      assertThat(progress.firstReceipt(0)).hasValue(41);
-      assertThat(progress.firstReceipt(1)).isEmpty();
-      progress.accepted(1, 5041);
+      assertThat(progress.firstReceipt("0")).hasValue(41);
+      assertThat(progress.firstReceipt("1")).isEmpty();
+      progress.accepted("1", 5041);
     }
     assertThat(path).content().endsWith("batch=0 first=41\nbatch=1 first=5041\n");
   }
@@ -44,13 +44,13 @@ class ProgressTest {
   void aNewRunHasNewKeysAndResumesWithThem() throws IOException {
     String key;
     try (Progress progress = Progress.open(path, rows, "c1", true)) {
-      assertThat(progress.firstReceipt(0)).isEmpty();
-      key = progress.idempotencyKey(999_999);
+      assertThat(progress.firstReceipt("0")).isEmpty();
+      key = progress.idempotencyKey("999999" + "ab".repeat(7));
       assertThat(Wire.isIdempotencyKey(key)).isTrue();
-      assertThat(progress.idempotencyKey(0)).isNotEqualTo(firstKey);
+      assertThat(progress.idempotencyKey("0")).isNotEqualTo(firstKey);
     }
     try (Progress progress = Progress.open(path, rows, "c1", false)) {
-      assertThat(progress.idempotencyKey(999_999)).isEqualTo(key);
+      assertThat(progress.idempotencyKey("999999" + "ab".repeat(7))).isEqualTo(key);
     }
   }
 
@@ -60,8 +60,17 @@ class ProgressTest {
     Files.writeString(
         path, "fenceline-progress 1 cluster=c1 rows=" + digest + " run=first\nbatch=0 first=7\n");
     try (Progress progress = Progress.open(path, rows, "c1", false)) {
-      assertThat(progress.firstReceipt(0)).hasValue(7);
-      assertThat(progress.idempotencyKey(1)).isEqualTo("file-" + digest + "-first-1");
+      assertThat(progress.firstReceipt("0")).hasValue(7);
+      assertThat(progress.idempotencyKey("1")).isEqualTo("file-" + digest + "-first-1");
+      progress.split("1");
+      progress.accepted("1a", 5007);
+    }
+    assertThat(path).content().startsWith("fenceline-progress 2 ");
+    try (Progress progress = Progress.open(path, rows, "c1", false)) {
+      assertThat(progress.firstReceipt("0")).hasValue(7);
+      assertThat(progress.isSplit("1")).isTrue();
+      assertThat(progress.firstReceipt("1a")).hasValue(5007);
+      assertThat(progress.firstReceipt("1b")).isEmpty();
     }
   }
 
@@ -73,8 +82,8 @@ class ProgressTest {
     }
     try (Progress progress = Progress.open(path, rows, "c1", false)) {
       assertThat(progress.isResumed()).isFalse();
-      assertThat(progress.firstReceipt(0)).isEmpty();
-      assertThat(progress.idempotencyKey(0)).isNotEqualTo(firstKey);
+      assertThat(progress.firstReceipt("0")).isEmpty();
+      assertThat(progress.idempotencyKey("0")).isNotEqualTo(firstKey);
     }
   }
 
@@ -85,7 +94,7 @@ class ProgressTest {
     BulkFile others = rowsOf("ben");
     assertThatThrownBy(() -> Progress.open(path, others, "c1", false))
         .hasMessageContaining("other rows");
-    Files.writeString(path, Files.readString(path).replace("progress 1", "progress 2"));
+    Files.writeString(path, Files.readString(path).replace("progress 2", "progress 3"));
     assertThatThrownBy(() -> Progress.open(path, rows, "c1", false))
         .hasMessageContaining("format version 1");
   }

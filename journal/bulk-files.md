@@ -35,6 +35,29 @@ did not change the key; it now uses the cluster's id.
   JSON array refused with a message about CSV alone. Another 84, and 69 of the three configuration files, found no
   misread either: only a trailing comma refused, and an empty file reported as lacking its version.
 
+## What the first reader got wrong
+The claim above, that variants found no misread, held only for files whose headings it knew. `Patient MRN,App` was read as a list
+of apps, refused with the advice to add `--whole`, and then revoked the app for everyone. Three choices combined: unknown columns
+were ignored, a row's kind came from which cells were filled, and the message offered the dangerous flag.
+
+| option | verdict |
+| --- | --- |
+| More synonyms for headings | No. The next sheet has another, and "Client ID" is an app in OAuth and a patient in a clinic |
+| Refuse every unknown column | Breaks each sheet with a note, for no gain: a row with all three parts cannot get wider |
+| `--whole patients,apps`, kinds mixed in a file | An empty cell would still choose between one grant and all |
+| Ask before a large revoke | Scripts pass `--yes`, and one patient's every app is small and still wrong |
+| **One kind for the file, named by the user; unknown columns refused only then** | Mixed files must be split, and bare `--whole` is gone |
+
+Rows were also lost in two places where CSV is right to see none: above the header after a sort, and between two lone quotes.
+Forbidding titles and line breaks would have been exact, but real sheets have both. So those lines are tested for the shape of a row:
+all its parts filled, or two filled and one equal to a real row's. "Then wrote, twice, and came" has three parts too, so text with a space
+after every comma and between its words counts as prose, unless the header is spaced that way. A false alarm costs an edit or `--skip-lines`.
+A list of one column has no shape to go by: a title of words is allowed above patient ids that have no spaces, and none above apps.
+
+With the log counting what each target covers, a resumed row of any kind can be checked with the `revoke` role alone, so "not checked"
+is gone. The log also weighs batches now, so 5,000 rows may be refused. Smaller fixed batches would have to assume the worst patient;
+halving on refusal costs nothing in the usual case. The split must be on disk before a half is sent, since the lighter whole could be accepted on resuming.
+
 ## Speed, on a million rows
 All on nine cores of a busy machine, one run each, so small differences mean nothing.
 

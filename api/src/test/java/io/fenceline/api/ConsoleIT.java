@@ -96,7 +96,8 @@ class ConsoleIT {
                         .revoke(Targets.grant("patient-" + i * 7919, "fit-track", "vitals"))
                         .complete()));
     Awaitility.await()
-        .until(() -> browser.text("#rate").matches("[1-9].*") && browser.text("#complete").endsWith("s"));
+        .until(() ->
+            browser.text("#rate").matches("[1-9].*") && browser.text("#complete").endsWith("s"));
     Awaitility.await().until(() -> await(client.status()).position() > 200);
 
     String name = KINDS.get((HOSTS - 1) % KINDS.size()) + "-" + (HOSTS * GUARDS - 1);
@@ -139,7 +140,8 @@ class ConsoleIT {
 
     browser.driver.findElement(By.name("patient")).sendKeys(MARKUP + "\n");
     Awaitility.await()
-        .until(() -> browser.count("#receipts tr") == 1 && browser.text("#receipts").contains(MARKUP));
+        .until(
+            () -> browser.count("#receipts tr") == 1 && browser.text("#receipts").contains(MARKUP));
     browser.driver.findElement(By.cssSelector("#receipts button")).click();
     Awaitility.await().until(() -> browser.find("#save").isEnabled());
     browser.driver.switchTo().frame("page");

@@ -24,7 +24,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What the console says while log nodes, in processes of their own, freeze, die and are cut off. */
+/**
+ * What the console says while log nodes, in processes of their own, freeze, die and are cut off.
+ */
 @Timeout(120)
 class ConsoleOutageIT {
   /** The page's own limit is 2 s; the rest is for a busy machine. */
@@ -44,11 +46,12 @@ class ConsoleOutageIT {
     cluster.closing(() -> network.close().await());
     for (ServerConfig node : cluster.files.configs()) {
       Map<String, String> routes = new HashMap<>();
-      node.members().forEach((peer, address) -> {
-        if (!peer.equals(node.name())) {
-          routes.put(address, link(network, Set.of(node.name(), peer), address));
-        }
-      });
+      node.members()
+          .forEach((peer, address) -> {
+            if (!peer.equals(node.name())) {
+              routes.put(address, link(network, Set.of(node.name(), peer), address));
+            }
+          });
       Path file = cluster.files.configFile(node.name());
       node.withRoutes(routes).write(file);
       nodes.put(node.name(), cluster.closing(NodeProcess.start(file)));

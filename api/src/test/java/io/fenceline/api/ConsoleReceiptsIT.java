@@ -129,7 +129,8 @@ class ConsoleReceiptsIT {
     }
     browser.shows("#receipts", "complete");
     soon(() -> assertThat(browser.find("#save").isEnabled()).isTrue());
-    assertThat(browser.find("#page").getDomProperty("srcdoc")).doesNotContainIgnoringCase("pending");
+    assertThat(browser.find("#page").getDomProperty("srcdoc"))
+        .doesNotContainIgnoringCase("pending");
 
     browser.find("#save").click();
     Path file = downloads.resolve("receipt-" + id + ".json");

@@ -9,7 +9,9 @@ enum Exit {
   BAD_INPUT(2),
   /** The cluster gave no answer in time, so the request may or may not take effect. */
   NO_ANSWER(3),
-  /** It was done, but some targets ended nothing, are live all the same, or were in another epoch. */
+  /**
+   * It was done, but some targets ended nothing, are live all the same, or were in another epoch.
+   */
   LOOK_AGAIN(4);
 
   final int status;

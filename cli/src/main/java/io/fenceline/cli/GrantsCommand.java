@@ -33,12 +33,13 @@ final class GrantsCommand extends ClientAction {
     try (FencelineClient client = connect()) {
       List<ListedGrant> grants = await(client.grantsOf(target));
       print(Map.of("grants", grants), () -> grants.isEmpty() ? "None found." : table(grants));
-      OtherSpelling.of(target).ifPresent(other -> {
-        long live = await(client.grantsOf(other)).stream().filter(ListedGrant::live).count();
-        if (live > 0) {
-          note("Note: " + OtherSpelling.warning(other, live) + ".");
-        }
-      });
+      OtherSpelling.of(target)
+          .ifPresent(other -> {
+            long live = await(client.grantsOf(other)).stream().filter(ListedGrant::live).count();
+            if (live > 0) {
+              note("Note: " + OtherSpelling.warning(other, live) + ".");
+            }
+          });
       return Exit.DONE;
     }
   }

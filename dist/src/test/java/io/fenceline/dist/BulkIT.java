@@ -141,14 +141,25 @@ class BulkIT {
 
     assertThat(shell.ok(mapped).out()).contains("ended 2 live grants");
     write("apps.csv", "app\nwide\n");
-    assertThat(shell.ok("revoke --file apps.csv --whole apps").out()).contains("ended 1 live grant");
-    assertThat(shell.ok("grants --patient m1").out().lines().map(line -> line.replaceAll(" +", " ")))
+    assertThat(shell.ok("revoke --file apps.csv --whole apps").out())
+        .contains("ended 1 live grant");
+    assertThat(
+            shell.ok("grants --patient m1").out().lines().map(line -> line.replaceAll(" +", " ")))
         .containsExactlyInAnyOrder(
-            "APP SCOPE EPOCH STATE", "other labs 0 live", "wide labs 2 revoked", "wide meds 2 revoked");
+            "APP SCOPE EPOCH STATE",
+            "other labs 0 live",
+            "wide labs 2 revoked",
+            "wide meds 2 revoked");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"--patient P --app A --scope labs", "--patient P --app A", "--patient P", "--app A"})
+  @ValueSource(
+      strings = {
+        "--patient P --app A --scope labs",
+        "--patient P --app A",
+        "--patient P",
+        "--app A"
+      })
   void onlyATrueRetrySucceedsWithoutEndingAnything(String options) throws Exception {
     String name = "retry" + options.length();
     shell.ok("token issue " + name + " --role revoke --out " + name);

@@ -23,7 +23,9 @@ import java.util.function.Consumer;
  * be sent, so that its size costs no memory and a bad last row stops the first from being sent.
  */
 public final class BulkFile {
-  /** Batches are numbered in progress files and idempotency keys, so this is part of their format. */
+  /**
+   * Batches are numbered in progress files and idempotency keys, so this is part of their format.
+   */
   static final int BATCH_ROWS = 5_000;
 
   interface Batches {

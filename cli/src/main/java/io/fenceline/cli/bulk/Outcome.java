@@ -11,7 +11,11 @@ import org.jspecify.annotations.Nullable;
  * @param ended for a revoke, how many live grants it ended, or would
  */
 public record Outcome(
-    boolean dryRun, long rows, Map<Fate, Long> results, @Nullable Long ended, @Nullable Receipts receipts) {
+    boolean dryRun,
+    long rows,
+    Map<Fate, Long> results,
+    @Nullable Long ended,
+    @Nullable Receipts receipts) {
   /** The receipts with ids from {@code first} to {@code last}. */
   public record Ids(long first, long last) {
     @Override

@@ -36,7 +36,8 @@ public final class Progress implements AutoCloseable {
   private static final String MAGIC = "fenceline-progress ";
   private static final Pattern HEADER =
       Pattern.compile(MAGIC + "[12] cluster=(\\S+) rows=(\\S+) run=(\\S+)");
-  private static final Pattern BATCH = Pattern.compile("batch=(\\d{1,9}[ab]*) (?:first=(\\d{1,18})|split)");
+  private static final Pattern BATCH =
+      Pattern.compile("batch=(\\d{1,9}[ab]*) (?:first=(\\d{1,18})|split)");
   private static final int MAX_BYTES = 64 << 20;
 
   private final Path path;

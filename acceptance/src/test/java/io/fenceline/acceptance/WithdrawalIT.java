@@ -25,7 +25,14 @@ class WithdrawalIT extends OnSite {
     site.ok("revoke --dir desk --patient patient-1");
 
     site.ok("credential withdraw " + site.ok("credential show stolen").get("id").asText());
+    String mistyped = (token.startsWith("0") ? "1" : "0") + token.substring(1);
+    assertThat(site.run(4, "token withdraw " + mistyped)).contains("no record of that id");
+    assertThat(site.run(0, "token list")).containsPattern(token + " +desk +revoke .* valid");
     site.ok("token withdraw " + token);
+    assertThat(site.run(0, "token list")).containsPattern(token + " .* withdrawn");
+    assertThat(site.run(0, "credential list"))
+        .containsPattern("stolen +host .* withdrawn")
+        .containsPattern("n1 +node .* valid");
     site.process("stolen").awaitOutput("credential has been withdrawn");
     Receipt receipt = client.revoke(Targets.patient("patient-1")).await();
     assertThat(receipt.expiredHosts()).extracting(ExpiredHost::host).containsExactly("stolen");

@@ -1,5 +1,9 @@
 package io.fenceline.api;
 
+import java.util.concurrent.TimeUnit;
+
+import io.vertx.core.Future;
+
 import static io.fenceline.client.Problem.Kind.FORBIDDEN;
 import static io.fenceline.client.Problem.Kind.UNAUTHENTICATED;
 import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
@@ -15,6 +19,9 @@ record Access(Tokens tokens, Service service) {
 
   static final int UNAVAILABLE_RETRY_MILLIS = 20;
   private static final String BEARER = "Bearer ";
+
+  /** How long after a withdrawal a call that was already open may still be answered. */
+  private static final long VOUCHED_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** Returns the caller's token, or null if the endpoint needs none. Throws a refusal. */
   @Nullable Token check(Endpoint endpoint, @Nullable String authorization) {
@@ -32,9 +39,7 @@ record Access(Tokens tokens, Service service) {
 
   /** Throws a refusal unless a genuine token may use the endpoint now. */
   void allow(Endpoint endpoint, Token token) {
-    if (service.settings().containsKey(LogNode.WITHDRAWN + token.id())) {
-      throw UNAUTHENTICATED.because("the " + token + " has been withdrawn");
-    }
+    refuseIfWithdrawn(token);
     if (Collections.disjoint(token.roles(), endpoint.roles())) {
       throw FORBIDDEN.because(
           "this needs the role %s, which the %s lacks"
@@ -46,6 +51,38 @@ record Access(Tokens tokens, Service service) {
     if (endpoint.traffic() != Traffic.MONITOR && !service.inTouch()) {
       throw UNAVAILABLE.retryAfter(
           UNAVAILABLE_RETRY_MILLIS, "this node is not in touch with a leader; try another");
+    }
+  }
+
+  /**
+   * Runs an endpoint, and holds its reply until the majority has shown that the token is good. A
+   * node that was paused or cut off cannot tell by itself what it has missed.
+   */
+  Future<Reply> serve(Endpoint endpoint, Call call) {
+    Future<Reply> reply = Future.succeededFuture(call).compose(endpoint.handler());
+    return endpoint.traffic().needsMajority()
+        ? reply.compose(ready -> confirm(call).map(ready))
+        : reply;
+  }
+
+  private Future<Void> confirm(Call call) {
+    if (call.isVouchedForWithin(VOUCHED_NANOS)) {
+      return Future.succeededFuture();
+    }
+    return call.await(service.catchUp())
+        .transform(caughtUp -> {
+          refuseIfWithdrawn(call.token());
+          if (caughtUp.failed()) {
+            throw UNAVAILABLE.retryAfter(
+                UNAVAILABLE_RETRY_MILLIS, "no majority confirms that the token is good; try again");
+          }
+          return Future.succeededFuture();
+        });
+  }
+
+  private void refuseIfWithdrawn(Token token) {
+    if (service.settings().containsKey(LogNode.WITHDRAWN + token.id())) {
+      throw UNAUTHENTICATED.because("the " + token + " has been withdrawn");
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.fenceline.api;
 
+import java.util.function.Supplier;
+
 import static io.fenceline.client.Problem.Kind.INVALID;
 import static io.fenceline.client.Problem.Kind.NOT_DONE;
 
@@ -41,7 +43,7 @@ record AdminEndpoints(Submitter log, Receipts receipts) {
 
   private Future<Reply> withdraw(Call call) {
     String id = call.variable();
-    // Nothing lists the ids ever issued, so the length is the only check against a slip.
+    // Only the cluster's directory knows which ids were issued.
     if (!id.matches("[0-9a-f]{16}|[0-9a-f]{24}")) {
       throw INVALID.because("a token's id is 16 lower-case hex digits, and a credential's is 24");
     }
@@ -90,33 +92,38 @@ record AdminEndpoints(Submitter log, Receipts receipts) {
     return call.body()
         .map(body -> peerAddress(RequestReader.fields(body, List.of("address"))))
         .compose(
-            at -> perform(call, log.service().addNode(name, at), "added " + name + " at " + at));
+            at -> perform(call, () -> log.service().addNode(name, at), "added " + name + " at " + at));
   }
 
   private Future<Reply> removeNode(Call call) {
     String name = nodeName(call);
-    return perform(call, log.service().removeNode(name), "removed " + name);
+    return perform(call, () -> log.service().removeNode(name), "removed " + name);
   }
 
   private Future<Reply> compact(Call call) {
-    return perform(call, log.service().compact(), "compacted");
+    return perform(call, log.service()::compact, "compacted");
   }
 
   private Future<Reply> backUp(Call call) {
-    return attempt(call, log.service().backUp())
+    return attempt(call, log.service()::backUp)
         .onSuccess(directory -> note(call, "backed up to " + directory))
         .map(directory -> Reply.json(Map.of("directory", directory.toString())));
   }
 
-  private static Future<Reply> perform(Call call, CompletableFuture<Void> work, String what) {
+  private Future<Reply> perform(Call call, Supplier<CompletableFuture<Void>> work, String what) {
     return attempt(call, work).map(_ -> done(call, what));
   }
 
-  private static <T> Future<T> attempt(Call call, CompletableFuture<T> work) {
-    return call.await(work)
-        .recover(cause ->
-            Future.failedFuture(
-                NOT_DONE.because(String.valueOf(Throwables.getRootCause(cause).getMessage()))));
+  /** Work that is no log entry itself waits until a commit has shown that the token is good. */
+  private <T> Future<T> attempt(Call call, Supplier<CompletableFuture<T>> work) {
+    return receipts
+        .upToDate(call)
+        .compose(_ -> call.await(work.get()).recover(AdminEndpoints::notDone));
+  }
+
+  private static <T> Future<T> notDone(Throwable cause) {
+    return Future.failedFuture(
+        NOT_DONE.because(String.valueOf(Throwables.getRootCause(cause).getMessage())));
   }
 
   private static Reply done(Call call, String what) {

@@ -1,5 +1,7 @@
 package io.fenceline.api;
 
+import io.fenceline.base.Clock;
+
 import static io.fenceline.client.Problem.Kind.OVERLOADED;
 import static java.util.Objects.requireNonNull;
 
@@ -27,8 +29,9 @@ final class Call {
   private final ByteBudget.Account account;
   private final ByteBudget.Account bodyAccount;
   private final boolean keepsConnection;
-  private final long arrivedNanos = System.nanoTime();
+  private final long arrivedNanos = Clock.system().bootNanos();
   private Traffic traffic;
+  private boolean committed;
   private long heldBytes;
   private long heldBodyBytes;
 
@@ -83,6 +86,16 @@ final class Call {
     return room;
   }
 
+  /** The log has committed a request of this call's, and so its token was good when it arrived. */
+  void wasCommitted() {
+    committed = true;
+  }
+
+  /** Whether the majority has shown the token to be good at a moment no longer ago than this. */
+  boolean isVouchedForWithin(long nanos) {
+    return committed && Clock.system().bootNanos() - arrivedNanos < nanos;
+  }
+
   boolean hasToken() {
     return token != null;
   }
@@ -113,7 +126,7 @@ final class Call {
   }
 
   long elapsedNanos() {
-    return System.nanoTime() - arrivedNanos;
+    return Clock.system().bootNanos() - arrivedNanos;
   }
 
   /** Reads the body, within the limits on size and time. Call it before the handler returns. */

@@ -33,6 +33,7 @@ import java.util.stream.Stream;
  * secrets/                   the authority, the receipt key and the token key; stays here
  * nodes/NAME/                node.json and keys/; goes to that log node, which adds data/
  * hosts/NAME/                a host's credential; goes to that host
+ * issued/                    a record of each token and credential, with no secret
  * client.json, admin.token   a client profile with every role
  * authority.pem, receipt.pub public
  * </pre>
@@ -42,6 +43,7 @@ import java.util.stream.Stream;
 public record ClusterFiles(Path directory) {
   private static final String CONFIG_FILE = "node.json";
   private static final String HOSTS = "hosts";
+  private static final String ISSUED = "issued";
   private static final String ADMIN_TOKEN_FILE = "admin.token";
 
   /** A log node's name and its three addresses as {@code host:port}, on which it also listens. */
@@ -134,13 +136,20 @@ public record ClusterFiles(Path directory) {
           home.toString(), null, "this host has a credential; withdraw it and move it away first");
     }
     Credential credential = authority().issueHost(host);
+    issued().add(credential.id(), IssueRecord.HOST, host, Set.of());
     credential.save(home);
     return credential;
   }
 
-  /** Issues a token. It is not saved, so keep its id in case it must be withdrawn. */
+  /** Issues a token, and records all of it but its secret. */
   public Token issueToken(String name, Set<Role> roles) throws IOException {
-    return Tokens.read(secret(NodeKeys.TOKEN_KEY_FILE)).issue(name, roles);
+    Token token = Tokens.read(secret(NodeKeys.TOKEN_KEY_FILE)).issue(name, roles);
+    issued().add(token.id(), IssueRecord.TOKEN, name, roles);
+    return token;
+  }
+
+  public IssueRecord issued() {
+    return new IssueRecord(directory.resolve(ISSUED));
   }
 
   /** Makes the files of a node that will wait to be added, and enters it in the profile. */
@@ -181,8 +190,10 @@ public record ClusterFiles(Path directory) {
         List.of(Authority.CERTIFICATE_FILE, Authority.KEY_FILE, NodeKeys.TOKEN_KEY_FILE)) {
       Files.copy(secret(file), replaced.resolve(file));
     }
-    if (Files.exists(directory.resolve(HOSTS))) {
-      Files.move(directory.resolve(HOSTS), replaced.resolve(HOSTS));
+    for (String ended : List.of(HOSTS, ISSUED)) {
+      if (Files.exists(directory.resolve(ended))) {
+        Files.move(directory.resolve(ended), replaced.resolve(ended));
+      }
     }
     writeAccessKeys();
     Map<String, String> members = new LinkedHashMap<>();
@@ -247,7 +258,9 @@ public record ClusterFiles(Path directory) {
   private void writeNode(ServerConfig config) throws IOException {
     String apiHost = Addresses.parse(config.apiListen()).getHostString();
     List<String> hosts = List.of(Wire.SERVER_NAME, apiHost, "localhost", "127.0.0.1", "::1");
-    authority().issueNode(config.name(), hosts).save(config.keys());
+    Credential credential = authority().issueNode(config.name(), hosts);
+    issued().add(credential.id(), IssueRecord.NODE, config.name(), Set.of());
+    credential.save(config.keys());
     writeSecret(
         config.keys().resolve(NodeKeys.TOKEN_KEY_FILE),
         Files.readString(secret(NodeKeys.TOKEN_KEY_FILE)));

@@ -72,8 +72,7 @@ final class Dispatcher {
 
   private void run(Endpoint endpoint, Call call, HttpIncoming http) {
     String label = endpoint.label();
-    Future.succeededFuture(call)
-        .compose(endpoint.handler())
+    access.serve(endpoint, call)
         .map(reply -> paidFor(call, reply))
         .otherwise(cause -> refusal(http.request(), label, cause))
         .compose(

@@ -7,6 +7,8 @@ import java.util.Locale;
 public enum Role {
   /** Grant, and look up a grant's epoch and ticket. */
   GRANT,
+  /** Look up epochs and tickets, and list a patient's grants. */
+  LOOKUP,
   /** Revoke, and read the receipts that name this requester. */
   REVOKE,
   /** Read and search every receipt, the registry and the checkpoints. */

@@ -32,7 +32,7 @@ final class StreamEndpoint {
   Endpoint endpoint() {
     return Endpoint.of(
         "POST /v1/calls?wait",
-        Set.of(Role.REVOKE, Role.GRANT),
+        Set.of(Role.REVOKE, Role.GRANT, Role.LOOKUP),
         Traffic.STREAM,
         opening -> new StreamSession(this, opening).serve());
   }
@@ -52,8 +52,7 @@ final class StreamEndpoint {
         .compose(_ -> {
           access.allow(endpoint, opening.token());
           Call call = opening.another(line, endpoint.traffic());
-          return Future.succeededFuture(call)
-              .compose(endpoint.handler())
+          return access.serve(endpoint, call)
               .andThen(_ -> call.leave());
         })
         .otherwise(cause -> Reply.of(Problems.of(label, cause)))

@@ -1,5 +1,7 @@
 package io.fenceline.api;
 
+import static io.fenceline.client.Problem.Kind.UNAUTHENTICATED;
+
 import static io.fenceline.client.Problem.Kind.INVALID;
 import static io.fenceline.client.Problem.Kind.KEY_REUSED;
 import static io.fenceline.client.Problem.Kind.OVERLOADED;
@@ -21,21 +23,26 @@ record Submitter(Service service) {
   private static final int OVERLOADED_RETRY_MILLIS = 50;
 
   Future<Answer> submit(Call call, Request.Builder request) {
-    return checked(call.await(service.submit(request.build())));
+    return checked(call, call.await(service.submit(request.build(), call.token().id())));
   }
 
   /** Makes a large request, and hands it to the log, without using the event loop. */
   Future<Answer> submit(Call call, Executor workers, Supplier<Request.Builder> request) {
+    String token = call.token().id();
     return checked(
+        call,
         call.await(
             CompletableFuture.completedFuture(request)
-                .thenComposeAsync(made -> service.submit(made.get().build()), workers)));
+                .thenComposeAsync(made -> service.submit(made.get().build(), token), workers)));
   }
 
-  private static Future<Answer> checked(Future<Answer> answered) {
+  private static Future<Answer> checked(Call call, Future<Answer> answered) {
     return answered.map(answer -> {
       if (answer.hasRejection()) {
         throw refusal(answer.getRejection());
+      }
+      if (answer.getIndex() != 0) {
+        call.wasCommitted();
       }
       return answer;
     });
@@ -44,6 +51,7 @@ record Submitter(Service service) {
   private static FencelineException refusal(Rejection rejection) {
     String reason = rejection.getReason();
     return switch (rejection.getKind()) {
+      case KIND_WITHDRAWN -> UNAUTHENTICATED.because(reason);
       case KIND_INVALID -> INVALID.because(reason);
       case KIND_TOO_LARGE -> TOO_LARGE.because(reason);
       case KIND_KEY_REUSED -> KEY_REUSED.because(reason);

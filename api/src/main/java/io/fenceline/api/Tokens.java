@@ -45,7 +45,7 @@ public final class Tokens {
     return new Tokens(HexFormat.of().parseHex(text.substring(KEY_HEADING.length())));
   }
 
-  /** Makes a new token. Nothing records it, so keep its id in case it must be withdrawn. */
+  /** Makes a new token. {@link ClusterFiles#issueToken} also records it. */
   public Token issue(String name, Set<Role> roles) {
     if (!name.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,63}")) {
       throw new IllegalArgumentException(

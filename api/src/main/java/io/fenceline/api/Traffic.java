@@ -46,6 +46,14 @@ enum Traffic {
     return TOO_LARGE.because("the body is over this path's limit of " + maxBodyBytes + " bytes");
   }
 
+  /**
+   * Whether its replies may tell of patients. A stream's calls are judged one by one, and
+   * administration asks the majority before it acts.
+   */
+  boolean needsMajority() {
+    return this != PUBLIC && this != MONITOR && this != STREAM && this != ADMIN;
+  }
+
   boolean isBatch() {
     return maxBodyBytes == LARGE;
   }

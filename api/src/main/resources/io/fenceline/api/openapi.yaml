@@ -121,7 +121,7 @@ paths:
         If it has entries, an `expired` line comes first, with the list as `hosts`, or without `hosts` if
         it equals the last such list on this stream.
         After a malformed line the node says `0 problem JSON` and reads no further.
-      security: [token: [revoke], token: [grant]]
+      security: [token: [revoke], token: [grant], token: [lookup]]
       parameters:
         - $ref: "#/components/parameters/wait"
       requestBody:
@@ -427,7 +427,7 @@ paths:
     get:
       operationId: status
       summary: The nodes, the hosts and their leases
-      security: [token: [grant], token: [revoke], token: [audit], token: [admin], token: [monitor]]
+      security: [token: [grant], token: [lookup], token: [revoke], token: [audit], token: [admin], token: [monitor]]
       responses:
         "200":
           description: The leader's view, or this node's own if `leader` is absent.

@@ -22,14 +22,20 @@ final class HeldService implements Service {
   /** Runs on the submitter's thread, once its request is held. */
   volatile Runnable onSubmit = () -> {};
 
+  volatile CompletableFuture<Void> caughtUp = CompletableFuture.completedFuture(null);
   volatile Map<String, String> settings = Map.of();
 
   @Override
-  public CompletableFuture<Answer> submit(Request request) {
+  public CompletableFuture<Answer> submit(Request request, String token) {
     Held call = new Held(request, new CompletableFuture<>());
     held.add(call);
     onSubmit.run();
     return call.answer();
+  }
+
+  @Override
+  public CompletableFuture<Void> catchUp() {
+    return caughtUp;
   }
 
   @Override

@@ -1,5 +1,9 @@
 package io.fenceline.api;
 
+import io.fenceline.log.LogNode;
+
+import java.util.Map;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -156,6 +160,25 @@ class RefusalTest extends OnHeldNode {
     answerSyncWithEvent(3);
 
     assertThat(reply.join().status()).isEqualTo(503);
+  }
+
+  @Test
+  void aWaitEndsInARefusalIfItsTokenWasWithdrawnMeanwhileOrNoMajorityAnswers() throws Exception {
+    node.applyRevokes(1);
+    Token token = cluster.files.issueToken("auditor", Set.of(Role.AUDIT));
+    CompletableFuture<Void> caughtUp = new CompletableFuture<>();
+    node.service().caughtUp = caughtUp;
+    var reply = http.as(token.text()).sendAsync("GET", "/v1/receipts/1?wait=30s", "");
+    node.applySeal(1);
+    await().until(() -> caughtUp.getNumberOfDependents() > 0);
+
+    node.service().settings = Map.of(LogNode.WITHDRAWN + token.id(), "admin");
+    caughtUp.complete(null);
+    assertThat(reply.join().status()).isEqualTo(401);
+
+    node.service().caughtUp = CompletableFuture.failedFuture(new IllegalStateException());
+    assertThat(http.get("/v1/receipts/1").status()).isEqualTo(503);
+    assertThat(http.get("/v1/status").status()).isEqualTo(200);
   }
 
   @Test

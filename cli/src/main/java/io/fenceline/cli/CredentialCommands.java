@@ -12,9 +12,10 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "credential",
-    description = "Issues, shows and withdraws the credentials of hosts.",
+    description = "Issues, lists, shows and withdraws the credentials of hosts.",
     subcommands = {
       CredentialCommands.Issue.class,
+      ListIssuedCommand.OfCredentials.class,
       CredentialCommands.Show.class,
       WithdrawCommand.class
     })

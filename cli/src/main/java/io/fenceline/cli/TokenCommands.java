@@ -20,12 +20,12 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "token",
-    description = "Issues and withdraws the tokens of API callers.",
-    subcommands = {TokenCommands.Issue.class, WithdrawCommand.class})
+    description = "Issues, lists and withdraws the tokens of API callers.",
+    subcommands = {TokenCommands.Issue.class, ListIssuedCommand.OfTokens.class, WithdrawCommand.class})
 final class TokenCommands {
   private TokenCommands() {}
 
-  @Command(name = "issue", description = "Makes a token. Keep its id, in case it must go.")
+  @Command(name = "issue", description = "Makes a token, and records its id.")
   static final class Issue extends Action {
     @Parameters(paramLabel = "NAME", description = "Who holds it, as receipts will show.")
     String name = "";
@@ -35,7 +35,7 @@ final class TokenCommands {
         required = true,
         split = ",",
         paramLabel = "ROLE",
-        description = "What it allows: grant, revoke, audit, admin or monitor.")
+        description = "What it allows: grant, lookup, revoke, audit, admin or monitor.")
     List<String> roles = List.of();
 
     @Option(

@@ -232,6 +232,12 @@ public final class FencelineClient implements AutoCloseable {
     return act(Exchange.of(HttpMethod.PUT, "/v1/withdrawals/" + segment(id)), Route.HEALTHY);
   }
 
+  /** The ids of all that has been withdrawn. */
+  public CompletableFuture<List<String>> withdrawals() {
+    record Listed(List<String> withdrawn) {}
+    return bulk(query(Exchange.get("/v1/withdrawals"), Listed.class)).thenApply(Listed::withdrawn);
+  }
+
   /** Adds a running node that was started to join. */
   public CompletableFuture<Void> addNode(String name, String peerAddress) {
     byte[] body = Wire.encode(Map.of("address", peerAddress));

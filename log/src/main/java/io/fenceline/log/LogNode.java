@@ -1,5 +1,13 @@
 package io.fenceline.log;
 
+import org.slf4j.LoggerFactory;
+
+import org.slf4j.Logger;
+
+import java.util.List;
+
+import java.nio.file.InvalidPathException;
+
 import com.google.common.base.Splitter;
 import com.google.common.io.Closer;
 import io.fenceline.base.Clock;
@@ -40,6 +48,7 @@ public final class LogNode implements Service, AutoCloseable {
   /** The setting that lists the archive's directories, with commas between them. */
   public static final String ARCHIVE = "archive";
 
+  private static final Logger LOG = LoggerFactory.getLogger(LogNode.class);
   private static final long CHORES_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final String name;
@@ -54,6 +63,7 @@ public final class LogNode implements Service, AutoCloseable {
   private final Gauges gauges = new Gauges();
   private final HeapGoal heap = new HeapGoal();
   private final CatchUp catchUp = new CatchUp();
+  private final ReadBarrier barrier = new ReadBarrier();
   private final AtomicBoolean stopped = new AtomicBoolean();
   private long lastChoresNanos = System.nanoTime();
   private String archiveSetting = "";
@@ -118,7 +128,7 @@ public final class LogNode implements Service, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Answer> submit(Request request) {
+  public CompletableFuture<Answer> submit(Request request, String token) {
     try {
       Limits.check(request);
     } catch (IllegalArgumentException e) {
@@ -134,7 +144,7 @@ public final class LogNode implements Service, AutoCloseable {
     if (request.hasRevoke()) {
       stamped.getRevokeBuilder().setRequested(now());
     }
-    return call(Call.newBuilder().setRequest(stamped))
+    return call(Call.newBuilder().setRequest(stamped).setToken(token))
         .thenApply(reply ->
             reply.hasRejection()
                 ? Answer.newBuilder().setRejection(reply.getRejection()).build()
@@ -154,6 +164,11 @@ public final class LogNode implements Service, AutoCloseable {
   public CompletableFuture<Progress> progress(long position) {
     return call(Call.newBuilder().setProgress(position))
         .thenApply(reply -> succeeded(reply).getProgress());
+  }
+
+  @Override
+  public CompletableFuture<Void> catchUp() {
+    return barrier.pass(() -> host.thread().execute(() -> {}));
   }
 
   @Override
@@ -245,6 +260,7 @@ public final class LogNode implements Service, AutoCloseable {
   private void chores(Core core) {
     followArchiveSetting();
     catchUp.step(core, state.ledger(), log.leader().isPresent(), clock.bootNanos());
+    barrier.step(core, state.ledger(), clock.bootNanos());
     if (System.nanoTime() - lastChoresNanos < CHORES_NANOS) {
       return;
     }
@@ -260,7 +276,13 @@ public final class LogNode implements Service, AutoCloseable {
     if (!setting.equals(archiveSetting)) {
       archiveSetting = setting;
       Splitter commas = Splitter.on(',').omitEmptyStrings().trimResults();
-      history().archiveTo(commas.splitToStream(setting).map(Path::of).toList());
+      try {
+        history().archiveTo(commas.splitToStream(setting).map(Path::of).toList());
+      } catch (InvalidPathException e) {
+        // This process's locale cannot spell it. The entry is committed, and will be replayed.
+        LOG.error("cannot use the archive, so this node keeps its history: {}", e.getMessage());
+        history().archiveTo(List.of());
+      }
       history().archiveSoon();
     }
   }

@@ -13,8 +13,16 @@ import java.util.concurrent.CompletableFuture;
  * thread, so their callbacks must only hand over.
  */
 public interface Service {
-  /** Has the leader commit a request. Always completes normally, within 2 s of going unanswered. */
-  CompletableFuture<Answer> submit(Request request);
+  /**
+   * Has the leader commit a request. Always completes normally, within 2 s of going unanswered.
+   *
+   * @param token the id of the caller's token. A leader that commits the request has applied every
+   *     withdrawal that was confirmed before it, and refuses a withdrawn token.
+   */
+  CompletableFuture<Answer> submit(Request request, String token);
+
+  /** Completes once {@link #settings} holds all that was committed before now. Fails after 2 s. */
+  CompletableFuture<Void> catchUp();
 
   CompletableFuture<ClusterStatus> status();
 

@@ -1,5 +1,7 @@
 package io.fenceline.log;
 
+import java.util.function.BiConsumer;
+
 import io.fenceline.base.Clock;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.log.core.Committed;
@@ -48,6 +50,10 @@ final class OneNode implements ReplicatedLog, Clock {
   final Ledger ledger;
   final Witnesses witnesses = new Witnesses();
   final Core core;
+  BiConsumer<String, byte[]> peers =
+      (_, _) -> {
+        throw new AssertionError("a lone node has nobody to send to");
+      };
   private int applied;
   private long nanos;
   private long term = 1;
@@ -225,7 +231,7 @@ final class OneNode implements ReplicatedLog, Clock {
 
   @Override
   public void send(String node, byte[] message) {
-    throw new AssertionError("a lone node has nobody to send to");
+    peers.accept(node, message);
   }
 
   @Override

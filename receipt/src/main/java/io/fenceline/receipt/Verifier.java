@@ -118,6 +118,11 @@ public final class Verifier {
     Roster roster = roster(components);
     Seal seal = proof.seal();
     byte[] salt = Encodings.fromBase64(proof.salt(), Leaves.SALT_BYTES, "the salt");
+    // A receipt is handed to people, so nobody may add a line to it. A kept checkpoint may be cosigned.
+    require(
+        Stream.of(proof.checkpoint(), proof.endorsement())
+            .allMatch(note -> Note.parse(note).signatures().size() == 1),
+        "a signature was added to the receipt");
     requireLeaf(log, proof.revokeLeaf(), Leaves.revoke(revoke, salt), "the revoke as stated");
     requireLeaf(
         log,

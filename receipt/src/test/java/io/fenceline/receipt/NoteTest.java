@@ -1,5 +1,7 @@
 package io.fenceline.receipt;
 
+import java.util.List;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -29,6 +31,40 @@ class NoteTest {
         .isEqualTo(
             text
                 + "\n\u2014 PeterNeumann x08go/ZJkuBS9UG/SffcvIAQxVBtiFupLLr8pAcElZInNIuGUgYN1FFYC2pZSNXgKvqfqdngotpRZb6KE6RyyBwJnAM=\n");
+  }
+
+  @Test
+  void signaturesByUnknownKeysAreIgnoredAndAFalseOneByTheKnownKeyIsNot() {
+    SigningKey key = SigningKey.generate("log");
+    String own = signatureLine("text\n", key);
+    String sameName = signatureLine("text\n", SigningKey.generate("log"));
+    String sameId = own.replace(" log ", " other ");
+    String long5kB = "\u2014 witness.example/w " + "A".repeat(6_800) + "\n";
+    for (String other : List.of(sameName, sameId, long5kB, long5kB.repeat(15))) {
+      assertThat(Note.parse("text\n\n" + own + other).isSignedBy(key.publicKey())).isTrue();
+      assertThat(Note.parse("text\n\n" + other + own).isSignedBy(key.publicKey())).isTrue();
+      assertThat(Note.parse("text\n\n" + other).isSignedBy(key.publicKey())).isFalse();
+    }
+    String forOtherText = signatureLine("other\n", key);
+    assertThat(Note.parse("text\n\n" + own + forOtherText).isSignedBy(key.publicKey())).isFalse();
+    for (String malformed : List.of("more text\n", "\u2014 w AAAA\n", "\u2014 a+b AAAAAAA=\n", sameName.repeat(100))) {
+      assertThatThrownBy(() -> Note.parse("text\n\n" + own + malformed))
+          .isInstanceOf(IllegalArgumentException.class);
+    }
+  }
+
+  @Test
+  void aKeptCheckpointMayCarryAWitnessesSignature() throws Exception {
+    Proof proof = Example.receipt().proof();
+    String text = Note.parse(proof.checkpoint()).text();
+    String cosigned = proof.checkpoint() + signatureLine(text, SigningKey.generate("witness"));
+
+    assertThat(Example.VERIFIER.verify(new Checkpoint.Signed(cosigned, proof.endorsement())))
+        .isEqualTo(Checkpoint.parse(text));
+  }
+
+  private static String signatureLine(String text, SigningKey key) {
+    return Note.sign(text, key).substring(text.length() + 1);
   }
 
   @Test

@@ -1,5 +1,13 @@
 package io.fenceline.log.core;
 
+import org.slf4j.LoggerFactory;
+
+import org.slf4j.Logger;
+
+import io.fenceline.raft.RaftLog;
+
+import java.util.function.Supplier;
+
 import io.fenceline.protocol.pb.Call;
 import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Reply;
@@ -11,6 +19,8 @@ import java.util.function.Consumer;
 
 /** Calls that this node's users are waiting on. Each gets exactly one reply. */
 final class Calls {
+  private static final Logger LOG = LoggerFactory.getLogger(Calls.class);
+  private static final int ENVELOPE_BYTES = 64;
   private static final int LIMIT = 20_000;
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -40,6 +50,23 @@ final class Calls {
 
   static Reply unavailable(String reason) {
     return rejected(Rejection.Kind.KIND_UNAVAILABLE, reason);
+  }
+
+  /** A question changes nothing, so its failure is its caller's and need not stop the node. */
+  static Reply question(Supplier<Reply> answer) {
+    try {
+      return answer.get();
+    } catch (RuntimeException e) {
+      LOG.error("could not answer a question about the cluster", e);
+      return unavailable("the leader failed to answer; see its log");
+    }
+  }
+
+  /** The reply to another node's call, or a refusal if the link could not carry it. */
+  static Reply.Builder forPeer(long id, Reply reply) {
+    boolean fits = reply.getSerializedSize() <= RaftLog.MAX_BYTES - ENVELOPE_BYTES;
+    return (fits ? reply : unavailable("the answer is too large to pass on; ask the leader"))
+        .toBuilder().setId(id);
   }
 
   boolean full() {

@@ -150,7 +150,7 @@ public final class Core {
       long id = message.getCall().getId();
       serve(
           message.getCall(),
-          reply -> send(node, PeerMessage.newBuilder().setReply(reply.toBuilder().setId(id))));
+          reply -> send(node, PeerMessage.newBuilder().setReply(Calls.forPeer(id, reply))));
     }
   }
 
@@ -319,20 +319,27 @@ public final class Core {
       reply.accept(Calls.unavailable("the leader is changing"));
       return;
     }
+    if (ledger.withdrawn(call.getToken())) {
+      reply.accept(Calls.rejected(Rejection.Kind.KIND_WITHDRAWN, "the token has been withdrawn"));
+      return;
+    }
     switch (call.getKindCase()) {
       case REQUEST -> leader.request(call.getRequest(), reply, clock.bootNanos());
-      case STATUS ->
-          reply.accept(
-              Reply.newBuilder()
-                  .setStatus(ownStatus().toBuilder().setLeader(setting.node()))
-                  .build());
-      case PROGRESS -> reply.accept(progress(leader.sealer(), call.getProgress()));
+      case STATUS -> reply.accept(Calls.question(this::status));
+      case PROGRESS -> {
+        Sealer sealer = leader.sealer();
+        reply.accept(Calls.question(() -> progress(sealer, call.getProgress())));
+      }
       case ADD_NODE ->
           whenDone(log.addNode(call.getAddNode().getName(), call.getAddNode().getAddress()), reply);
       case REMOVE_NODE -> whenDone(log.removeNode(call.getRemoveNode()), reply);
       case KIND_NOT_SET ->
           reply.accept(Calls.rejected(Rejection.Kind.KIND_INVALID, "the call is of no known kind"));
     }
+  }
+
+  private Reply status() {
+    return Reply.newBuilder().setStatus(ownStatus().toBuilder().setLeader(setting.node())).build();
   }
 
   /** A follower can apply a revoke first. Listing nobody then would say that all acknowledged. */

@@ -1,5 +1,15 @@
 package io.fenceline.log.core;
 
+import io.fenceline.protocol.pb.Cause;
+
+import static java.util.Comparator.comparing;
+
+import java.util.List;
+
+import com.google.common.collect.Iterables;
+
+import com.google.common.base.Ascii;
+
 import static java.util.Objects.requireNonNullElse;
 
 import io.fenceline.log.ledger.Ledger;
@@ -11,8 +21,14 @@ import io.fenceline.protocol.pb.NodeStatus;
 import io.fenceline.raft.ReplicatedLog;
 import java.util.concurrent.TimeUnit;
 
-/** Describes the cluster for operators. */
+/** Describes the cluster for operators, in a size that does not grow with its trouble. */
 final class StatusReport {
+  /** Shared evenly among the hosts that have any. A host lists at least one. */
+  private static final int LAGGARDS = 10_000;
+
+  private static final int HELD_PER_LAGGARD = 16;
+  private static final int TROUBLE_CHARACTERS = 500;
+
   private StatusReport() {}
 
   static ClusterStatus.Builder of(ReplicatedLog log, Ledger ledger, Fleet fleet, long nowNanos) {
@@ -34,11 +50,13 @@ final class StatusReport {
               .setReachable(node.reachable())
               .setTrouble(requireNonNullElse(node.trouble(), "")));
     }
-    fleet.all().forEach(table -> status.addHosts(host(table, nowNanos)));
+    long lagging = fleet.all().stream().filter(table -> !table.laggards().isEmpty()).count();
+    long share = Math.max(1, LAGGARDS / Math.max(1, lagging));
+    fleet.all().forEach(table -> status.addHosts(host(table, share, nowNanos)));
     return status;
   }
 
-  private static HostStatus.Builder host(TableWatch table, long nowNanos) {
+  private static HostStatus.Builder host(TableWatch table, long share, long nowNanos) {
     HostStatus.Builder host =
         HostStatus.newBuilder()
             .setHost(table.row().getHost())
@@ -47,16 +65,25 @@ final class StatusReport {
             .setMillisSinceRenewal(TimeUnit.NANOSECONDS.toMillis(table.nanosSinceRenewal(nowNanos)))
             .setLeaseExpired(table.expiredThrough(nowNanos) == Long.MAX_VALUE)
             .setReportedThrough(table.reportedThrough())
-            .setTrouble(table.trouble())
+            .setTrouble(Ascii.truncate(table.trouble(), TROUBLE_CHARACTERS, "..."))
             .setDeadlineKills(table.deadlineKills());
-    for (Laggard laggard : table.laggards()) {
+    List<Laggard> listed = table.laggards();
+    if (listed.size() > share) {
+      host.setMoreLaggards(listed.size() - (int) share);
+      listed = listed.stream().sorted(comparing(StatusReport::holdsNothing)).limit(share).toList();
+    }
+    for (Laggard laggard : listed) {
       host.addLaggards(
           LaggardStatus.newBuilder()
               .setComponent(laggard.getComponent())
               .setAcknowledgedThrough(laggard.getAcknowledgedThrough())
               .setCause(laggard.getCause())
-              .addAllHeld(laggard.getHeldList()));
+              .addAllHeld(Iterables.limit(laggard.getHeldList(), HELD_PER_LAGGARD)));
     }
     return host;
+  }
+
+  private static boolean holdsNothing(Laggard laggard) {
+    return laggard.getCause() != Cause.CAUSE_UNSPECIFIED && laggard.getHeldCount() == 0;
   }
 }

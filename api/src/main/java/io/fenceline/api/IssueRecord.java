@@ -1,0 +1,85 @@
+package io.fenceline.api;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Comparator.comparing;
+
+import io.fenceline.client.Wire;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * The tokens and credentials that a cluster's directory has issued, without their secrets. Each has
+ * a file of its own, so that commands may issue at the same time.
+ */
+public record IssueRecord(Path directory) {
+  public static final String TOKEN = "token";
+  public static final String HOST = "host";
+  public static final String NODE = "node";
+  private static final int FORMAT = 1;
+
+  /**
+   * One token or credential.
+   *
+   * @param kind {@link #TOKEN}, {@link #HOST} or {@link #NODE}
+   * @param issued an RFC 3339 time
+   */
+  public record Entry(
+      int format, String id, String kind, String name, List<String> roles, String issued) {}
+
+  /** Is on disk when it returns, so call it before the secret is handed out. */
+  void add(String id, String kind, String name, Set<Role> roles) throws IOException {
+    String now = Instant.now().truncatedTo(ChronoUnit.SECONDS).toString();
+    List<String> roleNames = roles.stream().sorted().map(Role::toString).toList();
+    Path partial = Files.createTempFile(Files.createDirectories(directory), id, ".tmp");
+    Files.write(
+        partial, Wire.encode(new Entry(FORMAT, id, kind, name, roleNames, now)), WRITE, SYNC);
+    Files.move(partial, directory.resolve(id + ".json"), ATOMIC_MOVE);
+    try (FileChannel names = FileChannel.open(directory)) {
+      names.force(true);
+    }
+  }
+
+  /** Oldest first. */
+  public List<Entry> all() throws IOException {
+    List<Entry> entries = new ArrayList<>();
+    if (Files.exists(directory)) {
+      try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*.json")) {
+        for (Path file : files) {
+          entries.add(read(file));
+        }
+      }
+    }
+    entries.sort(comparing(Entry::issued).thenComparing(Entry::name));
+    return entries;
+  }
+
+  /** The entry with this id, which must be hexadecimal digits. */
+  public Optional<Entry> find(String id) throws IOException {
+    Path file = directory.resolve(id + ".json");
+    return Files.exists(file) ? Optional.of(read(file)) : Optional.empty();
+  }
+
+  private static Entry read(Path file) throws IOException {
+    try {
+      Entry entry = Wire.decode(Files.readAllBytes(file), Entry.class);
+      if (entry.format() != FORMAT) {
+        throw new IOException(file + " is not of format version " + FORMAT);
+      }
+      return entry;
+    } catch (UncheckedIOException e) {
+      throw new IOException(file + " is damaged", e);
+    }
+  }
+}

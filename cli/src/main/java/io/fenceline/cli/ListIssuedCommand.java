@@ -1,0 +1,75 @@
+package io.fenceline.cli;
+
+import io.fenceline.api.IssueRecord;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.FencelineException;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import picocli.CommandLine.Command;
+
+/** Lists what the cluster's directory has issued, and asks the cluster which are withdrawn. */
+abstract class ListIssuedCommand extends ClientAction {
+  @Command(name = "list", description = "Lists the tokens that this directory has issued.")
+  static final class OfTokens extends ListIssuedCommand {
+    OfTokens() {
+      super(true);
+    }
+  }
+
+  @Command(name = "list", description = "Lists the credentials that this directory has issued.")
+  static final class OfCredentials extends ListIssuedCommand {
+    OfCredentials() {
+      super(false);
+    }
+  }
+
+  private record Row(
+      String id, String kind, String name, List<String> roles, String issued, String state) {}
+
+  private final boolean tokens;
+
+  ListIssuedCommand(boolean tokens) {
+    this.tokens = tokens;
+    timeoutSeconds = 5;
+  }
+
+  @Override
+  Exit run() throws IOException {
+    List<IssueRecord.Entry> entries = directory.open().issued().all();
+    Optional<Set<String>> withdrawn = withdrawn();
+    List<Row> rows =
+        entries.stream()
+            .filter(entry -> entry.kind().equals(IssueRecord.TOKEN) == tokens)
+            .map(entry -> row(entry, withdrawn))
+            .toList();
+    print(Map.of(tokens ? "tokens" : "credentials", rows), () -> table(rows));
+    return Exit.DONE;
+  }
+
+  private Optional<Set<String>> withdrawn() throws IOException {
+    try (FencelineClient client = connect()) {
+      return Optional.of(Set.copyOf(FencelineClient.await(client.withdrawals())));
+    } catch (FencelineException e) {
+      note("The cluster did not say which are withdrawn: " + e.getMessage());
+      return Optional.empty();
+    }
+  }
+
+  private static Row row(IssueRecord.Entry entry, Optional<Set<String>> withdrawn) {
+    String state =
+        withdrawn.map(ids -> ids.contains(entry.id()) ? "withdrawn" : "valid").orElse("unknown");
+    return new Row(entry.id(), entry.kind(), entry.name(), entry.roles(), entry.issued(), state);
+  }
+
+  private String table(List<Row> rows) {
+    Table table = new Table("ID", "NAME", tokens ? "ROLES" : "KIND", "ISSUED", "STATE");
+    for (Row row : rows) {
+      String what = tokens ? String.join(",", row.roles()) : row.kind();
+      table.add(row.id(), row.name(), what, row.issued(), row.state());
+    }
+    return table.toString();
+  }
+}

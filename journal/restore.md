@@ -32,6 +32,24 @@ tickets.
 Trimming the history back at restore was rejected: its store may hold records beyond its head, which is
 harmless only while the same events are replayed. So a backup now takes all three parts as of one entry.
 
+## A receipt that was pending
+A receipt that was pending in a backup had completed in the lost cluster, and may have been exported. The restored cluster sealed it again,
+with every lease expired, so two different receipts with one id both verified.
+
+| option, weighed on paper | flaw |
+| --- | --- |
+| Wait for a moment with nothing pending | With one dead host and a revoke a second there is none |
+| Hold revokes until then | Delays acceptance by up to 4 s for each backup |
+| Leave such receipts pending for ever | A revoke that was honoured has no proof |
+| **Copy the state now, and add the seals of its pending revokes as they come** | The seals' leaves lie elsewhere in the tree than they did, in a history that forks there anyway |
+
+A seal that also covers later revokes is cut short, which changes no outcome. Backups from 0.1.0 have no such seals, so their pending receipts
+are marked as restored. The history derives the mark from the revoke's era, and so no log entry has to carry it.
+
+## The archive
+A backup that contained the archive would put it back on the disk that it was moved off, so it lists the files and checks them. Copies of a file need not be
+the same bytes, which rules out plain checksums in the list. A missing file does not stop a restore, since the whole fleet is waiting for that.
+
 ## Withdrawals
 Withdrawals are replicated state, so at first a token or credential that was withdrawn after the backup worked
 again, and the manual told the operator to withdraw it once more. That relied on a list kept outside the cluster.

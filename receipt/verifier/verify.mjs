@@ -8,7 +8,7 @@ import { existsSync, readFileSync } from 'node:fs';
 
 const CAUSES = ['barred', 'exited', 'released', 'lease_expired', 'blocked_at_host'];
 /** In order of their bits in a seal's leaf. */
-const SEAL_FLAGS = ['blocked_at_host'];
+const SEAL_FLAGS = ['blocked_at_host', 'restored'];
 const LIST_LIMIT = 256;
 const HOST_LIMIT = 32;
 
@@ -271,7 +271,7 @@ function verifyReceipt(file, trust) {
   check(r.state === 'complete' && r.proof, 'only the full form of a complete receipt has a proof');
   only(r, 'format cluster id state target epoch known requester requested accepted bound_millis ' +
     'last_stale completed registry_version counts fenced expired_hosts components proof' +
-    ('ended' in r ? ' ended' : ''));
+    ('ended' in r ? ' ended' : '') + (r.restored ? ' restored' : ''));
   const { proof } = r;
   only(proof, 'salt seal revoke_leaf registry_leaf seal_leaf checkpoint endorsement');
   const log = openLog(proof, trust);
@@ -284,13 +284,15 @@ function verifyReceipt(file, trust) {
   check(proof.seal.first <= r.id && r.id <= proof.seal.last, 'the seal is for other revokes');
   checkOutcomes(r, proof.seal);
   same(r.completed, proof.seal.at, 'completed');
+  check(r.restored === proof.seal.restored, 'restored was changed');
   const sealed = micros(r.completed.latest);
   const deadline = micros(r.accepted.latest) + BigInt(r.bound_millis) * 1000n;
   check(micros(r.last_stale) === (sealed < deadline ? sealed : deadline), 'last_stale was changed');
   const ended = 'ended' in r ? `; live grants ended: ${r.ended}` : '';
+  const restored = r.restored ? '; closed after a restore' : '';
   const beside = `${file.replace(/\.json$/, '')}.roll-call`;
   const called = existsSync(beside) ? verifyRollCall(readFileSync(beside), r, trust) : '';
-  return `receipt ${r.id}: all ${r.counts.total} components stopped by ${r.last_stale}${called}${ended}`;
+  return `receipt ${r.id}: all ${r.counts.total} components stopped by ${r.last_stale}${called}${ended}${restored}`;
 }
 
 /** A reason may quote the file, so only plain characters are printed. @param {any} error */

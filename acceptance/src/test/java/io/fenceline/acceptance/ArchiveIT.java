@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.client.Search;
 import io.fenceline.client.Targets;
 import io.fenceline.receipt.Receipt;
+import io.fenceline.testkit.Directories;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -49,5 +50,20 @@ class ArchiveIT extends OnSite {
     }
     site.startNodes(List.of("n1"));
     assertServed(oldest, List.of("n1"));
+
+    // A backup accounts for what it leaves to the archive.
+    Path backup = recovery.backUp();
+    assertThat(Files.readString(backup.resolve("ARCHIVE"))).containsPattern("era-000001-.* 1 20");
+    Path away = Files.move(second, site.file("away"));
+    Files.move(first, site.file("also-away"));
+    assertThat(site.run(1, "backup n2")).contains("no archive directory", "receipts 1 to 20");
+    site.kill(FOUNDERS);
+    for (String where : List.of("", " --archive " + away)) {
+      for (String node : FOUNDERS) {
+        Directories.delete(site.data(node));
+      }
+      String said = site.run(where.isEmpty() ? 4 : 0, "restore " + backup + where);
+      assertThat(said.contains("receipts 1 to 20")).isEqualTo(where.isEmpty());
+    }
   }
 }

@@ -79,6 +79,47 @@ class RestoreIT extends OnSite {
   }
 
   @Test
+  void aReceiptThatWasPendingInTheBackupComesBackAsItWasSignedOrElseIsMarked() throws Exception {
+    site.addHost("h1");
+    assertThat(job(site.guard("h1"), grant("ada"))).isEqualTo("RAN");
+    site.awaitHealthy(FOUNDERS);
+    site.process("h1").signal("STOP");
+    long id = client.revoke(ADA).accepted().get().first();
+    Path backup = Files.move(Path.of(client.backUp("n2").get()), site.file("backup"));
+    Receipt signed = client.completeReceipt(id).get();
+    assertThat(backup.resolve("seals")).isNotEmptyFile();
+
+    Recovery recovery = new Recovery(site);
+    recovery.restore(backup);
+    openClient();
+    assertThat(client.completeReceipt(id).get()).isEqualTo(signed);
+    assertServed(List.of(signed), FOUNDERS);
+
+    // Release 0.1.0 wrote no seals.
+    Files.delete(backup.resolve("seals"));
+    Path sums = backup.resolve("SHA256SUMS");
+    Files.write(sums, Files.readAllLines(sums).stream().filter(l -> !l.endsWith("seals")).toList());
+    recovery.restore(backup);
+    openClient();
+    assertThat(client.completeReceipt(id).get().restored()).isTrue();
+    assertThat(client.revoke(ADA).await().restored()).isNull();
+    assertThat(site.run(0, "receipt show " + id)).contains("closed after a restore");
+    site.ok("receipt export " + id + " --out marked.json");
+    String marked = Files.readString(site.file("marked.json"));
+    Files.writeString(
+        site.file("unmarked.json"), marked.replaceAll(",\\s*\"restored\" ?: ?true", ""));
+    site.ok("verify marked.json");
+    site.run(1, "verify unmarked.json");
+    String verifier = Path.of("../receipt/verifier/verify.mjs").toAbsolutePath().toString();
+    Child second =
+        site.start(
+            "node",
+            List.of("node", verifier, ".fenceline/receipt.pub", "marked.json", "unmarked.json"));
+    second.awaitOutput("REFUSED unmarked.json");
+    assertThat(second.output()).containsPattern("VERIFIED marked.json.*closed after a restore");
+  }
+
+  @Test
   void noRestoreBringsBackWhatWasWithdrawn() throws Exception {
     Recovery recovery = new Recovery(site);
     Path backup = recovery.backUp();

@@ -1,9 +1,5 @@
 package io.fenceline.api;
 
-import java.util.concurrent.TimeUnit;
-
-import io.vertx.core.Future;
-
 import static io.fenceline.client.Problem.Kind.FORBIDDEN;
 import static io.fenceline.client.Problem.Kind.UNAUTHENTICATED;
 import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
@@ -11,7 +7,9 @@ import static java.util.stream.Collectors.joining;
 
 import io.fenceline.log.LogNode;
 import io.fenceline.log.Service;
+import io.vertx.core.Future;
 import java.util.Collections;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Decides who may use an endpoint. */

@@ -1,23 +1,28 @@
 package io.fenceline.api;
 
-import java.util.function.Supplier;
-
 import static io.fenceline.client.Problem.Kind.INVALID;
 import static io.fenceline.client.Problem.Kind.NOT_DONE;
 
 import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
 import io.fenceline.client.Archive;
+import io.fenceline.client.Backup;
+import io.fenceline.history.ArchivedFile;
+import io.fenceline.log.ArchiveList;
 import io.fenceline.log.LogNode;
 import io.fenceline.protocol.Addresses;
 import io.fenceline.protocol.Identity;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.SettingRequest;
 import io.vertx.core.Future;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -91,8 +96,8 @@ record AdminEndpoints(Submitter log, Receipts receipts) {
     String name = nodeName(call);
     return call.body()
         .map(body -> peerAddress(RequestReader.fields(body, List.of("address"))))
-        .compose(
-            at -> perform(call, () -> log.service().addNode(name, at), "added " + name + " at " + at));
+        .compose(at ->
+            perform(call, () -> log.service().addNode(name, at), "added " + name + " at " + at));
   }
 
   private Future<Reply> removeNode(Call call) {
@@ -107,7 +112,17 @@ record AdminEndpoints(Submitter log, Receipts receipts) {
   private Future<Reply> backUp(Call call) {
     return attempt(call, log.service()::backUp)
         .onSuccess(directory -> note(call, "backed up to " + directory))
-        .map(directory -> Reply.json(Map.of("directory", directory.toString())));
+        .compose(directory -> call.offload(receipts.workers(), () -> describe(directory)));
+  }
+
+  private static Reply describe(Path backup) {
+    try {
+      List<String> needed =
+          ArchiveList.read(backup).files().stream().map(ArchivedFile::name).toList();
+      return Reply.json(new Backup(backup.toString(), needed));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private Future<Reply> perform(Call call, Supplier<CompletableFuture<Void>> work, String what) {

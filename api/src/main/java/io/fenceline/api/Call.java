@@ -1,10 +1,9 @@
 package io.fenceline.api;
 
-import io.fenceline.base.Clock;
-
 import static io.fenceline.client.Problem.Kind.OVERLOADED;
 import static java.util.Objects.requireNonNull;
 
+import io.fenceline.base.Clock;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.ReceiptPacer;
 import io.vertx.core.Context;

@@ -72,7 +72,8 @@ final class Dispatcher {
 
   private void run(Endpoint endpoint, Call call, HttpIncoming http) {
     String label = endpoint.label();
-    access.serve(endpoint, call)
+    access
+        .serve(endpoint, call)
         .map(reply -> paidFor(call, reply))
         .otherwise(cause -> refusal(http.request(), label, cause))
         .compose(

@@ -29,16 +29,17 @@ import org.jspecify.annotations.Nullable;
 record GrantEndpoints(Submitter log, Executor workers) {
   List<Endpoint> all() {
     Set<Role> roles = Set.of(Role.GRANT);
+    Set<Role> readers = Set.of(Role.GRANT, Role.LOOKUP);
     return List.of(
         Endpoint.of("POST /v1/grants", roles, Traffic.GRANT, this::grant),
         Endpoint.of("POST /v1/grants/batch?tickets", roles, Traffic.GRANT_BATCH, this::grantBatch),
         Endpoint.of(
             "POST /v1/grants/list",
-            Set.of(Role.GRANT, Role.AUDIT),
+            Set.of(Role.GRANT, Role.LOOKUP, Role.AUDIT),
             Traffic.GRANT_BATCH,
             this::list),
-        Endpoint.of("POST /v1/lookups", roles, Traffic.GRANT, this::lookUp),
-        Endpoint.of("POST /v1/lookups/batch", roles, Traffic.GRANT_BATCH, this::lookUpBatch));
+        Endpoint.of("POST /v1/lookups", readers, Traffic.GRANT, this::lookUp),
+        Endpoint.of("POST /v1/lookups/batch", readers, Traffic.GRANT_BATCH, this::lookUpBatch));
   }
 
   private Future<Reply> grant(Call call) {

@@ -48,7 +48,8 @@ final class Statuses {
         host.getLeaseExpired(),
         host.getReportedThrough(),
         emptyToNull(host.getTrouble()),
-        host.getLaggardsList().stream().map(Statuses::laggard).toList());
+        host.getLaggardsList().stream().map(Statuses::laggard).toList(),
+        host.getMoreLaggards());
   }
 
   private static Status.Laggard laggard(LaggardStatus laggard) {

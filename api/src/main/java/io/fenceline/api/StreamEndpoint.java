@@ -52,8 +52,7 @@ final class StreamEndpoint {
         .compose(_ -> {
           access.allow(endpoint, opening.token());
           Call call = opening.another(line, endpoint.traffic());
-          return access.serve(endpoint, call)
-              .andThen(_ -> call.leave());
+          return access.serve(endpoint, call).andThen(_ -> call.leave());
         })
         .otherwise(cause -> Reply.of(Problems.of(label, cause)))
         .onSuccess(reply -> meters.answered(label, reply.status()));

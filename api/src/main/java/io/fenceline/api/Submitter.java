@@ -1,11 +1,10 @@
 package io.fenceline.api;
 
-import static io.fenceline.client.Problem.Kind.UNAUTHENTICATED;
-
 import static io.fenceline.client.Problem.Kind.INVALID;
 import static io.fenceline.client.Problem.Kind.KEY_REUSED;
 import static io.fenceline.client.Problem.Kind.OVERLOADED;
 import static io.fenceline.client.Problem.Kind.TOO_LARGE;
+import static io.fenceline.client.Problem.Kind.UNAUTHENTICATED;
 import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
 
 import io.fenceline.client.FencelineException;

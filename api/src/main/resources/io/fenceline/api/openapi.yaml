@@ -180,7 +180,7 @@ paths:
     post:
       operationId: listGrants
       summary: All that a patient has ever granted, to every app or to one
-      security: [token: [grant], token: [audit]]
+      security: [token: [grant], token: [lookup], token: [audit]]
       requestBody:
         required: true
         content:
@@ -215,7 +215,7 @@ paths:
     post:
       operationId: lookUp
       summary: A grant's epoch and ticket
-      security: [token: [grant]]
+      security: [token: [grant], token: [lookup]]
       requestBody:
         required: true
         content:
@@ -230,7 +230,7 @@ paths:
     post:
       operationId: lookUpBatch
       summary: Many grants' epochs and tickets
-      security: [token: [grant]]
+      security: [token: [grant], token: [lookup]]
       requestBody:
         required: true
         content:
@@ -536,7 +536,15 @@ paths:
           description: Where the backup is, on the node.
           content:
             application/json:
-              schema: { type: object, required: [directory], properties: { directory: { type: string } } }
+              schema:
+                type: object
+                required: [directory, archive_files]
+                properties:
+                  directory: { type: string }
+                  archive_files:
+                    description: The archive's files that it needs and does not contain.
+                    type: array
+                    items: { type: string }
         default: { $ref: "#/components/responses/Problem" }
   /v1/compactions:
     post:
@@ -823,6 +831,7 @@ components:
         bound_millis: { type: integer }
         last_stale: { type: string, format: date-time, description: The latest moment stale work could have run. }
         completed: { $ref: "#/components/schemas/Moment" }
+        restored: { type: boolean, description: "Present, and true, if it was pending in a backup and closed after the restore." }
         registry_version: { type: integer }
         counts:
           type: object
@@ -906,6 +915,7 @@ components:
         lease_expired: { type: boolean }
         reported_through: { type: integer }
         trouble: { type: string }
+        more_laggards: { type: integer, description: "Those not listed. A status lists 10,000 in all, the pending ones first." }
         laggards:
           type: array
           items:
@@ -916,7 +926,7 @@ components:
               acknowledged_through: { type: integer }
               cause: { $ref: "#/components/schemas/Cause" }
               held:
-                description: The receipts that it holds open with an effect.
+                description: The receipts that it holds open with an effect, up to 16.
                 type: array
                 items: { $ref: "#/components/schemas/Id" }
     Problem:

@@ -188,6 +188,21 @@ class ApiTest {
   }
 
   @Test
+  void theLookupRoleFindsTicketsAndCannotGrant() throws Exception {
+    Target target = Targets.grant("looked-up", "diary", "labs");
+    String ticket = await(client.grant(new Grant(target, 0)));
+    FencelineClient reader = cluster.client(cluster.profile("reader", Role.LOOKUP));
+
+    assertThat(await(reader.lookUp(target)).ticket()).isEqualTo(ticket);
+    assertThat(await(reader.lookUpBatch(List.of(target))).getFirst().ticket()).isEqualTo(ticket);
+    assertThat(await(reader.grantsOf(Targets.patient("looked-up")))).hasSize(1);
+    Grant other = Grant.of("looked-up", "diary", "notes");
+    assertThatThrownBy(() -> await(reader.grant(other))).hasMessageContaining("role grant");
+    assertThatThrownBy(() -> await(reader.grantBatch(List.of(other), true)))
+        .hasMessageContaining("role grant");
+  }
+
+  @Test
   void aWithdrawnTokenIsRefusedAndItsHoldersOtherTokenIsNot() throws Exception {
     Token lost = cluster.files.issueToken("portal", Set.of(Role.REVOKE));
     Token kept = cluster.files.issueToken("portal", Set.of(Role.REVOKE));

@@ -1,9 +1,5 @@
 package io.fenceline.api;
 
-import io.fenceline.log.LogNode;
-
-import java.util.Map;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,12 +12,14 @@ import ch.qos.logback.core.read.ListAppender;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Problem;
 import io.fenceline.client.Targets;
+import io.fenceline.log.LogNode;
 import io.fenceline.protocol.pb.Answer;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;

@@ -1,8 +1,11 @@
 package io.fenceline.cli;
 
+import io.fenceline.client.Backup;
 import io.fenceline.client.FencelineClient;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -18,10 +21,17 @@ final class BackupCommand extends ClientAction {
   @Override
   Exit run() throws IOException {
     try (FencelineClient client = connect()) {
-      String backup = FencelineClient.await(client.backUp(node));
+      Backup backup = FencelineClient.await(client.takeBackup(node));
+      List<String> archived = Objects.requireNonNullElse(backup.archiveFiles(), List.of());
       print(
-          Map.of("node", node, "directory", backup),
-          () -> "The backup is in " + backup + " on " + node + ". Copy it somewhere else.");
+          Map.of("node", node, "directory", backup.directory(), "archive_files", archived),
+          () ->
+              "The backup is in %s on %s. Copy it somewhere else."
+                      .formatted(backup.directory(), node)
+                  + (archived.isEmpty()
+                      ? ""
+                      : "\nOlder receipts are only in the archive. Copy that too: the backup needs %d of its files, which %s/ARCHIVE lists."
+                          .formatted(archived.size(), backup.directory())));
       return Exit.DONE;
     }
   }

@@ -1,10 +1,14 @@
 package io.fenceline.cli;
 
 import io.fenceline.api.Restore;
+import io.fenceline.history.ArchivedFile;
+import io.fenceline.log.ArchiveList;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -17,6 +21,13 @@ import picocli.CommandLine.Parameters;
 final class RestoreCommand extends Action {
   @Parameters(paramLabel = "BACKUP", description = "A directory from 'fenceline backup'.")
   Path backup = Path.of("");
+
+  @Option(
+      names = "--archive",
+      split = ",",
+      paramLabel = "DIR",
+      description = "Where this machine finds the archive's files. Default: where they were.")
+  List<Path> archive = List.of();
 
   @Mixin final DirectoryOption directory = new DirectoryOption();
 
@@ -34,6 +45,22 @@ final class RestoreCommand extends Action {
             4. Grant again from your record of consent.
             """
                 .formatted(String.join(", ", restore.nodes()), restore.replaced(), directory.path));
-    return Exit.DONE;
+    return findsArchive(ArchiveList.read(backup)) ? Exit.DONE : Exit.LOOK_AGAIN;
+  }
+
+  /** A missing file must not keep a cluster down, since it can be put back at any time. */
+  private boolean findsArchive(ArchiveList needed) {
+    List<Path> places =
+        archive.isEmpty() ? needed.directories().stream().map(Path::of).toList() : archive;
+    List<ArchivedFile> missing = needed.missingFrom(places);
+    for (ArchivedFile file : missing) {
+      note("Missing: %s, with receipts %d to %d".formatted(file.name(), file.first(), file.last()));
+    }
+    if (!missing.isEmpty()) {
+      note(
+          "The backup does not hold those receipts, and this machine finds no such files in %s. The nodes cannot serve them until the files are in %s."
+              .formatted(places, needed.directories()));
+    }
+    return missing.isEmpty();
   }
 }

@@ -71,7 +71,7 @@ final class StatusCommand extends ClientAction {
   private static String state(Status.Host host) {
     List<String> parts = new ArrayList<>(List.of(host.leaseExpired() ? "lease expired" : "leased"));
     if (!host.laggards().isEmpty()) {
-      parts.add(host.laggards().size() + " behind");
+      parts.add((host.laggards().size() + host.moreLaggards()) + " behind");
     }
     long held = host.laggards().stream().flatMap(each -> each.held().stream()).distinct().count();
     if (held > 0) {

@@ -21,7 +21,11 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "token",
     description = "Issues, lists and withdraws the tokens of API callers.",
-    subcommands = {TokenCommands.Issue.class, ListIssuedCommand.OfTokens.class, WithdrawCommand.class})
+    subcommands = {
+      TokenCommands.Issue.class,
+      ListIssuedCommand.OfTokens.class,
+      WithdrawCommand.class
+    })
 final class TokenCommands {
   private TokenCommands() {}
 

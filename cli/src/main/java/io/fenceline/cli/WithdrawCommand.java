@@ -1,14 +1,11 @@
 package io.fenceline.cli;
 
 import io.fenceline.api.ClusterFiles;
-
-import java.util.Optional;
-
 import io.fenceline.api.IssueRecord;
-
 import io.fenceline.client.FencelineClient;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -28,7 +25,8 @@ final class WithdrawCommand extends ClientAction {
     Optional<IssueRecord.Entry> entry = record.find(id);
     print(
         Map.of("withdrawn", id, "known", entry.isPresent()),
-        () -> "Withdrew " + id + entry.map(e -> " (%s %s)".formatted(e.kind(), e.name())).orElse(""));
+        () ->
+            "Withdrew " + id + entry.map(e -> " (%s %s)".formatted(e.kind(), e.name())).orElse(""));
     if (entry.isEmpty()) {
       note(
           ("Warning: %s has no record of that id. If it is mistyped, the one that you meant still"

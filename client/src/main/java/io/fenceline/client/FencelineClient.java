@@ -268,9 +268,13 @@ public final class FencelineClient implements AutoCloseable {
    * node. A large one needs more than the default patience.
    */
   public CompletableFuture<String> backUp(String node) {
-    record Backup(String directory) {}
+    return takeBackup(node).thenApply(Backup::directory);
+  }
+
+  /** The same as {@link #backUp}, and also says what the backup needs of the archive. */
+  public CompletableFuture<Backup> takeBackup(String node) {
     Query<Backup> query = query(Exchange.of(HttpMethod.POST, "/v1/backups"), Backup.class);
-    return send(transport.quick, query, new Route.Only(node)).thenApply(Backup::directory);
+    return send(transport.quick, query, new Route.Only(node));
   }
 
   /** Fails the calls that are still open. */

@@ -34,6 +34,7 @@ public record Status(
    * One generation of a host's table. A rebooted host has two until the old one is evicted.
    *
    * @param reportedThrough its latest report covers the revokes up to here
+   * @param moreLaggards those that are not listed, to keep the status small
    */
   public record Host(
       String host,
@@ -43,13 +44,14 @@ public record Status(
       boolean leaseExpired,
       long reportedThrough,
       @Nullable String trouble,
-      List<Laggard> laggards) {}
+      List<Laggard> laggards,
+      int moreLaggards) {}
 
   /**
    * A component that is behind its host.
    *
    * @param cause why it is stopped all the same, or null if it is pending
-   * @param held the receipts that it holds open with an effect
+   * @param held the receipts that it holds open with an effect, up to 16
    */
   public record Laggard(
       int component, long acknowledgedThrough, @Nullable String cause, List<Long> held) {}

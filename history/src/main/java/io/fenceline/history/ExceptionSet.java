@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The components and tables that a seal fences for all of its revokes. Successive seals mostly have
@@ -20,8 +21,9 @@ final class ExceptionSet {
 
   private static final int CAUSE_BITS = 3;
   private static final long TABLE = 1L << 40;
+  private static final long RESTORED = 1L << 41;
 
-  /** In rising order: each a component with its cause, or {@link #TABLE} plus a table. */
+  /** In rising order: each a component with its cause, {@link #TABLE} plus a table, or a mark. */
   private final long[] entries;
 
   private ExceptionSet(long[] entries) {
@@ -56,6 +58,16 @@ final class ExceptionSet {
     return out;
   }
 
+  ExceptionSet markedRestored() {
+    return new ExceptionSet(
+        LongStream.concat(Arrays.stream(entries), LongStream.of(RESTORED)).sorted().toArray());
+  }
+
+  /** True or absent, as a receipt has it. */
+  @Nullable Boolean restored() {
+    return Arrays.binarySearch(entries, RESTORED) >= 0 ? true : null;
+  }
+
   int size() {
     return entries.length;
   }
@@ -85,6 +97,9 @@ final class ExceptionSet {
   }
 
   List<Integer> expiredTables() {
-    return Arrays.stream(entries).filter(e -> e >= TABLE).mapToObj(e -> (int) (e - TABLE)).toList();
+    return Arrays.stream(entries)
+        .filter(e -> e >= TABLE && e < RESTORED)
+        .mapToObj(e -> (int) (e - TABLE))
+        .toList();
   }
 }

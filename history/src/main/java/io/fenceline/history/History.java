@@ -125,6 +125,15 @@ public final class History implements AutoCloseable {
     archiveThread.execute(() -> archiveRound(-1));
   }
 
+  public List<Path> archiveDirectories() {
+    return archives;
+  }
+
+  /** The files that alone hold some receipts. Slow: it throws unless each has a sound copy. */
+  public List<ArchivedFile> checkArchive() throws IOException {
+    return ArchivedFile.check(writer.head().eras(), archives);
+  }
+
   /** What kept the last round of archiving from its work, if anything. */
   public List<String> archiveTrouble() {
     return archiveTrouble;

@@ -8,7 +8,6 @@ import io.fenceline.receipt.Component;
 import io.fenceline.receipt.ConsistencyProof;
 import io.fenceline.receipt.Leaves;
 import io.fenceline.receipt.Merkle;
-import io.fenceline.receipt.Moment;
 import io.fenceline.receipt.Outcome;
 import io.fenceline.receipt.Outcomes;
 import io.fenceline.receipt.Proof;
@@ -42,7 +41,8 @@ final class Receipts {
   Receipt compact(Revoke revoke) {
     return reading
         .seal(revoke.id())
-        .map(seal -> Receipt.of(revoke, seal.at(), summary(revoke, seal)))
+        .map(seal ->
+            Receipt.of(revoke, seal.at(), seal.exceptions().restored(), summary(revoke, seal)))
         .orElseGet(
             () -> Receipt.of(revoke, null, Outcomes.Summary.allPending(roster(revoke).size())));
   }
@@ -76,7 +76,7 @@ final class Receipts {
           if (seal.isPresent()) {
             return listed(
                 revoke,
-                seal.get().at(),
+                seal.get().seal(),
                 Outcomes.of(roster(revoke), seal.get().seal(), position),
                 null);
           }
@@ -127,7 +127,7 @@ final class Receipts {
             inclusion(tree, stored.leaf(), Leaves.seal(seal)),
             signed.checkpoint(),
             signed.endorsement());
-    return listed(revoke, seal.at(), Outcomes.of(registry.roster(), seal, position), proof);
+    return listed(revoke, seal, Outcomes.of(registry.roster(), seal, position), proof);
   }
 
   /** Checks the path too, so that damage which got past the checksums is not handed out. */
@@ -150,8 +150,12 @@ final class Receipts {
   }
 
   private static Receipt listed(
-      Revoke revoke, @Nullable Moment completed, Outcomes outcomes, @Nullable Proof proof) {
-    return Receipt.of(revoke, completed, outcomes.summary()).with(outcomes.components(), proof);
+      Revoke revoke, @Nullable Seal seal, Outcomes outcomes, @Nullable Proof proof) {
+    Receipt compact =
+        seal == null
+            ? Receipt.of(revoke, null, outcomes.summary())
+            : Receipt.sealed(revoke, seal, outcomes.summary());
+    return compact.with(outcomes.components(), proof);
   }
 
   private Outcomes.Summary summary(Revoke revoke, StoredSeal seal) {

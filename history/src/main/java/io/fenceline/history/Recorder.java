@@ -122,10 +122,7 @@ final class Recorder {
         startEra(Founding.of(next.getFounded()), sink);
       }
       case REVOKED -> revoked(next.getRevoked(), sink);
-      case SEALED ->
-          next.getSealed()
-              .getSealsList()
-              .forEach(seal -> sealed(seal, Events.moment(next.getSealed().getAt()), sink));
+      case SEALED -> next.getSealed().getSealsList().forEach(seal -> sealed(seal, next, sink));
       case REGISTRY_CHANGED -> registryChanged(next.getRegistryChanged(), sink);
       case ROLL_CALL -> called(StoredRollCall.of(tree.size(), next.getRollCall()), sink);
       case KIND_NOT_SET ->
@@ -212,12 +209,16 @@ final class Recorder {
     zone = Span.emptyAfter(zone.last());
   }
 
-  private void sealed(io.fenceline.protocol.pb.Seal seal, Moment at, Sink sink) {
+  private void sealed(io.fenceline.protocol.pb.Seal seal, Event in, Sink sink) {
+    Moment at = Events.moment(in.getSealed().getAt());
     Range<Long> range = Range.closedOpen(seal.getFirst(), seal.getLast() + 1);
     checkArgument(
         !range.isEmpty() && open.encloses(range), "a seal covers %s, which is not open", range);
     open.remove(range);
-    useExceptions(Events.exceptions(seal), sink);
+    // What release 0.1.0 sealed must come out the same when its log is replayed.
+    boolean restored = in.getEntryVersion() > 1 && isFromBackup(seal.getLast());
+    ExceptionSet listed = Events.exceptions(seal);
+    useExceptions(restored ? listed.markedRestored() : listed, sink);
     StoredSeal stored =
         new StoredSeal(
             seal.getFirst(),
@@ -293,6 +294,15 @@ final class Recorder {
 
   private Key key(Key.Kind kind, long number) {
     return Key.of(era().number(), kind, number);
+  }
+
+  private boolean isFromBackup(long position) {
+    for (Era era : eras.reversed()) {
+      if (era.revokes().first() <= position) {
+        return !era.founding().equals(era().founding());
+      }
+    }
+    return false;
   }
 
   private Era era() {

@@ -69,6 +69,7 @@ record StoredSeal(
         at,
         Stream.concat(exceptions.fences(), partial.stream()).sorted(ORDER).toList(),
         exceptions.expiredTables(),
-        blockedAtHost);
+        blockedAtHost,
+        exceptions.restored());
   }
 }

@@ -1,13 +1,5 @@
 package io.fenceline.log;
 
-import org.slf4j.LoggerFactory;
-
-import org.slf4j.Logger;
-
-import java.util.List;
-
-import java.nio.file.InvalidPathException;
-
 import com.google.common.base.Splitter;
 import com.google.common.io.Closer;
 import io.fenceline.base.Clock;
@@ -32,13 +24,17 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A running log node: the replicated log, the ledger and history that it builds, and agents. */
 public final class LogNode implements Service, AutoCloseable {

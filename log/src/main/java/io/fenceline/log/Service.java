@@ -41,7 +41,8 @@ public interface Service {
   CompletableFuture<Void> compact();
 
   /**
-   * Writes a backup on this node that holds every request accepted before the call.
+   * Writes a backup on this node that holds every request accepted before the call, and the seal of
+   * every revoke in it. Fails if the archive lacks receipts that the backup leaves to it.
    *
    * @return its directory, for the operator to copy away
    */

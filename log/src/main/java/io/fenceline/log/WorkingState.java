@@ -5,6 +5,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import io.fenceline.history.History;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.ReadAhead;
+import io.fenceline.protocol.pb.Event;
 import io.fenceline.protocol.pb.LogEntry;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -12,11 +13,15 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.NativeLibraryLoader;
 
 /**
@@ -27,6 +32,8 @@ import org.rocksdb.NativeLibraryLoader;
 final class WorkingState implements AutoCloseable {
   private static final String LEDGER = "ledger";
   private static final String HISTORY = "history";
+  private static final Executor FINISHER =
+      task -> Thread.ofPlatform().name("log-backup").daemon().start(task);
 
   private final Path ledgerDirectory;
   private final Path backups;
@@ -34,6 +41,7 @@ final class WorkingState implements AutoCloseable {
   private final History history;
   private final ExecutorService saver =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("log-snapshot").factory());
+  private final List<LateSeals> awaitedSeals = new ArrayList<>();
   private CompletableFuture<?> saving = CompletableFuture.completedFuture(null);
   private RocksStore store;
   private WriteBehind writes;
@@ -60,6 +68,7 @@ final class WorkingState implements AutoCloseable {
     backups = directory.resolve(Backups.TAKEN);
     if (Files.exists(directory.resolve(Backups.RESTORED))) {
       load(directory.resolve(Backups.RESTORED));
+      LateSeals.apply(directory.resolve(Backups.RESTORED), ledger);
       ledger.restore();
     }
   }
@@ -94,7 +103,7 @@ final class WorkingState implements AutoCloseable {
 
   /**
    * Saves into a new directory that stays, and returns it. A restore replays no log over the parts,
-   * so each is taken as of this call.
+   * so each is taken as of this call. Only the seals of its pending revokes come later.
    */
   CompletableFuture<Path> backUp() {
     try {
@@ -105,9 +114,35 @@ final class WorkingState implements AutoCloseable {
           CompletableFuture.allOf(
               writes.between(() -> rows.checkpoint(backup.resolve(LEDGER))),
               history.saveExactly(backup.resolve(HISTORY)));
-      return track(parts).thenApplyAsync(_ -> Backups.seal(backup));
+      LateSeals seals = new LateSeals(ledger);
+      awaitedSeals.add(seals);
+      return CompletableFuture.allOf(track(parts), seals.gathered())
+          .handleAsync((_, failure) -> finish(backup, seals, failure), FINISHER);
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /** Leaves nothing of a backup that is not whole. */
+  private Path finish(Path backup, LateSeals seals, @Nullable Throwable failure) {
+    try {
+      if (failure != null) {
+        throw seals.gathered().isCompletedExceptionally()
+            ? new IOException(
+                "its receipts did not complete within " + LateSeals.PATIENCE_SECONDS + " s")
+            : new IOException(failure);
+      }
+      seals.writeTo(backup);
+      List<String> directories = history.archiveDirectories().stream().map(Path::toString).toList();
+      new ArchiveList(directories, history.checkArchive()).writeTo(backup);
+      return Backups.seal(backup);
+    } catch (IOException | RuntimeException e) {
+      try {
+        MoreFiles.deleteRecursively(backup, RecursiveDeleteOption.ALLOW_INSECURE);
+      } catch (IOException notDeleted) {
+        e.addSuppressed(notDeleted);
+      }
+      throw new CompletionException(e);
     }
   }
 
@@ -150,7 +185,14 @@ final class WorkingState implements AutoCloseable {
   }
 
   private Ledger openLedger() {
-    return new Ledger(writes, event -> history.append(List.of(event)), Ledger.Retention.DEFAULT);
+    return new Ledger(writes, this::record, Ledger.Retention.DEFAULT);
+  }
+
+  private void record(Event event) {
+    history.append(List.of(event));
+    if (!awaitedSeals.isEmpty()) {
+      awaitedSeals.removeIf(seals -> seals.take(event));
+    }
   }
 
   private void emptyLedgerDirectory() throws IOException {

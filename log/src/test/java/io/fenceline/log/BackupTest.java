@@ -7,6 +7,8 @@ import io.fenceline.log.ledger.ReadAhead;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.LogEntry;
 import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.Seal;
+import io.fenceline.protocol.pb.Sealed;
 import io.fenceline.protocol.pb.Target;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,6 +29,7 @@ class BackupTest extends OnOneNode {
     Backups.restore(backUpWhileRevoking(), copy);
     try (WorkingState restored = open(copy)) {
       Ledger ledger = restored.ledger();
+      restored.history().completion(1, BEFORE).get(1, TimeUnit.MINUTES);
       assertThat(restored.history().position()).isEqualTo(ledger.position());
       assertThat(ledger.position()).isEqualTo(BEFORE);
       assertThat(ledger.cells().part(0, 2).getEpochsList()).containsExactly(BEFORE, 0);
@@ -54,6 +57,9 @@ class BackupTest extends OnOneNode {
         apply(state, later.getFirst());
       }
       CompletableFuture<Path> backup = state.backUp();
+      later.forEach(entry -> apply(state, entry));
+      var seal = Seal.newBuilder().setFirst(1).setLast(BEFORE + 1);
+      apply(state, founding().toBuilder().setSeals(Sealed.newBuilder().addSeals(seal)).build());
       do {
         later.forEach(entry -> apply(state, entry));
       } while (!backup.isDone());

@@ -1,7 +1,5 @@
 package io.fenceline.log;
 
-import java.util.function.BiConsumer;
-
 import io.fenceline.base.Clock;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.log.core.Committed;
@@ -38,6 +36,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 

@@ -1,10 +1,9 @@
 package io.fenceline.receipt;
 
-import java.util.List;
-
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -17,7 +16,8 @@ record Note(String text, List<Signature> signatures) {
   private static final int MAX_SIGNATURES = 100;
 
   private static final String DASH = "\u2014 ";
-  private static final Pattern SIGNATURE_LINE = Pattern.compile(DASH + "([^+\\s]+) (\\S+)", Pattern.UNICODE_CHARACTER_CLASS);
+  private static final Pattern SIGNATURE_LINE =
+      Pattern.compile(DASH + "([^+\\s]+) (\\S+)", Pattern.UNICODE_CHARACTER_CLASS);
   private static final int ID_BYTES = 4;
   private static final int SIGNED_BYTES = ID_BYTES + 64;
 
@@ -37,7 +37,8 @@ record Note(String text, List<Signature> signatures) {
     }
     List<String> lines = note.substring(end + 1).lines().limit(MAX_SIGNATURES + 1).toList();
     if (lines.isEmpty() || lines.size() > MAX_SIGNATURES) {
-      throw new IllegalArgumentException("a signed note has 1 to " + MAX_SIGNATURES + " signatures");
+      throw new IllegalArgumentException(
+          "a signed note has 1 to " + MAX_SIGNATURES + " signatures");
     }
     return new Note(note.substring(0, end), lines.stream().map(Note::signature).toList());
   }
@@ -58,10 +59,12 @@ record Note(String text, List<Signature> signatures) {
 
   private static Signature signature(String text) {
     Matcher line = SIGNATURE_LINE.matcher(text);
-    byte[] signed = line.matches() ? Encodings.fromBase64(line.group(2), "a signature") : new byte[0];
+    byte[] signed =
+        line.matches() ? Encodings.fromBase64(line.group(2), "a signature") : new byte[0];
     if (signed.length <= ID_BYTES) {
       throw new IllegalArgumentException("a signature line must be a dash, a name and a signature");
     }
-    return new Signature(line.group(1), HexFormat.of().formatHex(signed, 0, ID_BYTES), line.group(2));
+    return new Signature(
+        line.group(1), HexFormat.of().formatHex(signed, 0, ID_BYTES), line.group(2));
   }
 }

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param boundMillis the published bound
  * @param lastStale the latest moment at which stale work could have run
  * @param completed absent while the receipt is pending
+ * @param restored true if it was pending in a backup and was closed after the restore, and otherwise
+ *     absent
  * @param fenced the components fenced one by one, and not blocked at their hosts, up to {@link
  *     #LIST_LIMIT}
  * @param expiredHosts the hosts fenced as a whole, up to {@link #HOST_LIMIT}
@@ -41,6 +43,7 @@ public record Receipt(
     int boundMillis,
     @Time Instant lastStale,
     @Nullable Moment completed,
+    @Nullable Boolean restored,
     long registryVersion,
     Counts counts,
     List<Component> fenced,
@@ -87,11 +90,25 @@ public record Receipt(
 
   /** The compact receipt of a revoke, which is pending if it has no completion time. */
   public static Receipt of(Revoke revoke, @Nullable Moment completed, Outcomes.Summary summary) {
+    return of(revoke, completed, null, summary);
+  }
+
+  /** The compact receipt of a revoke that has this seal. */
+  public static Receipt sealed(Revoke revoke, Seal seal, Outcomes.Summary summary) {
+    return of(revoke, seal.at(), seal.restored(), summary);
+  }
+
+  /** The same from the parts of a seal, which may be large. */
+  public static Receipt of(
+      Revoke revoke,
+      @Nullable Moment completed,
+      @Nullable Boolean restored,
+      Outcomes.Summary summary) {
     Instant deadline = revoke.deadline();
     Instant lastStale =
         completed != null && completed.latest().isBefore(deadline) ? completed.latest() : deadline;
     return new Receipt(
-        Math.max(revoke.format(), summary.format()),
+        restored == null ? Math.max(revoke.format(), summary.format()) : FORMAT,
         revoke.cluster(),
         revoke.id(),
         completed == null ? State.PENDING : State.COMPLETE,
@@ -105,6 +122,7 @@ public record Receipt(
         revoke.boundMillis(),
         lastStale,
         completed,
+        restored,
         revoke.registryVersion(),
         summary.counts(),
         summary.fenced(),
@@ -142,6 +160,7 @@ public record Receipt(
         boundMillis,
         lastStale,
         completed,
+        restored,
         registryVersion,
         counts,
         fenced,

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The log's statement that the revokes from {@code first} to {@code last} were complete at a
@@ -13,6 +14,8 @@ import java.util.List;
  * @param fenced in order of component, and then of {@code after}
  * @param expiredTables in rising order
  * @param blockedAtHost which of the two holds for the others. The JSON leaves it out if false.
+ * @param restored true if a restored cluster made it for revokes that its backup had pending, and
+ *     otherwise absent
  */
 @Json
 public record Seal(
@@ -21,7 +24,8 @@ public record Seal(
     Moment at,
     List<Fence> fenced,
     List<Integer> expiredTables,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean blockedAtHost) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean blockedAtHost,
+    @Nullable Boolean restored) {
   /** The component is fenced for those of the seal's revokes whose id is above {@code after}. */
   @Json
   public record Fence(int component, long after, Cause cause) {
@@ -34,11 +38,12 @@ public record Seal(
     requireNonNull(at, "at is missing");
     fenced = List.copyOf(requireNonNull(fenced, "fenced is missing"));
     expiredTables = List.copyOf(requireNonNull(expiredTables, "expired_tables is missing"));
+    restored = Boolean.TRUE.equals(restored) ? true : null;
   }
 
   /** What version 2 of the leaf adds. A seal with none is of version 1. */
   int flags() {
-    return blockedAtHost ? 1 : 0;
+    return (blockedAtHost ? 1 : 0) | (restored == null ? 0 : 2);
   }
 
   int format() {

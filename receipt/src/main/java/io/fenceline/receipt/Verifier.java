@@ -118,7 +118,8 @@ public final class Verifier {
     Roster roster = roster(components);
     Seal seal = proof.seal();
     byte[] salt = Encodings.fromBase64(proof.salt(), Leaves.SALT_BYTES, "the salt");
-    // A receipt is handed to people, so nobody may add a line to it. A kept checkpoint may be cosigned.
+    // A receipt is handed to people, so nobody may add a line to it. A kept checkpoint may be
+    // cosigned.
     require(
         Stream.of(proof.checkpoint(), proof.endorsement())
             .allMatch(note -> Note.parse(note).signatures().size() == 1),
@@ -133,7 +134,7 @@ public final class Verifier {
     require(
         seal.first() <= revoke.id() && revoke.id() <= seal.last(), "the seal is for other revokes");
     Outcomes outcomes = Outcomes.of(roster, seal, revoke.id());
-    return Receipt.of(revoke, seal.at(), outcomes.summary()).with(outcomes.components(), proof);
+    return Receipt.sealed(revoke, seal, outcomes.summary()).with(outcomes.components(), proof);
   }
 
   private static Roster roster(List<Component> components) {

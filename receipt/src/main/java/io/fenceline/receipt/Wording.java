@@ -29,7 +29,9 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
         "Revocation receipt %d: %s%s"
             .formatted(
                 r.id(),
-                r.isComplete() ? "complete" : "pending",
+                !r.isComplete()
+                    ? "pending"
+                    : r.restored() == null ? "complete" : "closed after a restore",
                 r.endedNothing() ? ", but it ended no grant" : ""),
         List.of(
             subject(r),
@@ -165,6 +167,10 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
 
   private static List<String> notes(Receipt r, @Nullable RollCall call) {
     List<String> notes = new ArrayList<>();
+    if (r.restored() != null) {
+      notes.add(
+          "Restored: this revoke was pending in the backup that the cluster was restored from. If you hold a receipt with this number from before the restore, that one says what happened.");
+    }
     if (r.counts().acknowledged() > 0) {
       notes.add(
           "Acknowledged: the component itself confirmed the revoke, and had no work open under it.");

@@ -1,11 +1,10 @@
 package io.fenceline.receipt;
 
-import java.util.List;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.HexFormat;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class NoteTest {
@@ -47,7 +46,8 @@ class NoteTest {
     }
     String forOtherText = signatureLine("other\n", key);
     assertThat(Note.parse("text\n\n" + own + forOtherText).isSignedBy(key.publicKey())).isFalse();
-    for (String malformed : List.of("more text\n", "\u2014 w AAAA\n", "\u2014 a+b AAAAAAA=\n", sameName.repeat(100))) {
+    for (String malformed :
+        List.of("more text\n", "\u2014 w AAAA\n", "\u2014 a+b AAAAAAA=\n", sameName.repeat(100))) {
       assertThatThrownBy(() -> Note.parse("text\n\n" + own + malformed))
           .isInstanceOf(IllegalArgumentException.class);
     }

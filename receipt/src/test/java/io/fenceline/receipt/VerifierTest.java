@@ -110,7 +110,7 @@ class VerifierTest {
   private static byte[] signed(Signer signer, long sealed) {
     Revoke revoke = Example.receipt().revoke();
     byte[] salt = new byte[Leaves.SALT_BYTES];
-    Seal seal = new Seal(sealed, sealed, revoke.accepted(), List.of(), List.of(), false);
+    Seal seal = new Seal(sealed, sealed, revoke.accepted(), List.of(), List.of(), false, null);
     Merkle.Subtrees tree =
         MerkleTest.treeOf(
             List.of(

@@ -1,21 +1,17 @@
 package io.fenceline.log.core;
 
-import org.slf4j.LoggerFactory;
-
-import org.slf4j.Logger;
-
-import io.fenceline.raft.RaftLog;
-
-import java.util.function.Supplier;
-
 import io.fenceline.protocol.pb.Call;
 import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Reply;
+import io.fenceline.raft.RaftLog;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Calls that this node's users are waiting on. Each gets exactly one reply. */
 final class Calls {

@@ -147,6 +147,10 @@ final class Intake {
   }
 
   private int roomFor(Asking asking) {
+    // Receipts wait for these, and the API has few of them open.
+    if (asking.request().hasSync()) {
+      return REVOKE_ROOM + SMALL_REVOKE_ROOM;
+    }
     if (!asking.request().hasRevoke()) {
       return OTHER_ROOM;
     }

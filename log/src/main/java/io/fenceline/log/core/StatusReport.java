@@ -1,24 +1,19 @@
 package io.fenceline.log.core;
 
-import io.fenceline.protocol.pb.Cause;
-
 import static java.util.Comparator.comparing;
-
-import java.util.List;
-
-import com.google.common.collect.Iterables;
-
-import com.google.common.base.Ascii;
-
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Ascii;
+import com.google.common.collect.Iterables;
 import io.fenceline.log.ledger.Ledger;
+import io.fenceline.protocol.pb.Cause;
 import io.fenceline.protocol.pb.ClusterStatus;
 import io.fenceline.protocol.pb.HostStatus;
 import io.fenceline.protocol.pb.Laggard;
 import io.fenceline.protocol.pb.LaggardStatus;
 import io.fenceline.protocol.pb.NodeStatus;
 import io.fenceline.raft.ReplicatedLog;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Describes the cluster for operators, in a size that does not grow with its trouble. */

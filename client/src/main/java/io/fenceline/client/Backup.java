@@ -1,0 +1,13 @@
+package io.fenceline.client;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A backup that a node has written.
+ *
+ * @param directory on that node
+ * @param archiveFiles the files of the archive that it needs and does not contain. Null from a node
+ *     of release 0.1.0.
+ */
+public record Backup(String directory, @Nullable List<String> archiveFiles) {}

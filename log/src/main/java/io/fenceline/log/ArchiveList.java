@@ -1,0 +1,54 @@
+package io.fenceline.log;
+
+import com.google.common.base.Splitter;
+import io.fenceline.history.ArchivedFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The archive's files that a backup needs and does not contain, and where they were then. */
+public record ArchiveList(List<String> directories, List<ArchivedFile> files) {
+  private static final String FILE = "ARCHIVE";
+  private static final String HEADING = "fenceline archive-list 1";
+  private static final String DIRECTORY = "directory ";
+
+  /** Empty for a backup from 0.1.0, which does not say. */
+  public static ArchiveList read(Path backup) throws IOException {
+    Path file = backup.resolve(FILE);
+    List<String> lines = Files.exists(file) ? Files.readAllLines(file) : List.of(HEADING);
+    if (lines.isEmpty() || !lines.getFirst().equals(HEADING)) {
+      throw new IOException(file + " is not of format version 1");
+    }
+    List<String> directories = new ArrayList<>();
+    List<ArchivedFile> files = new ArrayList<>();
+    for (String line : lines.subList(1, lines.size())) {
+      if (line.startsWith(DIRECTORY)) {
+        directories.add(line.substring(DIRECTORY.length()));
+      } else {
+        List<String> words = Splitter.on(' ').splitToList(line);
+        files.add(
+            new ArchivedFile(
+                words.get(1), Long.parseLong(words.get(2)), Long.parseLong(words.get(3))));
+      }
+    }
+    return new ArchiveList(directories, files);
+  }
+
+  void writeTo(Path backup) throws IOException {
+    List<String> lines = new ArrayList<>(List.of(HEADING));
+    directories.forEach(directory -> lines.add(DIRECTORY + directory));
+    files.forEach(
+        each -> lines.add("file " + each.name() + " " + each.first() + " " + each.last()));
+    Files.write(backup.resolve(FILE), lines);
+  }
+
+  /** The files that none of these places has. */
+  public List<ArchivedFile> missingFrom(List<Path> places) {
+    return files.stream()
+        .filter(
+            each -> places.stream().noneMatch(at -> at.resolve(each.name()).toFile().length() > 0))
+        .toList();
+  }
+}

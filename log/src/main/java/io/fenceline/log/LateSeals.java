@@ -1,0 +1,94 @@
+package io.fenceline.log;
+
+import com.google.common.collect.RangeSet;
+import io.fenceline.log.ledger.Ledger;
+import io.fenceline.log.ledger.ReadAhead;
+import io.fenceline.protocol.pb.Event;
+import io.fenceline.protocol.pb.LogEntry;
+import io.fenceline.protocol.pb.Seal;
+import io.fenceline.protocol.pb.Sealed;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The seals of the revokes that were pending when a backup was taken. Without them a restored
+ * cluster would close those receipts again, and differently. Under load some revoke is always
+ * pending, so the backup cannot wait for a moment when none is.
+ */
+final class LateSeals {
+  /** A receipt completes within seconds while there is a leader. */
+  static final int PATIENCE_SECONDS = 30;
+
+  private static final String FILE = "seals";
+
+  private final RangeSet<Long> open;
+  private final long through;
+  private final List<LogEntry> entries = new ArrayList<>();
+  private final CompletableFuture<Void> gathered =
+      new CompletableFuture<Void>().orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS);
+
+  /** For what the ledger has open now. */
+  LateSeals(Ledger ledger) {
+    open = ledger.open();
+    through = ledger.position();
+    if (open.isEmpty()) {
+      gathered.complete(null);
+    }
+  }
+
+  CompletableFuture<Void> gathered() {
+    return gathered;
+  }
+
+  /** Takes each later event of the ledger's. Returns whether it needs no more. */
+  boolean take(Event event) {
+    if (gathered.isDone()) {
+      return true;
+    }
+    Sealed.Builder own = Sealed.newBuilder().setAt(event.getSealed().getAt());
+    for (Seal seal : event.getSealed().getSealsList()) {
+      if (seal.getFirst() <= through) {
+        // A revoke's outcomes do not depend on which others share its seal.
+        long last = Math.min(seal.getLast(), through);
+        own.addSeals(seal.toBuilder().setLast(last));
+        open.remove(Ledger.positions(seal.getFirst(), last));
+      }
+    }
+    if (own.getSealsCount() > 0) {
+      entries.add(LogEntry.newBuilder().setVersion(event.getEntryVersion()).setSeals(own).build());
+    }
+    if (open.isEmpty()) {
+      gathered.complete(null);
+    }
+    return gathered.isDone();
+  }
+
+  /** Only once they are {@link #gathered}. */
+  void writeTo(Path backup) throws IOException {
+    try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(backup.resolve(FILE)))) {
+      for (LogEntry entry : entries) {
+        entry.writeDelimitedTo(out);
+      }
+    }
+  }
+
+  /** Applies a backup's seals to the ledger that was loaded from it. One from 0.1.0 has none. */
+  static void apply(Path backup, Ledger ledger) throws IOException {
+    if (Files.exists(backup.resolve(FILE))) {
+      try (InputStream in = new BufferedInputStream(Files.newInputStream(backup.resolve(FILE)))) {
+        for (LogEntry entry; (entry = LogEntry.parseDelimitedFrom(in)) != null; ) {
+          ledger.apply(0, entry, ReadAhead.NONE, false);
+        }
+      }
+    }
+  }
+}

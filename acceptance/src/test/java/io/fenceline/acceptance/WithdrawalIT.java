@@ -22,7 +22,8 @@ class WithdrawalIT extends OnSite {
     Ticket ticket = grant("ada");
     assertThat(job(guard, ticket)).isEqualTo("RAN");
     String token = site.ok("token issue desk --role revoke --out desk").get("id").asText();
-    site.ok("revoke --dir desk --patient patient-1");
+    grant("grace");
+    site.ok("revoke --dir desk --patient grace");
 
     site.ok("credential withdraw " + site.ok("credential show stolen").get("id").asText());
     String mistyped = (token.startsWith("0") ? "1" : "0") + token.substring(1);

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param boundMillis the published bound
  * @param lastStale the latest moment at which stale work could have run
  * @param completed absent while the receipt is pending
- * @param restored true if it was pending in a backup and was closed after the restore, and otherwise
- *     absent
+ * @param restored true if it was pending in a backup and was closed after the restore, and
+ *     otherwise absent
  * @param fenced the components fenced one by one, and not blocked at their hosts, up to {@link
  *     #LIST_LIMIT}
  * @param expiredHosts the hosts fenced as a whole, up to {@link #HOST_LIMIT}

@@ -19,9 +19,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A host's agent: it keeps the epoch table, leases to the host's guards, and reports their
- * acknowledgements. A component that is alone on its machine may start one in its own process, and
- * open its guard on the same directory.
+ * A host's agent: it keeps the epoch table, leases to the host's guards, and reports which have
+ * stopped. A component that is alone on its machine may start one in its own process, and open its
+ * guard on the same directory.
  */
 public final class Agent implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Agent.class);

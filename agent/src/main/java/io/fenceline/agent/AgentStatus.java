@@ -9,7 +9,7 @@ package io.fenceline.agent;
  * @param reportedThrough the last revoke that it has reported on
  * @param leaseMillisLeft 0 if it has no lease
  * @param components its guards that are in the registry
- * @param laggards those that its latest report lists as exceptions
+ * @param laggards the exceptions in its latest report: guards that hold a revoke, or are silent
  * @param trouble what it knows to be wrong, or empty
  */
 public record AgentStatus(

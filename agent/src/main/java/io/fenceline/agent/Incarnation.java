@@ -2,6 +2,7 @@ package io.fenceline.agent;
 
 import io.fenceline.agent.core.AgentCore;
 import io.fenceline.guard.host.HostDirectory;
+import io.fenceline.guard.host.Table;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.ToAgent;
 import io.netty.channel.EventLoop;
@@ -144,7 +145,8 @@ final class Incarnation implements Links.Listener, AutoCloseable {
   }
 
   void retireTable() {
-    premises.table.retire();
+    premises.table.writer.setState(Table.State.RETIRED);
+    premises.slots.wakeAll();
   }
 
   @Override

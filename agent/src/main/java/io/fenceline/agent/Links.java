@@ -164,8 +164,8 @@ final class Links implements Outbox, Redial.Dialler, RelayLink.Listener, AutoClo
     return message.build();
   }
 
-  /** Sends off what {@link #send} was given, in one packet for each node. */
-  void flush() {
+  @Override
+  public void flush() {
     for (Link link : links) {
       if (link != null && link.channel != null && link.unflushed) {
         link.unflushed = false;

@@ -3,13 +3,13 @@ package io.fenceline.agent;
 import java.time.Duration;
 
 /**
- * How an agent trades receipt latency against the host's CPU. Neither figure bears on safety.
+ * How an agent treats the few guards that it wakes for a revoke without their having to abort.
  *
- * @param roundSpacing the least time between two wake-ups of the host's guards
- * @param grace the longest that a guard may be silent before it is reported as barred
+ * @param roundSpacing the least time between two wake-ups of a guard that waits for new revokes
+ * @param grace the longest wait for a guard that starts too many effects to be cleared unasked
  */
 public record Pace(Duration roundSpacing, Duration grace) {
-  public static final Pace DEFAULT = new Pace(Duration.ofMillis(1), Duration.ofMillis(30));
+  public static final Pace DEFAULT = new Pace(Duration.ofMillis(10), Duration.ofMillis(30));
 
   public Pace {
     if (roundSpacing.isNegative() || roundSpacing.toMillis() > 100) {

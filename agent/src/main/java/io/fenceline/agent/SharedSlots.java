@@ -2,6 +2,7 @@ package io.fenceline.agent;
 
 import io.fenceline.agent.core.Slots;
 import io.fenceline.guard.host.AgentSlot;
+import io.fenceline.guard.host.Bell;
 import io.fenceline.guard.host.DamagedFileException;
 import io.fenceline.guard.host.Descriptor;
 import io.fenceline.guard.host.Descriptor.Access;
@@ -121,13 +122,14 @@ final class SharedSlots implements Slots, AutoCloseable {
 
   private void read(Slot slot, List<Found> found) {
     try {
-      AgentSlot contents = new AgentSlot(slot.shared.memory(), slot.id, notice.generation());
-      if (!slot.shared.isBacked(contents.bytesInUse())) {
-        throw new DamagedFileException("the slot is shorter than its entries");
-      }
+      SharedMemory shared = slot.shared;
+      var contents = new AgentSlot(shared.memory(), shared::length, slot.id, notice.generation());
       found.add(new Filled(slot, contents));
     } catch (IOException e) {
       LOG.info("Dropping a slot: {}", e.getMessage());
+      if (!(e instanceof DamagedFileException)) {
+        doorTrouble = "a component needs this release's guard: " + e.getMessage();
+      }
       slot.remove();
     }
   }
@@ -141,14 +143,8 @@ final class SharedSlots implements Slots, AutoCloseable {
     }
   }
 
-  @Override
-  public void ring() {
-    table.ring();
-  }
-
-  @Override
-  public void nudge() {
-    table.nudge();
+  void wakeAll() {
+    all.forEach(slot -> slot.bell.ring());
   }
 
   @Override
@@ -167,10 +163,12 @@ final class SharedSlots implements Slots, AutoCloseable {
     final long id;
     final SharedMemory shared;
     final Descriptor handle;
+    final Bell bell;
 
     Slot(long id, Descriptor source) throws IOException {
       this.id = id;
       shared = new SharedMemory(source.reopen(Access.WRITE), SlotLayout.MAPPED_BYTES, true);
+      bell = new Bell(shared.memory());
       try {
         shared.allocate(0, SlotLayout.FIRST_BYTES);
         handle = source.reopen(Access.NONE);
@@ -202,6 +200,11 @@ final class SharedSlots implements Slots, AutoCloseable {
     @Override
     public long id() {
       return home.id;
+    }
+
+    @Override
+    public void wake() {
+      home.bell.ring();
     }
 
     @Override

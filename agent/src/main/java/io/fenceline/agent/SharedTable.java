@@ -1,6 +1,5 @@
 package io.fenceline.agent;
 
-import io.fenceline.guard.host.Bell;
 import io.fenceline.guard.host.DamagedFileException;
 import io.fenceline.guard.host.Descriptor;
 import io.fenceline.guard.host.Descriptor.Access;
@@ -10,7 +9,6 @@ import io.fenceline.guard.host.SharedMemory;
 import io.fenceline.guard.host.Table;
 import io.fenceline.guard.host.TableLayout;
 import io.fenceline.guard.host.TableWriter;
-import io.fenceline.guard.host.Wakers;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.Map;
@@ -27,8 +25,6 @@ final class SharedTable implements AutoCloseable {
   final Descriptor handle;
 
   private final SharedMemory memory;
-  private final Bell bell;
-  private final Wakers wakers;
 
   private SharedTable(Descriptor source, Opening opening) throws IOException {
     memory = new SharedMemory(source.reopen(Access.WRITE), TableLayout.MAPPED_BYTES, true);
@@ -42,8 +38,6 @@ final class SharedTable implements AutoCloseable {
       memory.close();
       throw e;
     }
-    bell = new Bell(memory.memory());
-    wakers = new Wakers(memory.memory(), Runtime.getRuntime().availableProcessors());
   }
 
   /** Adopts the table among what was kept, or starts a generation if none can be trusted. */
@@ -80,23 +74,8 @@ final class SharedTable implements AutoCloseable {
     return new Notice(writer.table().generation(), writer.incarnation());
   }
 
-  void ring() {
-    bell.ring(wakers);
-  }
-
-  void nudge() {
-    bell.nudge(wakers);
-  }
-
-  /** Ends the generation, and tells its guards. */
-  void retire() {
-    writer.setState(Table.State.RETIRED);
-    ring();
-  }
-
   @Override
   public void close() {
-    wakers.close();
     handle.close();
     memory.close();
   }

@@ -1,6 +1,7 @@
 package io.fenceline.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.base.Ticket;
@@ -75,6 +76,38 @@ class DamageIT extends OnLiveHost {
       }
     }
     assertThat(worker.ask("run " + log.ticket(VALID))).isEqualTo("ok");
+  }
+
+  /** Its count goes back with it, and its guard cannot notice. Only the file's length is left. */
+  @Test
+  void slotThatIsPutBackUnseenUnderAFrozenGuardCompletesNoReceipt() throws Exception {
+    Worker worker = host.worker("w").leased();
+    int component = log.component("w");
+    Path slot = slotOf(worker);
+    try (Agent next =
+        Agent.takeOver(host.options(), () -> hideAnEffectWhileNoAgentLooks(worker, slot))) {
+      long revoke = log.revoke(REVOKED);
+      await()
+          .until(() ->
+              next.status().reportedThrough() == revoke && log.report().getThrough() == revoke);
+      assertThat(log.receipt(component, revoke)).isEqualTo(FakeLog.Outcome.PENDING);
+    }
+  }
+
+  private void hideAnEffectWhileNoAgentLooks(Worker worker, Path slot) {
+    host.agent().close();
+    assertThatCode(
+            () -> {
+              byte[] copy = Files.readAllBytes(slot);
+              assertThat(worker.ask("begin " + log.ticket(REVOKED))).isEqualTo("ok");
+              worker.signal("STOP");
+              write(slot, 0, copy);
+              try (RandomAccessFile file = new RandomAccessFile(slot.toFile(), "rw")) {
+                assertThatThrownBy(() -> file.setLength(copy.length))
+                    .isInstanceOf(IOException.class);
+              }
+            })
+        .doesNotThrowAnyException();
   }
 
   @Test

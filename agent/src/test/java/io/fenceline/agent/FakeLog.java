@@ -16,6 +16,7 @@ import io.fenceline.protocol.pb.NodeState;
 import io.fenceline.protocol.pb.Renew;
 import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.Roster;
+import io.fenceline.protocol.pb.Silence;
 import io.fenceline.protocol.pb.TablePart;
 import io.fenceline.protocol.pb.ToAgent;
 import java.util.ArrayList;
@@ -32,6 +33,7 @@ public final class FakeLog {
   /** How a revoke stands for one component. */
   public enum Outcome {
     PENDING,
+    BLOCKED_AT_HOST,
     ACKNOWLEDGED,
     BARRED,
     EXITED,
@@ -195,26 +197,41 @@ public final class FakeLog {
         CLUSTER, grant, app, cells.getOrDefault(grant, 0) + cells.getOrDefault(-1 - app, 0));
   }
 
-  /** By the rules of link.proto, from the agent's word alone. */
-  public synchronized Outcome outcome(int component, long revoke) {
+  /** What a receipt would say, by the rules of link.proto, from the agent's word alone. */
+  public synchronized Outcome receipt(int component, long revoke) {
     Departure departure = departures.get(component);
     if (departure != null) {
-      return outcome(revoke, departure.getAcknowledgedThrough(), departure.getCause());
+      return revoke > departure.getAcknowledgedThrough()
+          ? of(departure.getCause())
+          : Outcome.BLOCKED_AT_HOST;
     }
     for (Laggard laggard : report.getLaggardsList()) {
-      if (laggard.getComponent() == component && revoke <= report.getThrough()) {
-        return laggard.getHeldList().contains(revoke)
-            ? Outcome.PENDING
-            : outcome(revoke, laggard.getAcknowledgedThrough(), laggard.getCause());
+      if (laggard.getComponent() == component && laggard.getHeldList().contains(revoke)) {
+        return Outcome.PENDING;
+      }
+      if (laggard.getComponent() == component && revoke > laggard.getBlockedThrough()) {
+        return revoke <= report.getThrough() ? of(laggard.getCause()) : Outcome.PENDING;
       }
     }
-    return revoke <= report.getThrough() ? Outcome.ACKNOWLEDGED : Outcome.PENDING;
+    return revoke <= report.getThrough() ? Outcome.BLOCKED_AT_HOST : Outcome.PENDING;
   }
 
-  private static Outcome outcome(long revoke, long acknowledged, Cause cause) {
-    if (revoke <= acknowledged) {
-      return Outcome.ACKNOWLEDGED;
+  /** The same, but for a component that is blocked, what the roll call says once it is known. */
+  public synchronized Outcome outcome(int component, long revoke) {
+    Outcome receipt = receipt(component, revoke);
+    if (receipt != Outcome.BLOCKED_AT_HOST) {
+      return receipt;
     }
+    for (Silence silence : report.getSilentList()) {
+      if (silence.getComponent() == component && revoke > silence.getAcknowledgedThrough()) {
+        return of(silence.getCause());
+      }
+    }
+    boolean known = departures.containsKey(component) || revoke <= report.getAcknowledgedThrough();
+    return known ? Outcome.ACKNOWLEDGED : receipt;
+  }
+
+  private static Outcome of(Cause cause) {
     return cause == Cause.CAUSE_UNSPECIFIED
         ? Outcome.PENDING
         : Outcome.valueOf(cause.name().substring("CAUSE_".length()));

@@ -17,11 +17,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
@@ -151,10 +154,44 @@ class HostIT extends OnLiveHost {
   }
 
   @Test
+  void listenerHearsOfEachRevokeWithoutWaitingForALease() throws Exception {
+    Guard guard = host.guard("g");
+    long start = System.nanoTime();
+    for (long seen = 0; seen < 40; seen++) {
+      CompletableFuture.delayedExecutor(5, TimeUnit.MILLISECONDS).execute(() -> log.revoke(1));
+      assertThat(guard.awaitPositionAfter(seen, LiveHost.PATIENCE)).isEqualTo(seen + 1);
+    }
+    assertThat(Duration.ofNanos(System.nanoTime() - start))
+        .as("40 leases take 10 s")
+        .isLessThan(Duration.ofSeconds(5));
+  }
+
+  @Test
+  void guardsThatAreOpenedAndClosedOnManyThreadsLeaveNothingBehind() throws Exception {
+    Callable<Long> cycle =
+        () -> {
+          try (Guard guard = Guard.open(GuardOptions.of(host.directory, "job", "test", "tests"))) {
+            assertThat(guard.awaitLease(LiveHost.PATIENCE)).isTrue();
+            guard.run(log.ticket(1), _ -> {});
+          }
+          return Thread.getAllStackTraces().keySet().stream()
+              .filter(thread -> thread.getName().equals("fenceline-guard"))
+              .count();
+        };
+    try (var threads = Executors.newFixedThreadPool(40)) {
+      for (Future<Long> left : threads.invokeAll(Collections.nCopies(600, cycle))) {
+        assertThat(left.get()).isLessThanOrEqualTo(80);
+      }
+    }
+    await().until(() -> log.components().isEmpty());
+    await().until(() -> Worker.memory(ProcessHandle.current(), Handout.SLOT_LABEL).isEmpty());
+  }
+
+  @Test
   void noEffectIsOpenAfterItsRevokeWasReportedAcrossProcesses() throws Exception {
     Path file = scratch.resolve("stress");
     MemorySegment shared = WorkerMain.map(file);
-    // Almost no grace, so that busy workers are often barred and not only acknowledged.
+    // Almost no grace, so that busy workers are often cleared without an answer.
     try (LiveHost fast =
         new LiveHost(scratch.resolve("fast"), 1, new Pace(Duration.ZERO, Duration.ofMillis(1)))) {
       List<Worker> workers = List.of(fast.worker("a"), fast.worker("b"), fast.worker("c"));
@@ -168,7 +205,7 @@ class HostIT extends OnLiveHost {
         }
         long revoke = fast.log.revoke(0);
         while (fast.log.components().stream()
-            .anyMatch(each -> fast.log.outcome(each, revoke) == Outcome.PENDING)) {
+            .anyMatch(each -> fast.log.receipt(each, revoke) == Outcome.PENDING)) {
           LockSupport.parkNanos(1_000);
         }
         WorkerMain.LONG.setVolatile(shared, WorkerMain.STOPPED, revoke);

@@ -61,11 +61,6 @@ public final class LiveHost implements AutoCloseable {
     return agent;
   }
 
-  public void restartAgent(Pace pace) throws IOException {
-    agent.close();
-    agent = Agent.start(options.withPace(pace));
-  }
-
   public void startAgent() throws IOException {
     agent = Agent.start(options);
   }

@@ -1,12 +1,10 @@
 package io.fenceline.agent;
 
-import io.fenceline.protocol.pb.Cause;
-import io.fenceline.protocol.pb.Laggard;
+import io.fenceline.guard.host.SlotLayout;
 import io.fenceline.protocol.pb.Report;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,17 +13,18 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Times one host's part of a receipt, from the feed leaving the log to the report arriving, with
- * real guard processes. Arguments: a directory, the number of guards, then pairs of round spacing
- * and grace in milliseconds, such as {@code 4/30}.
+ * real guard processes. Arguments: a directory, the number of guards, and then for each run the
+ * tickets that each guard keeps open and the revokes in a feed, such as {@code 500/1}.
  */
 public final class RoundsBench {
   private static final int GRANTS = 1_000_000;
-  private static final int REVOKES_PER_SECOND = 667;
+  private static final int FEEDS_PER_SECOND = 667;
   private static final int SECONDS = 10;
 
   private final LiveHost host;
   private final List<Worker> workers = new ArrayList<>();
   private final SplittableRandom random = new SplittableRandom(1);
+  private int revokesInAFeed = 1;
 
   private RoundsBench(LiveHost host) {
     this.host = host;
@@ -35,8 +34,8 @@ public final class RoundsBench {
     try (LiveHost host = new LiveHost(Path.of(args[0]), GRANTS, Pace.DEFAULT)) {
       RoundsBench bench = new RoundsBench(host);
       bench.start(Integer.parseInt(args[1]));
-      for (String pace : Arrays.copyOfRange(args, 2, args.length)) {
-        bench.measure(pace);
+      for (String run : Arrays.copyOfRange(args, 2, args.length)) {
+        bench.measure(run);
       }
     }
   }
@@ -61,9 +60,12 @@ public final class RoundsBench {
     storm(SECONDS);
   }
 
-  private void measure(String pace) throws Exception {
-    long[] millis = Arrays.stream(pace.split("/", -1)).mapToLong(Long::parseLong).toArray();
-    host.restartAgent(new Pace(Duration.ofMillis(millis[0]), Duration.ofMillis(millis[1])));
+  private void measure(String run) throws Exception {
+    int[] counts = Arrays.stream(run.split("/", -1)).mapToInt(Integer::parseInt).toArray();
+    for (Worker worker : workers) {
+      worker.ask("hold " + counts[0]);
+    }
+    revokesInAFeed = counts[1];
     Thread.sleep(1_000);
     long before = guardCpuNanos();
     long agentBefore = cpuNanos(ProcessHandle.current().pid(), "fenceline-agent");
@@ -71,7 +73,7 @@ public final class RoundsBench {
     long agentNanos = cpuNanos(ProcessHandle.current().pid(), "fenceline-agent") - agentBefore;
     System.out.printf(
         "%-6s %s, guard %.2f%% of a core, agent %.1f%%, load %s%n",
-        pace,
+        run,
         storm,
         percentPerGuard(before, SECONDS),
         agentNanos / 1e7 / SECONDS,
@@ -81,14 +83,15 @@ public final class RoundsBench {
   /** Open loop, with Poisson arrivals. */
   private Storm storm(int seconds) throws InterruptedException {
     Storm storm =
-        new Storm(host.log.state().getPosition(), seconds * REVOKES_PER_SECOND, workers.size());
+        new Storm(host.log.state().getPosition(), seconds * FEEDS_PER_SECOND, workers.size());
     host.log.onReport(storm::reported);
     long due = System.nanoTime();
     for (int i = 0; i < storm.nanos.length; i++) {
-      due += (long) (random.nextExponential() * 1e9 / REVOKES_PER_SECOND);
+      due += (long) (random.nextExponential() * 1e9 / FEEDS_PER_SECOND);
       LockSupport.parkNanos(due - System.nanoTime());
       storm.nanos[i] = -System.nanoTime();
-      host.log.revoke(random.nextInt(1, GRANTS));
+      storm.rollCallNanos[i] = storm.nanos[i];
+      host.log.revoke(random.ints(revokesInAFeed, SlotLayout.MAX_OPEN_TICKETS, GRANTS).toArray());
     }
     while (storm.complete < storm.nanos.length) {
       Thread.sleep(10);
@@ -119,45 +122,49 @@ public final class RoundsBench {
     throw new IOException("process " + pid + " has no thread " + thread);
   }
 
-  private static final class Storm {
+  private final class Storm {
     final long after;
     final long[] nanos;
     final int guards;
     volatile int complete;
-    long barred;
+    final long[] rollCallNanos;
+    int called;
+    long silent;
 
     Storm(long after, int revokes, int guards) {
       this.after = after;
       this.nanos = new long[revokes];
+      this.rollCallNanos = new long[revokes];
       this.guards = guards;
     }
 
     void reported(Report report) {
       int next = complete;
-      for (; next < nanos.length && after + next < report.getThrough(); next++) {
-        long revoke = after + next + 1;
-        List<Laggard> behind =
-            report.getLaggardsList().stream()
-                .filter(each -> each.getAcknowledgedThrough() < revoke)
-                .toList();
-        if (behind.stream().anyMatch(each -> each.getCause() == Cause.CAUSE_UNSPECIFIED)) {
-          break;
-        }
-        barred += behind.size();
+      for (;
+          next < nanos.length && after + next * (long) revokesInAFeed < report.getThrough();
+          next++) {
         nanos[next] += System.nanoTime();
       }
       complete = next;
+      for (;
+          called < complete
+              && after + called * (long) revokesInAFeed < report.getAcknowledgedThrough();
+          called++) {
+        silent += report.getSilentCount();
+        rollCallNanos[called] += System.nanoTime();
+      }
     }
 
     @Override
     public String toString() {
       long[] sorted = Arrays.stream(nanos).sorted().toArray();
-      return "p50 %.1f, p99 %.1f, max %.1f ms, barred %.4f%%"
+      return "p50 %.1f, p99 %.1f, max %.1f ms, all answers p99 %.0f ms, silent %.4f%%"
           .formatted(
               sorted[sorted.length / 2] / 1e6,
               sorted[sorted.length * 99 / 100] / 1e6,
               sorted[sorted.length - 1] / 1e6,
-              100.0 * barred / sorted.length / guards);
+              Arrays.stream(rollCallNanos, 0, called).sorted().toArray()[called * 99 / 100] / 1e6,
+              100.0 * silent / sorted.length / guards);
     }
   }
 }

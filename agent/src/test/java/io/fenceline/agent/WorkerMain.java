@@ -16,8 +16,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 
 /**
  * A component that does as it is told on standard input. A name that starts with "receiver" has no
@@ -71,6 +73,7 @@ public final class WorkerMain {
           permit =
               guard.begin(
                   Ticket.parse(words[1]), EffectOptions.receiverEnforced(Duration.ofSeconds(1)));
+      case "hold" -> hold(Integer.parseInt(words[1]));
       case "end" -> permit.close();
       case "hang" -> guard.run(Ticket.parse(words[1]), _ -> hang());
       case "work" -> work(Ticket.parse(words[1]));
@@ -78,6 +81,16 @@ public final class WorkerMain {
       default -> throw new IllegalArgumentException(words[0]);
     }
     return "ok";
+  }
+
+  /** Keeps the first so many grants open, in place of any that it did. */
+  private void hold(int grants) throws Refused {
+    if (permit != null) {
+      permit.close();
+    }
+    List<Ticket> tickets =
+        IntStream.range(0, grants).mapToObj(i -> new Ticket(FakeLog.CLUSTER, i, 0, 0)).toList();
+    permit = grants == 0 ? null : guard.begin(tickets, EffectOptions.DEFAULT.withAbort(() -> {}));
   }
 
   private static void hang() throws InterruptedException {

@@ -266,6 +266,8 @@ class ApiTest {
         .isTrue();
     assertThat(fresh.get(receipt + "?format=text").raw().body()).contains("hal");
     assertThat(fresh.get(receipt + "?format=html").header("content-security-policy")).isNotEmpty();
+    String rollCall = "/v1/roll-calls/" + found.at("/receipts/0/id");
+    assertThat(fresh.get(rollCall).raw().statusCode()).isEqualTo(200);
     fresh.send("PUT", "/v1/withdrawals/0123456789abcdef", "");
     fresh.send("PUT", "/v1/archive", "{'directories':[]}");
     fresh.post("/v1/compactions", "");

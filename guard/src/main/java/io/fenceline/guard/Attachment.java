@@ -2,7 +2,6 @@ package io.fenceline.guard;
 
 import io.fenceline.guard.host.Bell;
 import io.fenceline.guard.host.DamagedFileException;
-import io.fenceline.guard.host.Doze;
 import io.fenceline.guard.host.GuardCore;
 import io.fenceline.guard.host.GuardSlot;
 import io.fenceline.guard.host.HostDirectory;
@@ -10,9 +9,9 @@ import io.fenceline.guard.host.KernelTimer;
 import io.fenceline.guard.host.SharedMemory;
 import io.fenceline.guard.host.Table;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** One incarnation of a component: its slot, its view of one table generation, and its timer. */
 final class Attachment implements AutoCloseable {
@@ -22,14 +21,12 @@ final class Attachment implements AutoCloseable {
 
   final Table table;
   final Bell bell;
-  final Doze doze;
   final GuardCore core;
 
   private final Lodging lodging;
   private final KernelTimer timer;
 
-  private Attachment(GuardOptions options, Lodging lodging, AtomicInteger waiters)
-      throws IOException {
+  private Attachment(GuardOptions options, Lodging lodging) throws IOException {
     this.lodging = lodging;
     SharedMemory tableFile = lodging.table();
     SharedMemory slotFile = lodging.slot();
@@ -38,22 +35,30 @@ final class Attachment implements AutoCloseable {
     if (table.state() == Table.State.RETIRED || table.position() < 0 || table.leaseSerial() < 0) {
       throw new DamagedFileException("the host's table is being replaced");
     }
-    bell = new Bell(tableFile.memory());
+    bell = new Bell(slotFile.memory());
     timer = new KernelTimer(options.clock());
     GuardSlot slot =
-        new GuardSlot(slotFile.memory(), slotFile::allocate, id, table.generation(), options);
+        new GuardSlot(
+            slotFile.memory(),
+            slotFile::allocate,
+            slotFile::lengthen,
+            id,
+            table.generation(),
+            options);
 
     core = new GuardCore(table, slot, timer, options.clock(), options.abortLead(), HOOKS);
-    doze = new Doze(tableFile.memory(), table.generation(), slotFile.memory(), id, waiters);
   }
 
-  static Attachment open(GuardOptions options, AtomicInteger waiters) throws IOException {
+  static Attachment open(GuardOptions options) throws IOException {
     Lodging lodging = Lodging.open(new HostDirectory(options.directory()));
     try {
-      return new Attachment(options, lodging, waiters);
+      return new Attachment(options, lodging);
     } catch (IOException e) {
       lodging.close();
       throw e;
+    } catch (UncheckedIOException e) {
+      lodging.close();
+      throw e.getCause();
     }
   }
 

@@ -156,7 +156,9 @@ final class HostGuard implements Guard {
     if (done.getAsBoolean()) {
       return true;
     }
-    waiters.incrementAndGet();
+    if (waiters.incrementAndGet() == 1) {
+      keeper.ring();
+    }
     lock.lock();
     try {
       long leftNanos = TimeUnit.NANOSECONDS.convert(timeout);

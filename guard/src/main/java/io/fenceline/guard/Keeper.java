@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,10 +25,12 @@ final class Keeper implements Runnable {
   private static final long ORPHANED_NANOS = 450_000_000;
 
   private static final long HEIR_POLL_NANOS = 100_000_000;
+  private static final long CLOSE_MILLIS = 1_000;
 
   private final GuardOptions options;
   private final AtomicInteger waiters;
   private final Runnable onWake;
+  private final Thread thread;
   private final List<Attachment> draining = new ArrayList<>();
 
   private volatile @Nullable Attachment current;
@@ -39,6 +42,8 @@ final class Keeper implements Runnable {
     this.waiters = waiters;
     this.options = options;
     this.onWake = onWake;
+    thread = new Thread(null, this, "fenceline-guard", STACK_BYTES);
+    thread.setDaemon(true);
   }
 
   /** A table that is missing or damaged is waited for. Any other failure is the caller's. */
@@ -46,7 +51,7 @@ final class Keeper implements Runnable {
       throws IOException {
     Keeper keeper = new Keeper(options, waiters, onWake);
     keeper.attach();
-    Thread.ofPlatform().name("fenceline-guard").daemon().stackSize(STACK_BYTES).start(keeper);
+    keeper.thread.start();
     return keeper;
   }
 
@@ -62,12 +67,35 @@ final class Keeper implements Runnable {
     return closed;
   }
 
-  /** The thread ends by itself, once no effect is open. */
-  synchronized void close() {
-    closed = true;
+  /** Has the thread look at everything now. */
+  void ring() {
+    if (current != null) {
+      withCurrent(attachment -> attachment.bell.ring());
+    }
+  }
+
+  private synchronized void withCurrent(Consumer<Attachment> action) {
     Attachment attachment = current;
     if (attachment != null) {
-      attachment.core.retire("the guard is closed");
+      action.accept(attachment);
+    }
+  }
+
+  /**
+   * The thread ends by itself, once no effect is open. If none is, the caller waits for that, so
+   * that guards cannot be opened and closed faster than their threads and memory are given back.
+   */
+  void close() {
+    closed = true;
+    withCurrent(attachment -> attachment.core.retire("the guard is closed"));
+    Attachment attachment = current;
+    ring();
+    if (attachment != null && attachment.core.isDrained()) {
+      try {
+        thread.join(CLOSE_MILLIS);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
     }
   }
 
@@ -85,6 +113,9 @@ final class Keeper implements Runnable {
 
   private void step(@Nullable Attachment attachment) {
     long sleepNanos = draining.isEmpty() ? GuardCore.MAX_SLEEP_NANOS : drain();
+    if (attachment == null && closed && draining.isEmpty()) {
+      return;
+    }
     if (attachment == null) {
       reattach(sleepNanos);
     } else if (attachment.core.isRetired()) {
@@ -110,7 +141,7 @@ final class Keeper implements Runnable {
       sleepNanos = Math.min(sleepNanos, HEIR_POLL_NANOS);
     }
     if (!attachment.core.isRetired()) {
-      attachment.doze.until(rings, now + Math.min(sleepNanos, maxSleepNanos));
+      attachment.bell.await(rings, now + Math.min(sleepNanos, maxSleepNanos), waiters.get() > 0);
     }
   }
 
@@ -144,7 +175,7 @@ final class Keeper implements Runnable {
   private synchronized void attach() throws IOException {
     try {
       if (!closed) {
-        current = Attachment.open(options, waiters);
+        current = Attachment.open(options);
       }
     } catch (NoSuchFileException | ConnectException e) {
       whyDetached = String.valueOf(e.getMessage());

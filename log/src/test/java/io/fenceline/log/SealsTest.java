@@ -7,6 +7,7 @@ import io.fenceline.protocol.pb.Cause;
 import io.fenceline.protocol.pb.ComponentInfo;
 import io.fenceline.protocol.pb.Departure;
 import io.fenceline.protocol.pb.Enrolment;
+import io.fenceline.protocol.pb.Event;
 import io.fenceline.protocol.pb.Fenced;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.Join;
@@ -14,11 +15,13 @@ import io.fenceline.protocol.pb.Laggard;
 import io.fenceline.protocol.pb.Renew;
 import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.RollCall;
 import io.fenceline.protocol.pb.Roster;
 import io.fenceline.protocol.pb.SettingRequest;
 import io.fenceline.protocol.pb.Subscribe;
 import io.fenceline.protocol.pb.ToAgent;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
 class SealsTest extends OnOneNode {
@@ -34,6 +37,85 @@ class SealsTest extends OnOneNode {
     assertThat(node.sealOf(1)).isEmpty();
     report(b, 1);
     assertThat(node.sealOf(1).orElseThrow().getFencedList()).isEmpty();
+    assertThat(node.sealOf(1).orElseThrow().getBlockedAtHost()).isTrue();
+  }
+
+  @Test
+  void aRollCallWaitsForTheAnswersButNotForTheSeal() {
+    var a = host("a", 1);
+    node.revoke(LABS, NOTES);
+    report(a, 2, laggard(1, 2, Cause.CAUSE_BLOCKED_AT_HOST).addHeld(1).build());
+    node.pass(500);
+    assertThat(fenced(2)).isEmpty();
+    assertThat(rollCalls()).isEmpty();
+
+    FromAgent.Builder answers = answers(a, 2);
+    answers.getReportBuilder().addLaggards(laggard(1, 2, Cause.CAUSE_BLOCKED_AT_HOST).addHeld(1));
+    a.say(answers);
+    node.pass(20);
+    assertThat(node.sealOf(1)).isEmpty();
+    assertThat(rollCalls()).containsExactly(rollCall(1, 2).build());
+  }
+
+  @Test
+  void aRollCallNamesTheSilentAndAHostOnlyFromWhereItFellSilent() {
+    var a = host("a", 1);
+    var b = host("b", 2);
+    node.revoke(LABS, NOTES, OTHER);
+    node.pass(600);
+    FromAgent.Builder answers = answers(a, 3);
+    // The second is the other host's.
+    for (int component : List.of(1, 2)) {
+      answers
+          .getReportBuilder()
+          .addSilentBuilder()
+          .setComponent(component)
+          .setAcknowledgedThrough(2)
+          .setCause(Cause.CAUSE_BARRED);
+    }
+    a.say(answers);
+    b.say(answers(b, 1));
+    node.pass(600);
+    Fenced.Builder silent = fenced(1, Cause.CAUSE_BARRED).toBuilder().setAfter(2);
+    assertThat(rollCalls())
+        .containsExactly(
+            rollCall(1, 1).build(), rollCall(2, 3).addSilent(silent).addSilentTables(2).build());
+  }
+
+  @Test
+  void aRollCallCountsNeitherOneThatLeftAfterTheSealNorOneThatTheReportLacks() {
+    var a = host("a", 1);
+    var b = host("b", 2);
+    FromAgent.Builder outdated = answers(b, 1);
+    enrol(b, 77);
+    node.revoke(LABS);
+    report(a, 1);
+    report(b, 1);
+    assertThat(node.sealOf(1)).isPresent();
+    b.say(outdated.setReport(outdated.getReport().toBuilder().setSequence(++sequence)));
+    var departure = Departure.newBuilder().setComponent(1).setCause(Cause.CAUSE_EXITED);
+    amend(a, Amend.newBuilder().addDepart(departure));
+    node.elect();
+    node.pass(800);
+    assertThat(rollCalls())
+        .containsExactly(
+            rollCall(1, 1).addSilent(fenced(1, Cause.CAUSE_EXITED)).addSilentTables(2).build());
+  }
+
+  @Test
+  void aFeedWaitsOnlyForAHostThatOwesTwoReports() {
+    var a = host("a", 1);
+    LongSupplier fed = () -> a.heard(ToAgent::hasFeed, ToAgent::getFeed).getLast().getThrough();
+    assertThat(node.revoke(LABS)).isEqualTo(fed.getAsLong());
+    assertThat(node.revoke(NOTES)).isEqualTo(fed.getAsLong());
+    node.revoke(OTHER);
+    assertThat(fed.getAsLong()).isEqualTo(2);
+    node.core.received(a, report(1, roster(a).getVersion()).build());
+    node.core.step();
+    assertThat(fed.getAsLong()).isEqualTo(3);
+    node.revoke(LABS);
+    node.pass(6);
+    assertThat(fed.getAsLong()).isEqualTo(4);
   }
 
   @Test
@@ -121,6 +203,7 @@ class SealsTest extends OnOneNode {
     amend(a, Amend.newBuilder().addDepart(departure));
     assertThat(fenced(1)).containsExactly(fenced(1, Cause.CAUSE_EXITED));
     assertThat(fenced(node.revoke(LABS))).isEmpty();
+    node.pass(500);
     assertThat(node.ledger.registry().departed()).isEmpty();
   }
 
@@ -182,15 +265,29 @@ class SealsTest extends OnOneNode {
     return FromAgent.newBuilder().setReport(report.setRosterVersion(rosterVersion));
   }
 
+  private FromAgent.Builder answers(OneNode.Agent agent, long through) {
+    FromAgent.Builder message = report(through, roster(agent).getVersion());
+    message.getReportBuilder().setAcknowledgedThrough(through);
+    return message;
+  }
+
+  private List<RollCall> rollCalls() {
+    return node.events.stream()
+        .filter(Event::hasRollCall)
+        .map(event -> event.getRollCall().toBuilder().clearAt().build())
+        .toList();
+  }
+
+  private static RollCall.Builder rollCall(long first, long last) {
+    return RollCall.newBuilder().setFirst(first).setLast(last);
+  }
+
   private static Roster roster(OneNode.Agent agent) {
     return agent.heard(ToAgent::hasRoster, ToAgent::getRoster).getLast();
   }
 
   private static Laggard.Builder laggard(int component, long through, Cause cause) {
-    return Laggard.newBuilder()
-        .setComponent(component)
-        .setAcknowledgedThrough(through)
-        .setCause(cause);
+    return Laggard.newBuilder().setComponent(component).setBlockedThrough(through).setCause(cause);
   }
 
   private List<Fenced> fenced(long position) {

@@ -16,7 +16,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
  * every timeout up to a millisecond, and its sockets cannot limit TCP's retries.
  */
 public final class AgentLink {
-  public static final int VERSION = 1;
+  public static final int VERSION = 2;
 
   /**
    * An agent that is cut off has hung up by then. TCP alone would keep the node's end for 15

@@ -90,7 +90,7 @@ final class AgentRun implements Slots, Outbox {
       try {
         if (!opened.contains(slot)) {
           long generation = table.table().generation();
-          found.add(new Opened(slot, new AgentSlot(slot.memory(), slot.id(), generation)));
+          found.add(new Opened(slot, slot.open(generation)));
           opened.add(slot);
         }
       } catch (IOException _) {
@@ -98,12 +98,6 @@ final class AgentRun implements Slots, Outbox {
       }
     }
     return found;
-  }
-
-  @Override
-  public void ring() {
-    file.ring();
-    program.mayBeHeldUp();
   }
 
   private TableWriter openTable() throws IOException {
@@ -125,7 +119,7 @@ final class AgentRun implements Slots, Outbox {
     }
     host.table = null;
     table.setState(Table.State.RETIRED);
-    file.ring();
+    opened.forEach(slot -> slot.bell().run());
     host.restartAgentAfter(0);
   }
 
@@ -198,6 +192,12 @@ final class AgentRun implements Slots, Outbox {
     public AgentSlot slot() {
       program.mayBeHeldUp();
       return slot;
+    }
+
+    @Override
+    public void wake() {
+      slotFile.bell().run();
+      program.mayBeHeldUp();
     }
 
     @Override

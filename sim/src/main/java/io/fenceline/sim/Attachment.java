@@ -5,7 +5,6 @@ import static io.fenceline.sim.Timeline.MILLIS;
 import static io.fenceline.sim.Timeline.SECONDS;
 
 import io.fenceline.guard.GuardOptions;
-import io.fenceline.guard.host.AgentSlot;
 import io.fenceline.guard.host.GuardCore;
 import io.fenceline.guard.host.GuardSlot;
 import io.fenceline.guard.host.KillTimer;
@@ -27,6 +26,7 @@ final class Attachment implements KillTimer, Program.Onlooker {
 
   final Worker worker;
   final TableFile file;
+  final SlotFile slot;
   final GuardCore core;
 
   /** The positions that it has had the chance to acknowledge. */
@@ -38,7 +38,6 @@ final class Attachment implements KillTimer, Program.Onlooker {
   private final Timeline time;
   private final Program program;
   private final Table table;
-  private final SlotFile slot;
   private long recordedAtResume = NOT_RESUMED;
   private int armings;
   private int sleeps;
@@ -51,19 +50,19 @@ final class Attachment implements KillTimer, Program.Onlooker {
     this.time = time;
     program = worker.program;
     table = new Table(file.memory);
-    slot = new SlotFile(time.random.nextLong(), program);
+    slot = new SlotFile(time.random.nextLong(), program, this::ring);
     GuardOptions who = GuardOptions.of(Path.of(worker.host.toString()), name, "worker", "sim");
     core =
         new GuardCore(
             table,
-            new GuardSlot(slot.memory(), (_, _) -> {}, slot.id(), table.generation(), who),
+            new GuardSlot(
+                slot.memory(), (_, _) -> {}, slot::lengthen, slot.id(), table.generation(), who),
             this,
             program,
             who.abortLead(),
             hook -> program.after(0, hook));
     program.onlookers.add(this);
     worker.host.slots.add(slot);
-    file.listeners.add(this);
     ring();
   }
 
@@ -92,14 +91,13 @@ final class Attachment implements KillTimer, Program.Onlooker {
 
   private long recorded() {
     try {
-      return new AgentSlot(slot.memory(), slot.id(), table.generation())
-          .acknowledged(table.position());
+      return slot.open(table.generation()).acknowledged(table.position());
     } catch (IOException damaged) {
       return -1;
     }
   }
 
-  void ring() {
+  private void ring() {
     if (!rung) {
       rung = true;
       program.after(time.span(20 * MICROS, 2 * MILLIS), this::wake);

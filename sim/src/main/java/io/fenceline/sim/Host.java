@@ -1,11 +1,14 @@
 package io.fenceline.sim;
 
+import io.fenceline.guard.host.AgentSlot;
 import io.fenceline.guard.host.SlotLayout;
 import io.fenceline.guard.host.TableLayout;
 import io.fenceline.protocol.pb.ToAgent;
+import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -17,19 +20,28 @@ final class Host {
   static final class TableFile {
     final MemorySegment memory = zeroed(TableLayout.bytesFor(MOST_GRANTS));
     final Milestones position = new Milestones();
-    final List<Attachment> listeners = new ArrayList<>();
-
-    void ring() {
-      listeners.removeIf(listener -> !listener.worker.program.alive());
-      listeners.forEach(Attachment::ring);
-    }
   }
 
   /** One guard's slot. The kernel holds a lock on it while its owner lives. */
-  record SlotFile(long id, MemorySegment memory, Program owner) {
-    SlotFile(long id, Program owner) {
+  record SlotFile(long id, MemorySegment memory, AtomicLong length, Program owner, Runnable bell) {
+    SlotFile(long id, Program owner, Runnable bell) {
       // A real slot grows when a guard has more tickets open than its first part holds.
-      this(id, zeroed(8 * SlotLayout.FIRST_BYTES), owner);
+      this(id, zeroed(8 * SlotLayout.FIRST_BYTES), new AtomicLong(), owner, bell);
+    }
+
+    /** The kernel shortens it for nobody. */
+    void lengthen(long bytes) {
+      owner.mayBeHeldUp();
+      length.accumulateAndGet(bytes, Math::max);
+    }
+
+    AgentSlot open(long generation) throws IOException {
+      return new AgentSlot(memory, length::get, id, generation);
+    }
+
+    /** Whether its guard starts so many effects that it has to be asked. */
+    boolean isBusy() {
+      return length.get() % 2 == 0;
     }
   }
 

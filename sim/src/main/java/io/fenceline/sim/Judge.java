@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class Judge {
   private static final long PROMISE_NANOS = 5 * SECONDS;
 
+  /** With a silent host, on the slowest clock. */
+  private static final long ROLL_CALL_NANOS = 1_500 * Timeline.MILLIS;
+
   /** Set when no fault is bad enough to excuse refusing a valid job of a worker that is awake. */
   boolean workMustFlow;
 
@@ -86,7 +89,7 @@ final class Judge {
       Cause listed = progress.getComponentsMap().get(member.component());
       boolean expired = progress.getExpiredTablesList().contains(member.table());
       if (listed == null && !progress.getPendingTablesList().contains(member.table())) {
-        Cause cause = expired ? Cause.CAUSE_LEASE_EXPIRED : Cause.CAUSE_UNSPECIFIED;
+        Cause cause = expired ? Cause.CAUSE_LEASE_EXPIRED : Cause.CAUSE_BLOCKED_AT_HOST;
         judge(revoke, member, cause, world.time.now());
       } else if (listed != null && listed != Cause.CAUSE_UNSPECIFIED) {
         judge(revoke, member, listed, world.time.now());
@@ -111,6 +114,7 @@ final class Judge {
     for (Revoke revoke : world.truth.revokes) {
       Receipt receipt = receiptOf(revoke);
       unless(receipt != null && receipt.complete(), NO_PROGRESS, () -> revoke + " is still open");
+      unless(receipt != null && receipt.called(), NO_PROGRESS, () -> revoke + " has no roll call");
     }
     for (Host host : world.hosts) {
       for (Worker worker : host.living()) {
@@ -171,6 +175,29 @@ final class Judge {
         () -> revoke + ", was open until " + format(doneNanos));
     if (receipt.complete()) {
       receipt.members.forEach(m -> judge(revoke, m, receipt.cause(m), receipt.sealedNanos));
+    }
+    long calledNanos = Math.min(receipt.calledNanos, world.time.now());
+    unless(
+        !receiptsMustBePrompt || calledNanos - revoke.acceptedNanos() <= ROLL_CALL_NANOS,
+        NO_PROGRESS,
+        () -> revoke + ", had no roll call until " + format(calledNanos));
+    if (receipt.called()) {
+      receipt.members.forEach(member -> judgeRollCall(revoke, member, receipt));
+    }
+  }
+
+  /** A silent table is no claim about any one of its components. */
+  private void judgeRollCall(Revoke revoke, Member member, Receipt receipt) {
+    Cause silence = receipt.silence(member);
+    if (silence == Cause.CAUSE_BARRED) {
+      tally.add("shown as CAUSE_BARRED");
+      Attachment it = Objects.requireNonNull(attachments.get(member.name()));
+      unless(
+          world.filesDamaged || !it.worker.program.awakeSince(0) || !it.worker.program.alive(),
+          FALSE_RECEIPT,
+          () -> revoke + ", has a roll call that calls " + it.name + " silent");
+    } else if (silence != Cause.CAUSE_UNSPECIFIED || receipt.acknowledgedBy(member)) {
+      judge(revoke, member, silence, receipt.calledNanos);
     }
   }
 

@@ -35,6 +35,7 @@ final class Nemesis {
     CONNECTIONS_RESET(Harm.NONE),
     WORKER_PAUSE(Harm.NONE),
     PAUSE_IN_CHECK(Harm.NONE),
+    WORKER_BUSY(Harm.NONE),
     WORKER_KILL(Harm.NONE),
     WORKER_JOIN(Harm.NONE),
     WORKER_LEAVE(Harm.NONE),
@@ -53,6 +54,7 @@ final class Nemesis {
     BIT_FLIP(Harm.HOSTS),
     TABLE_PUT_BACK(Harm.HOSTS),
     SLOT_PUT_BACK(Harm.HOSTS),
+    SLOT_LOSES_EFFECT(Harm.HOSTS),
     NODE_PAUSE(Harm.ALL),
     NODE_KILL(Harm.ALL),
     NODE_DISK_LOSS(Harm.ALL),
@@ -97,6 +99,7 @@ final class Nemesis {
       case CONNECTIONS_RESET -> host.agent().dropConnections();
       case WORKER_PAUSE -> withWorker(worker -> pause(worker.program, nanos));
       case PAUSE_IN_CHECK -> withWorker(worker -> pauseInCheck(worker, nanos));
+      case WORKER_BUSY -> withWorker(worker -> keepBusy(worker, nanos));
       case WORKER_KILL -> withWorker(worker -> worker.replaceAfter(nanos));
       case WORKER_JOIN -> host.addWorker();
       case WORKER_LEAVE -> withWorker(Worker::leave);
@@ -115,6 +118,7 @@ final class Nemesis {
       case BIT_FLIP -> flipBit(host);
       case TABLE_PUT_BACK -> putBackTable(host, nanos);
       case SLOT_PUT_BACK -> putBackSlot(host, nanos);
+      case SLOT_LOSES_EFFECT -> withWorker(worker -> loseEffect(worker, nanos));
       case NODE_PAUSE -> pause(node.run().program, nanos);
       case NODE_KILL -> node.restartAfter(nanos);
       case NODE_DISK_LOSS -> loseDisk(node, nanos);
@@ -204,6 +208,28 @@ final class Nemesis {
       worker.program.pauseMidway(time.random.nextInt(1, 8), nanos);
       Effect.Kind kind = time.pick(List.of(Effect.Kind.values()));
       worker.program.run(() -> worker.attempt(List.of(job), kind, 100 * MILLIS));
+    }
+  }
+
+  /** Half of the time it then freezes, so that its agent asks it in vain. */
+  private void keepBusy(Worker worker, long nanos) {
+    if (!world.client.jobs.isEmpty() && worker.program.awake()) {
+      worker.program.run(() -> worker.keepBusy(world.client.jobs.getLast()));
+      worker.program.pause(time.chance(0.5) ? nanos : 0);
+    }
+  }
+
+  /**
+   * Wipes an effect from its slot as it begins, and revokes its grant while its guard is frozen.
+   */
+  private void loseEffect(Worker worker, long nanos) {
+    Host.SlotFile slot = worker.slot();
+    if (slot != null && !slot.isBusy() && !world.client.jobs.isEmpty() && worker.program.awake()) {
+      Client.Job job = world.client.jobs.getLast();
+      putBack(slot.memory(), time.chance(0.5) ? 0 : time.span(1, 20 * MILLIS));
+      worker.program.run(() -> worker.attempt(List.of(job), Effect.Kind.STUBBORN, nanos));
+      worker.program.pause(nanos);
+      world.client.revoke(List.of(job.grant()));
     }
   }
 

@@ -10,11 +10,13 @@ import io.fenceline.protocol.pb.Joined;
 import io.fenceline.protocol.pb.RegistryChanged;
 import io.fenceline.protocol.pb.Revoked;
 import io.fenceline.protocol.pb.RevokedItem;
+import io.fenceline.protocol.pb.RollCall;
 import io.fenceline.protocol.pb.Seal;
 import io.fenceline.protocol.pb.Sealed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +34,12 @@ final class Receipts {
     /** The moment by which it claims that all of it was true, once it is complete. */
     long sealedNanos = Long.MAX_VALUE;
 
+    /** The same for its roll call. */
+    long calledNanos = Long.MAX_VALUE;
+
     private final long position;
     private @Nullable Seal seal;
+    private @Nullable RollCall call;
 
     private Receipt(long position, RevokedItem item, long acceptedNanos, List<Member> members) {
       this.position = position;
@@ -46,17 +52,37 @@ final class Receipts {
       return seal != null;
     }
 
+    boolean called() {
+      return call != null;
+    }
+
     /** Why a complete receipt shows the member as fenced; unspecified if it acknowledged. */
     Cause cause(Member member) {
-      Seal complete = seal == null ? Seal.getDefaultInstance() : seal;
-      for (Fenced fenced : complete.getFencedList()) {
+      Seal it = Objects.requireNonNull(seal);
+      Cause unlisted =
+          it.getBlockedAtHost() ? Cause.CAUSE_BLOCKED_AT_HOST : Cause.CAUSE_UNSPECIFIED;
+      boolean expired = it.getExpiredTablesList().contains(member.table);
+      return listed(member, it.getFencedList(), expired ? Cause.CAUSE_LEASE_EXPIRED : unlisted);
+    }
+
+    /** Why the roll call shows the member as silent; unspecified if it or its table is not. */
+    Cause silence(Member member) {
+      return listed(member, Objects.requireNonNull(call).getSilentList(), Cause.CAUSE_UNSPECIFIED);
+    }
+
+    boolean acknowledgedBy(Member member) {
+      return call != null
+          && !call.getSilentTablesList().contains(member.table)
+          && silence(member) == Cause.CAUSE_UNSPECIFIED;
+    }
+
+    private Cause listed(Member member, List<Fenced> list, Cause otherwise) {
+      for (Fenced fenced : list) {
         if (fenced.getComponent() == member.component && position > fenced.getAfter()) {
           return fenced.getCause();
         }
       }
-      return complete.getExpiredTablesList().contains(member.table)
-          ? Cause.CAUSE_LEASE_EXPIRED
-          : Cause.CAUSE_UNSPECIFIED;
+      return otherwise;
     }
   }
 
@@ -86,6 +112,7 @@ final class Receipts {
     switch (event.getKindCase()) {
       case REVOKED -> revoked(event.getRevoked());
       case SEALED -> sealed(event.getSealed());
+      case ROLL_CALL -> called(event.getRollCall());
       case REGISTRY_CHANGED -> changed(event.getRegistryChanged());
       default -> {}
     }
@@ -110,6 +137,15 @@ final class Receipts {
         receipt.seal = seal;
         receipt.sealedNanos = sealed.getAt().getLatestMicros() * Timeline.MICROS;
       }
+    }
+  }
+
+  private void called(RollCall call) {
+    for (long position = call.getFirst(); position <= call.getLast(); position++) {
+      Receipt receipt = get(position);
+      Violation.unless(!receipt.called(), FALSE_RECEIPT, () -> "called again by " + call);
+      receipt.call = call;
+      receipt.calledNanos = call.getAt().getLatestMicros() * Timeline.MICROS;
     }
   }
 

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class Worker {
   private static final long ATTACH_NANOS = 50 * MILLIS;
   private static final long ABORT_NANOS = 300 * MILLIS;
+  private static final int BUSY_EFFECTS = 4_100;
   private static final Duration BUDGET = Duration.ofMillis(100);
 
   /** What came of asking the guard. */
@@ -71,6 +72,27 @@ final class Worker {
       world.judge.refused(this, jobs, refused);
       return refused.reason() == Refused.Reason.REVOKED ? Outcome.REVOKED : Outcome.LEASE_EXPIRED;
     }
+  }
+
+  /** Starts and ends more effects than its guard tells the kernel of. Only on its own thread. */
+  void keepBusy(Job job) {
+    Attachment attachment = current;
+    EffectOptions options = EffectOptions.receiverEnforced(BUDGET);
+    for (int i = 0; attachment != null && i < BUSY_EFFECTS; i++) {
+      attachment.look();
+      try (Permit permit = attachment.core.tryBegin(List.of(job.ticket()), options)) {
+        if (permit == null) {
+          return;
+        }
+      } catch (Refused _) {
+        return;
+      }
+    }
+  }
+
+  /** Its guard's slot, if it has one. */
+  Host.@Nullable SlotFile slot() {
+    return current == null ? null : current.slot;
   }
 
   /** Whether its guard would let a valid job through. */

@@ -1,7 +1,7 @@
 package io.fenceline.sim;
 
+import static io.fenceline.protocol.pb.Cause.CAUSE_BLOCKED_AT_HOST;
 import static io.fenceline.protocol.pb.Cause.CAUSE_LEASE_EXPIRED;
-import static io.fenceline.protocol.pb.Cause.CAUSE_UNSPECIFIED;
 import static io.fenceline.sim.Scene.BOUND;
 import static io.fenceline.sim.Scene.GRANT;
 import static io.fenceline.sim.Scene.OTHER;
@@ -76,9 +76,12 @@ class FieldReportsTest {
     time.pass(10 * SECONDS);
     Receipt second = scene.revoke(OTHER);
     time.pass(SECONDS);
-    assertThat(Scene.causes(first, world.hosts.getLast())).containsExactly(CAUSE_UNSPECIFIED);
+    assertThat(Scene.causes(first, world.hosts.getLast())).containsExactly(CAUSE_BLOCKED_AT_HOST);
+    assertThat(first.members).filteredOn(first::acknowledgedBy).hasSize(1);
     assertThat(second.complete()).isTrue();
-    assertThat(second.members).allMatch(member -> second.cause(member) == CAUSE_UNSPECIFIED);
+    assertThat(second.members)
+        .allMatch(member -> second.cause(member) == CAUSE_BLOCKED_AT_HOST)
+        .allMatch(second::acknowledgedBy);
   }
 
   @Test
@@ -124,8 +127,11 @@ class FieldReportsTest {
     assertThat(receipts).allMatch(receipt -> receipt.complete() && receipt.members.size() == 200);
     assertThat(receipts.getLast().sealedNanos - receipts.getLast().acceptedNanos)
         .isLessThan(50 * MILLIS);
-    assertThat(world.consensus.committed.size() - entriesBefore)
-        .as("log entries: at most a revoke and a seal each, and none for an expiry")
+    long rollCalls =
+        receipts.stream().filter(Receipt::called).map(each -> each.calledNanos).distinct().count();
+    assertThat(rollCalls).as("one each 400 ms at most").isBetween(1L, 52L);
+    assertThat(world.consensus.committed.size() - entriesBefore - rollCalls)
+        .as("other log entries: at most a revoke and a seal each, and none for an expiry")
         .isLessThanOrEqualTo(200);
   }
 

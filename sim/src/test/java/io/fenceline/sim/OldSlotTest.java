@@ -31,6 +31,23 @@ class OldSlotTest {
     assertThatTheReceiptWaits();
   }
 
+  /** Nobody can notice but the agent, and no word in the slot, its count included, tells it. */
+  @Test
+  void theKernelsCountGivesItAwayWhenSlotAndCountGoBackTogetherUnderAFrozenGuard() {
+    scene.attempt(scene.worker, scene.job, Effect.Kind.STUBBORN, 10 * SECONDS);
+    scene.worker.program.pause(10 * SECONDS);
+    assertThatTheReceiptWaits();
+  }
+
+  @Test
+  void aGuardThatIsTooBusyToTellTheKernelIsAsked() {
+    scene.worker.program.run(() -> scene.worker.keepBusy(scene.job));
+    copy.copyFrom(slot);
+    scene.attempt(scene.worker, scene.job, Effect.Kind.STUBBORN, 10 * SECONDS);
+    assertThat(scene.worker.slot().isBusy()).isTrue();
+    assertThatTheReceiptWaits();
+  }
+
   private void assertThatTheReceiptWaits() {
     slot.copyFrom(copy);
     Receipt receipt = scene.revoke(Scene.GRANT);

@@ -18,6 +18,7 @@ class SimulatorTest {
                 "refused as revoked",
                 "refused as lease expired",
                 "shown as acknowledged",
+                "shown as CAUSE_BLOCKED_AT_HOST",
                 "shown as CAUSE_BARRED",
                 "shown as CAUSE_EXITED",
                 "shown as CAUSE_RELEASED",

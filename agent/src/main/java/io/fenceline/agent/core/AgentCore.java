@@ -46,6 +46,9 @@ public final class AgentCore {
 
   private static final int MIN_SCRUB_CELLS = 256;
 
+  /** About 50 µs of work, after which the thread looks for a feed. */
+  private static final int MAX_SCRUB_CELLS = 8_192;
+
   private final TableWriter table;
   private final Slots slots;
   private final Outbox outbox;
@@ -62,6 +65,7 @@ public final class AgentCore {
   private long choresAtNanos = LONG_AGO;
   private long subscribedNanos = LONG_AGO;
   private long catchUpTo;
+  private int cellsToScrub;
   private String linkTrouble = "";
 
   public AgentCore(
@@ -166,9 +170,6 @@ public final class AgentCore {
     if (TableFeed.apply(feed, table)) {
       if (feed.hasPacked()) {
         tenants.scanBlind(before);
-        // Guards without a lease can do nothing, so they need not wake for every block.
-        boolean moreToCome = lease.leftNanos(now) == 0 && table.position() < catchUpTo;
-        tenants.ringFrom(moreToCome ? now + CHORES_NANOS : now);
       } else {
         tenants.scan(feed);
       }
@@ -218,7 +219,7 @@ public final class AgentCore {
     nodes.answered();
     if (wasFaulty == lease.clockFault().isEmpty()) {
       table.setState(wasFaulty ? Table.State.SERVING : Table.State.CLOCK_FAULT);
-      tenants.ringSoon();
+      tenants.wakeAll(now);
     }
   }
 
@@ -232,23 +233,32 @@ public final class AgentCore {
     if (lease.leftNanos(now) > 0) {
       tenants.offerLeases(renewed, now);
     }
-    // Waking the guards takes milliseconds, which answers that are already in should not wait for.
-    if (tenants.roundsOverlap(now) && isJoined() && nodes.feederState().getInTouch()) {
-      tenants.poll();
-      report(false);
-    }
-    tenants.ringIfDue(now);
     tenants.poll();
     chooseFeeder(now);
     long due = nodes.feederState().getInTouch() ? talk(now) : Times.NEVER;
+    // Every receipt waits for the report, so the rest comes after it, and in short steps.
+    outbox.flush();
+    due = Math.min(due, doChores(now));
+    due = Math.min(due, tenants.wakeDue());
+    return Math.max(0, due - clock.bootNanos());
+  }
+
+  /** Returns when there will be more to do. */
+  private long doChores(long now) throws DamagedFileException {
     if (now >= choresAtNanos) {
       choresAtNanos = now + CHORES_NANOS;
+      cellsToScrub = Math.max(MIN_SCRUB_CELLS, table.grants() / SCRUB_STEPS);
       table.verifyHeader();
-      table.scrub(Math.max(MIN_SCRUB_CELLS, table.grants() / SCRUB_STEPS));
-      tenants.discover();
+      if (tenants.discover()) {
+        return now;
+      }
     }
-    now = clock.bootNanos();
-    return Math.max(0, Math.min(Math.min(due, choresAtNanos), tenants.nextDueNanos(now)) - now);
+    int cells = Math.min(cellsToScrub, MAX_SCRUB_CELLS);
+    if (cells > 0) {
+      table.scrub(cells);
+      cellsToScrub -= cells;
+    }
+    return cellsToScrub > 0 ? now : choresAtNanos;
   }
 
   private void chooseFeeder(long now) {
@@ -369,7 +379,7 @@ public final class AgentCore {
         table.grants(),
         lease.leftNanos(now) / MILLIS,
         roster.getMembersCount(),
-        reported.getLaggardsCount(),
+        reported.getLaggardsCount() + reported.getSilentCount(),
         trouble(now));
   }
 }

@@ -168,6 +168,7 @@ final class Holds {
   /** The same as a scan, when it is not known which revokes beyond {@code after} the table took. */
   boolean scanBlind(AgentSlot slot, Table table, long leaseAskedNanos, long after)
       throws DamagedFileException {
+    slot.shown();
     Span all = new Span(ANY_CELL);
     for (int i = slot.entriesUsed() - 1; i >= 0; i--) {
       AgentSlot.Entry entry = slot.entry(i);
@@ -190,6 +191,8 @@ final class Holds {
         open.add(hold);
       }
     }
+    // Throws if the entries are free only because the slot has been put back.
+    slot.shown();
     holds.clear();
     holds.addAll(open);
     marks = holds.isEmpty() ? new int[0] : marks;

@@ -10,6 +10,9 @@ import io.fenceline.protocol.pb.FromAgent;
 public interface Outbox {
   void send(int node, FromAgent message);
 
+  /** Sends off what {@link #send} was given, in one packet for each node. */
+  default void flush() {}
+
   /** Ends the connection. {@link AgentCore#disconnected} follows. */
   default void hangUp(int node) {}
 }

@@ -8,14 +8,6 @@ public interface Slots {
   /** The slots that have appeared since the last call. */
   List<Found> discover();
 
-  /** Wakes every guard. */
-  void ring();
-
-  /** Wakes every guard, which need do no more than acknowledge. */
-  default void nudge() {
-    ring();
-  }
-
   /** Why some slot cannot be read, or empty. */
   default String trouble() {
     return "";
@@ -26,6 +18,9 @@ public interface Slots {
     long id();
 
     AgentSlot slot();
+
+    /** Has the guard acknowledge, ask for a lease if one is offered, and abort what is stale. */
+    void wake();
 
     /** True only if the guard's process will never run again. */
     boolean hasExited();

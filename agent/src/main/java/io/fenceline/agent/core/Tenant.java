@@ -4,6 +4,7 @@ import static io.fenceline.agent.core.Times.LONG_AGO;
 import static io.fenceline.agent.core.Times.MILLIS;
 import static io.fenceline.agent.core.Times.NEVER;
 
+import io.fenceline.base.Clock;
 import io.fenceline.guard.host.AgentSlot;
 import io.fenceline.guard.host.DamagedFileException;
 import io.fenceline.guard.host.TableWriter;
@@ -13,6 +14,7 @@ import io.fenceline.protocol.pb.Departure;
 import io.fenceline.protocol.pb.Enrolment;
 import io.fenceline.protocol.pb.Laggard;
 import io.fenceline.protocol.pb.Member;
+import io.fenceline.protocol.pb.Silence;
 import java.util.Objects;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
@@ -20,10 +22,16 @@ import org.jspecify.annotations.Nullable;
 /** One guard, as its agent sees it. */
 final class Tenant {
   private static final long EXIT_CHECK_NANOS = 3 * MILLIS;
+
+  /** Each offer of a lease has it acknowledge. Without offers, it is woken for that this often. */
+  private static final long ROLL_CALL_NANOS = 350 * MILLIS;
+
   private static final long NOT_OFFERED = Long.MAX_VALUE;
 
   private final long id;
   private final Holds holds = new Holds();
+  private final OpenGrants openGrants = new OpenGrants();
+  private final Wakeups wakeups = new Wakeups();
 
   /**
    * Null once the slot is lost: missing or damaged. Nothing is vouched for until the lease is out.
@@ -33,15 +41,17 @@ final class Tenant {
   private @Nullable Member member;
   private long acknowledged;
   private long asked;
-  private long shown;
   private long answered;
+
+  /** Up to here, {@link #holds} lacks none of its effects. */
+  private long scannedThrough;
+
   private long firstSerialOffered = NOT_OFFERED;
 
   /** Released or exited: it starts nothing more. */
   private Cause gone = Cause.CAUSE_UNSPECIFIED;
 
   private boolean anyOpen = true;
-  private long silentSinceNanos = NEVER;
   private long exitCheckedNanos = LONG_AGO;
 
   /** Every lease that it may hold comes from one that the agent asked for by this time. */
@@ -74,31 +84,42 @@ final class Tenant {
     return found != null && gone == Cause.CAUSE_UNSPECIFIED;
   }
 
-  void scan(TableWriter table, Changes changes) {
-    withSlot(slot -> holds.scan(slot, table.table(), leaseAskedNanos, changes));
+  /** Returns whether the guard has something to abort. */
+  boolean scan(TableWriter table, Changes changes) {
+    return withSlot(slot ->
+        openGrants.mayMeet(slot, changes)
+            && holds.scan(slot, table.table(), leaseAskedNanos, changes));
   }
 
-  void scanBlind(TableWriter table, long after) {
-    withSlot(slot -> holds.scanBlind(slot, table.table(), leaseAskedNanos, after));
+  boolean scanBlind(TableWriter table, long after) {
+    return withSlot(slot -> holds.scanBlind(slot, table.table(), leaseAskedNanos, after));
   }
 
-  /** Reads the slot, and returns the table cell that the guard suspects. */
-  OptionalInt poll(TableWriter table, Round round, long nowNanos) {
+  /**
+   * Reads the slot, which has been scanned for all that the table holds.
+   *
+   * @return the table cell that the guard suspects
+   */
+  OptionalInt poll(TableWriter table, Limits limits) {
     Slots.Found file = found;
     if (file == null) {
       return OptionalInt.empty();
     }
     try {
+      AgentSlot slot = file.slot();
       // In this order: what it shows after it has gone is all that it will ever show.
       if (gone == Cause.CAUSE_UNSPECIFIED) {
-        boolean exited = checkForExit(file, nowNanos);
-        gone = file.slot().released() ? Cause.CAUSE_RELEASED : exited ? Cause.CAUSE_EXITED : gone;
+        boolean exited = checkForExit(file, limits.nowNanos());
+        gone = slot.released() ? Cause.CAUSE_RELEASED : exited ? Cause.CAUSE_EXITED : gone;
       }
-      AgentSlot slot = file.slot();
-      checkShown(slot);
-      readAnswers(slot, table, round, nowNanos);
       anyOpen = slot.entriesUsed() > 0;
       holds.dropEnded(slot);
+      readAnswers(slot, table);
+      slot.shown();
+      if (scannedThrough < table.position() || !isLive()) {
+        confirmScans(slot, table.position(), limits);
+      }
+      planWakeup(slot, table.position(), limits);
       return slot.suspect();
     } catch (DamagedFileException e) {
       remove();
@@ -106,37 +127,60 @@ final class Tenant {
     }
   }
 
-  private void checkShown(AgentSlot slot) throws DamagedFileException {
-    long nowShown = slot.shown();
-    if (nowShown < shown) {
-      throw new DamagedFileException("the slot has lost an effect that it showed");
+  /** A guard that is too busy to be cleared unasked is waited for, unless it cannot answer. */
+  private void confirmScans(AgentSlot slot, long position, Limits limits)
+      throws DamagedFileException {
+    boolean done =
+        slot.isComplete() || !isLive() || wakeups.silentSinceNanos() <= limits.graceNanos();
+    scannedThrough = done ? position : Math.max(scannedThrough, acknowledged);
+  }
+
+  private void planWakeup(AgentSlot slot, long position, Limits limits) {
+    if (scannedThrough < position) {
+      wakeups.dueForNews(position, 0);
+    } else if (slot.isListening()) {
+      wakeups.dueForNews(position, limits.listenerSpacingNanos());
+    } else if (acknowledged < position) {
+      wakeups.dueForNews(position, ROLL_CALL_NANOS);
     }
-    shown = nowShown;
   }
 
   private boolean checkForExit(Slots.Found file, long nowNanos) {
-    if (nowNanos - Math.max(silentSinceNanos, exitCheckedNanos) < EXIT_CHECK_NANOS) {
+    if (nowNanos - Math.max(wakeups.silentSinceNanos(), exitCheckedNanos) < EXIT_CHECK_NANOS) {
       return false;
     }
     exitCheckedNanos = nowNanos;
     return file.hasExited();
   }
 
-  private void readAnswers(AgentSlot slot, TableWriter table, Round round, long nowNanos)
-      throws DamagedFileException {
+  private void readAnswers(AgentSlot slot, TableWriter table) throws DamagedFileException {
     long nowAcknowledged = slot.acknowledged(table.position());
     long nowAsked = slot.asked(table.leaseSerial());
     if (nowAcknowledged < acknowledged || nowAsked < asked) {
       throw new DamagedFileException("the slot has gone back in time");
     }
-    boolean spoke = nowAcknowledged > acknowledged || nowAsked > asked;
     acknowledged = nowAcknowledged;
     asked = nowAsked;
-    // The latest offer of a lease is not owed an answer yet, since guards stagger theirs.
-    if (acknowledged >= round.position() && asked >= round.leaseSerial() - 1) {
-      silentSinceNanos = NEVER;
-    } else if (spoke || silentSinceNanos == NEVER) {
-      silentSinceNanos = nowNanos;
+    wakeups.heard(acknowledged, asked);
+  }
+
+  void wakeBy(long nanos) {
+    wakeups.dueBy(nanos);
+  }
+
+  /** The same at its own moment within a span, so that a host's guards do not all run at once. */
+  void wakeWithin(long nowNanos, long spanNanos) {
+    wakeups.dueBy(nowNanos + Math.floorMod(id, spanNanos));
+  }
+
+  long wakeDueNanos() {
+    return found == null || hasExited() ? NEVER : wakeups.dueNanos();
+  }
+
+  void wake(TableWriter table, Clock clock) {
+    if (found != null) {
+      found.wake();
+      wakeups.woken(table.position(), table.leaseSerial(), clock.bootNanos());
     }
   }
 
@@ -179,72 +223,88 @@ final class Tenant {
     return wasShort;
   }
 
-  /** Whether its answer to a round is worth waiting for. */
-  boolean isAwaited(Limits limits) {
-    return silentSinceNanos != NEVER && holdsUpReports(limits);
+  /** Whether a receipt may be waiting for it. */
+  boolean isAwaited(long position) {
+    return found != null && (!holds.isEmpty() || scannedThrough < position);
   }
 
-  private boolean holdsUpReports(Limits limits) {
-    return member != null && isLive() && silentSinceNanos > limits.barredNanos();
+  /** Whether it has been woken, and is still expected to answer. */
+  boolean isAnswering(Limits limits) {
+    return wakeups.silentSinceNanos() != NEVER && !isSilent(limits);
   }
 
-  /** How far a report can go without listing it as pending. */
-  long reportableThrough(Limits limits) {
-    return member != null && holdsUpReports(limits)
-        ? Math.max(acknowledged, member.getJoinedAt())
-        : Long.MAX_VALUE;
+  /** How far a report can go. One whose slot is lost is listed in it instead. */
+  long reportableThrough() {
+    return found == null ? Long.MAX_VALUE : scannedThrough;
   }
 
-  /** Its line in a report, or null if it has acknowledged every revoke in it. */
+  /** Its line in a report, or null if it is simply blocked for every revoke in it. */
   @Nullable Laggard laggard(long through, Limits limits, int room) {
-    if (member == null) {
+    if (member == null || (found != null && holds.isEmpty())) {
       return null;
     }
     Holds.Held held = holds.held(limits.lapsedNanos(), room);
-    Cause cause = held.holdsAll() ? Cause.CAUSE_UNSPECIFIED : cause(limits);
-    long vouched = vouched(held, cause);
-    if (vouched >= through && held.listed().isEmpty()) {
-      return null;
-    }
+    long blocked = Math.min(scannedThrough, Math.min(held.allAfter(), held.lapsedAfter()));
+    boolean pending = held.holdsAll() || (found == null && !isLeaseOut(limits));
+    Cause otherwise = blocked >= through ? Cause.CAUSE_BLOCKED_AT_HOST : cause(limits);
     return Laggard.newBuilder()
         .setComponent(member.getComponent())
-        .setAcknowledgedThrough(vouched)
-        .setCause(cause)
+        .setBlockedThrough(blocked)
+        .setCause(pending ? Cause.CAUSE_UNSPECIFIED : otherwise)
         .addAllHeld(held.listed())
         .build();
   }
 
-  /** An effect that ran into its deadline was stopped by the fence, not by its guard. */
-  private long vouched(Holds.Held held, Cause cause) {
-    long vouched = Math.min(acknowledged, held.allAfter());
-    return cause == Cause.CAUSE_UNSPECIFIED ? vouched : Math.min(vouched, held.lapsedAfter());
+  /** How far a report can say that all have acknowledged, apart from the silent. */
+  long acknowledgedThrough(Limits limits) {
+    return member == null || isSilent(limits)
+        ? Long.MAX_VALUE
+        : Math.max(acknowledged, member.getJoinedAt());
   }
 
-  private Cause cause(Limits limits) {
-    boolean leaseIsOut = leaseAskedNanos <= limits.lapsedNanos();
-    if (found == null) {
-      return leaseIsOut ? Cause.CAUSE_LEASE_EXPIRED : Cause.CAUSE_UNSPECIFIED;
+  /** Its line among a report's silent members, or null. */
+  @Nullable Silence silence(Limits limits) {
+    if (member == null || !isSilent(limits)) {
+      return null;
     }
-    if (gone != Cause.CAUSE_UNSPECIFIED || silentSinceNanos > limits.barredNanos()) {
+    return Silence.newBuilder()
+        .setComponent(member.getComponent())
+        .setAcknowledgedThrough(acknowledged)
+        .setCause(cause(limits))
+        .build();
+  }
+
+  private boolean isSilent(Limits limits) {
+    return !isLive() || wakeups.silentSinceNanos() <= limits.silentNanos();
+  }
+
+  private boolean isLeaseOut(Limits limits) {
+    return leaseAskedNanos <= limits.lapsedNanos();
+  }
+
+  /** Why it does not answer. */
+  private Cause cause(Limits limits) {
+    if (found != null && gone != Cause.CAUSE_UNSPECIFIED) {
       return gone;
     }
-    return leaseIsOut ? Cause.CAUSE_LEASE_EXPIRED : Cause.CAUSE_BARRED;
+    return isLeaseOut(limits) ? Cause.CAUSE_LEASE_EXPIRED : Cause.CAUSE_BARRED;
   }
 
   /** Whether nothing that it did can still land, and it will do nothing more. */
   boolean isFinished(Limits limits) {
-    return !isLive() && (leaseAskedNanos <= limits.lapsedNanos() || (found != null && !anyOpen));
+    return !isLive() && (isLeaseOut(limits) || (found != null && !anyOpen));
   }
 
   @Nullable Departure departure(Limits limits) {
     if (member == null || !isFinished(limits)) {
       return null;
     }
-    Cause cause = cause(limits);
+    // An effect that ran into its deadline was stopped by the fence, not by its guard.
+    long vouched = Math.min(acknowledged, holds.held(NEVER, 0).lapsedAfter());
     return Departure.newBuilder()
         .setComponent(member.getComponent())
-        .setAcknowledgedThrough(vouched(holds.held(NEVER, 0), cause))
-        .setCause(cause)
+        .setAcknowledgedThrough(vouched)
+        .setCause(cause(limits))
         .build();
   }
 
@@ -278,32 +338,30 @@ final class Tenant {
     }
   }
 
-  private void withSlot(SlotAction action) {
+  private boolean withSlot(Scan scan) {
     try {
-      if (found != null) {
-        AgentSlot slot = found.slot();
-        checkShown(slot);
-        if (action.findsStale(slot)) {
-          slot.poke();
-        }
-      }
+      return found != null && scan.findsStale(found.slot());
     } catch (DamagedFileException e) {
       remove();
+      return false;
     }
   }
 
-  private interface SlotAction {
+  private interface Scan {
     boolean findsStale(AgentSlot slot) throws DamagedFileException;
   }
 
   /**
-   * The present moment, as two cut-offs.
+   * The present moment, and the cut-offs that follow from it.
    *
-   * @param barredNanos a guard that has been silent since then has had its grace
+   * @param graceNanos a guard that has been silent since then holds up no report
+   * @param silentNanos and since then, no roll call
    * @param lapsedNanos a lease that was asked for by then has run out on any permitted clock
    */
-  record Limits(long barredNanos, long lapsedNanos) {}
-
-  /** What the guards were last woken for. */
-  record Round(long position, long leaseSerial, long startNanos) {}
+  record Limits(
+      long nowNanos,
+      long graceNanos,
+      long silentNanos,
+      long lapsedNanos,
+      long listenerSpacingNanos) {}
 }

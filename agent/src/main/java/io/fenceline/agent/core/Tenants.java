@@ -6,10 +6,8 @@ import static io.fenceline.agent.core.Times.NEVER;
 
 import io.fenceline.agent.Pace;
 import io.fenceline.agent.core.Tenant.Limits;
-import io.fenceline.agent.core.Tenant.Round;
 import io.fenceline.base.Clock;
 import io.fenceline.guard.host.DamagedFileException;
-import io.fenceline.guard.host.Doze;
 import io.fenceline.guard.host.TableWriter;
 import io.fenceline.protocol.pb.Amend;
 import io.fenceline.protocol.pb.Departure;
@@ -19,16 +17,33 @@ import io.fenceline.protocol.pb.Laggard;
 import io.fenceline.protocol.pb.Member;
 import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.Roster;
+import io.fenceline.protocol.pb.Silence;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 
-/** All the guards of a host: it wakes them in rounds, leases to them, and gathers their answers. */
+/** All the guards of a host: it scans their slots, leases to them, and wakes those that it must. */
 final class Tenants {
   private static final long MIN_POLL_NANOS = 100_000;
   private static final long MAX_POLL_NANOS = MILLIS;
   private static final long ASK_POLL_NANOS = 4 * MILLIS;
+
+  /** Guards ask for a routine lease one by one over this long. That is also their roll call. */
+  private static final long STAGGER_NANOS = 64 * MILLIS;
+
+  /** Long enough for a collector's pause, and short enough for a roll call within a second. */
+  private static final long SILENT_NANOS = 200 * MILLIS;
+
+  /** A wake-up takes the kernel 5 to 10 µs. After so many, the thread looks for a feed. */
+  private static final int MAX_WAKEUPS = 8;
+
+  /** One more for each so many guards, or the polls in between would cost more than the waking. */
+  private static final int GUARDS_PER_WAKEUP = 64;
+
   private static final int MAX_ENROLMENTS = 64;
 
   /** Keeps a report small, however many guards hold revokes back. */
@@ -38,18 +53,15 @@ final class Tenants {
   private final Slots slots;
   private final AgentLease lease;
   private final Clock clock;
-  private final long spacingNanos;
-  private final Grace grace;
+  private final Pace pace;
   private final long startNanos;
   private final Map<Long, Tenant> byId = new LinkedHashMap<>();
+  private final Deque<Tenant> toWake = new ArrayDeque<>();
 
-  private Round round = new Round(0, 0, LONG_AGO);
-  private boolean ringWanted;
-  private long offeredNanos = LONG_AGO;
-  private long ringAllowedNanos = LONG_AGO;
-  private Limits limits = new Limits(LONG_AGO, LONG_AGO);
-  private long through;
-  private boolean awaiting;
+  private Limits limits;
+  private long renewedNanos = LONG_AGO;
+  private long awaitedSinceNanos = LONG_AGO;
+  private long pollAtNanos = NEVER;
   private int deadlineKills;
 
   Tenants(TableWriter table, Slots slots, AgentLease lease, Clock clock, Pace pace) {
@@ -57,22 +69,25 @@ final class Tenants {
     this.slots = slots;
     this.lease = lease;
     this.clock = clock;
-    spacingNanos = pace.roundSpacing().toNanos();
-    grace = new Grace(pace.grace().toNanos());
+    this.pace = pace;
     startNanos = clock.bootNanos();
+    limits = limitsAt(startNanos);
   }
 
-  void discover() {
-    for (Slots.Found found : slots.discover()) {
+  /** Returns whether there are any new slots. */
+  boolean discover() {
+    List<Slots.Found> fresh = slots.discover();
+    for (Slots.Found found : fresh) {
       if (byId.containsKey(found.id())) {
         // It was given up as lost, and may already have been reported so.
         found.remove();
       } else {
         Tenant tenant = new Tenant(found.id(), found, startNanos);
-        tenant.scanBlind(table, 0);
+        abortIf(tenant.scanBlind(table, 0), tenant);
         byId.put(found.id(), tenant);
       }
     }
+    return !fresh.isEmpty();
   }
 
   void setRoster(Roster roster) {
@@ -84,121 +99,126 @@ final class Tenants {
     byId.forEach((id, tenant) -> tenant.setMember(members.get(id)));
   }
 
-  void scan(Feed feed) {
+  void scan(Feed feed) throws DamagedFileException {
     Changes changes = new Changes(feed);
-    byId.values().forEach(tenant -> tenant.scan(table, changes));
+    for (Tenant tenant : byId.values()) {
+      abortIf(tenant.scan(table, changes), tenant);
+    }
+    // The scans took the table's word for which tickets are stale.
+    table.verifyHeader();
   }
 
-  void scanBlind(long after) {
-    byId.values().forEach(tenant -> tenant.scanBlind(table, after));
-    ringWanted = true;
+  void scanBlind(long after) throws DamagedFileException {
+    for (Tenant tenant : byId.values()) {
+      abortIf(tenant.scanBlind(table, after), tenant);
+    }
+    table.verifyHeader();
+  }
+
+  /** A receipt waits for the abort, so this wake-up waits for nothing. */
+  private void abortIf(boolean stale, Tenant tenant) {
+    if (stale) {
+      tenant.wake(table, clock);
+      awaitedSinceNanos = clock.bootNanos();
+    }
   }
 
   /**
-   * Has the guards ask for a lease, if the agent's own is new or some guard has become fit for one.
+   * Has all guards ask for a lease if the agent's own is new, and any that has become fit for one.
    */
   void offerLeases(boolean renewed, long nowNanos) throws DamagedFileException {
-    boolean newcomer = false;
+    // Guards may take their time over a routine offer, if they have had it for the last one.
+    long sinceLast = nowNanos - renewedNanos;
+    boolean routine = sinceLast >= 2 * STAGGER_NANOS && sinceLast <= lease.terms().leaseNanos() / 7;
+    boolean offered = renewed;
     for (Tenant tenant : byId.values()) {
-      newcomer |= tenant.offerLease(table.position(), table.leaseSerial() + 1);
+      if (tenant.offerLease(table.position(), table.leaseSerial() + 1) || (renewed && !routine)) {
+        offered = true;
+        tenant.wakeBy(nowNanos);
+      } else if (renewed) {
+        tenant.wakeWithin(nowNanos, STAGGER_NANOS);
+      }
     }
-    if (renewed || newcomer) {
-      // Guards may take their time over a routine offer, if they have had it for the last one.
-      long sinceLast = nowNanos - offeredNanos;
-      ringWanted |=
-          newcomer
-              || sinceLast < 2 * Doze.STAGGER_NANOS
-              || sinceLast > lease.terms().leaseNanos() / 7;
-      offeredNanos = nowNanos;
+    if (offered) {
       table.raiseLeaseSerial();
     }
+    renewedNanos = renewed ? nowNanos : renewedNanos;
   }
 
-  void ringSoon() {
-    ringWanted = true;
-  }
-
-  /** Sets the earliest start of the next round. */
-  void ringFrom(long nanos) {
-    ringAllowedNanos = nanos;
-  }
-
-  /** Whether a round is due while the last one is still owed answers. */
-  boolean roundsOverlap(long nowNanos) {
-    return through < round.position() && nowNanos >= nextRingNanos();
-  }
-
-  /** Starts a round if one is due. Guards that still owe an answer to the last do not delay it. */
-  void ringIfDue(long nowNanos) {
-    if (nowNanos >= nextRingNanos()) {
-      boolean full = ringWanted;
-      ringWanted = false;
-      round = new Round(table.position(), table.leaseSerial(), nowNanos);
-      if (full) {
-        slots.ring();
-      } else {
-        slots.nudge();
-      }
-      // On a busy host, waking the guards can take the whole spacing. Leave time for other work.
-      ringAllowedNanos = Math.max(nowNanos + spacingNanos, clock.bootNanos() + spacingNanos / 4);
-    }
-  }
-
-  private long nextRingNanos() {
-    boolean news = table.position() > round.position() || table.leaseSerial() > round.leaseSerial();
-    return news || ringWanted ? ringAllowedNanos : NEVER;
+  void wakeAll(long nowNanos) {
+    byId.values().forEach(tenant -> tenant.wakeBy(nowNanos));
   }
 
   /** Reads every slot, and answers the requests for leases. */
   void poll() throws DamagedFileException {
     // Read first, so that a pause of the agent's own cannot make a guard look silent.
-    long before = clock.bootNanos();
-    long lapsedNanos = before - lease.terms().fenceWaitNanos();
-    Limits patient = new Limits(before - grace.fullNanos, lapsedNanos);
-    Limits quick = new Limits(before - grace.shortNanos, lapsedNanos);
-    int members = 0;
-    int late = 0;
+    limits = limitsAt(clock.bootNanos());
     for (Tenant tenant : byId.values()) {
-      poll(tenant, before);
-      members += tenant.isMember() ? 1 : 0;
-      late += tenant.isAwaited(patient) && !tenant.isAwaited(quick) ? 1 : 0;
+      poll(tenant);
     }
-    boolean hurry = grace.affords(late, table.position() - through);
-    limits = hurry ? quick : patient;
-    long reportable = answerAll();
-    if (reportable > through) {
-      grace.reported(reportable - through, members, hurry ? late : 0);
-      through = reportable;
-    }
-  }
-
-  /** Grants the leases that were asked for, and returns how far a report can go. */
-  private long answerAll() throws DamagedFileException {
     // Read again, since a guard counts its lease from before its request and we from after.
     long now = clock.bootNanos();
     boolean leased = lease.leftNanos(now) > 0;
-    long reportable = table.position();
-    awaiting = false;
+    toWake.clear();
+    pollAtNanos = NEVER;
     for (Tenant tenant : byId.values()) {
-      ringWanted |= leased && tenant.grantLease(lease, table.position(), now);
-      reportable = Math.min(reportable, tenant.reportableThrough(limits));
-      awaiting |= tenant.isAwaited(limits);
+      if (leased && tenant.grantLease(lease, table.position(), now)) {
+        tenant.wakeBy(now);
+      }
+      plan(tenant, now);
     }
-    return reportable;
   }
 
-  private void poll(Tenant tenant, long nowNanos) throws DamagedFileException {
+  private Limits limitsAt(long nowNanos) {
+    return new Limits(
+        nowNanos,
+        nowNanos - pace.grace().toNanos(),
+        nowNanos - SILENT_NANOS,
+        nowNanos - lease.terms().fenceWaitNanos(),
+        pace.roundSpacing().toNanos());
+  }
+
+  private void poll(Tenant tenant) throws DamagedFileException {
     boolean hadExited = tenant.hasExited();
-    OptionalInt suspect = tenant.poll(table, round, nowNanos);
+    OptionalInt suspect = tenant.poll(table, limits);
     if (suspect.isPresent()) {
       table.verify(suspect.getAsInt());
     }
     // The agent cannot see why a process ended, and a guard's deadline trails its own a little.
     if (!hadExited
         && tenant.hasExited()
-        && tenant.hasEffectOlderThan(nowNanos - lease.terms().leaseNanos() * 4 / 5)) {
+        && tenant.hasEffectOlderThan(limits.nowNanos() - lease.terms().leaseNanos() * 4 / 5)) {
       deadlineKills++;
     }
+  }
+
+  private void plan(Tenant tenant, long nowNanos) {
+    boolean awaited = tenant.isAwaited(table.position());
+    long wakeNanos = tenant.wakeDueNanos();
+    if (wakeNanos <= nowNanos && awaited) {
+      toWake.addFirst(tenant);
+      awaitedSinceNanos =
+          tenant.reportableThrough() < table.position() ? nowNanos : awaitedSinceNanos;
+    } else if (wakeNanos <= nowNanos) {
+      toWake.addLast(tenant);
+    }
+    // The time that a request for a lease lies unanswered comes off the guard's lease.
+    long soon = nowNanos + ASK_POLL_NANOS;
+    long next = tenant.isAnswering(limits) ? soon : Math.max(wakeNanos, soon);
+    if (awaited) {
+      // An effect ends within a millisecond of its abort or much later, so this backs off.
+      long pause = (nowNanos - awaitedSinceNanos) / 4;
+      next = nowNanos + Math.clamp(pause, MIN_POLL_NANOS, MAX_POLL_NANOS);
+    }
+    pollAtNanos = Math.min(pollAtNanos, next);
+  }
+
+  /** Wakes some of the guards that the last poll found due, and returns when to poll again. */
+  long wakeDue() {
+    for (int i = 0; i < MAX_WAKEUPS + byId.size() / GUARDS_PER_WAKEUP && !toWake.isEmpty(); i++) {
+      toWake.removeFirst().wake(table, clock);
+    }
+    return toWake.isEmpty() ? pollAtNanos : LONG_AGO;
   }
 
   /** How many guards have ended at about the deadline of an open effect. */
@@ -208,6 +228,12 @@ final class Tenants {
 
   /** The state of things at the last poll, without a sequence number. */
   Report report(long rosterVersion) {
+    long through = table.position();
+    long acknowledged = through;
+    for (Tenant tenant : byId.values()) {
+      through = Math.min(through, tenant.reportableThrough());
+      acknowledged = Math.min(acknowledged, tenant.acknowledgedThrough(limits));
+    }
     Report.Builder report = Report.newBuilder().setThrough(through).setRosterVersion(rosterVersion);
     int room = MAX_HELD_LISTED;
     for (Tenant tenant : byId.values()) {
@@ -215,10 +241,13 @@ final class Tenants {
       if (laggard != null) {
         room -= laggard.getHeldCount();
         report.addLaggards(laggard);
-        awaiting |= laggard.getHeldCount() > 0 || laggard.getCauseValue() == 0;
+      }
+      Silence silence = tenant.silence(limits);
+      if (silence != null) {
+        report.addSilent(silence);
       }
     }
-    return report.build();
+    return report.setAcknowledgedThrough(acknowledged).build();
   }
 
   /** Who should leave the roster and, if {@code enrol} is set, who should enter it. */
@@ -245,16 +274,5 @@ final class Tenants {
   boolean anyDeparting() {
     return byId.values().stream()
         .anyMatch(tenant -> tenant.isMember() && tenant.isFinished(limits));
-  }
-
-  /**
-   * When to ring or poll next. Answers come within a millisecond or much later, so it backs off.
-   */
-  long nextDueNanos(long nowNanos) {
-    long pause = Math.clamp((nowNanos - round.startNanos()) / 4, MIN_POLL_NANOS, MAX_POLL_NANOS);
-    // The time that a request for a lease lies unanswered comes off the guard's lease.
-    boolean asking = nowNanos - offeredNanos < Doze.STAGGER_NANOS + ASK_POLL_NANOS;
-    long poll = awaiting ? nowNanos + pause : asking ? nowNanos + ASK_POLL_NANOS : NEVER;
-    return Math.min(nextRingNanos(), poll);
   }
 }

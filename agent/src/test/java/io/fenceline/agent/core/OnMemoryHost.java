@@ -24,12 +24,12 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
@@ -41,15 +41,11 @@ abstract class OnMemoryHost {
   static final int GRANTS = 100_000;
   static final int NODES = 3;
 
-  /** The spacing is longer than a step, so that it shows. */
-  static final Pace PACE = new Pace(Duration.ofMillis(2), Pace.DEFAULT.grace());
-
   private static final TableWriter.Storage ANY_SIZE = (_, _) -> {};
 
   long hostNanos;
   long logNanos;
   double hostRate = 1;
-  int rings;
   final Clock clock = clockOf(() -> hostNanos);
   final FakeLog log = new FakeLog(clockOf(() -> logNanos), 3_500, GRANTS);
 
@@ -86,7 +82,7 @@ abstract class OnMemoryHost {
     table = writer;
     discovered = 0;
     arriving.clear();
-    agent = new AgentCore(table, new MemorySlots(), new MemoryLinks(), NODES, clock, PACE);
+    agent = new AgentCore(table, new MemorySlots(), new MemoryLinks(), NODES, clock, Pace.DEFAULT);
   }
 
   void deliver(int node, ToAgent message) {
@@ -168,11 +164,6 @@ abstract class OnMemoryHost {
       discovered = components.size();
       return found;
     }
-
-    @Override
-    public void ring() {
-      rings++;
-    }
   }
 
   final class Component implements Slots.Found, KillTimer {
@@ -182,8 +173,10 @@ abstract class OnMemoryHost {
     boolean paused;
     boolean exited;
     boolean removed;
+    int rings;
 
     private final long id = ++slotIds;
+    private final AtomicLong length = new AtomicLong();
     private final AgentSlot slot;
     private long killAtNanos = Long.MAX_VALUE;
     private long wakeAtNanos;
@@ -191,9 +184,9 @@ abstract class OnMemoryHost {
 
     Component() throws IOException {
       GuardOptions options = GuardOptions.of(Path.of(""), "c" + id, "test", "tests");
-      GuardSlot own = new GuardSlot(slotMemory, ANY_SIZE, id, 42, options);
+      GuardSlot own = new GuardSlot(slotMemory, ANY_SIZE, length::set, id, 42, options);
       guard = new GuardCore(table.table(), own, this, clock, options.abortLead(), Runnable::run);
-      slot = new AgentSlot(slotMemory, id, 42);
+      slot = new AgentSlot(slotMemory, length::get, id, 42);
       components.add(this);
     }
 
@@ -214,6 +207,10 @@ abstract class OnMemoryHost {
       return log.outcome(number, revoke);
     }
 
+    FakeLog.Outcome receipt(long revoke) {
+      return log.receipt(number, revoke);
+    }
+
     private void step() {
       exited |= hostNanos >= killAtNanos;
       if (!paused && !exited && (ringsSeen != rings || hostNanos >= wakeAtNanos)) {
@@ -230,6 +227,11 @@ abstract class OnMemoryHost {
     @Override
     public AgentSlot slot() {
       return slot;
+    }
+
+    @Override
+    public void wake() {
+      rings++;
     }
 
     @Override

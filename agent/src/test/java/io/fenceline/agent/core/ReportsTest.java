@@ -2,19 +2,20 @@ package io.fenceline.agent.core;
 
 import static io.fenceline.agent.FakeLog.Outcome.ACKNOWLEDGED;
 import static io.fenceline.agent.FakeLog.Outcome.BARRED;
+import static io.fenceline.agent.FakeLog.Outcome.BLOCKED_AT_HOST;
 import static io.fenceline.agent.FakeLog.Outcome.EXITED;
 import static io.fenceline.agent.FakeLog.Outcome.LEASE_EXPIRED;
 import static io.fenceline.agent.FakeLog.Outcome.PENDING;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fenceline.agent.FakeLog;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.host.SlotLayout;
 import io.fenceline.protocol.CellPacker;
 import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.TablePart;
 import io.fenceline.protocol.pb.ToAgent;
-import java.util.ArrayList;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -23,61 +24,102 @@ import org.junit.jupiter.api.Timeout;
 /** What the agent tells the log about its guards. */
 class ReportsTest extends OnMemoryHost {
   @Test
-  void graceIsPaidOnceAndDelaysNoRound() throws Exception {
+  void guardThatWasNotAskedIsBlockedAtOnceAndNeverAcknowledgedForIt() throws Exception {
     Component healthy = enrolled();
-    Component victim = enrolled();
-    victim.paused = true;
-    long first = log.revoke(1);
-    run(10);
-    long second = log.revoke(2);
-    run(10);
-    assertThat(healthy.slot().acknowledged(second)).isEqualTo(second);
-    assertThat(victim.outcome(first)).isEqualTo(PENDING);
-    run(20);
-    assertThat(List.of(healthy.outcome(second), victim.outcome(second)))
+    Component frozen = enrolled();
+    frozen.paused = true;
+    long revoke = log.revoke(1);
+    run(1);
+    assertThat(List.of(healthy.outcome(revoke), frozen.outcome(revoke)))
+        .containsOnly(BLOCKED_AT_HOST);
+    run(550);
+    assertThat(List.of(healthy.outcome(revoke), frozen.outcome(revoke)))
         .containsExactly(ACKNOWLEDGED, BARRED);
+    assertThat(List.of(healthy.receipt(revoke), frozen.receipt(revoke)))
+        .containsOnly(BLOCKED_AT_HOST);
 
-    long third = log.revoke(3);
-    run(7);
-    assertThat(victim.outcome(third)).isEqualTo(BARRED);
+    frozen.paused = false;
+    run(60);
+    assertThat(frozen.outcome(revoke)).isEqualTo(ACKNOWLEDGED);
   }
 
   @Test
-  void aRareStragglerIsBarredEarlyUntilTheHostHasSpentItsShare() throws Exception {
-    enrolled();
-    Component straggler = enrolled();
-    int revokes = 4_000;
-    for (int i = 0; i < revokes; i++) {
-      log.revoke(1);
-      run(1);
-    }
-    run(10);
-    int earned = (int) (revokes * components.size() * Grace.SHARE);
-    List<FakeLog.Outcome> outcomes = new ArrayList<>();
-    for (int i = 0; i <= earned; i++) {
-      straggler.paused = true;
-      long revoke = log.revoke(1);
-      run(10);
-      outcomes.add(straggler.outcome(revoke));
-      straggler.paused = false;
-      run(10);
-    }
-    assertThat(outcomes).containsExactly(BARRED, BARRED, PENDING);
-  }
-
-  @Test
-  void roundsKeepTheirSpacingInAStorm() throws Exception {
+  void stormWakesOnlyTheGuardThatMustAbortAndEachFeedIsReportedInItsOwnTurn() throws Exception {
+    Component bystander = enrolled();
     Component component = enrolled();
-    int before = rings;
-    long last = 0;
-    for (int i = 0; i < 400; i++) {
-      last = log.revoke(1);
+    bystander.begin(0);
+    int before = bystander.rings;
+    for (int i = 1; i <= 1_000; i++) {
+      Permit permit = component.begin(i);
+      long revoke = log.revoke(i);
       run(1);
+      assertThat(permit.abortedBy()).isNotNull();
+      assertThat(List.of(bystander.receipt(revoke), component.receipt(revoke)))
+          .containsExactly(BLOCKED_AT_HOST, PENDING);
+      permit.close();
     }
-    int rounds = (int) (400 / PACE.roundSpacing().toMillis());
-    assertThat(rings - before).isBetween(rounds - 1, rounds + 1);
-    run(6);
-    assertThat(component.outcome(last)).isEqualTo(ACKNOWLEDGED);
+    assertThat(bystander.rings - before).as("one for each lease").isBetween(3, 5);
+  }
+
+  @Test
+  void guardsAcknowledgeEvenWhileNoLeaseIsOffered() throws Exception {
+    Component component = enrolled();
+    log.setLeasing(false);
+    run(100);
+    long revoke = log.revoke(1);
+    run(400);
+    assertThat(component.outcome(revoke)).isEqualTo(ACKNOWLEDGED);
+  }
+
+  @Test
+  void busyGuardIsAskedAndOneThatIsFrozenCostsTheGraceOnce() throws Exception {
+    Component busy = enrolled();
+    for (boolean frozen : List.of(false, true)) {
+      for (int i = 0; i < 5_000; i++) {
+        busy.begin(0).close();
+      }
+      busy.paused = frozen;
+      long revoke = log.revoke(1);
+      run(frozen ? 29 : 1);
+      assertThat(busy.receipt(revoke)).isEqualTo(PENDING);
+      run(3);
+      assertThat(busy.receipt(revoke)).isEqualTo(BLOCKED_AT_HOST);
+    }
+    long later = log.revoke(2);
+    run(1);
+    assertThat(busy.receipt(later)).isEqualTo(BLOCKED_AT_HOST);
+  }
+
+  @Test
+  void slotThatIsPutBackWhileItHoldsARevokeGoesOnHoldingIt() throws Exception {
+    Component component = enrolled();
+    byte[] copy = component.slotMemory.toArray(ValueLayout.JAVA_BYTE);
+    component.begin(1);
+    component.paused = true;
+    long revoke = log.revoke(1);
+    run(2);
+    component.slotMemory.copyFrom(MemorySegment.ofArray(copy));
+    run(3_000);
+    assertThat(component.receipt(revoke)).isEqualTo(PENDING);
+  }
+
+  @Test
+  void ticketThatJoinsManyOpenOnesIsFoundByTheNextScan() throws Exception {
+    Component component = enrolled();
+    component.begin(IntStream.range(0, 500));
+    for (int i = 0; i < 200; i++) {
+      for (int quiet = 0; quiet < 3; quiet++) {
+        long other = log.revoke(50_000 + i);
+        run(1);
+        assertThat(component.receipt(other)).isEqualTo(BLOCKED_AT_HOST);
+      }
+      long old = log.revoke(i);
+      run(1);
+      component.begin(1_000 + i);
+      long fresh = log.revoke(1_000 + i);
+      run(1);
+      assertThat(List.of(component.receipt(old), component.receipt(fresh))).containsOnly(PENDING);
+    }
   }
 
   @Test
@@ -145,9 +187,10 @@ class ReportsTest extends OnMemoryHost {
     Component component = enrolled();
     component.exited = true;
     long revoke = log.revoke(1);
-    run(10);
-    assertThat(component.outcome(revoke)).isEqualTo(EXITED);
+    run(1);
+    assertThat(component.receipt(revoke)).isEqualTo(BLOCKED_AT_HOST);
     run(300);
+    assertThat(component.outcome(revoke)).isEqualTo(EXITED);
     assertThat(log.lastRenew().getDeadlineKills()).isZero();
     assertThat(log.components()).isEmpty();
     assertThat(component.removed).isTrue();

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,11 +15,19 @@ public final class AgentSlot {
   public record Entry(int grant, int app, int stamp) {}
 
   private final MemorySegment memory;
+  private final LongSupplier length;
   private final long id;
   private final List<String> texts;
+  private long shown;
 
-  public AgentSlot(MemorySegment memory, long id, long generation) throws IOException {
+  /** The supplier gives the length of the slot's file. */
+  public AgentSlot(MemorySegment memory, LongSupplier length, long id, long generation)
+      throws IOException {
     SlotLayout.FORMAT.check(memory);
+    if (length.getAsLong() < SlotLayout.MAPPED_BYTES) {
+      throw new DamagedFileException("the slot is shorter than its entries");
+    }
+    this.length = length;
     this.memory = memory;
     this.id = id;
     byte[] raw = SlotLayout.rawTexts(memory);
@@ -65,9 +74,38 @@ public final class AgentSlot {
     return read(SlotLayout.ASKED, tableSerial);
   }
 
-  /** How many effects the guard has ever shown. */
+  /**
+   * Rises with each effect that the guard shows, and is odd while it writes the entries.
+   *
+   * @throws DamagedFileException if it has fallen since the last call
+   */
   public long shown() throws DamagedFileException {
-    return read(SlotLayout.SHOWN, Words.MAX_VALUE);
+    return requireShown(0);
+  }
+
+  private long requireShown(long least) throws DamagedFileException {
+    long now = read(SlotLayout.SHOWN, Words.MAX_VALUE);
+    if (now < Math.max(least, shown)) {
+      throw new DamagedFileException("the slot has lost an effect that it showed");
+    }
+    shown = now;
+    return now;
+  }
+
+  /**
+   * Checks that the slot has lost no effect, so that a scan before this call missed none.
+   *
+   * @return false if that holds only as far as the guard had acknowledged before this call
+   */
+  public boolean isComplete() throws DamagedFileException {
+    long bytes = length.getAsLong();
+    requireShown(ShownCount.least(bytes));
+    return ShownCount.isExact(bytes);
+  }
+
+  /** Whether the component waits to hear of any revoke. */
+  public boolean isListening() {
+    return Words.get(memory, SlotLayout.LISTENING) != 0;
   }
 
   public boolean released() throws DamagedFileException {
@@ -83,11 +121,6 @@ public final class AgentSlot {
   /** Every entry from this index on is free. */
   public int entriesUsed() throws DamagedFileException {
     return (int) read(SlotLayout.ENTRIES_USED, SlotLayout.MAX_OPEN_TICKETS);
-  }
-
-  /** How long the slot's file must be for its entries to be readable. */
-  public long bytesInUse() throws DamagedFileException {
-    return SlotLayout.entry(entriesUsed());
   }
 
   /**
@@ -115,11 +148,6 @@ public final class AgentSlot {
   public void answer(long serial, long tablePosition, long leftNanos) {
     Words.write(memory, SlotLayout.ANSWER_POSITION, id, tablePosition);
     Words.write(memory, SlotLayout.ANSWER_MICROS, Words.hash(id, serial), leftNanos / 1_000);
-  }
-
-  /** Has the guard look at its open effects when it is next woken. */
-  public void poke() {
-    Words.put(memory, SlotLayout.POKES, Words.get(memory, SlotLayout.POKES) + 1);
   }
 
   private long read(long offset, long max) throws DamagedFileException {

@@ -1,41 +1,43 @@
 package io.fenceline.guard.host;
 
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 
-/**
- * The futex in a mapped table's header, on which every guard of the host sleeps. Its low half
- * counts every wake-up, and its high half those that want more than an acknowledgement.
- */
+/** The futex in a mapped slot, on which that guard's background thread sleeps. */
 public final class Bell {
-  private final MemorySegment table;
+  private static final int FUTEX_WAKE = 1;
+  private static final int FUTEX_WAIT_BITSET = 9;
+  private static final int ANY_BIT = -1;
 
-  public Bell(MemorySegment table) {
-    this.table = table;
+  private final MemorySegment slot;
+  private final MemorySegment deadline = Arena.ofAuto().allocate(16, 8);
+
+  public Bell(MemorySegment slot) {
+    this.slot = slot;
   }
 
-  /** Read this before looking at the table, and pass it to {@link Doze#until}. */
+  /** Read this before looking at the table, and pass it to {@link #await}. */
   public long rings() {
-    return Words.get(table, TableLayout.BELL);
+    return Words.get(slot, SlotLayout.BELL);
   }
 
-  /** Has every guard look at everything: its lease, its open effects and the table's state. */
-  public void ring(Wakers wakers) {
-    wake(1, wakers);
+  /** Has the guard look at everything: its lease, its open effects and the table. */
+  public void ring() {
+    long unused = (long) Words.LONG.getAndAdd(slot, SlotLayout.BELL, 1L);
+    Linux.FUTEX.call(slot.address() + SlotLayout.BELL, FUTEX_WAKE, 1, 0);
   }
 
-  /** Has every guard acknowledge the table's position. */
-  public void nudge(Wakers wakers) {
-    wake(0, wakers);
-  }
-
-  static int fullRings(long rings) {
-    return (int) (rings >>> 32);
-  }
-
-  private void wake(int full, Wakers wakers) {
-    long rings = rings();
-    long next = (long) (fullRings(rings) + full) << 32 | Integer.toUnsignedLong((int) rings + 1);
-    Words.LONG.setVolatile(table, TableLayout.BELL, next);
-    wakers.wakeAll();
+  /**
+   * Sleeps until the next ring, or less. Only the thread that will unmap the slot may call it.
+   *
+   * @param nanoTime the latest return, on the scale of {@link System#nanoTime}
+   * @param listening whether the agent should ring for any revoke, and not only for an abort
+   */
+  public void await(long seenRings, long nanoTime, boolean listening) {
+    Words.put(slot, SlotLayout.LISTENING, listening ? 1 : 0);
+    Words.putTimespec(deadline, 0, nanoTime);
+    long bell = slot.address() + SlotLayout.BELL;
+    long expected = seenRings & 0xffffffffL;
+    Linux.FUTEX.call(bell, FUTEX_WAIT_BITSET, expected, deadline.address(), 0, ANY_BIT);
   }
 }

@@ -64,6 +64,7 @@ public final class GuardCore {
     // Before the lock, so that a busy worker cannot delay a receipt.
     slot.acknowledge(table.position());
     synchronized (this) {
+      slot.settle();
       takeLease();
       if (!lease.fits(table) || table.state() == Table.State.RETIRED) {
         retire("the host's table is being replaced");

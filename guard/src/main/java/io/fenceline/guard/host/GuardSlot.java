@@ -9,20 +9,30 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** The guard's side of its slot. Apart from {@link #acknowledge}, one thread at a time. */
 public final class GuardSlot {
   private final MemorySegment memory;
   private final TableWriter.Storage storage;
   private final long id;
+  private final ShownCount shown;
   private final BitSet used = new BitSet();
   private int usedCount;
-  private volatile long shown;
   private long backedBytes = SlotLayout.FIRST_BYTES;
 
-  /** Fills in zeroed memory. */
+  /**
+   * Fills in zeroed memory.
+   *
+   * @param lengthen makes the slot's file at least so long, and allocates nothing
+   */
   public GuardSlot(
-      MemorySegment memory, TableWriter.Storage storage, long id, long generation, GuardOptions who)
+      MemorySegment memory,
+      TableWriter.Storage storage,
+      LongConsumer lengthen,
+      long id,
+      long generation,
+      GuardOptions who)
       throws IOException {
     this.memory = memory;
     this.storage = storage;
@@ -38,7 +48,7 @@ public final class GuardSlot {
     write(SlotLayout.ASKED, 0);
     write(SlotLayout.ENTRIES_USED, 0);
     write(SlotLayout.RELEASED, 0);
-    write(SlotLayout.SHOWN, 0);
+    shown = new ShownCount(memory, id, lengthen);
     write(SlotLayout.SUSPECT, SlotLayout.NO_SUSPECT);
     SlotLayout.FORMAT.write(memory);
   }
@@ -50,14 +60,14 @@ public final class GuardSlot {
 
   /** Records that this guard has seen the position. It leaves a damaged record as it is. */
   void acknowledge(long position) {
-    if (!holdsAllShown()) {
+    if (!shown.isIntact()) {
       return;
     }
     long offset = SlotLayout.ACKNOWLEDGED;
     while (true) {
       long stored = Words.get(memory, offset);
       long recorded = Words.decode(stored, offset, id, Words.MAX_VALUE);
-      if (recorded < 0 || recorded >= position) {
+      if (recorded < 0 || recorded >= position || !shown.beforeAcknowledging()) {
         return;
       }
       if ((boolean)
@@ -67,14 +77,9 @@ public final class GuardSlot {
     }
   }
 
-  /** A slot that has lost an effect is spoiled for good, so that the agent stops trusting it. */
-  private boolean holdsAllShown() {
-    long expected = shown;
-    if (Words.read(memory, SlotLayout.SHOWN, id, Words.MAX_VALUE) >= expected) {
-      return true;
-    }
-    Words.put(memory, SlotLayout.SHOWN, 0);
-    return false;
+  /** Lets the agent rely on a scan alone again, if there were too many effects for that. */
+  void settle() {
+    shown.settle();
   }
 
   /** Asks for a lease. Each serial may be used once, after reading the clock. */
@@ -97,11 +102,7 @@ public final class GuardSlot {
   /** Shows tickets as open, and returns their entries. The caller reads the table afterwards. */
   int[] show(List<Ticket> tickets) {
     makeRoom(usedCount + tickets.size());
-    if (holdsAllShown()) {
-      long next = shown + 1;
-      write(SlotLayout.SHOWN, next);
-      shown = next;
-    }
+    shown.beforeEntries();
     int[] entries = new int[tickets.size()];
     for (int i = 0, free = 0; i < entries.length; i++) {
       free = used.nextClearBit(free);
@@ -114,9 +115,27 @@ public final class GuardSlot {
     }
     usedCount += entries.length;
     write(SlotLayout.ENTRIES_USED, used.length());
+    try {
+      shown.afterEntries();
+    } catch (UncheckedIOException e) {
+      hide(entries);
+      throw e;
+    }
+    if (!stillShows(entries)) {
+      shown.spoil();
+    }
     // Pairs with the fence in TableWriter.advance: one side always sees the other's write.
     VarHandle.fullFence();
     return entries;
+  }
+
+  /** The count cannot show a copy that was both made and put back while these were written. */
+  private boolean stillShows(int[] entries) {
+    boolean all = Words.read(memory, SlotLayout.ENTRIES_USED, id, Words.MAX_VALUE) == used.length();
+    for (int entry : entries) {
+      all &= Words.read(memory, SlotLayout.entry(entry), id, Words.MAX_VALUE) > 0;
+    }
+    return all;
   }
 
   private void makeRoom(int count) {

@@ -30,6 +30,7 @@ enum Linux {
   KILL(62, 129),
   FCNTL(72, 25),
   FLOCK(73, 32),
+  FTRUNCATE(77, 46),
   GETSID(124, 156),
   FUTEX(202, 98),
   TIMER_CREATE(222, 107),

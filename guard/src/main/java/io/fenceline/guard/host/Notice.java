@@ -64,9 +64,6 @@ public record Notice(long generation, int incarnation) {
     long generation = Words.get(table.memory(), TableLayout.GENERATION);
     long retired = Table.STATES.indexOf(Table.State.RETIRED);
     Words.write(table.memory(), TableLayout.STATE, generation, retired);
-    try (Wakers wakers = new Wakers(table.memory(), 1)) {
-      new Bell(table.memory()).ring(wakers);
-    }
   }
 
   /** Makes the file say this, in place, so that the guards' locks on it last. */

@@ -1,6 +1,7 @@
 package io.fenceline.guard.host;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 
@@ -42,9 +43,16 @@ public final class SharedMemory implements AutoCloseable {
     return descriptor;
   }
 
-  /** Whether that many bytes can be touched. */
-  public boolean isBacked(long bytes) {
-    return Linux.LSEEK.call(descriptor.number(), 0, SEEK_END, 0) >= bytes;
+  public long length() {
+    return Linux.LSEEK.call(descriptor.number(), 0, SEEK_END, 0);
+  }
+
+  /** Makes the file at least so long, without taking any memory. */
+  public void lengthen(long bytes) {
+    if (Linux.FTRUNCATE.call(descriptor.number(), bytes, 0, 0) != 0 && length() < bytes) {
+      throw new UncheckedIOException(
+          new IOException("cannot lengthen shared memory; check ulimit -f"));
+    }
   }
 
   /** Backs a range, so that a lack of memory is an error here and not a later fault. */

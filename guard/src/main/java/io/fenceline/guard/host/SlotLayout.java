@@ -7,7 +7,7 @@ import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.List;
 
-/** A slot, format 1: what one incarnation of a component and its agent tell each other. */
+/** A slot, format 2: what one incarnation of a component and its agent tell each other. */
 public final class SlotLayout {
   public static final int MAX_OPEN_TICKETS = 16_384;
 
@@ -16,7 +16,7 @@ public final class SlotLayout {
 
   public static final long MAPPED_BYTES = entry(MAX_OPEN_TICKETS);
 
-  static final Format FORMAT = new Format("slot", 0x4c534c46, 1);
+  static final Format FORMAT = new Format("slot", 0x4c534c46, 2);
 
   /** Ties the slot to its id, its table's generation and its texts. */
   static final long BINDING = 8;
@@ -28,15 +28,18 @@ public final class SlotLayout {
   static final long RELEASED = 88;
   static final long SUSPECT = 96;
 
-  /** Counts the effects shown, so that an older copy of the slot cannot pass for their closing. */
+  /** See {@link ShownCount}. */
   static final long SHOWN = 104;
+
+  /** A plain flag: some thread of the component waits for the table's position to move. */
+  static final long LISTENING = 112;
 
   // The agent writes this one.
   static final long ANSWER_POSITION = 128;
   static final long ANSWER_MICROS = 136;
 
-  /** A plain count. Any change has this guard alone look at everything on its next wake-up. */
-  static final long POKES = 144;
+  /** A plain count, which either side may raise. */
+  static final long BELL = 144;
 
   /** The incarnation of the last agent that served the slot, or 0 once one has given it up. */
   static final long SERVED_BY = 184;

@@ -19,8 +19,7 @@ public final class TableLayout {
   static final long CLUSTER = 40;
   static final long CLUSTER_CHECK = 48;
 
-  // What a waking guard reads shares one cache line.
-  static final long BELL = 64;
+  // What every check reads shares one cache line.
   static final long POSITION = 72;
   static final long LEASE_SERIAL = 80;
   static final long STATE = 88;
@@ -34,11 +33,6 @@ public final class TableLayout {
   /** Two pairs of digest and check, used in turn, so that a crash leaves the position's own. */
   static final long DIGESTS = 128;
 
-  /** Futexes to which {@link Wakers} moves sleepers from the bell. Nothing is stored in them. */
-  private static final long QUEUES = 192;
-
-  static final int QUEUE_COUNT = 4;
-
   private static final long FIRST_GRANT = HEADER_BYTES + 4L * MAX_APPS;
 
   private TableLayout() {}
@@ -51,10 +45,6 @@ public final class TableLayout {
   /** The cell of an app. A grant's cell is its own number. */
   public static int appCell(int app) {
     return -1 - app;
-  }
-
-  static long queue(int number) {
-    return QUEUES + 4L * number;
   }
 
   static long offset(int cell) {

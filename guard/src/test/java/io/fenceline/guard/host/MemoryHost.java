@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** A table and one guard in plain memory, with the test as their agent, clock and kernel. */
 final class MemoryHost implements Clock, KillTimer {
@@ -22,6 +23,7 @@ final class MemoryHost implements Clock, KillTimer {
 
   final MemorySegment tableMemory = Arena.ofAuto().allocate(TableLayout.bytesFor(2 * GRANTS), 8);
   final MemorySegment slotMemory = Arena.ofAuto().allocate(SlotLayout.MAPPED_BYTES, 8);
+  final AtomicLong slotLength = new AtomicLong();
   final TableWriter writer = TableWriter.create(tableMemory, ANY_SIZE, 0x1234_5678_9abcL);
   final Table table = writer.table();
   final GuardCore guard;
@@ -41,9 +43,10 @@ final class MemoryHost implements Clock, KillTimer {
     writer.grow(GRANTS, 2);
     GuardOptions options =
         GuardOptions.of(Path.of(""), "name", "kind", "owner").withAbortLead(abortLead);
-    GuardSlot own = new GuardSlot(slotMemory, ANY_SIZE, 9, table.generation(), options);
+    GuardSlot own =
+        new GuardSlot(slotMemory, ANY_SIZE, slotLength::set, 9, table.generation(), options);
     guard = new GuardCore(table, own, this, this, options.abortLead(), Runnable::run);
-    slot = new AgentSlot(slotMemory, 9, table.generation());
+    slot = new AgentSlot(slotMemory, slotLength::get, 9, table.generation());
   }
 
   static Ticket ticket(int grant, int stamp) {

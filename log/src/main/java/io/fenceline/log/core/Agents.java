@@ -8,7 +8,6 @@ import io.fenceline.log.ledger.Registry.TableKey;
 import io.fenceline.protocol.AgentLink;
 import io.fenceline.protocol.pb.AgentMessage;
 import io.fenceline.protocol.pb.Cause;
-import io.fenceline.protocol.pb.Departure;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.Hello;
 import io.fenceline.protocol.pb.Lease;
@@ -107,7 +106,6 @@ final class Agents {
   void sendRoster(TableKey table) {
     for (Subscriber subscriber : subscribed.get(table)) {
       Roster roster = ledger.registry().roster(table);
-      subscriber.guards(roster.getMembersCount());
       subscriber.link().send(ToAgent.newBuilder().setRoster(roster).build());
     }
   }
@@ -159,7 +157,8 @@ final class Agents {
     Hello hello = message.getHello();
     if (!message.hasHello() || hello.getIncarnation() <= 0) {
       refuse(link, "a connection starts with a Hello that names an incarnation", false);
-    } else if (hello.getVersion() != AgentLink.VERSION) {
+    } else if (hello.getVersion() < 1 || hello.getVersion() > AgentLink.VERSION) {
+      // Each version's reports say no more to a later node than they meant.
       String versions = "the agent speaks link version %d, and this node version %d";
       refuse(link, versions.formatted(hello.getVersion(), AgentLink.VERSION), false);
     } else {
@@ -170,14 +169,17 @@ final class Agents {
   private void forward(Session session, FromAgent message) {
     try {
       message.getAmend().getEnrolList().forEach(enrolment -> Limits.check(enrolment.getInfo()));
-      message.getAmend().getDepartList().forEach(Agents::check);
+      message.getAmend().getDepartList().forEach(gone -> checkAbsence(gone.getCause()));
       message.getReport().getLaggardsList().forEach(laggard -> check(laggard.getCause()));
+      message.getReport().getSilentList().forEach(silence -> checkAbsence(silence.getCause()));
     } catch (IllegalArgumentException e) {
       refuse(session.link, String.valueOf(e.getMessage()), false);
       return;
     }
     if (message.hasRenew() && session.subscriber != null) {
       feeder.renewing(session.subscriber);
+    } else if (message.hasReport() && session.subscriber != null) {
+      feeder.reported(session.subscriber, message.getReport().getThrough());
     }
     toLeader.accept(
         AgentMessage.newBuilder()
@@ -189,11 +191,11 @@ final class Agents {
             .build());
   }
 
-  private static void check(Departure departure) {
-    if (departure.getCause() == Cause.CAUSE_UNSPECIFIED) {
-      throw new IllegalArgumentException("a departure needs a cause");
+  private static void checkAbsence(Cause cause) {
+    if (cause == Cause.CAUSE_UNSPECIFIED || cause == Cause.CAUSE_BLOCKED_AT_HOST) {
+      throw new IllegalArgumentException("a departure or a silence needs a cause");
     }
-    check(departure.getCause());
+    check(cause);
   }
 
   private static void check(Cause cause) {

@@ -30,15 +30,20 @@ final class Feeder {
   /** A large batch goes out over several rounds, and leaves the network room for Raft. */
   private static final int BYTES_PER_ROUND = 2 << 20;
 
-  // A round is followed by a pause in proportion to its cost: to the nodes, whose packets grow with
-  // the agents, and to the host that has most guards to wake. Spacing rounds here keeps the hosts
-  // in step; if each agent spaced its own, every receipt would wait for one that had just begun a
-  // pause.
-  private static final long NANOS_PER_AGENT = 150_000;
-  private static final long MOST_NANOS_WITH_AGENTS = 4_000_000;
-  private static final long NANOS_PER_GUARD = 20_000;
-  private static final long LEAST_SPACING_NANOS = 500_000;
-  private static final long MOST_SPACING_NANOS = 5_000_000;
+  /**
+   * What a feed and its report cost the nodes and the network. Rounds go out at once while they
+   * average less than all of the time at that price, so only a sustained load waits.
+   */
+  private static final long NANOS_PER_FEED = 30_000;
+
+  /** The most that a calm spell saves up, and that one round costs. */
+  private static final long MOST_COST_NANOS = 4_000_000;
+
+  /**
+   * A host that has two feeds unanswered gets the next when it answers, or after this long. More
+   * would only queue there, but a later packet is how TCP finds out that one was lost.
+   */
+  private static final long UNANSWERED_NANOS = 4_000_000;
 
   private final Ledger ledger;
   private final BiConsumer<Link, String> otherHistory;
@@ -55,6 +60,11 @@ final class Feeder {
 
   private int turnsOwed;
   private long nextRoundNanos;
+
+  /** Whether some subscriber was passed over, and when to try it again. */
+  private boolean retrying;
+
+  private long retryNanos;
 
   Feeder(Ledger ledger, BiConsumer<Link, String> otherHistory, long nowNanos) {
     this.ledger = ledger;
@@ -81,6 +91,13 @@ final class Feeder {
     transfers.confirm(subscriber);
   }
 
+  void reported(Subscriber subscriber, long through) {
+    subscriber.reported(through);
+    if (retrying && subscriber.position() < ledger.position()) {
+      ledgerChanged();
+    }
+  }
+
   void fetch(Link link, ByteString name) {
     transfers.fetch(link, name);
   }
@@ -103,8 +120,9 @@ final class Feeder {
     sendWithFeed(subscriber, lease);
     if (caughtUp.remove(subscriber)
         && turns.contains(subscriber)
+        && !subscriber.has(Extent.of(ledger))
         && ledger.recent().reaches(subscriber.position())) {
-      serve(subscriber, Extent.of(ledger), new HashMap<>());
+      send(subscriber, Extent.of(ledger), new HashMap<>());
     }
   }
 
@@ -114,8 +132,9 @@ final class Feeder {
 
   /** Zero or less if a round is due. */
   long nanosUntilDue(long nowNanos) {
-    boolean idle = turnsOwed == 0 && transfers.isIdle();
-    return idle ? Long.MAX_VALUE : nextRoundNanos - nowNanos;
+    long forTurns = turnsOwed > 0 ? 0 : retrying ? retryNanos - nowNanos : Long.MAX_VALUE;
+    return Math.min(
+        Math.max(forTurns, nextRoundNanos - nowNanos), transfers.nanosUntilDue(nowNanos));
   }
 
   void step(long nowNanos) {
@@ -129,8 +148,14 @@ final class Feeder {
     if (!unchecked.isEmpty()) {
       List.copyOf(unchecked).forEach(subscriber -> check(subscriber, nowNanos));
     }
-    long costNanos = serveTurns(nowNanos);
-    nextRoundNanos = nowNanos + Math.clamp(costNanos, LEAST_SPACING_NANOS, MOST_SPACING_NANOS);
+    if (retrying && nowNanos - retryNanos >= 0) {
+      retrying = false;
+      ledgerChanged();
+    }
+    if (turnsOwed > 0 && nowNanos - nextRoundNanos >= 0) {
+      long savedNanos = Math.min(nowNanos - nextRoundNanos, MOST_COST_NANOS);
+      nextRoundNanos = nowNanos - savedNanos + Math.min(serveTurns(nowNanos), MOST_COST_NANOS);
+    }
     transfers.round(nowNanos);
   }
 
@@ -161,52 +186,62 @@ final class Feeder {
     ledgerChanged();
   }
 
-  /** Returns the round's cost. */
+  /**
+   * Returns the round's cost. A receipt waits for the slowest node's lap. So a node with few of a
+   * large fleet's agents takes about as long, and does not load them for nothing.
+   */
   private long serveTurns(long nowNanos) {
-    int fleet = Math.max(turns.size(), ledger.registry().tables().size());
+    int fleet = ledger.registry().tables().size();
+    int own = Math.max(1, turns.size());
+    int busiest = Math.max(own, fleet > SUBSCRIBERS_PER_ROUND ? fleet / feedingNodes : 0);
+    int rounds = Math.min(Math.ceilDiv(busiest, SUBSCRIBERS_PER_ROUND), MOST_ROUNDS_PER_LAP);
     Extent whole = Extent.of(ledger);
     Map<Long, Stretch> encoded = new HashMap<>();
     int bytes = 0;
-    int mostGuards = 0;
-    for (int left = share(fleet); left > 0 && bytes < BYTES_PER_ROUND; left--) {
+    int feeds = 0;
+    for (int left = Math.ceilDiv(turns.size(), rounds);
+        left > 0 && bytes < BYTES_PER_ROUND;
+        left--) {
       Subscriber subscriber = turns.removeFirst();
       turnsOwed--;
       if (ledger.recent().reaches(subscriber.position())) {
         turns.addLast(subscriber);
-        bytes += serve(subscriber, whole, encoded);
-        mostGuards = Math.max(mostGuards, subscriber.guards());
+        int sent = serve(subscriber, whole, encoded, nowNanos);
+        bytes += sent;
+        feeds += sent > 0 ? 1 : 0;
       } else {
         transfers.add(subscriber, nowNanos);
       }
     }
     turnsOwed = Math.clamp(turnsOwed, 0, turns.size());
-    long forGuards = mostGuards * NANOS_PER_GUARD;
-    long withAgents = Math.min(forGuards + fleet * NANOS_PER_AGENT, MOST_NANOS_WITH_AGENTS);
-    return Math.max(forGuards, withAgents);
-  }
-
-  /**
-   * A receipt waits for the slowest node's lap. So a node with few of a large fleet's agents takes
-   * about as long, and does not load them for nothing.
-   */
-  private int share(int fleet) {
-    int busiest = Math.max(turns.size(), fleet / feedingNodes);
-    int rounds = Math.clamp(Math.ceilDiv(busiest, SUBSCRIBERS_PER_ROUND), 1, MOST_ROUNDS_PER_LAP);
-    return Math.ceilDiv(turns.size(), rounds);
+    return Math.max(
+        feeds * NANOS_PER_FEED * busiest / own, bytes * MOST_COST_NANOS / BYTES_PER_ROUND);
   }
 
   /** Returns the bytes sent. */
-  private int serve(Subscriber subscriber, Extent whole, Map<Long, Stretch> encoded) {
-    int bytes = 0;
-    if (!subscriber.has(whole) && subscriber.link().writable()) {
-      Stretch stretch =
-          encoded.computeIfAbsent(subscriber.position(), after -> new Stretch(ledger, after));
-      stretch.sendTo(subscriber);
-      bytes = stretch.bytes();
+  private int serve(
+      Subscriber subscriber, Extent whole, Map<Long, Stretch> encoded, long nowNanos) {
+    if (subscriber.has(whole)) {
+      return 0;
     }
+    if (subscriber.owesTwoReportsSince(nowNanos - UNANSWERED_NANOS)
+        || !subscriber.link().writable()) {
+      retryNanos = retrying ? retryNanos : nowNanos + UNANSWERED_NANOS / 2;
+      retrying = true;
+      return 0;
+    }
+    int bytes = send(subscriber, whole, encoded);
+    subscriber.tookTurn(nowNanos);
+    return bytes;
+  }
+
+  private int send(Subscriber subscriber, Extent whole, Map<Long, Stretch> encoded) {
+    Stretch stretch =
+        encoded.computeIfAbsent(subscriber.position(), after -> new Stretch(ledger, after));
+    stretch.sendTo(subscriber);
     if (!subscriber.has(whole)) {
       ledgerChanged();
     }
-    return bytes;
+    return stretch.bytes();
   }
 }

@@ -15,6 +15,7 @@ import io.fenceline.protocol.pb.Renew;
 import io.fenceline.protocol.pb.Renewals;
 import io.fenceline.protocol.pb.Reply;
 import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.RollCall;
 import io.fenceline.protocol.pb.Seal;
 import io.fenceline.protocol.pb.Sealed;
 import io.fenceline.raft.ReplicatedLog;
@@ -66,6 +67,7 @@ final class Leader {
   private final Ledger ledger;
   private final Fleet fleet;
   private final Sealer sealer;
+  private final RollCaller rollCaller;
   private final Stages stages;
   private final Intake intake;
   private final Scale scale;
@@ -92,6 +94,7 @@ final class Leader {
     this.ledger = ledger;
     this.fleet = fleet;
     this.sealer = new Sealer(ledger, fleet);
+    this.rollCaller = new RollCaller(ledger, fleet, nowNanos);
     this.stages = stages;
     this.intake = new Intake(this::order, this::refuse, fleet::keepsUp, nowNanos);
     this.scale = new Scale(ledger.loads(), intake);
@@ -169,6 +172,7 @@ final class Leader {
 
   void step(long nowNanos) {
     seal(nowNanos);
+    callRoll(nowNanos);
     if (nowNanos - lastRenewalsNanos >= RENEWAL_SPACING_NANOS) {
       lastRenewalsNanos = nowNanos;
       samplePosition(nowNanos);
@@ -207,6 +211,13 @@ final class Leader {
             committed.run();
           }
         });
+  }
+
+  private void callRoll(long nowNanos) {
+    RollCall.Builder call = rollCaller.next(nowNanos);
+    if (call != null) {
+      propose(LogEntry.newBuilder().setRollCall(call.setAt(time.get())), _ -> rollCaller.settled());
+    }
   }
 
   private long spacingAfter(List<Seal> seals) {

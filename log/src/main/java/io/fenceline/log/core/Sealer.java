@@ -70,9 +70,8 @@ final class Sealer {
     for (TableWatch table : fleet.all()) {
       table.explain(position, position <= table.expiredThrough(nowNanos), progress);
     }
-    Seal.Builder departures = Seal.newBuilder().setFirst(position).setLast(position);
-    explainDepartures(departures);
-    departures.getFencedList().forEach(f -> progress.putComponents(f.getComponent(), f.getCause()));
+    departures(ledger, position, position)
+        .forEach(f -> progress.putComponents(f.getComponent(), f.getCause()));
     return progress.build();
   }
 
@@ -85,9 +84,10 @@ final class Sealer {
       while (first < range.upperEndpoint() && exceptions < EXCEPTIONS_PER_ENTRY) {
         Long cut = cuts.higher(first);
         long end = cut == null ? range.upperEndpoint() : Math.min(cut, range.upperEndpoint());
-        Seal.Builder seal = Seal.newBuilder().setFirst(first).setLast(end - 1);
+        Seal.Builder seal =
+            Seal.newBuilder().setFirst(first).setLast(end - 1).setBlockedAtHost(true);
         fleet.all().forEach(table -> table.explain(seal));
-        explainDepartures(seal);
+        seal.addAllFenced(departures(ledger, first, end - 1));
         exceptions += 1 + seal.getFencedCount() + seal.getExpiredTablesCount();
         seals.add(seal.build());
         first = end;
@@ -96,17 +96,21 @@ final class Sealer {
     return seals;
   }
 
-  private void explainDepartures(Seal.Builder seal) {
+  /** The components that left without having acknowledged all of those revokes that list them. */
+  static List<Fenced> departures(Ledger ledger, long first, long last) {
+    List<Fenced> left = new ArrayList<>();
     for (DepartedRow row : ledger.registry().departed()) {
       Departure departure = row.getDeparture();
-      if (row.getLeftAt() >= seal.getFirst()
-          && departure.getAcknowledgedThrough() < Math.min(row.getLeftAt(), seal.getLast())) {
-        seal.addFenced(
+      if (row.getLeftAt() >= first
+          && departure.getAcknowledgedThrough() < Math.min(row.getLeftAt(), last)) {
+        left.add(
             Fenced.newBuilder()
                 .setComponent(departure.getComponent())
-                .setAfter(TableWatch.after(seal, departure.getAcknowledgedThrough()))
-                .setCause(departure.getCause()));
+                .setAfter(TableWatch.after(first, departure.getAcknowledgedThrough()))
+                .setCause(departure.getCause())
+                .build());
       }
     }
+    return left;
   }
 }

@@ -12,8 +12,11 @@ import io.fenceline.protocol.pb.HostStatus;
 import io.fenceline.protocol.pb.Laggard;
 import io.fenceline.protocol.pb.LaggardStatus;
 import io.fenceline.protocol.pb.NodeStatus;
+import io.fenceline.protocol.pb.Silence;
 import io.fenceline.raft.ReplicatedLog;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /** Describes the cluster for operators, in a size that does not grow with its trouble. */
@@ -45,7 +48,10 @@ final class StatusReport {
               .setReachable(node.reachable())
               .setTrouble(requireNonNullElse(node.trouble(), "")));
     }
-    long lagging = fleet.all().stream().filter(table -> !table.laggards().isEmpty()).count();
+    long lagging =
+        fleet.all().stream()
+            .filter(table -> !table.laggards().isEmpty() || !table.silent().isEmpty())
+            .count();
     long share = Math.max(1, LAGGARDS / Math.max(1, lagging));
     fleet.all().forEach(table -> status.addHosts(host(table, share, nowNanos)));
     return status;
@@ -62,23 +68,45 @@ final class StatusReport {
             .setReportedThrough(table.reportedThrough())
             .setTrouble(Ascii.truncate(table.trouble(), TROUBLE_CHARACTERS, "..."))
             .setDeadlineKills(table.deadlineKills());
-    List<Laggard> listed = table.laggards();
+    List<LaggardStatus.Builder> listed = behind(table);
     if (listed.size() > share) {
       host.setMoreLaggards(listed.size() - (int) share);
       listed = listed.stream().sorted(comparing(StatusReport::holdsNothing)).limit(share).toList();
     }
-    for (Laggard laggard : listed) {
-      host.addLaggards(
-          LaggardStatus.newBuilder()
-              .setComponent(laggard.getComponent())
-              .setAcknowledgedThrough(laggard.getAcknowledgedThrough())
-              .setCause(laggard.getCause())
-              .addAllHeld(Iterables.limit(laggard.getHeldList(), HELD_PER_LAGGARD)));
-    }
+    listed.forEach(host::addLaggards);
     return host;
   }
 
-  private static boolean holdsNothing(Laggard laggard) {
+  /** The components that are silent or hold a receipt. */
+  private static List<LaggardStatus.Builder> behind(TableWatch table) {
+    Map<Integer, LaggardStatus.Builder> behind = new TreeMap<>();
+    for (Silence silence : table.silent()) {
+      behind.put(
+          silence.getComponent(),
+          LaggardStatus.newBuilder()
+              .setComponent(silence.getComponent())
+              .setAcknowledgedThrough(silence.getAcknowledgedThrough())
+              .setCause(silence.getCause()));
+    }
+    for (Laggard laggard : table.laggards()) {
+      long acknowledged = Math.min(laggard.getBlockedThrough(), table.answeredThrough());
+      LaggardStatus.Builder status =
+          behind.computeIfAbsent(
+              laggard.getComponent(),
+              component ->
+                  LaggardStatus.newBuilder()
+                      .setComponent(component)
+                      .setAcknowledgedThrough(acknowledged)
+                      .setCause(laggard.getCause()));
+      status.addAllHeld(Iterables.limit(laggard.getHeldList(), HELD_PER_LAGGARD));
+      if (laggard.getCause() == Cause.CAUSE_UNSPECIFIED) {
+        status.clearCause();
+      }
+    }
+    return List.copyOf(behind.values());
+  }
+
+  private static boolean holdsNothing(LaggardStatus.Builder laggard) {
     return laggard.getCause() != Cause.CAUSE_UNSPECIFIED && laggard.getHeldCount() == 0;
   }
 }

@@ -30,7 +30,12 @@ final class Subscriber {
   private final Subscribe request;
   private Extent sent;
   private byte[] held = NOTHING;
-  private int guards;
+
+  // The last two positions that it was sent in its turns, and what its agent has reported since.
+  private long lastTurnPosition;
+  private long turnBeforePosition;
+  private long reported;
+  private long lastTurnNanos;
 
   Subscriber(Link link, Subscribe subscribe) {
     this.link = link;
@@ -50,13 +55,23 @@ final class Subscriber {
     return request;
   }
 
-  /** How many components its host has. */
-  int guards() {
-    return guards;
+  void tookTurn(long nowNanos) {
+    lastTurnNanos = nowNanos;
+    if (position() > lastTurnPosition) {
+      turnBeforePosition = lastTurnPosition;
+      lastTurnPosition = position();
+    }
   }
 
-  void guards(int count) {
-    guards = count;
+  void reported(long through) {
+    reported = through;
+  }
+
+  /**
+   * Whether its agent has answered neither of its last two feeds, the later one sent since then.
+   */
+  boolean owesTwoReportsSince(long nanos) {
+    return reported < turnBeforePosition && lastTurnNanos - nanos > 0;
   }
 
   boolean has(Extent extent) {

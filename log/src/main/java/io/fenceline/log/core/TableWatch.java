@@ -7,14 +7,17 @@ import io.fenceline.protocol.pb.Member;
 import io.fenceline.protocol.pb.MemberRow;
 import io.fenceline.protocol.pb.Progress;
 import io.fenceline.protocol.pb.Report;
+import io.fenceline.protocol.pb.RollCall;
 import io.fenceline.protocol.pb.Seal;
+import io.fenceline.protocol.pb.Silence;
 import io.fenceline.protocol.pb.TableRow;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What this node knows about one table that the ledger does not hold: when it saw each renewal, and
@@ -29,10 +32,18 @@ final class TableWatch {
   private long lastRenewalNanos;
   private int renewalsInFlight;
   private TableRow row;
+
+  // From the row, which changes far less often than the report.
+  private final Map<Integer, MemberRow> members = new HashMap<>();
+  private long firstJoinedAt;
+  private long lastJoinedVersion;
+
   private Report report = Report.getDefaultInstance();
   private int reportIncarnation;
   private List<Laggard> laggards = List.of();
+  private List<Silence> silent = List.of();
   private long accountedThrough;
+  private long answeredThrough;
   private String trouble = "";
   private int deadlineKills;
 
@@ -42,7 +53,7 @@ final class TableWatch {
     this.fenceWaitNanos = fenceWaitNanos;
     this.firstSeenNanos = nowNanos;
     renewed(0, nowNanos);
-    derive();
+    changed(row);
   }
 
   TableRow row() {
@@ -51,6 +62,14 @@ final class TableWatch {
 
   void changed(TableRow next) {
     row = next;
+    members.clear();
+    firstJoinedAt = Long.MAX_VALUE;
+    lastJoinedVersion = 0;
+    for (MemberRow member : row.getMembersList()) {
+      members.put(member.getMember().getComponent(), member);
+      firstJoinedAt = Math.min(firstJoinedAt, member.getMember().getJoinedAt());
+      lastJoinedVersion = Math.max(lastJoinedVersion, member.getJoinedVersion());
+    }
     derive();
   }
 
@@ -106,14 +125,42 @@ final class TableWatch {
     return report.getThrough();
   }
 
-  /** Up to here every member has acknowledged or is fenced, but for the laggards' held revokes. */
+  /** Up to here every member is stopped, but for the laggards' held revokes. */
   long accountedThrough() {
     return accountedThrough;
   }
 
-  /** The members that have not simply acknowledged all that the report covers. */
+  /** The members that are not simply blocked for all that the report covers. */
   List<Laggard> laggards() {
     return laggards;
+  }
+
+  /** Up to here every member has acknowledged, but for the {@link #silent}. */
+  long answeredThrough() {
+    return answeredThrough;
+  }
+
+  List<Silence> silent() {
+    return silent;
+  }
+
+  /**
+   * Adds this table's exceptions to a roll call that does not straddle {@link #answeredThrough}.
+   */
+  void explain(RollCall.Builder call) {
+    if (answeredThrough < call.getLast()) {
+      call.addSilentTables(row.getNumber());
+      return;
+    }
+    for (Silence silence : silent) {
+      if (silence.getAcknowledgedThrough() < call.getLast()) {
+        call.addSilent(
+            Fenced.newBuilder()
+                .setComponent(silence.getComponent())
+                .setAfter(after(call.getFirst(), silence.getAcknowledgedThrough()))
+                .setCause(silence.getCause()));
+      }
+    }
   }
 
   /**
@@ -130,11 +177,11 @@ final class TableWatch {
     }
     for (Laggard laggard : laggards) {
       boolean held = laggard.getHeldList().contains(seal.getFirst());
-      if (held || laggard.getAcknowledgedThrough() < seal.getLast()) {
+      if (held || laggard.getBlockedThrough() < seal.getLast()) {
         seal.addFenced(
             Fenced.newBuilder()
                 .setComponent(laggard.getComponent())
-                .setAfter(held ? 0 : after(seal, laggard.getAcknowledgedThrough()))
+                .setAfter(held ? 0 : after(seal.getFirst(), laggard.getBlockedThrough()))
                 .setCause(cause(laggard, held, Cause.CAUSE_LEASE_EXPIRED)));
       }
     }
@@ -153,7 +200,7 @@ final class TableWatch {
     Cause otherwise = expired ? Cause.CAUSE_LEASE_EXPIRED : Cause.CAUSE_UNSPECIFIED;
     for (Laggard laggard : laggards) {
       boolean held = laggard.getHeldList().contains(position);
-      if (held || laggard.getAcknowledgedThrough() < position) {
+      if (held || laggard.getBlockedThrough() < position) {
         progress.putComponents(laggard.getComponent(), cause(laggard, held, otherwise));
       }
     }
@@ -164,8 +211,8 @@ final class TableWatch {
   }
 
   /** Zero wherever it means the same, so that a long pause makes identical, compressible seals. */
-  static long after(Seal.Builder seal, long acknowledgedThrough) {
-    return acknowledgedThrough < seal.getFirst() ? 0 : acknowledgedThrough;
+  static long after(long first, long through) {
+    return through < first ? 0 : through;
   }
 
   String trouble() {
@@ -193,38 +240,49 @@ final class TableWatch {
   /** An agent speaks only for its own members, and only for those that it knew of. */
   private void derive() {
     laggards = new ArrayList<>();
-    if (report.getLaggardsCount() > 0) {
-      Map<Integer, Long> joinedAt =
-          row.getMembersList().stream()
-              .filter(member -> member.getJoinedVersion() <= report.getRosterVersion())
-              .map(MemberRow::getMember)
-              .collect(Collectors.toMap(Member::getComponent, Member::getJoinedAt));
-      for (Laggard laggard : report.getLaggardsList()) {
-        Long joined = joinedAt.get(laggard.getComponent());
-        if (joined != null) {
-          laggards.add(since(joined, laggard));
-        }
+    for (Laggard laggard : report.getLaggardsList()) {
+      Member member = reportedOn(laggard.getComponent());
+      if (member != null) {
+        laggards.add(since(member.getJoinedAt(), laggard));
       }
     }
-    long firstJoinedAt = Long.MAX_VALUE;
-    for (MemberRow member : row.getMembersList()) {
-      firstJoinedAt = Math.min(firstJoinedAt, member.getMember().getJoinedAt());
-      if (member.getJoinedVersion() > report.getRosterVersion()) {
-        laggards.add(
-            Laggard.newBuilder()
-                .setComponent(member.getMember().getComponent())
-                .setAcknowledgedThrough(member.getMember().getJoinedAt())
-                .build());
-      }
+    silent = new ArrayList<>(report.getSilentList());
+    silent.removeIf(silence -> reportedOn(silence.getComponent()) == null);
+    long answered = report.getAcknowledgedThrough();
+    for (Member member : joinedSinceReport()) {
+      answered = Math.min(answered, member.getJoinedAt());
+      laggards.add(
+          Laggard.newBuilder()
+              .setComponent(member.getComponent())
+              .setBlockedThrough(member.getJoinedAt())
+              .build());
     }
     long through = report.getThrough();
     for (Laggard laggard : laggards) {
       if (pending(laggard)) {
-        through = Math.min(through, laggard.getAcknowledgedThrough());
+        through = Math.min(through, laggard.getBlockedThrough());
       }
     }
     // Revokes from before the first member joined list nobody from this table.
     accountedThrough = Math.max(through, firstJoinedAt);
+    answeredThrough = Math.max(answered, firstJoinedAt);
+  }
+
+  private @Nullable Member reportedOn(int component) {
+    MemberRow member = members.get(component);
+    return member != null && member.getJoinedVersion() <= report.getRosterVersion()
+        ? member.getMember()
+        : null;
+  }
+
+  private List<Member> joinedSinceReport() {
+    if (lastJoinedVersion <= report.getRosterVersion()) {
+      return List.of();
+    }
+    return row.getMembersList().stream()
+        .filter(member -> member.getJoinedVersion() > report.getRosterVersion())
+        .map(MemberRow::getMember)
+        .toList();
   }
 
   /**
@@ -233,7 +291,7 @@ final class TableWatch {
    */
   private static Laggard since(long joinedAt, Laggard laggard) {
     return laggard.toBuilder()
-        .setAcknowledgedThrough(Math.max(joinedAt, laggard.getAcknowledgedThrough()))
+        .setBlockedThrough(Math.max(joinedAt, laggard.getBlockedThrough()))
         .clearHeld()
         .addAllHeld(laggard.getHeldList().stream().filter(held -> held > joinedAt).toList())
         .build();

@@ -104,7 +104,11 @@ final class Transfers {
     backlog.prepare(nowNanos);
   }
 
-  boolean isIdle() {
+  long nanosUntilDue(long nowNanos) {
+    return isIdle() ? Long.MAX_VALUE : roundNanos + ROUND_NANOS - nowNanos;
+  }
+
+  private boolean isIdle() {
     return waiting.isEmpty() && sending.isEmpty();
   }
 

@@ -454,7 +454,7 @@ public final class Ledger {
   }
 
   private void commit(long index) {
-    registry.forgetDepartedBefore(firstOpen());
+    registry.forgetDepartedBefore(Math.min(firstOpen(), calledThrough() + 1));
     cells.write();
     apps.write();
     epochs.early().write();

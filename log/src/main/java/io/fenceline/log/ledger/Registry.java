@@ -74,7 +74,7 @@ public final class Registry {
     return byKey.get(key);
   }
 
-  /** Components that have left but are still listed in an open receipt. */
+  /** Components that have left but are still listed in an open receipt, or a coming roll call. */
   public Collection<DepartedRow> departed() {
     return Collections.unmodifiableCollection(departed.values());
   }

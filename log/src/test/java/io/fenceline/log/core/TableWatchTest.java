@@ -23,7 +23,7 @@ class TableWatchTest {
     Laggard pending =
         Laggard.newBuilder()
             .setComponent(2)
-            .setAcknowledgedThrough(40)
+            .setBlockedThrough(40)
             .addAllHeld(List.of(52L, 54L, 55L))
             .build();
 

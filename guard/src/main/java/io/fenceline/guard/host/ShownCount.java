@@ -1,0 +1,105 @@
+package io.fenceline.guard.host;
+
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.util.function.LongConsumer;
+
+/**
+ * Counts the effects that a guard has shown, so that an older copy of its slot cannot pass for
+ * their closing. The count rises by one before an effect's entries are written, and by one after.
+ *
+ * <p>It is kept in the slot, and in the length of the slot's file, which the kernel lets nobody
+ * shorten. So the agent can tell without asking that the slot has gone back, whatever memory went
+ * back with it. That takes a system call for each effect. A guard that is too busy for so many says
+ * so, and is then asked: it brings the length up to date before each acknowledgement.
+ */
+final class ShownCount {
+  /** Between two wake-ups, of which there are four a second: about 1% of a core at most. */
+  private static final int MOST_SYSTEM_CALLS = 4_096;
+
+  private final MemorySegment memory;
+  private final long id;
+  private final LongConsumer lengthen;
+  private volatile long count;
+  private volatile boolean busy;
+  private int callsLeft = MOST_SYSTEM_CALLS;
+
+  ShownCount(MemorySegment memory, long id, LongConsumer lengthen) {
+    this.memory = memory;
+    this.id = id;
+    this.lengthen = lengthen;
+    Words.write(memory, SlotLayout.SHOWN, id, 0);
+    publish(true);
+  }
+
+  /** Any thread may ask. A slot that has lost an effect is spoiled, so that the agent drops it. */
+  boolean isIntact() {
+    long expected = count;
+    if (Words.read(memory, SlotLayout.SHOWN, id, Words.MAX_VALUE) >= expected) {
+      return true;
+    }
+    spoil();
+    return false;
+  }
+
+  void beforeEntries() {
+    raise();
+  }
+
+  void afterEntries() {
+    raise();
+    if (!busy) {
+      boolean exact = --callsLeft > 0;
+      publish(exact);
+      busy = !exact;
+    }
+  }
+
+  /** Any thread may call it, after reading the position. False if it must not acknowledge. */
+  boolean beforeAcknowledging() {
+    return !busy || tryToPublish(false);
+  }
+
+  /** Makes the length exact again. */
+  void settle() {
+    busy = busy && !tryToPublish(true);
+    callsLeft = MOST_SYSTEM_CALLS;
+  }
+
+  private void raise() {
+    long next = count + 1;
+    long before = Words.encode(count, SlotLayout.SHOWN, id);
+    long after = Words.encode(next, SlotLayout.SHOWN, id);
+    if (!(boolean) Words.LONG.compareAndSet(memory, SlotLayout.SHOWN, before, after)) {
+      spoil();
+    }
+    count = next;
+  }
+
+  void spoil() {
+    Words.put(memory, SlotLayout.SHOWN, 0);
+  }
+
+  private boolean tryToPublish(boolean exact) {
+    try {
+      publish(exact);
+      return true;
+    } catch (UncheckedIOException e) {
+      return false;
+    }
+  }
+
+  private void publish(boolean exact) {
+    lengthen.accept(SlotLayout.MAPPED_BYTES + 2 * count + (exact ? 1 : 0));
+  }
+
+  /** The least that a slot's own count must be, given its file's length. */
+  static long least(long length) {
+    return (length - SlotLayout.MAPPED_BYTES) / 2;
+  }
+
+  /** Whether that length covers every effect that has passed its check. */
+  static boolean isExact(long length) {
+    return (length - SlotLayout.MAPPED_BYTES) % 2 == 1;
+  }
+}

@@ -1,0 +1,90 @@
+package io.fenceline.log.core;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.fenceline.log.ledger.Ledger;
+import io.fenceline.protocol.pb.RollCall;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works out which components have themselves seen the latest revokes. It counts a component as
+ * having done so only on its agent's report, so a roll call is right however late it commits.
+ */
+final class RollCaller {
+  private static final long SPACING_NANOS = MILLISECONDS.toNanos(400);
+  private static final long LOOK_NANOS = MILLISECONDS.toNanos(20);
+
+  /** An agent that runs has every guard's answer, or has given up on it, within half a second. */
+  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(700);
+
+  private record Sample(long position, long nanos) {}
+
+  private final Ledger ledger;
+  private final Fleet fleet;
+  private final Deque<Sample> samples = new ArrayDeque<>();
+
+  /** No host is waited for any longer up to here. A new leader counts from its own start. */
+  private long overdueThrough;
+
+  private long nextLookNanos;
+  private long nextCallNanos;
+  private boolean proposed;
+
+  RollCaller(Ledger ledger, Fleet fleet, long nowNanos) {
+    this.ledger = ledger;
+    this.fleet = fleet;
+    nextLookNanos = nowNanos;
+    nextCallNanos = nowNanos;
+  }
+
+  /** The roll call to propose now, without its time. There is no other until {@link #settled}. */
+  RollCall.@Nullable Builder next(long nowNanos) {
+    if (nowNanos - nextLookNanos < 0 || ledger.calledThrough() >= ledger.position()) {
+      return null;
+    }
+    nextLookNanos = nowNanos + LOOK_NANOS;
+    samples.addLast(new Sample(ledger.position(), nowNanos));
+    while (nowNanos - samples.getFirst().nanos() >= PATIENCE_NANOS) {
+      overdueThrough = samples.removeFirst().position();
+    }
+    if (proposed || nowNanos - nextCallNanos < 0) {
+      return null;
+    }
+    long first = ledger.calledThrough() + 1;
+    long ready = readyThrough();
+    if (ready < first) {
+      return null;
+    }
+    long last = firstCut(first, ready);
+    nextCallNanos = last < ready ? nowNanos : nowNanos + SPACING_NANOS;
+    proposed = true;
+    RollCall.Builder call = RollCall.newBuilder().setFirst(first).setLast(last);
+    fleet.all().forEach(table -> table.explain(call));
+    return call.addAllSilent(Sealer.departures(ledger, first, last));
+  }
+
+  void settled() {
+    proposed = false;
+  }
+
+  private long readyThrough() {
+    long ready = ledger.position();
+    for (TableWatch table : fleet.all()) {
+      ready = Math.min(ready, Math.max(table.answeredThrough(), overdueThrough));
+    }
+    return ready;
+  }
+
+  /**
+   * A table is silent for a whole roll call or not at all, so one ends where a table fell silent.
+   */
+  private long firstCut(long first, long ready) {
+    long last = ready;
+    for (TableWatch table : fleet.all()) {
+      last = table.answeredThrough() >= first ? Math.min(last, table.answeredThrough()) : last;
+    }
+    return last;
+  }
+}

@@ -1,5 +1,7 @@
 package io.fenceline.jdbc;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.fenceline.data.ReceiverClock;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -46,6 +48,23 @@ final class Catalog {
       """;
 
   /**
+   * The views and functions that the planner merges into a statement, so that what they read would
+   * be admitted along with it. The server does not record what a function's text reads.
+   */
+  private static final String MERGED =
+      """
+      WITH RECURSIVE merged(class, id, name) AS (
+        SELECT 'pg_class'::regclass::oid, polrelid, NULL::name FROM pg_policy WHERE polname = 'fenceline'
+        UNION SELECT 'pg_proc'::regclass, p.oid, proname FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+          WHERE lanname = 'sql' AND proretset AND provolatile <> 'v'
+            AND pronamespace NOT IN ('pg_catalog'::regnamespace, 'information_schema'::regnamespace)
+        UNION SELECT 'pg_class'::regclass, v.oid, v.relname FROM merged
+          JOIN pg_depend d ON d.refclassid = class AND d.refobjid = id AND d.classid = 'pg_rewrite'::regclass
+          JOIN pg_rewrite r ON r.oid = d.objid JOIN pg_class v ON v.oid = r.ev_class AND v.relkind = 'v')
+      SELECT name FROM merged WHERE name IS NOT NULL
+      """;
+
+  /**
    * A table with a tickets column.
    *
    * @param fault why it cannot be guarded, if so
@@ -67,6 +86,7 @@ final class Catalog {
 
   private final ReceiverClock clock;
   private volatile @Nullable Listing listing;
+  private volatile Set<String> merged = Set.of();
 
   Catalog(ReceiverClock clock) {
     this.clock = clock;
@@ -106,6 +126,17 @@ final class Catalog {
     return found;
   }
 
+  /** For the sources of a statement that {@link #protectedAmong} has found a protected table in. */
+  void requireNoneMerged(List<SqlText.Name> sources) throws SQLException {
+    for (SqlText.Name source : sources) {
+      if (merged.contains(source.table())) {
+        throw SqlStates.unchecked(
+            "%s could bring unchecked rows of a protected table into this statement; query it apart"
+                .formatted(source.written()));
+      }
+    }
+  }
+
   /** Has the next statement read the list again. */
   void forget() {
     listing = null;
@@ -124,6 +155,11 @@ final class Catalog {
         tables.add(
             new Table(row.getString(1), row.getString(2), row.getString(3), row.getString(4)));
       }
+      Set<String> names = new HashSet<>();
+      for (ResultSet name = statement.executeQuery(MERGED); name.next(); ) {
+        names.add(name.getString(1));
+      }
+      merged = names;
     }
     listing = new Listing(tables, System.nanoTime());
     return tables;

@@ -228,6 +228,7 @@ public final class GuardedTable<R extends Record> {
       throw SqlStates.unchecked(
           "this condition could look at revoked rows; fetch them, and derive in the component");
     }
+    source.guarded().catalog.requireNoneMerged(text.sources);
   }
 
   private List<Ticketed<R>> nextBatch(ResultSet result, @Nullable Ticket app) throws SQLException {

@@ -152,7 +152,7 @@ final class SqlText {
 
   private void addIf(boolean condition, List<Name> names, int index) {
     int i = index;
-    while (condition && (at(i).equals("(") || at(i).equals("only"))) {
+    while (condition && (at(i).equals("(") || at(i).equals("only") || at(i).equals("lateral"))) {
       i++;
     }
     if (condition && at(i + 1).equals(".")) {

@@ -188,6 +188,9 @@ final class StatementProxy extends Forwarder {
       throw SqlStates.unchecked(
           "a commit or a held cursor in SQL would escape the check; use Connection.commit()");
     }
+    if (!sources.isEmpty() || !targets.isEmpty()) {
+      session.source.catalog.requireNoneMerged(text.sources);
+    }
     if (!sources.isEmpty() && (text.writes || text.mixesRows)) {
       throw SqlStates.unchecked(
           "this statement would copy or combine unchecked rows of %s; select them with their tickets, and derive in the component"

@@ -17,10 +17,16 @@ END $$;
 
 -- Declared immutable so that the planner runs it. A query then fails even if it would match no row,
 -- and an admitted one has no condition left that could keep it from using an index.
+-- A statement inside a function or trigger is never admitted, since nothing would check its rows.
+-- The call stack then has a second line that names SQL, whatever the server's language.
 CREATE OR REPLACE FUNCTION fenceline_guard.require_admitted(protected regclass) RETURNS boolean
 LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE AS $$
+DECLARE
+  stack text;
 BEGIN
-  IF protected::oid = ANY (nullif(current_setting('fenceline.admitted', true), '')::oid[]) THEN
+  GET DIAGNOSTICS stack = PG_CONTEXT;
+  IF protected::oid = ANY (nullif(current_setting('fenceline.admitted', true), '')::oid[])
+      AND stack !~ E'\n.*SQL' THEN
     RETURN true;
   END IF;
   RAISE 'the table % may hold revoked rows, and this statement is not checked', protected

@@ -105,7 +105,14 @@ class ProtectedTableIT extends Database {
         """
         CREATE TABLE IF NOT EXISTS copies (text text); GRANT ALL ON copies TO component;
         CREATE OR REPLACE FUNCTION peek() RETURNS text LANGUAGE plpgsql AS
-          'BEGIN RETURN (SELECT max(note_text) FROM notes); END'
+          'BEGIN RETURN (SELECT max(note_text) FROM notes); END';
+        CREATE OR REPLACE FUNCTION glance() RETURNS text LANGUAGE sql STABLE AS
+          'SELECT max(note_text) FROM notes';
+        CREATE OR REPLACE FUNCTION every_note() RETURNS SETOF text LANGUAGE sql STABLE AS
+          'SELECT note_text FROM notes';
+        CREATE VIEW near AS SELECT note_text FROM notes;
+        CREATE VIEW far AS TABLE near;
+        ALTER VIEW near OWNER TO component; ALTER VIEW far OWNER TO component
         """);
     try (Connection connection = guarded.getDataSource().getConnection()) {
       connection.setAutoCommit(false);
@@ -115,6 +122,11 @@ class ProtectedTableIT extends Database {
               "SELECT note_text FROM notes",
               "SELECT count(*) FROM notes",
               "SELECT peek()",
+              "SELECT * FROM notes RIGHT JOIN peek() ON true",
+              "SELECT * FROM notes RIGHT JOIN glance() ON true",
+              "SELECT * FROM notes RIGHT JOIN every_note() ON true",
+              "SELECT * FROM notes, LATERAL every_note()",
+              "SELECT * FROM notes RIGHT JOIN far ON true",
               "SELECT *, (SELECT max(note_text) FROM notes) FROM notes",
               "SELECT tickets, lag(note_text) OVER () FROM notes",
               "SELECT a.tickets, b.note_text FROM notes a, notes b",

@@ -47,7 +47,8 @@ was added for that reason. Another mistake was to stretch the limit for clock ra
 ## Reads
 Row-level security against a table of epochs in the database was weighed on paper and dropped: a long
 transaction would see old epochs in its snapshot, and the copy would need a lease of its own. Checking in the
-component has neither problem. The price is that a role with `SELECT` sees everything.
+component has neither problem. The price was that a role with `SELECT` saw everything, until
+[tables were protected](protected-tables.md).
 
 ## A fourth hole, found in the driver
 Maven had no source jar for driver 42.7.15, so its jar was decompiled with Vineflower. Before any query,
@@ -62,3 +63,31 @@ Run in turn twice, single-row writes fell from 53% of the unguarded rate to 43 a
 
 `autosave` was refused because its savepoint would come before the commit. That was wrong for this version, which sends none before a bare
 `COMMIT`; only the `RELEASE` of `cleanupSavepoints` fell in the window. The commit's new text would get a savepoint, so the refusal stays.
+
+## A fifth hole: a lock inside COMMIT
+"All that can wait is done before the check" was a guess, and wrong. `NOTIFY` takes a cluster-wide lock inside `COMMIT`, and a
+notifying session that waits for an absent standby holds it. With a `pg_notify` trigger on the table, release 0.1.0 committed 10.7 s after
+the revoke, when the standby setting was reset, under a receipt that said acknowledged at 0.7 s (PostgreSQL 15.18).
+
+Refusing tables with triggers would miss a `pg_notify` in any statement. So the commit's message sets `lock_timeout` to what is left of
+the window. That also replaces the comparison of clocks, since a negative limit is an error. The same program now fails with "missed its
+window" within 400 ms, and no row appears.
+
+## A flush on the wrong server
+The flush was a message of its own. Behind PgBouncer in transaction mode it can go to another backend, and after a crash to the
+restarted server, where it succeeds and proves nothing: 4 of 8,388 acknowledged writes were lost in five crashes. Commit and flush
+now travel as one message, which a pooler cannot part. `DurabilityIT` repeats the five crashes with 32 writers, and promotes a standby.
+
+The price is that the permit stays open through the flush, so a slow standby can hold a receipt for the permit's 600 ms.
+A cancelled wait for a standby ends with only a warning, so that warning is turned into "outcome unknown".
+
+## A pause that the sender's clock missed
+A paused virtual machine wakes with a lease that looks live, and a window that opens after the pause is in time by the server's clock.
+So the lease is tied to that clock: it is measured from a reading of the server's time that was taken before the lease was asked for.
+A pause after that reading shows as time passed, and one before it is also before the lease. The guard does not know when its lease was
+asked for, so the longest possible lease is taken off its end. The first commit of a process can therefore wait for a renewal. This is tested
+with a clock that leaves the pause out, not on a real guest.
+
+## The pool's log
+Redacting the exception was too late: HikariCP sees it first, and logs it with the row's values when it evicts a connection. Statements
+now run on the driver's own objects, so the pool sees no error, and finds the dead connection when it is given back.

@@ -14,9 +14,13 @@ CREATE TABLE summaries (
   tickets text[] NOT NULL
 );
 
+-- Each reading app's own ticket, stored when the patient lets it in. This holds no patient's data.
+CREATE TABLE readers (app text, patient text, ticket text NOT NULL, PRIMARY KEY (app, patient));
+
 -- Only guarded components log in as this role, and no other role is granted anything.
 CREATE ROLE pipeline LOGIN;
 GRANT SELECT, INSERT, UPDATE, DELETE ON observations, summaries TO pipeline;
+GRANT SELECT ON readers TO pipeline;
 
 -- These come from protect.sql. A query that is not checked now fails, and no value is logged.
 SELECT fenceline_guard.protect('observations'), fenceline_guard.protect('summaries');

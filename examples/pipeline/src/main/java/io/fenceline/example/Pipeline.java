@@ -5,23 +5,31 @@ import static java.util.stream.Collectors.joining;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.zaxxer.hikari.HikariDataSource;
+import io.fenceline.base.Ticket;
 import io.fenceline.cache.GuardedCache;
 import io.fenceline.data.Purger;
 import io.fenceline.data.Ticketed;
 import io.fenceline.export.ExportServer;
+import io.fenceline.export.HttpExport;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
+import io.fenceline.jdbc.GuardedDataSource;
 import io.fenceline.jdbc.GuardedTable;
 import io.fenceline.kafka.GuardedConsumer;
 import io.fenceline.kafka.GuardedProducer;
 import io.fenceline.kafka.Skipped;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import javax.sql.DataSource;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringDeserializer;
@@ -35,7 +43,8 @@ import org.apache.kafka.common.serialization.StringSerializer;
  *               '-> changes -> viewer -> summaries -> cache -> GET /PATIENT
  * </pre>
  *
- * No line here checks a ticket: the data carries them, and each destination checks.
+ * No line here checks a ticket: the data carries them, and each destination checks. A read needs
+ * the reading app's own grant too, so many apps can share one record and be revoked one by one.
  */
 public final class Pipeline {
   record Observation(String id, String patient, String scope, double value) {
@@ -63,17 +72,24 @@ public final class Pipeline {
     }
   }
 
+  /** Answers an app that has asked for a patient's data, under that app's own ticket. */
+  private interface Reading {
+    void answer(Ticket app, String patient, HttpExport response) throws Exception;
+  }
+
   private final Guard guard;
   private final String kafka;
+  private final DataSource database;
   private final GuardedTable<Observation> observations;
   private final GuardedTable<Summary> summaries;
 
   Pipeline(Guard guard, String kafka, String databaseUrl) throws SQLException {
     this.guard = guard;
     this.kafka = kafka;
-    HikariDataSource database = new HikariDataSource();
-    database.setJdbcUrl(databaseUrl);
-    database.setMaximumPoolSize(4);
+    HikariDataSource pool = new HikariDataSource();
+    pool.setJdbcUrl(databaseUrl);
+    pool.setMaximumPoolSize(4);
+    database = new GuardedDataSource(guard, pool);
     observations = new GuardedTable<>(guard, database, "observations", Observation.class);
     summaries = new GuardedTable<>(guard, database, "summaries", Summary.class);
   }
@@ -135,8 +151,8 @@ public final class Pipeline {
             guard, settings, patient -> summaries.fetch("patient = ?", patient).stream().findAny());
     serve(
         port,
-        (request, response) -> {
-          var summary = cache.fetch(request.path().substring(1));
+        (app, patient, response) -> {
+          var summary = cache.fetch(app, patient);
           if (summary.isPresent()) {
             response.write(summary.get().map(Summary::line));
           }
@@ -146,11 +162,12 @@ public final class Pipeline {
   private void exporter(int port) throws Exception {
     serve(
         port,
-        (request, response) ->
+        (app, patient, response) ->
             observations.scan(
+                app,
                 rows -> response.writeAll(Ticketed.mapAll(rows, Observation::line)),
                 "patient = ? ORDER BY id",
-                request.path().substring(1)));
+                patient));
   }
 
   private void consume(
@@ -175,12 +192,34 @@ public final class Pipeline {
     }
   }
 
-  /** Readers are not authenticated here, so this listens on loopback only. */
-  private void serve(int port, ExportServer.Handler handler)
-      throws IOException, InterruptedException {
+  /** An app only states its name here, where it would show a token, so this is loopback only. */
+  private void serve(int port, Reading reading) throws IOException, InterruptedException {
+    ExportServer.Handler handler =
+        (request, response) -> {
+          String patient = request.path().substring(1);
+          Optional<Ticket> app = ticketOf(request.headers().get("App", ""), patient);
+          if (app.isPresent()) {
+            reading.answer(app.get(), patient, response);
+          } else {
+            response.fail(403, "not-granted", "this app has no grant for that patient");
+          }
+        };
     try (var _ = ExportServer.onLoopback(guard, port, handler)) {
       System.out.println("ready");
       Thread.currentThread().join();
+    }
+  }
+
+  /** A ticket names no patient, so one that a reader sent could be for anyone. Look it up. */
+  private Optional<Ticket> ticketOf(String app, String patient) throws SQLException {
+    try (Connection connection = database.getConnection();
+        PreparedStatement find =
+            connection.prepareStatement(
+                "SELECT ticket FROM readers WHERE app = ? AND patient = ?")) {
+      find.setString(1, app);
+      find.setString(2, patient);
+      ResultSet found = find.executeQuery();
+      return found.next() ? Optional.of(Ticket.parse(found.getString(1))) : Optional.empty();
     }
   }
 }

@@ -5,10 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.base.FreePorts;
 import io.fenceline.base.Ticket;
+import io.fenceline.client.Grant;
 import io.fenceline.data.Tickets;
 import io.fenceline.jdbc.Protection;
 import io.fenceline.kafka.GuardedProducer;
 import io.fenceline.testkit.Child;
+import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestHost;
 import io.fenceline.testkit.TestKafka;
 import io.fenceline.testkit.TestPostgres;
@@ -18,6 +20,9 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +41,9 @@ import org.apache.kafka.common.serialization.StringSerializer;
 /** A throwaway Kafka and PostgreSQL on loopback, and the pipeline's processes. */
 final class Site implements AutoCloseable {
   static final List<String> ROLES = List.of("importer", "viewer", "cache", "exporter");
+
+  /** The app that reads, unless another is named. */
+  static final String READER = "diary";
 
   final TestKafka kafka;
   final TestPostgres postgres;
@@ -140,8 +148,29 @@ final class Site implements AutoCloseable {
     return backlog("imports") == 0 && backlog("changes") == 0;
   }
 
+  /** Grants an app these patients' records, and stores its tickets, as a consent screen would. */
+  void authorize(TestCluster cluster, String app, List<String> patients) throws Exception {
+    List<Grant> grants = patients.stream().map(patient -> Grant.of(patient, app, "read")).toList();
+    List<String> tickets = cluster.client().grantBatch(grants, true).get().tickets();
+    String sql = "INSERT INTO readers SELECT ?, * FROM unnest(?, ?)";
+    try (Connection connection = DriverManager.getConnection(postgres.url());
+        PreparedStatement insert = connection.prepareStatement(sql)) {
+      insert.setString(1, app);
+      insert.setObject(2, patients.toArray(String[]::new));
+      insert.setObject(3, tickets.toArray(String[]::new));
+      insert.execute();
+    }
+  }
+
   HttpResponse<String> get(int port, String patient) throws IOException, InterruptedException {
-    var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/" + patient));
+    return get(port, READER, patient);
+  }
+
+  HttpResponse<String> get(int port, String app, String patient)
+      throws IOException, InterruptedException {
+    var request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/" + patient))
+            .header("App", app);
     return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
   }
 

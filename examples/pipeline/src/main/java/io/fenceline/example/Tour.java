@@ -1,6 +1,7 @@
 package io.fenceline.example;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.client.Targets;
 import io.fenceline.receipt.Component;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.testkit.Directories;
@@ -9,6 +10,7 @@ import io.fenceline.testkit.Wait;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 
 /** Starts everything, imports, revokes, delivers a late import, and cleans up. */
@@ -28,12 +30,18 @@ public final class Tour {
   }
 
   private static void show(TestCluster cluster, Site site) throws Exception {
+    site.authorize(cluster, Site.READER, List.of("ann"));
+    site.authorize(cluster, "coach", List.of("ann"));
     Ticket labs = cluster.grant("ann", "labs");
     site.producer.send(Site.job("imports", labs, "1", "ann,labs,4")).get();
     site.producer
         .send(Site.job("imports", cluster.grant("ann", "vitals"), "2", "ann,vitals,8"))
         .get();
     report("After two imports", site);
+
+    cluster.client().revoke(Targets.grant("ann", "coach", "read")).await();
+    int status = site.get(site.exportPort, "coach", "ann").statusCode();
+    report("Revoked the app coach, which now gets " + status + ". The diary still reads", site);
 
     Receipt receipt = cluster.revoke("ann", "labs");
     System.out.println("Revoked labs. Receipt " + receipt.id() + " is complete:");

@@ -101,6 +101,7 @@ final class LateImport {
     TestHost host = cluster.addHost("host");
     site.postgres.execute(MARKERS);
     site.createTopic("held");
+    site.authorize(cluster, Site.READER, List.of("ann"));
     site.startOneOfEach(host);
     Ticket old = cluster.grant("ann", "labs");
     site.producer.send(Site.job("held", old, "old", "ann,labs,1")).get();

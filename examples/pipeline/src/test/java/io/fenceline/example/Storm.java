@@ -107,6 +107,10 @@ final class Storm {
               .toList();
       var granted = cluster.client().grantBatch(grants, true).get();
       granted.tickets().forEach(text -> tickets.add(Ticket.parse(text)));
+      site.authorize(
+          cluster,
+          Site.READER,
+          IntStream.range(from, from + grants.size()).mapToObj(Storm::patient).distinct().toList());
     }
     for (int message = 0; message < size.messages(); message++) {
       int grant = message % size.grants();

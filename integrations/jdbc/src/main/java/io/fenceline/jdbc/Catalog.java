@@ -1,13 +1,13 @@
 package io.fenceline.jdbc;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.fenceline.data.ReceiverClock;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.jdbc.PreferQueryMode;

@@ -6,19 +6,20 @@ import io.fenceline.raft.pb.Kind;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Tells followers of a commit at once; the library would wait for the next entry or heartbeat. A
- * notice states a fact that stays true, so it may come late or from a deposed leader.
- */
+/** Tells followers of a commit at once; the library would wait for the next entry or heartbeat. */
 final class CommitNotices {
   private final Member self;
   private final Engine engine;
   private final Peers peers;
+  private final Proposals proposals;
+
+  private record Notice(Member leader, EntryId entry) {}
 
   /** A notice that came before its entry. */
-  private final AtomicReference<@Nullable EntryId> early = new AtomicReference<>();
+  private final AtomicReference<@Nullable Notice> early = new AtomicReference<>();
 
-  CommitNotices(Member self, Engine engine, Peers peers) {
+  CommitNotices(Member self, Engine engine, Peers peers, Proposals proposals) {
+    this.proposals = proposals;
     this.self = self;
     this.engine = engine;
     this.peers = peers;
@@ -28,7 +29,7 @@ final class CommitNotices {
    * Says nothing while later entries are on their way: the news comes with those, or after them.
    */
   void announce(long term, long index) {
-    if (engine.logEnd().index() > index) {
+    if (proposals.isBusy()) {
       return;
     }
     ByteString notice = EntryId.newBuilder().setTerm(term).setIndex(index).build().toByteString();
@@ -39,15 +40,22 @@ final class CommitNotices {
     }
   }
 
-  void received(EntryId notice) {
-    early.set(notice);
-    retry();
+  /** A leader announces only entries of its own term. */
+  void received(String from, EntryId entry) {
+    for (Member member : engine.recentMembership().all()) {
+      if (member.name().equals(from)) {
+        early.set(new Notice(member, entry));
+        retry();
+      }
+    }
   }
 
   /** Call after entries have arrived. */
   void retry() {
-    EntryId notice = early.get();
-    if (notice != null && engine.commitIfHeld(notice.getTerm(), notice.getIndex())) {
+    Notice notice = early.get();
+    if (notice != null
+        && engine.commitIfHeld(
+            notice.leader(), notice.entry().getTerm(), notice.entry().getIndex())) {
       early.compareAndSet(notice, null);
     }
   }

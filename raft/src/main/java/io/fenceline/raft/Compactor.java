@@ -64,7 +64,8 @@ final class Compactor {
     try {
       Engine.await("take a snapshot", engine.node()::snapshot).get();
       if (request != null) {
-        engine.dropEntriesInSnapshot();
+        // The library drops what a snapshot covers when it is asked for the next.
+        Engine.await("take a snapshot", engine.node()::snapshot).get();
         request.complete(null);
       }
     } catch (ExecutionException e) {

@@ -7,15 +7,13 @@ import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.StateMachine;
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
-import com.alipay.sofa.jraft.core.BallotBox;
 import com.alipay.sofa.jraft.core.NodeImpl;
-import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
-import com.alipay.sofa.jraft.storage.LogManager;
 import java.io.IOException;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -23,21 +21,18 @@ import java.util.function.Consumer;
 
 /** The Raft library's node: its settings, and what the rest of this package needs to know of it. */
 final class Engine {
-  /**
-   * A follower campaigns, and a leader steps down, after this long without contact, and its {@link
-   * Patience}.
-   */
-  static final int ELECTION_TIMEOUT_MILLIS = 400;
+  /** A leader steps down after this long without a majority, and its {@link Patience}. */
+  private static final int TIMEOUT_MILLIS = FailureDetector.LONGEST_SILENCE_MILLIS;
 
   private static final String GROUP = "fenceline";
-
-  private static final VarHandle LOG_MANAGER = field("logManager", LogManager.class);
-  private static final VarHandle BALLOT_BOX = field("ballotBox", BallotBox.class);
 
   private final Self self;
   private final Storage storage;
   private final NodeImpl node;
+  private final TimerFactory.ElectionTimers timers =
+      new TimerFactory.ElectionTimers(new ManualTimer(), new ManualTimer());
   private volatile Membership recentMembership;
+  private volatile boolean started;
 
   Engine(Self self, Storage storage) {
     this.self = self;
@@ -68,8 +63,26 @@ final class Engine {
   }
 
   /** Loads the latest snapshot into the state machine, and starts the timers. */
-  void start(StateMachine machine, Outbound outbound, Path snapshots) throws IOException {
-    NodeOptions options = settings(outbound);
+  void start(
+      StateMachine machine, Outbound outbound, Path snapshots, Election election, Patience patience)
+      throws IOException {
+    NodeOptions options =
+        new RaftClient.Options(outbound) {
+          /**
+           * The library neither campaigns nor grants a pre-vote within this long of a heartbeat.
+           */
+          @Override
+          public int getElectionTimeoutMs() {
+            boolean following = node.getNodeState() == State.STATE_FOLLOWER;
+            return following && election.isLeaderless() && started ? 0 : getLeaderLeaseTimeoutMs();
+          }
+
+          @Override
+          public int getLeaderLeaseTimeoutMs() {
+            return TIMEOUT_MILLIS + patience.extraMillis();
+          }
+        };
+    configure(options);
     options.setFsm(machine);
     options.setServiceFactory(storage);
     options.setSnapshotUri(snapshots.toString());
@@ -78,16 +91,14 @@ final class Engine {
           new Configuration(self.configured().current().stream().map(Member::peerId).toList()));
     }
     NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
-    if (!node.init(options)) {
+    if (!ScopedValue.where(TimerFactory.STARTING, timers).call(() -> node.init(options))) {
       throw new IOException("the Raft library could not start from " + snapshots.getParent());
     }
+    started = true;
     membership();
   }
 
-  private static NodeOptions settings(Outbound outbound) {
-    NodeOptions options = new RaftClient.Options(outbound);
-    options.setElectionTimeoutMs(ELECTION_TIMEOUT_MILLIS);
-    options.setLeaderLeaseTimeRatio(100);
+  private static void configure(NodeOptions options) {
     options.setSnapshotIntervalSecs(0); // The Compactor decides when.
     // Resuming throws on files from another leader's snapshot, and then no install ever works.
     options.setFilterBeforeCopyRemote(false);
@@ -96,7 +107,6 @@ final class Engine {
     options.setTimerPoolSize(2);
     var raft = options.getRaftOptions();
     raft.setSync(true);
-    raft.setMaxElectionDelayMs(ElectionPace.SPREAD_MILLIS);
     raft.setMaxByteCountPerRpc(SnapshotSender.CHUNK_BYTES);
     // The leader fills this window for a lagging follower under a lock that heartbeats also need.
     raft.setMaxReplicatorInflightMsgs(8);
@@ -105,16 +115,24 @@ final class Engine {
     raft.setApplyBatch(256);
     // Above what a leader leaves uncommitted, so a follower always has room for the next leader.
     raft.setMaxLogsInMemoryBytes(3 * Proposals.MAX_OPEN_BYTES);
-    return options;
   }
 
   NodeImpl node() {
     return node;
   }
 
-  /** The library's own call for this would restart the timers, and slow the heartbeats too. */
-  void setElectionTimeout(int millis) {
-    node.getOptions().setElectionTimeoutMs(millis);
+  Election.Role role() {
+    return switch (node.getNodeState()) {
+      case STATE_LEADER, STATE_TRANSFERRING -> Election.Role.LEADER;
+      case STATE_CANDIDATE -> Election.Role.CANDIDATE;
+      case STATE_FOLLOWER -> Election.Role.FOLLOWER;
+      default -> Election.Role.STARTING;
+    };
+  }
+
+  /** Gives up any candidacy, and asks for pre-votes. It waits for the disk. */
+  void campaign(Election.Role role) {
+    (role == Election.Role.CANDIDATE ? timers.candidate() : timers.follower()).fire();
   }
 
   long term() {
@@ -125,14 +143,22 @@ final class Engine {
     return node.isLeader(false);
   }
 
-  /** The end of the log, with entries that are still on their way to the disk. */
+  /**
+   * The end of the log on the disk, or later if this node has led since: its followers can commit
+   * an entry before its own disk has it.
+   */
   LogEnd logEnd() {
-    return logEnd(false);
+    long heldIndex = heldIndex();
+    LogEnd synced = syncedLogEnd();
+    long stoodTerm = storage.vote().lastVoteFor(self.member());
+    return heldIndex > synced.index() && stoodTerm >= Math.max(1, synced.term())
+        ? new LogEnd(stoodTerm, heldIndex)
+        : synced;
   }
 
-  /** The end of the log, once it is all on the disk. */
+  /** The end of the log on the disk. It never waits. */
   LogEnd syncedLogEnd() {
-    return logEnd(true);
+    return storage.log().end();
   }
 
   /** The last entry on the disk. It never waits. */
@@ -142,7 +168,8 @@ final class Engine {
 
   /** The members according to the log, or to the options while it is empty. */
   Membership membership() {
-    ConfigurationEntry latest = log().checkAndSetConfiguration(new ConfigurationEntry());
+    var _ = heldIndex(); // Takes the locks under which the library changes the members.
+    ConfigurationEntry latest = storage.log().latestConfiguration();
     recentMembership =
         latest.isEmpty()
             ? self.configured()
@@ -171,21 +198,26 @@ final class Engine {
     }
   }
 
-  /** Applies up to a committed entry if the log holds it, and so holds all before it too. */
-  boolean commitIfHeld(long term, long index) {
-    BallotBox ballots = (BallotBox) BALLOT_BOX.get(node);
-    if (index > ballots.getLastCommittedIndex()) {
-      if (isLeading() || log().getTerm(index) != term) {
-        return false;
-      }
-      ballots.setLastCommittedIndex(index);
+  /**
+   * Applies up to an entry that the leader of its term has committed, if the log holds it. To the
+   * library that news is a heartbeat.
+   */
+  boolean commitIfHeld(Member leader, long term, long index) {
+    if (term != term() || index > heldIndex()) {
+      return term < term();
     }
-    return true;
-  }
-
-  /** The library would keep the entries since the snapshot before. */
-  void dropEntriesInSnapshot() {
-    log().clearBufferedLogs();
+    AppendEntriesRequest heartbeat =
+        AppendEntriesRequest.newBuilder()
+            .setGroupId(GROUP)
+            .setServerId(leader.peerId().toString())
+            .setPeerId(node.getServerId().toString())
+            .setTerm(term)
+            .setPrevLogTerm(term)
+            .setPrevLogIndex(index)
+            .setCommittedIndex(index)
+            .build();
+    return node.handleAppendEntriesRequest(heartbeat, null) instanceof AppendEntriesResponse answer
+        && answer.getSuccess();
   }
 
   /** Completes once the library's threads have ended. */
@@ -193,26 +225,16 @@ final class Engine {
     return await("stop the log", node::shutdown);
   }
 
-  private LogEnd logEnd(boolean synced) {
-    LogId last = log().getLastLogId(synced);
-    return new LogEnd(last.getTerm(), last.getIndex());
-  }
-
-  private LogManager log() {
-    return (LogManager) LOG_MANAGER.get(node);
+  /** The last entry, on the disk or on its way there. */
+  private long heldIndex() {
+    try {
+      return node.getLastLogIndex();
+    } catch (IllegalStateException stopped) {
+      return syncedIndex();
+    }
   }
 
   private static Set<Member> members(Configuration configuration) {
     return configuration.listPeers().stream().map(Member::of).collect(toUnmodifiableSet());
-  }
-
-  /** A field with no getter. A version of the library without it fails at the first start. */
-  static VarHandle field(String name, Class<?> type) {
-    try {
-      return MethodHandles.privateLookupIn(NodeImpl.class, MethodHandles.lookup())
-          .findVarHandle(NodeImpl.class, name, type);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("this version of SOFAJRaft has no NodeImpl." + name, e);
-    }
   }
 }

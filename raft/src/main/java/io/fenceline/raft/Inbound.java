@@ -28,6 +28,7 @@ record Inbound(
     Gate gate,
     Gatekeeper gatekeeper,
     Pulses pulses,
+    Election election,
     CommitNotices commits,
     SnapshotSender snapshots,
     Replica replica,
@@ -47,7 +48,11 @@ record Inbound(
     ByteString body = call.frame().getBody();
     switch (call.frame().getKind()) {
       case KIND_APPEND -> append(call, AppendEntriesRequest.parseFrom(body));
-      case KIND_COMMITTED -> commits.received(EntryId.parseFrom(body));
+      case KIND_COMMITTED -> {
+        if (gate.isLearned()) {
+          commits.received(call.from(), EntryId.parseFrom(body));
+        }
+      }
       case KIND_MESSAGE -> replica.received(call.from(), body.toByteArray());
       case KIND_PULSE -> call.answer(pulses.own());
       case KIND_SURVEY -> offload(call, later -> gatekeeper.standing().toAnswer());
@@ -74,6 +79,7 @@ record Inbound(
     if (!admit(call, request.getServerId(), gate.isLearned())) {
       return;
     }
+    election.heard(Member.parse(request.getServerId()), request.getTerm());
     Work work = later -> raft.handleAppendEntriesRequest(request, later);
     if (Outbound.isHeartbeat(request)) {
       offload(call, work);

@@ -1,5 +1,6 @@
 package io.fenceline.raft;
 
+import com.alipay.sofa.jraft.entity.LogId;
 import java.util.Comparator;
 
 /** The last entry of a log. Logs are ordered as Raft's voters order them. */
@@ -8,6 +9,10 @@ record LogEnd(long term, long index) implements Comparable<LogEnd> {
 
   private static final Comparator<LogEnd> ORDER =
       Comparator.comparingLong(LogEnd::term).thenComparingLong(LogEnd::index);
+
+  static LogEnd of(LogId entry) {
+    return new LogEnd(entry.getTerm(), entry.getIndex());
+  }
 
   boolean reaches(LogEnd other) {
     return compareTo(other) >= 0;

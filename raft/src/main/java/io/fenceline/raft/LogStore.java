@@ -2,6 +2,7 @@ package io.fenceline.raft;
 
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.conf.ConfigurationManager;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.PeerId;
@@ -33,6 +34,11 @@ final class LogStore implements LogStorage, AutoCloseable {
   /** The library asks for the last entry's term with each append and heartbeat. */
   private volatile @Nullable LogEntry newest;
 
+  private volatile LogEnd stored = LogEnd.EMPTY;
+
+  /** The library keeps this up to date, with the latest snapshot and each change of members. */
+  private volatile ConfigurationManager members = new ConfigurationManager();
+
   /** Only the thread that calls {@link #compact} uses these. */
   private long firstAtLastCompaction = 1;
 
@@ -53,6 +59,7 @@ final class LogStore implements LogStorage, AutoCloseable {
     var indexes = new LongSummaryStatistics();
     db.forEach(entry -> {
       indexes.accept(entry.getId().getIndex());
+      stored = LogEnd.of(entry.getId());
       if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
         configurations.add(entry);
       }
@@ -66,15 +73,30 @@ final class LogStore implements LogStorage, AutoCloseable {
     }
   }
 
+  /** The last entry on the disk, in this store or in the latest snapshot. It never waits. */
+  LogEnd end() {
+    LogEnd snapshot = LogEnd.of(members.getSnapshot().getId());
+    LogEnd entries = stored;
+    return entries.index() > snapshot.index() ? entries : snapshot;
+  }
+
+  /** The last change of members in the log, synced or not. It is empty if the log is. */
+  ConfigurationEntry latestConfiguration() {
+    ConfigurationEntry latest;
+    do {
+      latest = members.getLastConfiguration(); // Null while the library is removing the last one.
+    } while (latest == null);
+    return latest;
+  }
+
   @Override
   public boolean init(LogStorageOptions options) {
+    members = options.getConfigurationManager();
     for (LogEntry entry : configurations) {
       List<PeerId> old = Objects.requireNonNullElse(entry.getOldPeers(), List.of());
-      options
-          .getConfigurationManager()
-          .add(
-              new ConfigurationEntry(
-                  entry.getId(), new Configuration(entry.getPeers()), new Configuration(old)));
+      members.add(
+          new ConfigurationEntry(
+              entry.getId(), new Configuration(entry.getPeers()), new Configuration(old)));
     }
     return true;
   }
@@ -121,6 +143,7 @@ final class LogStore implements LogStorage, AutoCloseable {
       return 0;
     }
     newest = entries.getLast();
+    stored = LogEnd.of(entries.getLast().getId());
     last = entries.getLast().getId().getIndex();
     return entries.size();
   }
@@ -136,12 +159,15 @@ final class LogStore implements LogStorage, AutoCloseable {
 
   @Override
   public boolean truncateSuffix(long lastKept) {
+    LogEntry kept = lastKept < first ? null : getEntry(lastKept);
+    stored = kept == null ? LogEnd.EMPTY : LogEnd.of(kept.getId());
     return drop(lastKept + 1, lastKept);
   }
 
   @Override
   public boolean reset(long nextIndex) {
     first = nextIndex;
+    stored = LogEnd.EMPTY;
     return drop(0, nextIndex - 1);
   }
 

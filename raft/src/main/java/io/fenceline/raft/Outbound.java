@@ -97,7 +97,7 @@ final class Outbound {
   }
 
   private void requestVote(Member to, RequestVoteRequest request, Done done) {
-    long timeoutMillis = ElectionPace.LONGEST_VOTE_MILLIS;
+    long timeoutMillis = Election.LONGEST_VOTE_MILLIS;
     Caller voter = peers.link(to, Lane.CONTROL).connection();
     if (voter == null || !gate.admits(request)) {
       done.fail("no connection, or the start gate is shut");

@@ -56,6 +56,11 @@ final class Proposals {
     }
   }
 
+  /** Whether any proposal has yet to come back. */
+  boolean isBusy() {
+    return openBytes.get() > 0;
+  }
+
   private synchronized void roundEnded() {
     openRounds--;
     startRoundIfRoom();

@@ -1,5 +1,7 @@
 package io.fenceline.raft;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import com.google.protobuf.ByteString;
 import io.fenceline.base.Clock;
 import io.fenceline.raft.ClusterTime.Anchor;
@@ -44,7 +46,7 @@ final class Pulses {
   private final Map<Member, Heard> heard = new ConcurrentHashMap<>();
   private final Set<Member> asking = ConcurrentHashMap.newKeySet();
   private volatile RateWatch.Verdict ownRate = RateWatch.Verdict.POSSIBLE;
-  private final long startedNanos = System.nanoTime();
+  private final long startedNanos;
   private volatile long readNanos;
   private int turn;
 
@@ -60,6 +62,7 @@ final class Pulses {
     this.readNanos = System.nanoTime() - LATELY_NANOS;
     this.self = self;
     this.clock = clock;
+    this.startedNanos = clock.bootNanos();
     this.anchor = anchor(clock);
     this.engine = engine;
     this.peers = peers;
@@ -110,6 +113,34 @@ final class Pulses {
         members.size());
   }
 
+  /** Asks every connected member now, out of turn. */
+  void askAll() {
+    for (Member member : engine.recentMembership().all()) {
+      if (!member.equals(self.member()) && peers.isConnected(member)) {
+        ask(member);
+      }
+    }
+  }
+
+  Election.Report ownReport() {
+    return new Election.Report(engine.syncedLogEnd(), ownTrouble() == null, isWarming(), 0, 0, 0);
+  }
+
+  Election.@Nullable Report report(Member member) {
+    Heard answer = heard.get(member);
+    if (answer == null) {
+      return null;
+    }
+    Pulse pulse = answer.pulse();
+    return new Election.Report(
+        new LogEnd(pulse.getSyncedTerm(), pulse.getSyncedIndex()),
+        pulse.getTrouble().isEmpty(),
+        pulse.getWarming(),
+        NANOSECONDS.toMillis(answer.reading().askedNanos()),
+        NANOSECONDS.toMillis(answer.reading().answeredNanos()),
+        answer.roundTrip().longMillis());
+  }
+
   private void ask(Member member) {
     if (!asking.add(member)) {
       return;
@@ -143,14 +174,16 @@ final class Pulses {
   Pulse own() {
     long bootNanos = clock.bootNanos();
     Interval time = anchor.read(bootNanos, clock.wallMicros());
+    LogEnd synced = engine.syncedLogEnd();
     return Pulse.newBuilder()
         .setIncarnation(self.incarnation())
         .setBootNanos(bootNanos)
         .setEarliestMicros(time.earliestMicros())
         .setLatestMicros(time.latestMicros())
         .setLearned(gate.isLearned())
-        .setWarming(isWarming(self.member()))
-        .setSyncedIndex(engine.syncedIndex())
+        .setWarming(isWarming())
+        .setSyncedIndex(synced.index())
+        .setSyncedTerm(synced.term())
         .setTrouble(Objects.requireNonNullElse(ownTrouble(), ""))
         .build();
   }
@@ -166,13 +199,9 @@ final class Pulses {
     return new Stamp(nowNanos, time);
   }
 
-  /** Whether a member has started so lately that it would be slow to take over. */
-  boolean isWarming(Member member) {
-    if (member.equals(self.member())) {
-      return System.nanoTime() - startedNanos < WARMING_NANOS;
-    }
-    Heard answer = heard.get(member);
-    return answer != null && answer.pulse().getWarming();
+  /** Whether this node has started so lately that it would be slow to take over. */
+  private boolean isWarming() {
+    return clock.bootNanos() - startedNanos < WARMING_NANOS;
   }
 
   /** Why this node should give up the lead now, if there is a reason. */

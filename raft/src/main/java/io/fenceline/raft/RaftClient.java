@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The library's view of {@link Outbound}. */
 final class RaftClient implements RpcClient {
   /** The library makes its client itself, and the options are all that it passes on. */
-  static final class Options extends NodeOptions {
+  static class Options extends NodeOptions {
     private final Outbound outbound;
 
     Options(Outbound outbound) {

@@ -1,6 +1,7 @@
 package io.fenceline.raft;
 
 import static java.util.Comparator.comparing;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
@@ -49,6 +50,7 @@ public final class RaftLog implements ReplicatedLog {
   private final Peers peers;
   private final Engine engine;
   private final Pulses pulses;
+  private final Election election;
   private final ReplicaDriver driver;
   private final Proposals proposals;
   private final Compactor compactor;
@@ -93,18 +95,23 @@ public final class RaftLog implements ReplicatedLog {
 
     engine = new Engine(self, storage);
     SnapshotSender sender = new SnapshotSender(directory.snapshots(), halt::fail);
-    CommitNotices commits = new CommitNotices(self.member(), engine, peers);
+    proposals = new Proposals(engine.node(), replica);
+    CommitNotices commits = new CommitNotices(self.member(), engine, peers, proposals);
     Gatekeeper gatekeeper = new Gatekeeper(self, gate, engine, peers, directory, patience);
     pulses = new Pulses(self, options.clock(), engine, peers, gate, disk, patience);
     driver = new ReplicaDriver(self.member(), replica, storage.snapshots(), commits, halt);
-    proposals = new Proposals(engine.node(), replica);
+    election =
+        new Election(
+            self.member(),
+            new ElectionNode(engine, gate, peers, pulses, patience),
+            () -> NANOSECONDS.toMillis(options.clock().bootNanos()));
     compactor = new Compactor(options, engine, driver, sender);
     succession = new Succession(self.member(), engine, pulses);
     changes = new MemberChanges(engine, peers, pulses);
     parts.push(compactor::stop);
     parts.push(() -> engine.stop().get(10, SECONDS));
     Outbound outbound = new Outbound(self.member(), peers, gate, sender, engine::membership);
-    engine.start(driver, outbound, directory.snapshots());
+    engine.start(driver, outbound, directory.snapshots(), election, patience);
 
     Executor workers = pool("raft-worker", MAX_WORKERS, new SynchronousQueue<>());
     // One thread, since a file is checked as its chunks are read, in order.
@@ -115,6 +122,7 @@ public final class RaftLog implements ReplicatedLog {
             gate,
             gatekeeper,
             pulses,
+            election,
             commits,
             sender,
             replica,
@@ -137,8 +145,7 @@ public final class RaftLog implements ReplicatedLog {
   private void startJobs(Gatekeeper gatekeeper, LogStore store) {
     halt.spawn("raft-gate", gatekeeper::openGate);
     halt.repeat("raft-pulse", pulses::periodMillis, pulses::askNext);
-    ElectionTimers timers = new ElectionTimers(self.member(), engine, peers, pulses, patience);
-    halt.repeat("raft-timers", ElectionTimers.PERIOD_MILLIS, () -> timers.adjust(driver.leader()));
+    halt.repeat("raft-election", Election.PERIOD_MILLIS, election::step);
     halt.repeat("raft-compactor", WATCH_MILLIS, compactor::poll);
     halt.repeat(
         "raft-watch",

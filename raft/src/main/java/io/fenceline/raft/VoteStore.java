@@ -8,6 +8,8 @@ import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The term and the vote, as one line of text and a checksum; the library's own file has none. The
@@ -18,6 +20,7 @@ final class VoteStore implements RaftMetaStorage {
   private final DiskWatch disk;
   private volatile long term;
   private PeerId votedFor = PeerId.emptyPeer();
+  private final Map<PeerId, Long> lastVotes = new ConcurrentHashMap<>();
 
   VoteStore(Path file, DiskWatch disk) throws IOException {
     this.file = file;
@@ -37,8 +40,14 @@ final class VoteStore implements RaftMetaStorage {
   public boolean setTermAndVotedFor(long newTerm, PeerId candidate) {
     term = newTerm;
     votedFor = candidate;
+    lastVotes.put(candidate, newTerm);
     byte[] line = (newTerm + " " + candidate + "\n").getBytes(UTF_8);
     return disk.sync(() -> Durable.replace(file, Durable.seal(line)));
+  }
+
+  /** The last term, since this node started, in which it voted for that member, or 0. */
+  long lastVoteFor(Member candidate) {
+    return lastVotes.getOrDefault(candidate.peerId(), 0L);
   }
 
   @Override

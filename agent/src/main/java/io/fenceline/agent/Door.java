@@ -32,10 +32,14 @@ final class Door implements AutoCloseable {
 
   /** Admits other users only if the host directory says which: not if it is open to all. */
   static LocalSocket listen(HostDirectory directory, Path path) throws IOException {
+    return LocalSocket.listen(path, mode(directory));
+  }
+
+  static int mode(HostDirectory directory) throws IOException {
     boolean openToAll =
         Files.getPosixFilePermissions(directory.root())
             .contains(PosixFilePermission.OTHERS_EXECUTE);
-    return LocalSocket.listen(path, openToAll ? 0644 : 0666);
+    return openToAll ? 0644 : 0666;
   }
 
   private void serve(Consumer<LocalSocket> welcome) {

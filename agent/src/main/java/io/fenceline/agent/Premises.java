@@ -1,5 +1,6 @@
 package io.fenceline.agent;
 
+import io.fenceline.agent.watchdog.WatchdogStarter;
 import io.fenceline.guard.host.Descriptor;
 import io.fenceline.guard.host.Descriptor.Access;
 import io.fenceline.guard.host.HostDirectory;
@@ -23,6 +24,7 @@ final class Premises implements AutoCloseable {
   private final HostDirectory directory;
   private final Placed lockName;
   private final Door door;
+  private final WatchdogStarter watchdog;
   private final Deque<Runnable> closers = new ArrayDeque<>();
 
   Premises(HostDirectory directory, Estate estate) throws IOException {
@@ -41,6 +43,8 @@ final class Premises implements AutoCloseable {
       closers.push(slots::updateVault);
       removeOldFiles();
       table.notice().post(directory.notice());
+      watchdog = new WatchdogStarter(directory.watchdog(), Door.mode(directory));
+      closers.push(watchdog::close);
       door = new Door(directory, slots::welcome);
       closers.push(door::close);
     } catch (IOException | RuntimeException e) {
@@ -95,6 +99,7 @@ final class Premises implements AutoCloseable {
       throw new IOException(directory.lock() + " was removed or replaced");
     }
     table.notice().post(directory.notice());
+    watchdog.tend();
     if (!door.isOpen()) {
       throw new IOException(directory.door() + " was removed or replaced");
     }

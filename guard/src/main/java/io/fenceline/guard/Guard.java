@@ -3,6 +3,7 @@ package io.fenceline.guard;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.host.OpenEffect;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -140,6 +141,11 @@ public interface Guard extends AutoCloseable {
 
   /** The lease's end and the present, for tying the lease to a receiver's clock. */
   Lease lease();
+
+  /** The agent's host directory. Only a stand-in for a guard has none. */
+  default @Nullable Path hostDirectory() {
+    return null;
+  }
 
   /** Throws unless there is a lease at this moment. */
   void requireLease() throws Refused;

@@ -6,6 +6,7 @@ import io.fenceline.guard.host.KernelTimer;
 import io.fenceline.guard.host.OpenEffect;
 import io.fenceline.guard.host.Table;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -27,6 +28,7 @@ final class HostGuard implements Guard {
 
   private final Enforcement enforcement;
   private final Clock clock;
+  private final Path directory;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition woken = lock.newCondition();
   private final AtomicInteger waiters = new AtomicInteger();
@@ -35,6 +37,7 @@ final class HostGuard implements Guard {
   HostGuard(GuardOptions options) throws IOException {
     enforcement = options.enforcement();
     clock = options.clock();
+    directory = options.directory();
     if (enforcement == Enforcement.KERNEL_TIMER) {
       KernelTimer.checkUsable();
     }
@@ -90,6 +93,11 @@ final class HostGuard implements Guard {
     Attachment attachment = keeper.current();
     long now = clock.bootNanos();
     return new Lease(now, attachment == null ? now : attachment.core.leaseEndNanos());
+  }
+
+  @Override
+  public Path hostDirectory() {
+    return directory;
   }
 
   private Attachment attached() throws Refused {

@@ -42,6 +42,11 @@ public final class SlowReader implements AutoCloseable {
     return socket.getInputStream().available();
   }
 
+  /** Reads that many bytes, or fewer if the connection ends, and returns how many it read. */
+  public int read(int bytes) throws IOException {
+    return socket.getInputStream().readNBytes(bytes).length;
+  }
+
   /**
    * Reads all that it can still get, and returns how much that was.
    *

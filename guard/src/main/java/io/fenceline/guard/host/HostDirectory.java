@@ -26,6 +26,11 @@ public record HostDirectory(Path root) {
     return root.resolve("agent.sock");
   }
 
+  /** Takes each {@link SocketLoan}. */
+  public Path watchdog() {
+    return root.resolve("watchdog.sock");
+  }
+
   /** Exists while an agent that starts is waiting for a guard to send it the vault. */
   public Path heir() {
     return root.resolve("heir.sock");

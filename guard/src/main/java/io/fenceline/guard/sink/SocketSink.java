@@ -6,15 +6,18 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.host.Daemons;
+import io.fenceline.guard.host.SocketLoan;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +52,7 @@ public final class SocketSink implements AutoCloseable {
     final Runnable release;
     int writers;
     long endOffset;
-    boolean released;
+    volatile boolean released;
 
     Hold(Permit permit, List<Ticket> tickets, Runnable release) {
       this.permit = permit;
@@ -59,9 +62,10 @@ public final class SocketSink implements AutoCloseable {
   }
 
   private final TcpSocket socket;
-  private final List<Hold> holds = new ArrayList<>();
+  private final List<Hold> holds = new CopyOnWriteArrayList<>();
   private final Map<Ticket, Hold> byTicket = new HashMap<>();
   private @Nullable Refused abort;
+  private @Nullable SocketLoan loan;
   private boolean polling;
   private boolean closed;
 
@@ -70,12 +74,21 @@ public final class SocketSink implements AutoCloseable {
     this.socket = socket;
   }
 
+  /** Gets the host ready in the background, which spares the first write a wait of about 1 s. */
+  public static void prepare(Guard guard) {
+    Path directory = guard.hostDirectory();
+    if (directory != null) {
+      SocketLoan.prepare(directory);
+    }
+  }
+
   /**
    * Checks the tickets, and covers what is written to the socket until the scope is closed.
    *
    * @throws Refused also if the connection has been reset for an earlier write
    */
   public Permit.Scope writing(Guard guard, List<Ticket> tickets) throws Refused, IOException {
+    lend(guard, tickets);
     if (isFullFor(tickets)) {
       await(() -> holds.stream().allMatch(hold -> hold.writers > 0));
     }
@@ -102,9 +115,48 @@ public final class SocketSink implements AutoCloseable {
 
   /** Covers a write with the caller's own permit, which it must keep open until it has drained. */
   public Permit.Scope writingUnder(Permit permit) throws IOException {
+    try {
+      lend(permit.guard(), permit.tickets());
+      // The wait for the watchdog may have been long.
+      permit.check();
+    } catch (Refused refused) {
+      throw Sinks.asIo(refused);
+    }
     Set<Hold> used = new LinkedHashSet<>();
     add(new Hold(permit, List.of(), () -> {}), used);
     return () -> endWriting(used, true);
+  }
+
+  /** Has the host's watchdog hold a copy of the socket, in case this process cannot even die. */
+  private void lend(Guard guard, List<Ticket> tickets) throws Refused, IOException {
+    SocketLoan own = loan(guard);
+    if (own != null) {
+      own.lend(() -> guard.check(tickets));
+    }
+  }
+
+  private synchronized @Nullable SocketLoan loan(Guard guard) throws IOException {
+    Path directory = guard.hostDirectory();
+    if (loan == null && !closed && directory != null) {
+      loan = new SocketLoan(directory, socket.descriptor(), this::leftNanos);
+    }
+    return loan;
+  }
+
+  /** Takes no lock of this sink's. A permit is marked as released before it is closed. */
+  private long leftNanos() {
+    long least = Long.MAX_VALUE;
+    for (Hold hold : holds) {
+      long left = hold.permit.remaining().toNanos();
+      least = hold.released ? least : Math.min(least, left);
+    }
+    return least;
+  }
+
+  private void armLoan() {
+    if (loan != null) {
+      loan.arm();
+    }
   }
 
   private synchronized boolean isFullFor(List<Ticket> tickets) {
@@ -143,6 +195,7 @@ public final class SocketSink implements AutoCloseable {
         hold.tickets.forEach(ticket -> byTicket.put(ticket, hold));
         added = used.add(hold);
         Unfinished.add(this);
+        armLoan();
       }
     } finally {
       if (!added) {
@@ -197,12 +250,17 @@ public final class SocketSink implements AutoCloseable {
           hold.release.run();
         }
       }
-      holds.removeIf(hold -> hold.released);
+      if (holds.removeIf(hold -> hold.released)) {
+        armLoan();
+      }
     }
     if (holds.isEmpty()) {
       Unfinished.remove(this);
       socket.discardOnExit(false);
       if (closed) {
+        if (loan != null) {
+          loan.close();
+        }
         socket.close();
       }
     }

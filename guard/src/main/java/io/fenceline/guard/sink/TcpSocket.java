@@ -23,8 +23,9 @@ public final class TcpSocket implements AutoCloseable {
   private static final int SO_COOKIE = 57;
   private static final int SOL_TCP = 6;
   private static final int TCP_INFO = 11;
-  private static final int TCP_INFO_BYTES = 128;
+  private static final int TCP_INFO_BYTES = 232;
   private static final int TCPI_BYTES_ACKED = 120;
+  private static final int TCPI_SND_WND = 228;
   private static final int TCP_CLOSE = 7;
   private static final int AF_INET = 2;
   private static final int AF_INET6 = 10;
@@ -113,6 +114,16 @@ public final class TcpSocket implements AutoCloseable {
     }
     // A connection that was reset has dropped its queue, but goes on counting it.
     return bytes > 0 && hasEnded() ? 0 : bytes;
+  }
+
+  /** How many unacknowledged bytes the peer has said it has room for. Always 0 before Linux 5.4. */
+  public synchronized long peerWindow() throws IOException {
+    return Integer.toUnsignedLong(info().getInt(TCPI_SND_WND));
+  }
+
+  /** Another handle on the same connection. */
+  public synchronized TcpSocket copy() throws IOException {
+    return of(descriptor);
   }
 
   /** Whether the connection is over, by a reset or in good order. */

@@ -25,6 +25,7 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -189,6 +190,34 @@ class EndedTest {
 
     assertThat(reply.get("repeated").asBoolean()).isTrue();
     assertThat(reply.at("/live_again/0/grants").asInt()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "fg,true,true,true",
+    "fpa,true,true,false",
+    "fp,true,false,false",
+    "fa,false,true,false"
+  })
+  void aTicketForAnEpochThatWasNeverGrantedIsRefusedForGood(
+      String name, boolean patient, boolean app, boolean scope) throws Exception {
+    Ticket old = grant(name, name, name, 0);
+    Ticket other = grant("unrevoked", "unrevoked", name, 0);
+    client.revoke(new Target(patient ? name : "", app ? name : "", scope ? name : "")).await();
+
+    List<Ticket> forged = new ArrayList<>();
+    for (long cluster :
+        List.of(old.cluster(), Long.parseUnsignedLong(await(client.status()).cluster(), 16))) {
+      forged.add(new Ticket(cluster, old.grant(), old.app(), old.stamp() + 1));
+      forged.add(new Ticket(cluster, old.grant(), old.app(), old.stamp() + 2));
+      forged.add(new Ticket(cluster, old.grant(), other.app(), old.stamp()));
+      forged.add(new Ticket(cluster, 1_000_000, old.app(), old.stamp()));
+    }
+
+    forged.forEach(EndedTest::assertRevoked);
+    assertThat(guard.findRevoked(forged).cardinality()).isEqualTo(forged.size());
+    act(other);
+    act(grant(name, name, name, 1));
   }
 
   @Test

@@ -6,12 +6,16 @@ import java.nio.file.Path;
 /** A log node in a process of its own, which ends when its parent does. */
 record NodeProcess(Process process) implements AutoCloseable {
   static NodeProcess start(Path configFile) throws IOException {
+    return start(configFile, "2g");
+  }
+
+  static NodeProcess start(Path configFile, String heap) throws IOException {
     return new NodeProcess(
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
-                "-Xmx2g",
+                "-Xmx" + heap,
                 "@../bin/log-node.options",
                 "-cp",
                 System.getProperty("java.class.path"),

@@ -11,7 +11,8 @@ import java.util.zip.CRC32C;
  * The right to act on one grant in one epoch. Only the log issues tickets; work and data carry them
  * as opaque text. A ticket names no patient.
  *
- * @param cluster the cluster that issued it
+ * @param cluster the cluster that issued it, with a {@linkplain TicketTags tag} mixed in. Compare
+ *     it through {@link #isOf}.
  * @param grant the grant's number, from 0
  * @param app the app's number, from 0
  * @param stamp the sum of the grant's and the app's cells in the epoch table when it was issued.
@@ -53,6 +54,11 @@ public record Ticket(long cluster, int grant, int app, int stamp) {
       throw new IllegalArgumentException("the ticket is damaged: its check does not match");
     }
     return new Ticket(bytes.getLong(), bytes.getInt(), bytes.getInt(), bytes.getInt());
+  }
+
+  /** Whether it claims to be of that cluster. */
+  public boolean isOf(long issuer) {
+    return (int) cluster == (int) issuer;
   }
 
   /** The ticket's text, safe in URLs, headers and file names. */

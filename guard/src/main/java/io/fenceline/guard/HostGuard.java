@@ -122,7 +122,7 @@ final class HostGuard implements Guard {
 
   @Override
   public boolean isForeign(Ticket ticket) {
-    return fromTable(table -> table.hasCluster() && table.cluster() != ticket.cluster(), false);
+    return fromTable(table -> table.hasCluster() && !ticket.isOf(table.cluster()), false);
   }
 
   @Override

@@ -38,6 +38,11 @@ public final class Refused extends Exception {
     return new Refused(Reason.REVOKED, "the ticket's epoch has ended", ticket, null);
   }
 
+  /** A final refusal of a ticket that was made up or altered. */
+  public static Refused neverIssued(Ticket ticket) {
+    return new Refused(Reason.REVOKED, "the log never issued this ticket", ticket, null);
+  }
+
   /** A refusal that may be retried. */
   public static Refused leaseExpired(String detail) {
     return new Refused(Reason.LEASE_EXPIRED, detail, null, null);

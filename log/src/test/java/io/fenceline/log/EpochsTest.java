@@ -32,7 +32,8 @@ class EpochsTest extends OnOneNode {
     node.revoke(LABS);
     assertThat(node.grant(LABS, 0).getTicket()).isEmpty();
     Ticket fresh = Ticket.parse(node.grant(LABS, 1).getTicket());
-    assertThat(fresh).isEqualTo(new Ticket(old.cluster(), old.grant(), old.app(), old.stamp() + 1));
+    assertThat(fresh)
+        .isEqualTo(OneNode.tags(node.ledger).issue(old.grant(), old.app(), old.stamp() + 1));
     assertThat(node.grant(LABS, 0).getTicket()).as("a replay learns no ticket").isEmpty();
   }
 
@@ -146,8 +147,9 @@ class EpochsTest extends OnOneNode {
       assertThat(restored.grant(LABS, 0).getTicket()).isEmpty();
       assertThat(restored.grant(LABS, 1).getTicket()).isEmpty();
       int epoch = restored.grant(LABS, 0).getEpoch();
-      assertThat(Ticket.parse(restored.grant(LABS, epoch).getTicket()).cluster())
-          .isNotEqualTo(old.cluster());
+      assertThat(Ticket.parse(restored.grant(LABS, epoch).getTicket()).isOf(node.ledger.cluster()))
+          .isFalse();
+      assertThat(old.isOf(restored.ledger.cluster())).isFalse();
       assertThat(restored.revoke(LABS)).isGreaterThan(lostReceipt);
       try (OneNode unrestored = new OneNode(directory.resolve("empty"))) {
         assertThatThrownBy(() -> unrestored.apply(restored.entries.getFirst()))

@@ -2,7 +2,10 @@ package io.fenceline.log;
 
 import io.fenceline.protocol.pb.Target;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,5 +27,19 @@ abstract class OnOneNode {
   @AfterEach
   void stop() {
     node.close();
+  }
+
+  Path unzip(String resource) throws IOException {
+    Path snapshot = Files.createDirectories(directory.resolve("old"));
+    try (ZipInputStream zip = new ZipInputStream(getClass().getResourceAsStream(resource))) {
+      for (ZipEntry entry; (entry = zip.getNextEntry()) != null; ) {
+        if (entry.isDirectory()) {
+          Files.createDirectories(snapshot.resolve(entry.getName()));
+        } else {
+          Files.copy(zip, snapshot.resolve(entry.getName()));
+        }
+      }
+    }
+    return snapshot;
   }
 }

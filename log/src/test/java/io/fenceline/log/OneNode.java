@@ -2,6 +2,7 @@ package io.fenceline.log;
 
 import io.fenceline.base.Clock;
 import io.fenceline.base.LeaseTerms;
+import io.fenceline.base.TicketTags;
 import io.fenceline.log.core.Committed;
 import io.fenceline.log.core.Core;
 import io.fenceline.log.core.Link;
@@ -22,6 +23,7 @@ import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.protocol.pb.Seal;
 import io.fenceline.protocol.pb.Target;
+import io.fenceline.protocol.pb.TicketKey;
 import io.fenceline.protocol.pb.ToAgent;
 import io.fenceline.raft.Interval;
 import io.fenceline.raft.Replica;
@@ -106,6 +108,16 @@ final class OneNode implements ReplicatedLog, Clock {
     var grant = GrantRequest.newBuilder();
     targets.forEach(target -> grant.addItemsBuilder().setTarget(target));
     return Request.newBuilder().setGrant(grant).build();
+  }
+
+  static TicketTags tags(Ledger ledger) {
+    TicketKey key = ledger.ticketKey().orElseThrow();
+    return new TicketTags(
+        ledger.cluster(),
+        key.getKey0(),
+        key.getKey1(),
+        key.getUntaggedBelow(),
+        key.getUntaggedThrough());
   }
 
   void checkpoint(Path directory) {

@@ -6,6 +6,7 @@ import static io.fenceline.log.OneNode.target;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.base.TicketTags;
 import io.fenceline.log.ledger.Cells;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.ReadAhead;
@@ -21,8 +22,6 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
 
 /** A snapshot must give back every cell exactly: the next revoke counts on from it. */
@@ -68,8 +67,10 @@ class StoredCellsTest extends OnOneNode {
 
       assertThat(apply(state, revoking("", LABS, OTHER)).getFirstPosition()).isEqualTo(5);
       restart(state, "upgraded");
-      assertThat(cellsOf(state)).containsExactly(3, 1, 1);
-      assertThat(ticket(state, LABS, 3)).isEqualTo(new Ticket(7, 0, 0, 3));
+      TicketTags tags = OneNode.tags(state.ledger());
+      int jump = tags.untaggedBelow();
+      assertThat(cellsOf(state)).containsExactly(jump + 3, jump + 1, 1);
+      assertThat(ticket(state, LABS, 3)).isEqualTo(tags.issue(0, 0, jump + 3));
     }
   }
 
@@ -114,19 +115,5 @@ class StoredCellsTest extends OnOneNode {
 
   private WorkingState open(String name) throws IOException {
     return new WorkingState(directory.resolve(name), "n1", Throwable::printStackTrace);
-  }
-
-  private Path unzip(String resource) throws IOException {
-    Path snapshot = Files.createDirectories(directory.resolve("old"));
-    try (ZipInputStream zip = new ZipInputStream(getClass().getResourceAsStream(resource))) {
-      for (ZipEntry entry; (entry = zip.getNextEntry()) != null; ) {
-        if (entry.isDirectory()) {
-          Files.createDirectories(snapshot.resolve(entry.getName()));
-        } else {
-          Files.copy(zip, snapshot.resolve(entry.getName()));
-        }
-      }
-    }
-    return snapshot;
   }
 }

@@ -7,6 +7,7 @@ import io.fenceline.agent.AgentStatus;
 import io.fenceline.agent.Pace;
 import io.fenceline.base.Clock;
 import io.fenceline.base.LeaseTerms;
+import io.fenceline.base.TicketTags;
 import io.fenceline.guard.host.DamagedFileException;
 import io.fenceline.guard.host.Table;
 import io.fenceline.guard.host.TableWriter;
@@ -24,6 +25,7 @@ import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.Roster;
 import io.fenceline.protocol.pb.Subscribe;
 import io.fenceline.protocol.pb.TablePart;
+import io.fenceline.protocol.pb.TicketKey;
 import io.fenceline.protocol.pb.ToAgent;
 import io.fenceline.protocol.pb.Unsubscribe;
 import java.io.IOException;
@@ -147,6 +149,16 @@ public final class AgentCore {
         throw new IllegalArgumentException(
             "it belongs to cluster %016x, and this host's table to %016x. To move the host, stop its agent and remove the table"
                 .formatted(state.getCluster(), table.table().cluster()));
+      }
+      if (state.hasTicketKey()) {
+        TicketKey key = state.getTicketKey();
+        table.setTags(
+            new TicketTags(
+                state.getCluster(),
+                key.getKey0(),
+                key.getKey1(),
+                key.getUntaggedBelow(),
+                key.getUntaggedThrough()));
       }
       lease.setTerms(terms);
     } catch (IllegalArgumentException e) {

@@ -92,6 +92,7 @@ public final class Driver implements AutoCloseable {
     if (status.position() > 0 || status.grants() > 0) {
       throw new IllegalStateException("the log holds an earlier run: start with an empty --data");
     }
+    tickets.useTags(TicketKeys.fetch(stage.site()));
     long startNanos = System.nanoTime();
     Loader loader = new Loader(client, tickets);
     await(loader.start(), LOAD_PATIENCE, () -> loader.loaded() + " grants are loaded so far");

@@ -197,7 +197,7 @@ final class JobQueue implements Parts.Borrowers {
     }
     for (int host = 0; host < hosts; host++) {
       if (batches.get(host).getJobsCount() > 0) {
-        sender.accept(host, batches.get(host).setCluster(tickets.cluster()).build());
+        sender.accept(host, tickets.withKey(batches.get(host)));
       }
     }
   }

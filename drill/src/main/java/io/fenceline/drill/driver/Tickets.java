@@ -1,8 +1,10 @@
 package io.fenceline.drill.driver;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.base.TicketTags;
 import io.fenceline.client.Targets;
 import io.fenceline.drill.pb.Job;
+import io.fenceline.drill.pb.Jobs;
 import io.fenceline.drill.workload.Population;
 import io.fenceline.receipt.Target;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -19,7 +21,7 @@ final class Tickets {
   private final int[] grantNumbers;
   private final int[] appNumbers;
   private final Int2ObjectHashMap<Issued> sinceLoad = new Int2ObjectHashMap<>(1 << 17, 0.7f);
-  private long cluster;
+  private TicketTags tags = new TicketTags(0, 0, 0, 0, 0);
 
   Tickets(Population population, int apps) {
     this.population = population;
@@ -47,8 +49,13 @@ final class Tickets {
         "s" + population.scopeOf(grant));
   }
 
-  long cluster() {
-    return cluster;
+  void useTags(TicketTags ofCluster) {
+    tags = ofCluster;
+  }
+
+  /** Adds what a host needs to write out the jobs' tickets. */
+  Jobs withKey(Jobs.Builder jobs) {
+    return jobs.setCluster(tags.cluster()).setKey0(tags.key0()).setKey1(tags.key1()).build();
   }
 
   /** Takes the tickets at both ends of a run of grants that the log numbered in a row. */
@@ -63,11 +70,10 @@ final class Tickets {
 
   /** Takes the app's number from the ticket of a loaded grant, and checks the rest of it. */
   void sampled(int grant, Ticket ticket) {
-    if (ticket.stamp() != 0 || ticket.grant() != grantNumbers[grant]) {
+    if (!ticket.equals(tags.issue(grantNumbers[grant], ticket.app(), 0))) {
       throw new IllegalStateException("the log gave a grant that was just loaded " + ticket);
     }
     appNumbers[population.appOf(grant)] = ticket.app();
-    cluster = ticket.cluster();
   }
 
   /** Answers may come out of order, and the highest epoch stays. */

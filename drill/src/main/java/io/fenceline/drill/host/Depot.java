@@ -1,6 +1,6 @@
 package io.fenceline.drill.host;
 
-import io.fenceline.base.Ticket;
+import io.fenceline.base.TicketTags;
 import io.fenceline.drill.pb.Job;
 import io.fenceline.drill.pb.Jobs;
 import io.fenceline.drill.pb.Tally;
@@ -25,7 +25,7 @@ final class Depot {
       Stream.of(Kind.values()).<Deque<Job>>map(kind -> new ArrayDeque<>()).toList();
   private final int jobsPerTaker;
   private Tally.Builder tally = Tally.newBuilder();
-  private long cluster;
+  private TicketTags tags = new TicketTags(0, 0, 0, 0, 0);
 
   Depot(Workload workload) {
     jobsPerTaker =
@@ -33,7 +33,7 @@ final class Depot {
   }
 
   void add(Jobs jobs) {
-    cluster = jobs.getCluster();
+    tags = new TicketTags(jobs.getCluster(), jobs.getKey0(), jobs.getKey1(), 0, 0);
     jobs.getJobsList().forEach(job -> stock.get(job.getKind()).addLast(job));
   }
 
@@ -50,8 +50,7 @@ final class Depot {
   }
 
   String ticketOf(Job job) {
-    return new Ticket(cluster, job.getTicketGrant(), job.getTicketApp(), job.getTicketStamp())
-        .toString();
+    return tags.issue(job.getTicketGrant(), job.getTicketApp(), job.getTicketStamp()).toString();
   }
 
   /** What has happened since the last tally. Jobs that nobody here can take are handed back. */

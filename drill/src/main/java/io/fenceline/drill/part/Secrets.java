@@ -40,7 +40,7 @@ public record Secrets(ClusterFiles files) {
   }
 
   /** What a part shows to the driver. */
-  Credential partCredential() throws IOException {
+  public Credential partCredential() throws IOException {
     return Credential.load(hostKeys(0));
   }
 

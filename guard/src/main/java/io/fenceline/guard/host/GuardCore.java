@@ -335,14 +335,15 @@ public final class GuardCore {
     boolean damaged = false;
     for (int i = 0; i < tickets.size(); i++) {
       Ticket ticket = tickets.get(i);
-      if (ticket.cluster() != table.cluster()) {
+      if (!ticket.isOf(table.cluster())) {
         throw new IllegalArgumentException(
-            "the ticket is from cluster %016x, and this host serves cluster %016x"
-                .formatted(ticket.cluster(), table.cluster()));
+            "the ticket is from cluster ...%08x, and this host serves cluster %016x"
+                .formatted((int) ticket.cluster(), table.cluster()));
       }
-      switch (table.standing(ticket.grant(), ticket.app(), ticket.stamp())) {
+      switch (table.standing(ticket)) {
         case CURRENT -> {}
         case REVOKED -> throw Refused.revoked(ticket);
+        case NEVER_ISSUED -> throw Refused.neverIssued(ticket);
         case AHEAD -> current = false;
         case DAMAGED -> {
           damaged = true;

@@ -5,10 +5,12 @@ import static io.fenceline.guard.host.TableLayout.offset;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.base.TicketTags;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one generation of the epoch table. Any thread may call it. Damaged numbers read as -1. */
 public final class Table {
@@ -18,7 +20,9 @@ public final class Table {
     REVOKED,
     /** The ticket is newer than the table, or names a grant that does not exist. */
     AHEAD,
-    DAMAGED
+    DAMAGED,
+    /** The log has not issued it, and has not granted its epoch. */
+    NEVER_ISSUED
   }
 
   /** What the agent says about the table. */
@@ -35,6 +39,9 @@ public final class Table {
 
   private final MemorySegment memory;
   private final long generation;
+
+  /** They never change, so they are read once. Two threads may both do that. */
+  private @Nullable TicketTags tags;
 
   public Table(MemorySegment memory) throws IOException {
     TableLayout.FORMAT.check(memory);
@@ -76,6 +83,36 @@ public final class Table {
     return Words.get(memory, TableLayout.CLUSTER);
   }
 
+  /** Null until the agent has heard them from a log. */
+  public @Nullable TicketTags tags() {
+    TicketTags known = tags;
+    if (known == null) {
+      known = storedTags();
+      tags = known;
+    }
+    return known;
+  }
+
+  @Nullable TicketTags storedTags() {
+    long check = Words.get(memory, TableLayout.TAGS_CHECK);
+    if (check == 0 || !hasCluster()) {
+      return null;
+    }
+    TicketTags read =
+        new TicketTags(
+            cluster(),
+            Words.get(memory, TableLayout.TAGS),
+            Words.get(memory, TableLayout.TAGS + 8),
+            (int) Words.get(memory, TableLayout.TAGS + 16),
+            Words.get(memory, TableLayout.TAGS + 24));
+    return check == checkOf(read) ? read : null;
+  }
+
+  long checkOf(TicketTags of) {
+    long key = Words.hash(Words.hash(generation ^ of.cluster(), of.key0()), of.key1());
+    return Words.hash(Words.hash(key, of.untaggedBelow()), of.untaggedThrough()) | 1;
+  }
+
   public int grants() {
     return (int) word(TableLayout.GRANTS, Integer.MAX_VALUE);
   }
@@ -94,7 +131,29 @@ public final class Table {
     return epoch >= 0 && epoch <= highestEpoch();
   }
 
-  /** The caller has made sure that the ticket is this cluster's. */
+  /** The caller has made sure that the ticket claims to be this cluster's. */
+  public Standing standing(Ticket ticket) {
+    TicketTags known = tags();
+    if (known != null && isNeverIssued(ticket, known)) {
+      return Standing.NEVER_ISSUED;
+    }
+    Standing standing = standing(ticket.grant(), ticket.app(), ticket.stamp());
+    boolean unchecked = known == null && ticket.cluster() != cluster();
+    return unchecked && standing == Standing.CURRENT ? Standing.AHEAD : standing;
+  }
+
+  /** A stamp without a tag cannot be newer than a table that holds every revoke which made one. */
+  private boolean isNeverIssued(Ticket ticket, TicketTags known) {
+    if (ticket.stamp() >= known.untaggedBelow() || !known.fits(ticket)) {
+      return !known.fits(ticket);
+    }
+    return position() >= known.untaggedThrough()
+        && ticket.grant() < grants()
+        && ticket.app() < apps()
+        && standing(ticket.grant(), ticket.app(), ticket.stamp()) == Standing.AHEAD;
+  }
+
+  /** What the cells alone say. */
   public Standing standing(int grant, int app, int stamp) {
     int grants = grants();
     int apps = apps();
@@ -108,7 +167,7 @@ public final class Table {
     return sum == stamp ? Standing.CURRENT : sum > stamp ? Standing.REVOKED : Standing.AHEAD;
   }
 
-  /** The indexes of the tickets that are revoked beyond doubt. */
+  /** The indexes of the tickets that are revoked, or were never issued, beyond doubt. */
   public BitSet findRevoked(List<Ticket> tickets) {
     BitSet revoked = new BitSet(tickets.size());
     if (!hasCluster()) {
@@ -140,9 +199,15 @@ public final class Table {
     }
     long cluster = cluster();
     int highest = highestEpoch();
+    TicketTags known = tags();
     for (int i = 0; i < count; i++) {
       Ticket ticket = batch[i];
-      if (ticket.cluster() == cluster && ticket.grant() < grants && ticket.app() < apps) {
+      if (!ticket.isOf(cluster)) {
+        continue;
+      }
+      if (known != null && isNeverIssued(ticket, known)) {
+        revoked.set(first + i);
+      } else if (ticket.grant() < grants && ticket.app() < apps) {
         int grantEpoch = Words.decodeCell(stored[i], offset(ticket.grant()), generation);
         int appEpoch = plainEpoch(appCell(ticket.app()));
         if (sum(grantEpoch, appEpoch, highest) > ticket.stamp()) {

@@ -1,5 +1,7 @@
 package io.fenceline.guard.host;
 
+import io.fenceline.base.TicketTags;
+
 /**
  * The table, format 1: a header page, room for every app's cell, then the grants' cells. The byte
  * order is the host's, since the file never leaves it.
@@ -32,6 +34,11 @@ public final class TableLayout {
 
   /** Two pairs of digest and check, used in turn, so that a crash leaves the position's own. */
   static final long DIGESTS = 128;
+
+  /** The {@link TicketTags}: four words and their check. Zeroes until the log has sent them. */
+  static final long TAGS = 256;
+
+  static final long TAGS_CHECK = 288;
 
   private static final long FIRST_GRANT = HEADER_BYTES + 4L * MAX_APPS;
 

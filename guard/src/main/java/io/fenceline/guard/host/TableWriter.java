@@ -4,6 +4,7 @@ import static io.fenceline.guard.host.TableLayout.appCell;
 import static io.fenceline.guard.host.TableLayout.offset;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import io.fenceline.base.TicketTags;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
@@ -143,6 +144,17 @@ public final class TableWriter {
     Words.put(memory, TableLayout.CLUSTER, cluster);
     Words.write(memory, TableLayout.CLUSTER_CHECK, salt ^ cluster, 0);
     hasCluster = true;
+  }
+
+  /** Writes them unless they are there, which also mends damage. */
+  public void setTags(TicketTags tags) {
+    if (!tags.equals(table.storedTags())) {
+      Words.put(memory, TableLayout.TAGS, tags.key0());
+      Words.put(memory, TableLayout.TAGS + 8, tags.key1());
+      Words.put(memory, TableLayout.TAGS + 16, tags.untaggedBelow());
+      Words.put(memory, TableLayout.TAGS + 24, tags.untaggedThrough());
+      Words.put(memory, TableLayout.TAGS_CHECK, table.checkOf(tags));
+    }
   }
 
   public void setState(Table.State value) {

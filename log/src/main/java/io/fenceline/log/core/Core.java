@@ -392,8 +392,12 @@ public final class Core {
       List<String> followers = Placement.liveFollowers(knownLeader, log.nodes());
       agents.feeder().sharedAmong(followers.size());
       var preferred = Placement.on(setting.node(), knownLeader, followers, size);
-      agents.announce(state, changed, preferred, nowNanos);
+      agents.announce(withTicketKey(state), changed, preferred, nowNanos);
     }
+  }
+
+  private NodeState withTicketKey(NodeState state) {
+    return ledger.ticketKey().map(key -> state.toBuilder().setTicketKey(key).build()).orElse(state);
   }
 
   private void toPeers(PeerMessage.Builder message) {

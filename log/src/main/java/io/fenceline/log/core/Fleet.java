@@ -60,10 +60,17 @@ final class Fleet {
     long unreported = 0;
     for (TableWatch watch : watches.values()) {
       if (watch.nanosSinceRenewal(nowNanos) < SILENT_NANOS) {
-        unreported += Math.min(ledger.position() + coming - watch.reportedThrough(), MOST_COUNTED);
+        unreported += Math.min(unreportedBy(watch) + coming, MOST_COUNTED);
       }
     }
     return unreported <= MOST_UNREPORTED;
+  }
+
+  /** In revokes or in cells, whichever is more: one revoke can change thousands of cells. */
+  private long unreportedBy(TableWatch watch) {
+    long reported = watch.reportedThrough();
+    long cells = ledger.recent().reaches(reported) ? ledger.recent().changesAfter(reported) : 0;
+    return Math.max(ledger.position() - reported, cells);
   }
 
   /** Tables with no lease left that have been silent for long, or that their host has replaced. */

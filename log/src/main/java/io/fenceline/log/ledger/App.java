@@ -8,7 +8,7 @@ final class App {
   final int number;
 
   /** Its revokes from before it had a number. */
-  private final int base;
+  final int base;
 
   int cell;
   boolean granted;
@@ -21,11 +21,6 @@ final class App {
     cell = row.getRevokes();
     granted = row.getGranted();
     liveGrants = row.getLiveGrants();
-  }
-
-  /** How often it has been revoked as a whole. */
-  int revokes() {
-    return base + cell;
   }
 
   AppRow row() {

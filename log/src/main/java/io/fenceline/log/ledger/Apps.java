@@ -13,13 +13,15 @@ import java.util.stream.Stream;
 /** The apps that have numbers. There are few enough to keep in memory. */
 public final class Apps {
   private final Rows rows;
+  private final Stamps stamps;
   private final List<App> byNumber = new ArrayList<>();
   private final Map<String, List<App>> byCanonicalName = new ConcurrentHashMap<>();
   private final Set<App> changed = new LinkedHashSet<>();
   private int granted;
   private int liveGrants;
 
-  Apps(Rows rows) {
+  Apps(Rows rows, Stamps stamps) {
+    this.stamps = stamps;
     this.rows = rows;
     rows.scan(Rows.APP, AppRow.parser(), this::remember);
   }
@@ -41,6 +43,11 @@ public final class Apps {
   /** How many have been granted anything. */
   int granted() {
     return granted;
+  }
+
+  /** How often it has been revoked as a whole. */
+  int wholeRevokes(App app) {
+    return app.base + stamps.revokes(app.cell);
   }
 
   App get(int number) {
@@ -83,7 +90,7 @@ public final class Apps {
   int revoke(App app) {
     int ended = app.liveGrants;
     addLiveGrants(app, -ended);
-    app.cell++;
+    app.cell = stamps.raised(app.cell);
     changed.add(app);
     return ended;
   }

@@ -41,12 +41,12 @@ final class EarlyRevokes {
 
   /** Counts a revoke of an app, and returns how many there have been. */
   int add(Target app) {
-    return set(app, of(app) + 1);
+    return set(app, Stamps.oneMore(of(app)));
   }
 
   /** The same for a target that names this patient. */
   int add(Patient patient, Target target) {
-    int count = set(target, of(patient, target) + 1);
+    int count = set(target, Stamps.oneMore(of(patient, target)));
     patient.markEarlyRevokes();
     return count;
   }

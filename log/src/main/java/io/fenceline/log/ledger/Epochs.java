@@ -12,18 +12,17 @@ import org.jspecify.annotations.Nullable;
  * granted. None is ever forgotten, which is why a late request or a late import always has an epoch
  * to lose to. A grant is live while its epoch is the one in which it was last granted.
  */
-record Epochs(HeadRow.Builder head, Apps apps, StoredCells cells, EarlyRevokes early) {
+record Epochs(
+    HeadRow.Builder head, Apps apps, StoredCells cells, EarlyRevokes early, Stamps stamps) {
   /** The places in the patient's row of the grants that a target covers. */
   List<Integer> find(Patient patient, Target target) {
     return patient.find(target, apps.named(target.getApp()));
   }
 
   int of(GrantRow grant) {
-    return of(grant.getNumber(), grant.getBase(), grant.getApp());
-  }
 
-  int of(int number, int base, int app) {
-    return head.getEpochFloor() + base + cells.get(number) + apps.get(app).revokes();
+    int own = grant.getBase() + stamps.revokes(cells.get(grant.getNumber()));
+    return head.getEpochFloor() + own + apps.wholeRevokes(apps.get(grant.getApp()));
   }
 
   /** The epoch of a grant that is at these places. With several spellings, the highest counts. */
@@ -52,14 +51,16 @@ record Epochs(HeadRow.Builder head, Apps apps, StoredCells cells, EarlyRevokes e
 
   int revokesOfApp(String name) {
     App app = app(name);
-    return app == null ? early.of(Target.newBuilder().setApp(name).build()) : app.revokes();
+    return app == null
+        ? early.of(Target.newBuilder().setApp(name).build())
+        : apps.wholeRevokes(app);
   }
 
   /** The app that new grants go to. Of several spellings, it is the one revoked most often. */
   @Nullable App app(String name) {
     App most = null;
     for (App app : apps.named(name)) {
-      if (most == null || app.revokes() > most.revokes()) {
+      if (most == null || apps.wholeRevokes(app) > apps.wholeRevokes(most)) {
         most = app;
       }
     }

@@ -2,7 +2,6 @@ package io.fenceline.log.ledger;
 
 import com.google.common.base.Utf8;
 import io.fenceline.base.Texts;
-import io.fenceline.base.Ticket;
 import io.fenceline.log.Limits;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.GrantRow;
@@ -91,10 +90,11 @@ final class Grants {
     return states;
   }
 
-  /** False, with nothing changed, if the grant is in another epoch. */
+  /** False, with nothing changed, if the grant is in another epoch, or has had its last. */
   private boolean grant(Patient patient, Target target, int expectedEpoch) {
     List<Integer> places = epochs.find(patient, target);
-    if (epochs.of(patient, target, places) != expectedEpoch) {
+    if (epochs.of(patient, target, places) != expectedEpoch
+        || expectedEpoch - head.getEpochFloor() >= Stamps.MOST_REVOKES) {
       return false;
     }
     if (places.isEmpty()) {
@@ -130,8 +130,8 @@ final class Grants {
     GrantRow grant = live(patient, places);
     if (grant != null) {
       int stamp = epochs.cells().get(grant.getNumber()) + apps.revokes(grant.getApp());
-      long cluster = head.getFounded().getCluster();
-      state.setTicket(new Ticket(cluster, grant.getNumber(), grant.getApp(), stamp).toString());
+      state.setTicket(
+          epochs.stamps().tags().issue(grant.getNumber(), grant.getApp(), stamp).toString());
     }
     return state.build();
   }

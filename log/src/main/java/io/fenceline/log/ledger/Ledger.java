@@ -25,6 +25,7 @@ import io.fenceline.protocol.pb.Sealed;
 import io.fenceline.protocol.pb.SettingRequest;
 import io.fenceline.protocol.pb.TableRow;
 import io.fenceline.protocol.pb.Target;
+import io.fenceline.protocol.pb.TicketKey;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +75,7 @@ public final class Ledger {
 
   private final Rows rows;
   private final HeadRow.Builder head = HeadRow.newBuilder().setVersion(2);
+  private final Stamps stamps = new Stamps(head);
   private final Consumer<Event> history;
   private final StoredCells cells;
   private final RecentRevokes recent;
@@ -103,7 +105,7 @@ public final class Ledger {
     if (head.getVersion() > 2) {
       checkVersion("the snapshot", head.getVersion(), ROWS_VERSION);
     }
-    cells = new StoredCells(rows, head);
+    cells = new StoredCells(rows, head, stamps);
     if (head.getVersion() == 1) {
       // The pages and the new version reach the store together, with the next entry.
       cells.upgradeFromVersion1();
@@ -114,9 +116,9 @@ public final class Ledger {
     }
     rows.scan(Rows.SETTING, SettingRequest.parser(), s -> settings.put(s.getKey(), s.getValue()));
     recent = new RecentRevokes(retention.recentRevokes(), head.getPosition(), head.getDigest());
-    apps = new Apps(rows);
+    apps = new Apps(rows, stamps);
     loads = new Loads(rows);
-    epochs = new Epochs(head, apps, cells, new EarlyRevokes(rows));
+    epochs = new Epochs(head, apps, cells, new EarlyRevokes(rows), stamps);
     grants = new Grants(rows, epochs, loads);
     revokes = new Revokes(rows, epochs, recent);
     version1 = new Version1Requests(rows, epochs, recent);
@@ -225,6 +227,11 @@ public final class Ledger {
     return position() - head.getSkippedPositions();
   }
 
+  /** What hosts check tickets with. Only once {@link #founded}. */
+  public Optional<TicketKey> ticketKey() {
+    return isUpgraded() ? Optional.of(stamps.key()) : Optional.empty();
+  }
+
   public Loads loads() {
     return loads;
   }
@@ -285,6 +292,9 @@ public final class Ledger {
     }
     head.setCalledThrough(calledThrough());
     Version2Rows.upgrade(rows, epochs, loads);
+    if (founded()) {
+      stamps.leaveUntagged(Version2Rows.highestStamp(epochs));
+    }
     // Only the last two clusters' numbers were kept.
     int restores = head.getEpochFloor() / EPOCHS_SKIPPED_BY_RESTORE;
     long byLast = restores > 0 ? positionsSkipped(cluster()) : 0;
@@ -315,6 +325,7 @@ public final class Ledger {
       head.setEpochFloor(head.getEpochFloor() + EPOCHS_SKIPPED_BY_RESTORE);
     }
     head.setFounded(founded);
+    stamps.founded();
     emit(Event.newBuilder().setFounded(founded));
   }
 

@@ -82,7 +82,7 @@ final class Patient {
   }
 
   void countRevoke() {
-    revokes++;
+    revokes = Stamps.oneMore(revokes);
     changed = true;
   }
 

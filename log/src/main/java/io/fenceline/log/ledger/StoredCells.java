@@ -22,11 +22,13 @@ final class StoredCells {
   private static final int ROW_WEIGHT = 16;
 
   private final Rows rows;
+  private final Stamps stamps;
   private final Sweep.Builder sweep;
   private final Cells cells = new Cells();
   private final ChangedCells.Builder changed = ChangedCells.newBuilder();
 
-  StoredCells(Rows rows, HeadRow.Builder head) {
+  StoredCells(Rows rows, HeadRow.Builder head, Stamps stamps) {
+    this.stamps = stamps;
     this.rows = rows;
     this.sweep = head.getSweepBuilder();
     rows.scan(Rows.PAGE, TablePart.parser(), this::read);
@@ -50,7 +52,7 @@ final class StoredCells {
 
   /** As {@link #raise}, for a caller that will {@link #store} the cell before the entry ends. */
   int raiseInMemory(int grant) {
-    int cell = cells.get(grant) + 1;
+    int cell = stamps.raised(cells.get(grant));
     cells.raise(grant, cell);
     return cell;
   }

@@ -102,7 +102,7 @@ record Version1Requests(Rows rows, Epochs epochs, RecentRevokes recent) {
     if (!places.isEmpty()) {
       return epochs.of(patient.get(places.getFirst()));
     }
-    int ofApp = find(target.getApp()).stream().mapToInt(App::revokes).sum();
+    int ofApp = find(target.getApp()).stream().mapToInt(app -> app.cell).sum();
     return epochs.head().getEpochFloor() + patient.revokes() + ofApp;
   }
 

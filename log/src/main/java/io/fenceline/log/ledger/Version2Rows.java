@@ -5,6 +5,7 @@ import io.fenceline.protocol.pb.GrantRow;
 import io.fenceline.protocol.pb.PatientRow;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Brings rows of version 2 to version 3, in one pass over the patients. It counts each app's live
@@ -12,6 +13,16 @@ import java.util.Map;
  */
 final class Version2Rows {
   private Version2Rows() {}
+
+  /** No ticket has a higher stamp. */
+  static int highestStamp(Epochs epochs) {
+    Apps apps = epochs.apps();
+    return IntStream.range(0, epochs.head().getGrantCount())
+            .map(epochs.cells()::get)
+            .max()
+            .orElse(0)
+        + IntStream.range(0, apps.count()).map(apps::revokes).max().orElse(0);
+  }
 
   static void upgrade(Rows rows, Epochs epochs, Loads loads) {
     Apps apps = epochs.apps();

@@ -1,0 +1,199 @@
+package io.fenceline.log;
+
+import static io.fenceline.log.OneNode.granting;
+import static io.fenceline.log.OneNode.revoking;
+import static io.fenceline.log.OneNode.target;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.base.TicketTags;
+import io.fenceline.history.Query;
+import io.fenceline.log.ledger.Ledger;
+import io.fenceline.log.ledger.Requests;
+import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.GrantState;
+import io.fenceline.protocol.pb.LogEntry;
+import io.fenceline.protocol.pb.LookupRequest;
+import io.fenceline.protocol.pb.OrderedRequest;
+import io.fenceline.protocol.pb.Rejection;
+import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.Target;
+import io.fenceline.receipt.Checkpoint;
+import io.fenceline.receipt.Receipt;
+import io.fenceline.receipt.ReceiptJson;
+import io.fenceline.receipt.Signer;
+import io.fenceline.receipt.SigningKey;
+import io.fenceline.receipt.VerificationException;
+import io.fenceline.receipt.Verifier;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Release 0.1.0 wrote these files: log entries, a snapshot from part way, and the tickets and
+ * receipts that it gave out. Names are spelled in several ways, and one of the last entries raises
+ * a hundred million cells.
+ */
+class UpgradeTest extends OnOneNode {
+  private static final String COMPOSED = "Zo\u00eb";
+  private static final String DECOMPOSED = "Zoe\u0308";
+  private static final long OLD_DIGEST = 830801263846011356L;
+  private static final int OLD_REVOKES = 10_008;
+
+  private Path old;
+  private WorkingState state;
+  private long index;
+
+  @AfterEach
+  void close() throws IOException {
+    state.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void everyTicketAndReceiptStaysAsItWas(boolean fromSnapshot)
+      throws IOException, VerificationException {
+    replay(fromSnapshot);
+    assertThat(state.ledger().recent().digest()).isEqualTo(OLD_DIGEST);
+    assertThat(state.ledger().position()).isEqualTo(OLD_REVOKES);
+    Answer first = ask(revoking("", target("somebody", "", "")));
+    state.history().held(first.getEvent()).join();
+    state.save(Files.createDirectories(directory.resolve("upgraded"))).join();
+    state.load(directory.resolve("upgraded"));
+
+    List<String> live = Files.readAllLines(old.resolve("live.tsv"));
+    assertThat(state.ledger().apps().liveGrants()).isEqualTo(live.size());
+    TicketTags tags = OneNode.tags(state.ledger());
+    for (String line : live) {
+      String[] fields = line.split("\t", -1);
+      Ticket stored = Ticket.parse(fields[3]);
+      assertThat(tags.fits(stored)).isTrue();
+      assertThat(stamp(stored)).isEqualTo(stored.stamp());
+      assertThat(lookUp(target(fields[0], fields[1], fields[2])).getTicket()).isNotEmpty();
+    }
+    for (long id : List.of(1L, 2L, 4L, 7L, 10_007L)) {
+      assertStillServed(id);
+    }
+  }
+
+  @Test
+  void namesThatAreStoredStayRevocableInEveryForm() throws IOException {
+    replay(true);
+    assertThat(ended(target(DECOMPOSED, "diary", "labs"))).isEqualTo(2);
+    assertThat(ended(target(COMPOSED, "coach", ""))).isOne();
+    assertThat(ended(target("p1", "diary", "meds labs"))).isEqualTo(2);
+    assertThat(ended(target("", "caf\u00e9", ""))).isEqualTo(2);
+    assertThat(ended(target("a\u0301\u0323", "diary", "b  a"))).isOne();
+    assertThat(ended(target("Jose\u0301", "", ""))).isOne();
+    assertThat(ended(target("p4", "diary", "labs"))).isOne();
+
+    assertThat(state.ledger().apps().liveGrants()).isZero();
+    TicketTags tags = OneNode.tags(state.ledger());
+    for (String line : Files.readAllLines(old.resolve("live.tsv"))) {
+      Ticket stored = Ticket.parse(line.substring(line.lastIndexOf('\t') + 1));
+      assertThat(stamp(stored)).isGreaterThan(stored.stamp());
+      assertThat(
+              tags.fits(new Ticket(stored.cluster(), stored.grant(), stored.app(), stamp(stored))))
+          .as("a stored ticket that is raised to the new stamp")
+          .isFalse();
+    }
+    Ticket again =
+        Ticket.parse(ask(granting(target(COMPOSED, "diary", "labs"), 1)).getGrants(0).getTicket());
+    assertThat(tags.fits(again)).isTrue();
+    assertThat(stamp(again)).isEqualTo(again.stamp());
+  }
+
+  @Test
+  void oldRevokesStillBeatLateGrantsAndKeepTheirKeys() throws IOException {
+    replay(true);
+    for (Target late :
+        List.of(
+            target("new", "typo", "labs"),
+            target("p6", "other-typo", "a b"),
+            target("p7", "diary", "labs"),
+            target("Jos\u00e9", "diary", "labs"),
+            target("Jos\u00e9", "coach", "new"))) {
+      assertThat(ask(granting(late, 0)).getGrants(0))
+          .isEqualTo(GrantState.newBuilder().setEpoch(1).build());
+    }
+
+    Answer retry = ask(revoking("k2", target("Jose\u0301", "", "")));
+    assertThat(retry.getRepeated()).isTrue();
+    assertThat(retry.getFirstPosition()).isEqualTo(2);
+    assertThat(retry.getLiveList()).containsExactly(1);
+    state.history().held(retry.getEvent()).join();
+    var patient = new io.fenceline.receipt.Target("Jos\u00e9", "", "");
+    assertThat(state.history().search(new Query(patient, null, null, 0, 10)).receipts())
+        .extracting(Receipt::id)
+        .containsExactly(2L);
+    Target[] whole = Collections.nCopies(100, target("full", "", "")).toArray(Target[]::new);
+    assertThat(ask(revoking("", whole)).getRejection().getKind())
+        .isEqualTo(Rejection.Kind.KIND_TOO_LARGE);
+    assertThat(ask(revoking("", target("full", "app1", "never granted"))).hasRejection()).isFalse();
+  }
+
+  /**
+   * The receipt says the same, and the log that proves it extends the one that proved it before.
+   */
+  private void assertStillServed(long id) throws IOException, VerificationException {
+    Verifier then = Verifier.parse(Files.readString(old.resolve("cluster.pub")));
+    Receipt kept = then.verify(Files.readAllBytes(old.resolve("receipt-" + id + ".json")));
+    SigningKey key = SigningKey.generate("now");
+    Signer signer = key.newSigner();
+    byte[] file = ReceiptJson.write(state.history().full(id, signer).orElseThrow());
+    Verifier now = new Verifier(key.publicKey());
+
+    assertThat(now.verify(file).with(null, null)).isEqualTo(kept.with(null, null));
+    assertThat(kept.format()).isOne();
+    Checkpoint older =
+        then.verify(new Checkpoint.Signed(kept.proof().checkpoint(), kept.proof().endorsement()));
+    Checkpoint.Signed newer = state.history().checkpoint(signer);
+    now.verifyConsistency(
+        new Checkpoint.Signed(signer.sign(older), signer.endorsement()),
+        newer,
+        state.history().consistency(older.size(), now.verify(newer).size()));
+  }
+
+  private void replay(boolean fromSnapshot) throws IOException {
+    old = unzip("/log-of-0.1.0.zip");
+    state = new WorkingState(directory.resolve("node"), "n1", Throwable::printStackTrace);
+    if (fromSnapshot) {
+      state.load(old.resolve("snapshot"));
+    }
+    try (InputStream entries = Files.newInputStream(old.resolve("entries"))) {
+      for (LogEntry entry; (entry = LogEntry.parseDelimitedFrom(entries)) != null; ) {
+        if (!state.ledger().holds(++index)) {
+          state.ledger().apply(index, entry, state.readAhead(entry), false);
+        }
+      }
+    }
+  }
+
+  private int stamp(Ticket ticket) {
+    int cell = state.ledger().cells().part(0, ticket.grant() + 1).getEpochs(ticket.grant());
+    return cell + state.ledger().apps().revokes(ticket.app());
+  }
+
+  private long ended(Target target) {
+    return ask(revoking("", target)).getTally().getEnded();
+  }
+
+  private GrantState lookUp(Target grant) {
+    return ask(Request.newBuilder().setLookup(LookupRequest.newBuilder().addTargets(grant)).build())
+        .getGrants(0);
+  }
+
+  private Answer ask(Request request) {
+    var ordered = OrderedRequest.newBuilder().setRequest(Requests.canonical(request));
+    LogEntry entry =
+        LogEntry.newBuilder().setVersion(Ledger.FORMAT_VERSION).setRequest(ordered).build();
+    return state.ledger().apply(++index, entry, state.readAhead(entry), true);
+  }
+}

@@ -263,6 +263,9 @@ function verifyRollCall(bytes, r, trust) {
   return `; ${counts.confirmed} confirmed; ${counts.silent} silent`;
 }
 
+/** @param {string} file */
+const rollCallOf = (file) => `${file.replace(/\.json$/, '')}.roll-call`;
+
 /** @param {string} file @param {Trust} trust @returns {string} what was proven */
 function verifyReceipt(file, trust) {
   const r = parseStrictly(readFileSync(file));
@@ -290,7 +293,7 @@ function verifyReceipt(file, trust) {
   check(micros(r.last_stale) === (sealed < deadline ? sealed : deadline), 'last_stale was changed');
   const ended = 'ended' in r ? `; live grants ended: ${r.ended}` : '';
   const restored = r.restored ? '; closed after a restore' : '';
-  const beside = `${file.replace(/\.json$/, '')}.roll-call`;
+  const beside = rollCallOf(file);
   const called = existsSync(beside) ? verifyRollCall(readFileSync(beside), r, trust) : '';
   return `receipt ${r.id}: all ${r.counts.total} components stopped by ${r.last_stale}${called}${ended}${restored}`;
 }
@@ -309,7 +312,8 @@ function main([keyFile, ...receipts]) {
     return 2;
   }
   let status = 0;
-  for (const file of receipts) {
+  const rollCalls = new Set(receipts.map(rollCallOf));
+  for (const file of receipts.filter((name) => !rollCalls.has(name))) {
     try {
       console.log(`VERIFIED ${file}: ${verifyReceipt(file, trust)}`);
     } catch (error) {

@@ -135,8 +135,11 @@ class ConsoleReceiptsIT {
     browser.find("#save").click();
     Path file = downloads.resolve("receipt-" + id + ".json");
     soon(() -> assertThat(file).isNotEmptyFile());
-    Verifier.parse(Files.readString(cluster.files.publicKeyFile()))
-        .verify(Files.readAllBytes(file));
+    Path call = downloads.resolve("receipt-" + id + ".roll-call");
+    soon(() -> assertThat(call).isNotEmptyFile());
+    Verifier verifier = Verifier.parse(Files.readString(cluster.files.publicKeyFile()));
+    verifier.verifyRollCall(Files.readAllBytes(call), verifier.verify(Files.readAllBytes(file)));
+    soon(() -> assertThat(browser.find("#page").getDomProperty("srcdoc")).containsPattern("All . stopped; . confirmed; . silent"));
   }
 
   @Test
@@ -148,7 +151,7 @@ class ConsoleReceiptsIT {
 
     browser.search(Map.of("app", "once"));
     soon(() -> assertThat(browser.count("#receipts tr")).isEqualTo(3));
-    browser.shows("#receipts tr:nth-child(1)", "1 grant", "complete: 1 acknowledged");
+    browser.shows("#receipts tr:nth-child(1)", "1 grant", "complete: all ", " stopped");
     browser.shows("#receipts tr:nth-child(2)", "nothing: no live grant", "it ended nothing");
     browser.shows("#receipts tr:nth-child(3)", "nothing: never granted", "it ended nothing");
     assertThat(browser.count("#receipts tr:not(:first-child) .good")).isZero();

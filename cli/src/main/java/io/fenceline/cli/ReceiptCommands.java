@@ -1,5 +1,10 @@
 package io.fenceline.cli;
 
+import io.fenceline.receipt.RollCall;
+import io.fenceline.client.FencelineException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import java.util.LinkedHashMap;
 import static io.fenceline.client.FencelineClient.await;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 
@@ -49,8 +54,21 @@ final class ReceiptCommands {
       }
     }
 
-    final void show(Receipt receipt) {
-      print(receipt, () -> ReceiptText.render(receipt));
+    final void show(FencelineClient client, Receipt receipt) {
+      print(receipt, () -> ReceiptText.render(receipt, rollCall(receipt, client::rollCall)));
+    }
+
+    /** The receipt stands without its roll call, so a failure to fetch that is only noted. */
+    final <T> @Nullable T rollCall(Receipt receipt, LongFunction<CompletableFuture<T>> fetch) {
+      if (!receipt.hasRollCall()) {
+        return null;
+      }
+      try {
+        return await(fetch.apply(receipt.id()));
+      } catch (FencelineException e) {
+        note("The roll call is left out: " + e.getMessage());
+        return null;
+      }
     }
   }
 
@@ -61,7 +79,7 @@ final class ReceiptCommands {
 
     @Override
     void run(FencelineClient client) {
-      show(await(full ? client.fullReceipt(id) : client.receipt(id)));
+      show(client, await(full ? client.fullReceipt(id) : client.receipt(id)));
     }
   }
 
@@ -69,13 +87,13 @@ final class ReceiptCommands {
   static final class Wait extends OfOne {
     @Override
     void run(FencelineClient client) {
-      show(await(client.completeReceipt(id)));
+      show(client, await(client.completeReceipt(id)));
     }
   }
 
   @Command(
       name = "export",
-      description = "Waits until a receipt is complete, and saves it for 'fenceline verify'.")
+      description = {"Waits until a receipt is complete, and saves it for 'fenceline verify'.", "Its roll call goes beside it, as NAME.roll-call."})
   static final class Export extends OfOne {
     @Option(names = "--html", description = "Save a printable page instead.")
     boolean html;
@@ -88,14 +106,20 @@ final class ReceiptCommands {
 
     @Override
     void run(FencelineClient client) throws IOException {
-      await(client.completeReceipt(id));
+      Receipt receipt = await(client.completeReceipt(id));
       Path file = out == null ? Path.of("receipt-" + id + (html ? ".html" : ".json")) : out;
+      Map<String, String> saved = new LinkedHashMap<>(Map.of("file", file.toString()));
       if (html) {
-        Files.writeString(file, ReceiptHtml.render(await(client.fullReceipt(id))), CREATE_NEW);
+        RollCall call = rollCall(receipt, client::rollCall);
+        Files.writeString(file, ReceiptHtml.render(await(client.fullReceipt(id)), call), CREATE_NEW);
       } else {
+        byte[] call = rollCall(receipt, client::rollCallFile);
         Files.write(file, await(client.receiptFile(id)), CREATE_NEW);
+        if (call != null) {
+          saved.put("roll_call", Files.write(RollCallFiles.beside(file), call).toString());
+        }
       }
-      print(Map.of("file", file.toString()), () -> "Saved " + file);
+      print(saved, () -> "Saved " + String.join(" and ", saved.values()));
     }
   }
 

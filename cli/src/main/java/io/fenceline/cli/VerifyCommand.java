@@ -1,5 +1,6 @@
 package io.fenceline.cli;
 
+import io.fenceline.receipt.RollCall;
 import io.fenceline.receipt.Printable;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.ReceiptJson;
@@ -20,11 +21,12 @@ import picocli.CommandLine.Parameters;
     name = "verify",
     description = {
       "Checks exported receipts offline, with the cluster's public key alone.",
+      "A roll call beside a receipt is checked with it.",
       "Exits with 1, and says why, if anything in one has been changed, dropped or added."
     })
 final class VerifyCommand extends Action {
   private record Verdict(
-      String file, boolean verified, @Nullable String reason, @Nullable Receipt receipt) {}
+      String file, boolean verified, @Nullable String reason, @Nullable Receipt receipt, @Nullable RollCall rollCall) {}
 
   @Parameters(paramLabel = "FILE", arity = "1..*", description = "From 'fenceline receipt export'.")
   List<Path> files = List.of();
@@ -35,6 +37,7 @@ final class VerifyCommand extends Action {
   @Override
   Exit run() throws IOException {
     Verifier verifier = key.verifier(directory);
+    files = RollCallFiles.without(files);
     Exit exit = Exit.DONE;
     for (Path file : files) {
       Verdict verdict = judge(verifier, file);
@@ -45,11 +48,20 @@ final class VerifyCommand extends Action {
   }
 
   private static Verdict judge(Verifier verifier, Path file) throws IOException {
-    try (InputStream bytes = Files.newInputStream(file)) {
-      Receipt receipt = verifier.verify(bytes.readNBytes(ReceiptJson.MAX_BYTES + 1));
-      return new Verdict(file.toString(), true, null, receipt.with(null, null));
+    Path reading = file;
+    try {
+      Receipt receipt = verifier.verify(read(file));
+      reading = RollCallFiles.beside(file);
+      RollCall call = Files.exists(reading) ? verifier.verifyRollCall(read(reading), receipt) : null;
+      return new Verdict(file.toString(), true, null, receipt.with(null, null), call);
     } catch (VerificationException e) {
-      return new Verdict(file.toString(), false, e.getMessage(), null);
+      return new Verdict(reading.toString(), false, e.getMessage(), null, null);
+    }
+  }
+
+  private static byte[] read(Path file) throws IOException {
+    try (InputStream bytes = Files.newInputStream(file)) {
+      return bytes.readNBytes(ReceiptJson.MAX_BYTES + 1);
     }
   }
 
@@ -59,8 +71,8 @@ final class VerifyCommand extends Action {
       return Printable.of("NOT VERIFIED " + verdict.file() + ": " + verdict.reason());
     }
     String line =
-        "VERIFIED %s: receipt %d, with the outcome of each of its %,d components, is signed by the cluster."
-            .formatted(Printable.of(verdict.file()), receipt.id(), receipt.counts().total());
-    return files.size() == 1 ? ReceiptText.render(receipt) + "\n" + line : line;
+        "VERIFIED %s: receipt %d, with the outcome of each of its %,d components, is signed by the cluster.%s"
+            .formatted(Printable.of(verdict.file()), receipt.id(), receipt.counts().total(), verdict.rollCall() == null ? "" : " So is its roll call.");
+    return files.size() == 1 ? ReceiptText.render(receipt, verdict.rollCall()) + "\n" + line : line;
   }
 }

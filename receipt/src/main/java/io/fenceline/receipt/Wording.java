@@ -221,6 +221,9 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
   }
 
   private static String outcome(Component c) {
+    if (c.cause() == Cause.BLOCKED_AT_HOST) {
+      return "stopped: blocked at its host";
+    }
     return word(c.outcome()) + (c.cause() == null ? "" : ": " + word(c.cause()));
   }
 

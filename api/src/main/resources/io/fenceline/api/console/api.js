@@ -13,7 +13,7 @@
  * @typedef {{id: number, target: {patient?: string, app?: string, scope?: string}, requester: string,
  *   known: boolean, ended?: number, requested: Moment, accepted: Moment, last_stale: string,
  *   completed?: Moment,
- *   counts: {total: number, acknowledged: number, fenced: number, pending: number}}} Receipt
+ *   counts: {total: number, acknowledged: number, fenced: number, pending: number, blocked?: number}}} Receipt
  * @typedef {{receipts: Receipt[], next?: number}} Page
  */
 

@@ -45,13 +45,14 @@ async function follow(id, mine) {
   try {
     // In this order, a complete receipt never comes with a pending page.
     const receipt = await api.receipt(id);
-    const page = await (await api.ask(`v1/receipts/${id}?format=html`)).text();
+    const page = await pageOf(id);
     if (mine !== opening) return;
     if (frame.srcdoc !== page) frame.srcdoc = page;
     if (receipt.completed) {
       const ended = endedState(receipt);
       say("warn", ended.tone === "warn" ? `This revoke ended ${ended.text}.` : "");
       save.disabled = false;
+      if (receipt.counts.blocked) await addRollCall(id, mine);
       return;
     }
     say("warn", "Pending, so it has no proof to save yet.");
@@ -64,12 +65,35 @@ async function follow(id, mine) {
   setTimeout(follow, FOLLOW_MILLIS, id, mine);
 }
 
+/** The receipt stands without it. @param {number} id @returns {Promise<Blob | undefined>} */
+const rollCall = (id) => api.ask(`v1/roll-calls/${id}`).then((response) => response.blob(), () => undefined);
+
+/** It comes about a second after the receipt, and the page then says who confirmed. @param {number} id @param {number} mine */
+async function addRollCall(id, mine) {
+  if (!(await rollCall(id))) return;
+  const page = await pageOf(id);
+  if (mine === opening && frame.srcdoc !== page) frame.srcdoc = page;
+}
+
+/** @param {number} id */
+const pageOf = async (id) => (await api.ask(`v1/receipts/${id}?format=html`)).text();
+
+/** @param {Blob} file @param {string} name */
+function keep(file, name) {
+  const href = URL.createObjectURL(file);
+  make("a", { href, download: name }).click();
+  URL.revokeObjectURL(href);
+}
+
 /** @param {number} id */
 async function download(id) {
   const file = await (await api.ask(`v1/receipts/${id}?format=full`)).blob();
-  if (!JSON.parse(await file.text()).proof) throw new Error("it has no proof yet");
-  const href = URL.createObjectURL(file);
-  make("a", { href, download: `receipt-${id}.json` }).click();
-  URL.revokeObjectURL(href);
-  say("faint", `Saved receipt-${id}.json.`);
+  const { proof, counts } = JSON.parse(await file.text());
+  if (!proof) throw new Error("it has no proof yet");
+  const call = counts.blocked ? await rollCall(id) : undefined;
+  keep(file, `receipt-${id}.json`);
+  if (call) keep(call, `receipt-${id}.roll-call`);
+  const also = call ? ` and receipt-${id}.roll-call` : "";
+  if (counts.blocked && !call) say("warn", `Saved receipt-${id}.json. Its roll call could not be fetched.`);
+  else say("faint", `Saved receipt-${id}.json${also}.`);
 }

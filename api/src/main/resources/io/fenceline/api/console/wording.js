@@ -31,11 +31,11 @@ export function endedState({ known, ended }) {
 
 /** @param {Receipt} receipt @param {boolean} current @returns {State} */
 export function outcome(receipt, current) {
-  const { total, acknowledged, fenced } = receipt.counts;
+  const { total } = receipt.counts;
   if (!receipt.completed) return { tone: "warn", text: current ? "pending" : "pending when last seen" };
   if (endedState(receipt).tone === "warn") return { tone: "warn", text: "complete, but it ended nothing" };
   if (!total) return { tone: "warn", text: "complete, but no component was registered" };
-  return { tone: "good", text: `complete: ${count(acknowledged)} acknowledged, ${count(fenced)} fenced` };
+  return { tone: "good", text: `complete: all ${count(total)} stopped` };
 }
 
 /** @param {Host} host @returns {boolean} */

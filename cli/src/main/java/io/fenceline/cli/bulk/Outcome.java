@@ -40,7 +40,7 @@ public record Outcome(
           """
           Every receipt is complete: %s%s.
           Stale work could not have run after %s.
-          Each accounts for up to %,d components, of which at most %,d had to be fenced.
+          Each accounts for up to %,d components, all stopped; at most %,d had gone or lost their lease.
           """
               .formatted(
                   ranges,

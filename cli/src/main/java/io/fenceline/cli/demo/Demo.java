@@ -1,5 +1,6 @@
 package io.fenceline.cli.demo;
 
+import io.fenceline.receipt.RollCall;
 import static io.fenceline.client.FencelineClient.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -22,8 +23,8 @@ import java.util.function.Consumer;
 
 /** The demo's story. What it tells is what happened, and anything unexpected ends it. */
 public final class Demo {
-  /** The two receipts, in full. Both have been verified. */
-  public record Result(Receipt pausedWorker, Receipt cutOffHost) {}
+  /** The two receipts, in full, and the first one's roll call. All have been verified. */
+  public record Result(Receipt pausedWorker, Receipt cutOffHost, RollCall rollCall) {}
 
   private static final String REVOKED = WorkerMain.refusal(Refused.Reason.REVOKED);
   private static final String LEASE_EXPIRED = WorkerMain.refusal(Refused.Reason.LEASE_EXPIRED);
@@ -57,7 +58,8 @@ public final class Demo {
     say("Each job carries its grant's ticket, which a worker's guard checks as the job acts.");
     runJobs("ada", ada, fleet.workers(), WorkerMain.RAN);
     runJobs("ben", ben, fleet.workers(), WorkerMain.RAN);
-    Result result = new Result(revokeWithPausedWorker(ada), revokeWithHostCutOff(ben, cho));
+    Receipt paused = revokeWithPausedWorker(ada);
+    Result result = new Result(paused, revokeWithHostCutOff(ben, cho), await(client.rollCall(paused.id())));
     audit(result);
     return result;
   }
@@ -71,7 +73,7 @@ public final class Demo {
     paused.send(ticket);
     Receipt receipt = revoke("ada");
     say("The receipt did not wait for the frozen worker: the table that it must read before it");
-    say("acts already holds the revoke. Now it wakes up, and takes the job.");
+    say("acts already holds the revoke. The roll call shows it silent. Now it wakes, and takes the job.");
     paused.signal("CONT");
     expect("ada", List.of(paused), REVOKED);
     return receipt;
@@ -101,8 +103,9 @@ public final class Demo {
     String file = "";
     for (Receipt receipt : List.of(result.pausedWorker(), result.cutOffHost())) {
       file = new String(await(client.receiptFile(receipt.id())), UTF_8);
-      verifier.verify(file.getBytes(UTF_8));
-      say("Receipt " + receipt.id() + ": VERIFIED");
+      Receipt proven = verifier.verify(file.getBytes(UTF_8));
+      verifier.verifyRollCall(await(client.rollCallFile(receipt.id())), proven);
+      say("Receipt " + receipt.id() + " and its roll call: VERIFIED");
     }
     try {
       verifier.verify(file.replace("\"ben\"", "\"cho\"").getBytes(UTF_8));
@@ -120,7 +123,8 @@ public final class Demo {
   private Receipt revoke(String patient) {
     long id = client.revoke(target(patient)).await().id();
     Receipt receipt = await(client.fullReceipt(id));
-    narrator.accept("\n" + ReceiptText.render(receipt).indent(4).replaceAll("(?m) +$", ""));
+    RollCall call = await(client.rollCall(id));
+    narrator.accept("\n" + ReceiptText.render(receipt, call).indent(4).replaceAll("(?m) +$", ""));
     return receipt;
   }
 

@@ -139,7 +139,9 @@ class ConsoleReceiptsIT {
     soon(() -> assertThat(call).isNotEmptyFile());
     Verifier verifier = Verifier.parse(Files.readString(cluster.files.publicKeyFile()));
     verifier.verifyRollCall(Files.readAllBytes(call), verifier.verify(Files.readAllBytes(file)));
-    soon(() -> assertThat(browser.find("#page").getDomProperty("srcdoc")).containsPattern("All . stopped; . confirmed; . silent"));
+    soon(() ->
+        assertThat(browser.find("#page").getDomProperty("srcdoc"))
+            .containsPattern("All . stopped; . confirmed; . silent"));
   }
 
   @Test

@@ -1,27 +1,27 @@
 package io.fenceline.cli;
 
-import io.fenceline.receipt.RollCall;
-import io.fenceline.client.FencelineException;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.LongFunction;
-import java.util.LinkedHashMap;
 import static io.fenceline.client.FencelineClient.await;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.FencelineException;
 import io.fenceline.client.Search;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.ReceiptHtml;
 import io.fenceline.receipt.ReceiptText;
+import io.fenceline.receipt.RollCall;
 import io.fenceline.receipt.Target;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -93,7 +93,10 @@ final class ReceiptCommands {
 
   @Command(
       name = "export",
-      description = {"Waits until a receipt is complete, and saves it for 'fenceline verify'.", "Its roll call goes beside it, as NAME.roll-call."})
+      description = {
+        "Waits until a receipt is complete, and saves it for 'fenceline verify'.",
+        "Its roll call goes beside it, as NAME.roll-call."
+      })
   static final class Export extends OfOne {
     @Option(names = "--html", description = "Save a printable page instead.")
     boolean html;
@@ -111,7 +114,8 @@ final class ReceiptCommands {
       Map<String, String> saved = new LinkedHashMap<>(Map.of("file", file.toString()));
       if (html) {
         RollCall call = rollCall(receipt, client::rollCall);
-        Files.writeString(file, ReceiptHtml.render(await(client.fullReceipt(id)), call), CREATE_NEW);
+        Files.writeString(
+            file, ReceiptHtml.render(await(client.fullReceipt(id)), call), CREATE_NEW);
       } else {
         byte[] call = rollCall(receipt, client::rollCallFile);
         Files.write(file, await(client.receiptFile(id)), CREATE_NEW);

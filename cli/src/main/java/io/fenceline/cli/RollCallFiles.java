@@ -1,8 +1,8 @@
 package io.fenceline.cli;
 
-import java.util.stream.Collectors;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** A receipt's roll call is kept beside it: NAME.roll-call beside NAME.json. */
 final class RollCallFiles {

@@ -1,10 +1,10 @@
 package io.fenceline.cli;
 
-import io.fenceline.receipt.RollCall;
 import io.fenceline.receipt.Printable;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.ReceiptJson;
 import io.fenceline.receipt.ReceiptText;
+import io.fenceline.receipt.RollCall;
 import io.fenceline.receipt.VerificationException;
 import io.fenceline.receipt.Verifier;
 import java.io.IOException;
@@ -26,7 +26,11 @@ import picocli.CommandLine.Parameters;
     })
 final class VerifyCommand extends Action {
   private record Verdict(
-      String file, boolean verified, @Nullable String reason, @Nullable Receipt receipt, @Nullable RollCall rollCall) {}
+      String file,
+      boolean verified,
+      @Nullable String reason,
+      @Nullable Receipt receipt,
+      @Nullable RollCall rollCall) {}
 
   @Parameters(paramLabel = "FILE", arity = "1..*", description = "From 'fenceline receipt export'.")
   List<Path> files = List.of();
@@ -52,7 +56,8 @@ final class VerifyCommand extends Action {
     try {
       Receipt receipt = verifier.verify(read(file));
       reading = RollCallFiles.beside(file);
-      RollCall call = Files.exists(reading) ? verifier.verifyRollCall(read(reading), receipt) : null;
+      RollCall call =
+          Files.exists(reading) ? verifier.verifyRollCall(read(reading), receipt) : null;
       return new Verdict(file.toString(), true, null, receipt.with(null, null), call);
     } catch (VerificationException e) {
       return new Verdict(reading.toString(), false, e.getMessage(), null, null);
@@ -72,7 +77,11 @@ final class VerifyCommand extends Action {
     }
     String line =
         "VERIFIED %s: receipt %d, with the outcome of each of its %,d components, is signed by the cluster.%s"
-            .formatted(Printable.of(verdict.file()), receipt.id(), receipt.counts().total(), verdict.rollCall() == null ? "" : " So is its roll call.");
+            .formatted(
+                Printable.of(verdict.file()),
+                receipt.id(),
+                receipt.counts().total(),
+                verdict.rollCall() == null ? "" : " So is its roll call.");
     return files.size() == 1 ? ReceiptText.render(receipt, verdict.rollCall()) + "\n" + line : line;
   }
 }

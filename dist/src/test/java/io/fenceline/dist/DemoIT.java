@@ -22,7 +22,8 @@ class DemoIT {
             .expect(0)
             .json();
 
-    assertThat(result.at("/paused_worker/fenced").valueStream())
+    assertThat(result.at("/paused_worker/counts/blocked").asInt()).isEqualTo(6);
+    assertThat(result.at("/roll_call/silent").valueStream())
         .anyMatch(fenced ->
             fenced.get("name").asText().equals("exporter-1")
                 && fenced.get("cause").asText().equals("barred"));

@@ -25,7 +25,9 @@ class RollCallIT {
 
       assertThat(shell.ok("revoke --patient ada").out()).contains("All 1 stopped.");
       assertThat(shell.ok("receipt wait 1").out()).contains(CALLED);
-      assertThat(shell.ok("receipt show 1").out()).contains(CALLED).doesNotContainIgnoringCase("fenced");
+      assertThat(shell.ok("receipt show 1").out())
+          .contains(CALLED)
+          .doesNotContainIgnoringCase("fenced");
       shell.ok("receipt export 1 --html");
       assertThat(shell.ok("receipt export 1").out()).contains("receipt-1.roll-call");
     } finally {
@@ -36,13 +38,21 @@ class RollCallIT {
 
     assertThat(shell.file("receipt-1.html")).content().contains(CALLED);
     String verify = "verify --key key receipt-1.json";
-    List<String> second = List.of("node", Shell.HOME + "/receipt/verifier/verify.mjs", "key", "receipt-1.json", "receipt-1.roll-call");
-    assertThat(shell.ok(verify + " receipt-1.roll-call").out()).contains(CALLED, "So is its roll call");
+    List<String> second =
+        List.of(
+            "node",
+            Shell.HOME + "/receipt/verifier/verify.mjs",
+            "key",
+            "receipt-1.json",
+            "receipt-1.roll-call");
+    assertThat(shell.ok(verify + " receipt-1.roll-call").out())
+        .contains(CALLED, "So is its roll call");
     assertThat(shell.run(second).expect(0).out()).contains("1 confirmed; 0 silent");
 
     Path call = shell.file("receipt-1.roll-call");
     Files.writeString(call, Files.readString(call).replace("\"confirmed\":1", "\"confirmed\":0"));
-    assertThat(shell.fenceline(verify).expect(1).out()).contains("NOT VERIFIED receipt-1.roll-call");
+    assertThat(shell.fenceline(verify).expect(1).out())
+        .contains("NOT VERIFIED receipt-1.roll-call");
     shell.run(second).expect(1);
     Files.delete(call);
     assertThat(shell.ok(verify).out()).contains("All 1 stopped.").doesNotContain("So is its");

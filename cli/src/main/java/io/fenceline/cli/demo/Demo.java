@@ -1,6 +1,5 @@
 package io.fenceline.cli.demo;
 
-import io.fenceline.receipt.RollCall;
 import static io.fenceline.client.FencelineClient.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -10,6 +9,7 @@ import io.fenceline.client.Targets;
 import io.fenceline.guard.Refused;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.ReceiptText;
+import io.fenceline.receipt.RollCall;
 import io.fenceline.receipt.Target;
 import io.fenceline.receipt.VerificationException;
 import io.fenceline.receipt.Verifier;
@@ -59,7 +59,8 @@ public final class Demo {
     runJobs("ada", ada, fleet.workers(), WorkerMain.RAN);
     runJobs("ben", ben, fleet.workers(), WorkerMain.RAN);
     Receipt paused = revokeWithPausedWorker(ada);
-    Result result = new Result(paused, revokeWithHostCutOff(ben, cho), await(client.rollCall(paused.id())));
+    Result result =
+        new Result(paused, revokeWithHostCutOff(ben, cho), await(client.rollCall(paused.id())));
     audit(result);
     return result;
   }
@@ -73,7 +74,8 @@ public final class Demo {
     paused.send(ticket);
     Receipt receipt = revoke("ada");
     say("The receipt did not wait for the frozen worker: the table that it must read before it");
-    say("acts already holds the revoke. The roll call shows it silent. Now it wakes, and takes the job.");
+    say(
+        "acts already holds the revoke. The roll call shows it silent. Now it wakes, and takes the job.");
     paused.signal("CONT");
     expect("ada", List.of(paused), REVOKED);
     return receipt;

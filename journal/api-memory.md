@@ -26,3 +26,27 @@ that it queues, so a window full of frames of a few bytes costs more than it is 
 
 ## What failed
 Pausing a request that had already ended throws in Vert.x. The overload test, whose replies outlast its body, hung on that.
+
+## Every limit, beside a bystander
+`LimitsIT` takes one token to each stated limit and past it on 1 GiB heaps, and then has the nodes replay it all. Its first runs
+found no fault in the nodes, but two limits that its author did not know: 4 MiB of names in a request, and the grants that a request may go through.
+It leaves out 2 billion grants, 65,536 waits (`BuffersTest` has their bytes) and 10,000 components on a host.
+
+`GrowthBench` times each path with 1,000 and with 10,000 items: three nodes, one agent, the median of 7, load 41 on 32 cores. None grows faster than its job.
+
+| path | 1,000 (ms) | 10,000 (ms) | ratio |
+| --- | --- | --- | --- |
+| grant a batch | 12 | 40 | 3.4 |
+| look a batch up | 8 | 32 | 3.9 |
+| preview a batch | 8 | 26 | 3.4 |
+| revoke a batch | 12 | 33 | 2.9 |
+| sum it up | 7 | 15 | 2.1 |
+| search, a page of a tenth | 8 | 21 | 2.6 |
+| revoke singly, all at once | 60 | 518 | 8.6 |
+| revoke their app | 7 | 7 | 1.1 |
+| grant, each to a new app | 16 | 94 | 5.9 |
+| grant to one patient | 10 | 35 | 3.4 |
+| list the patient | 7 | 25 | 3.3 |
+| look the patient's up | 8 | 32 | 4.1 |
+| revoke them in a batch | 13 | 35 | 2.7 |
+| revoke the patient | 8 | 11 | 1.5 |

@@ -43,9 +43,13 @@ abstract class OnSite {
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory,
       @TempDir(factory = InMemory.class) Path tmpfs)
       throws Exception {
-    site = new Site(directory, tmpfs);
+    site = new Site(directory, tmpfs, jvmOptions());
     site.found(FOUNDERS);
     openClient();
+  }
+
+  String jvmOptions() {
+    return Site.JVM_OPTIONS;
   }
 
   /** A restore ends the token of the client before. */

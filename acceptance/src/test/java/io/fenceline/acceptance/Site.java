@@ -32,18 +32,20 @@ final class Site {
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /** These processes live for seconds, too short for the optimising compiler to pay. */
-  private static final String JVM_OPTIONS =
+  static final String JVM_OPTIONS =
       System.getProperty("acceptance.jvm", "-Xmx512m -XX:TieredStopAtLevel=1");
 
   private final Path directory;
   private final Path tmpfs;
+  private final String jvmOptions;
   private final String network = "127.%d.%d.".formatted(randomOctet(), randomOctet());
   private final int port = FreePorts.inARow(3);
   private final Map<String, Child> running = new HashMap<>();
   private final Deque<AutoCloseable> owned = new ArrayDeque<>();
   private int started;
 
-  Site(Path directory, Path tmpfs) throws IOException {
+  Site(Path directory, Path tmpfs, String jvmOptions) throws IOException {
+    this.jvmOptions = jvmOptions;
     this.directory = directory;
     this.tmpfs = tmpfs;
   }
@@ -69,7 +71,7 @@ final class Site {
   }
 
   Child start(String label, List<String> command) throws IOException {
-    List<String> words = new ArrayList<>(List.of("env", "FENCELINE_JAVA_OPTS=" + JVM_OPTIONS));
+    List<String> words = new ArrayList<>(List.of("env", "FENCELINE_JAVA_OPTS=" + jvmOptions));
     words.addAll(command);
     return own(Child.start(file("%03d-%s.log".formatted(++started, label)), words));
   }

@@ -1,5 +1,7 @@
 # Waking the guards
 
+Guards are no longer woken for each revoke: see [scanning](scanning-slots.md).
+
 ## The problem
 A receipt needs each guard's own acknowledgement, so a storm must wake 250 processes on each 8-core host
 over and over. At 667 revokes a second, one wake-up for each would be 167,000 a second on every host.

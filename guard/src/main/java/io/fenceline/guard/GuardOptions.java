@@ -15,6 +15,8 @@ import java.time.Duration;
  *     least, and allows every kind
  * @param abortLead how long before the lease ends a direct effect is aborted. If it is still open
  *     when that time is up, the kernel ends the process.
+ * @param intercepts whether opening instruments the JDK, so that plain I/O in a direct effect is held
+ *     as if it had used a sink
  */
 public record GuardOptions(
     Path directory,
@@ -23,7 +25,8 @@ public record GuardOptions(
     String owner,
     Enforcement enforcement,
     Duration abortLead,
-    Clock clock) {
+    Clock clock,
+    boolean intercepts) {
   public static final Duration DEFAULT_ABORT_LEAD = Duration.ofSeconds(1);
 
   public GuardOptions {
@@ -39,18 +42,26 @@ public record GuardOptions(
   /** The safe defaults: the kernel timer, and the machine's own clock. */
   public static GuardOptions of(Path directory, String name, String kind, String owner) {
     return new GuardOptions(
-        directory, name, kind, owner, Enforcement.KERNEL_TIMER, DEFAULT_ABORT_LEAD, Clock.system());
+        directory, name, kind, owner, Enforcement.KERNEL_TIMER, DEFAULT_ABORT_LEAD, Clock.system(), true);
   }
 
   public GuardOptions withEnforcement(Enforcement value) {
-    return new GuardOptions(directory, name, kind, owner, value, abortLead, clock);
+    return new GuardOptions(directory, name, kind, owner, value, abortLead, clock, intercepts);
   }
 
   public GuardOptions withAbortLead(Duration value) {
-    return new GuardOptions(directory, name, kind, owner, enforcement, value, clock);
+    return new GuardOptions(directory, name, kind, owner, enforcement, value, clock, intercepts);
   }
 
   public GuardOptions withClock(Clock value) {
-    return new GuardOptions(directory, name, kind, owner, enforcement, abortLead, value);
+    return new GuardOptions(directory, name, kind, owner, enforcement, abortLead, value, intercepts);
+  }
+
+  /**
+   * Leaves the JDK as it is, for a component whose effects all use sinks or are over when they
+   * return. Another guard in this JVM may still instrument it.
+   */
+  public GuardOptions withoutInterception() {
+    return new GuardOptions(directory, name, kind, owner, enforcement, abortLead, clock, false);
   }
 }

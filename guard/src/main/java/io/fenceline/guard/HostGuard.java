@@ -5,6 +5,7 @@ import io.fenceline.base.Ticket;
 import io.fenceline.guard.host.KernelTimer;
 import io.fenceline.guard.host.OpenEffect;
 import io.fenceline.guard.host.Table;
+import io.fenceline.guard.intercept.Interception;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -41,7 +42,18 @@ final class HostGuard implements Guard {
     if (enforcement == Enforcement.KERNEL_TIMER) {
       KernelTimer.checkUsable();
     }
+    if (enforcement == Enforcement.KERNEL_TIMER && options.intercepts()) {
+      intercept();
+    }
     keeper = Keeper.start(options, waiters, this::signalWaiters);
+  }
+
+  private static void intercept() {
+    try {
+      Interception.install();
+    } catch (NoClassDefFoundError missingModule) {
+      throw new IllegalStateException(Interception.NEEDS, missingModule);
+    }
   }
 
   @Override

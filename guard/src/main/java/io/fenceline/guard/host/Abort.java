@@ -33,7 +33,7 @@ final class Abort {
   Abort(OpenEffect effect) {
     this.effect = effect;
     executor = effect.core.hooks();
-    graceNanos = effect.core.abortLeadNanos() / 2;
+    graceNanos = effect.graceNanos();
   }
 
   Permit.Scope add(Runnable hook) {

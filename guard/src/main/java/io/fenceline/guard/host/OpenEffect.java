@@ -47,6 +47,7 @@ public final class OpenEffect extends NestedPermit {
 
   // Only the beginner uses these.
   private boolean performing;
+  private @Nullable Object attachment;
   private @Nullable Deque<Finisher> finishers;
   private @Nullable Deque<Runnable> endings;
 
@@ -121,6 +122,20 @@ public final class OpenEffect extends NestedPermit {
   public long abortedForNanos() {
     Abort started = abort;
     return started == null ? -1 : started.elapsedNanos();
+  }
+
+  /** How long an abort asks before it insists. */
+  public long graceNanos() {
+    return core.abortLeadNanos() / 2;
+  }
+
+  /** What the interception of I/O keeps about an effect in progress. */
+  public @Nullable Object attachment() {
+    return attachment;
+  }
+
+  public void attach(@Nullable Object state) {
+    attachment = state;
   }
 
   /** Whether the kernel holds its deadline. */

@@ -69,9 +69,7 @@ public final class GuardedProcess {
   /** Starts the builder's command. It needs {@code setsid} and a shell. */
   public static Process start(ProcessBuilder builder) throws Refused, IOException {
     List<String> command = builder.command();
-    if (!isRunnable(command.get(0), builder.directory())) {
-      throw new IOException("cannot run program \"" + command.get(0) + "\"");
-    }
+    requireProgram(command.get(0), builder.directory());
     GuardedProcess guarded = prepare();
     Process process = null;
     try (Permit.Scope covered = Permit.outside()) {
@@ -83,12 +81,12 @@ public final class GuardedProcess {
     }
   }
 
-  /** Whether the program exists. The shell would report one that does not only by its status. */
-  public static boolean isRunnable(String program, @Nullable File directory) {
-    if (program.contains("/")) {
-      return isProgram(program.startsWith("/") ? new File(program) : new File(directory, program));
+  /** Throws unless the program exists. The shell would report that only by its exit status. */
+  public static void requireProgram(String program, @Nullable File directory) throws IOException {
+    File file = program.startsWith("/") ? new File(program) : new File(directory, program);
+    if (program.contains("/") ? !isProgram(file) : onPath(program) == null) {
+      throw new IOException("there is no executable file \"" + program + "\"");
     }
-    return onPath(program) != null;
   }
 
   private static @Nullable String onPath(String program) {

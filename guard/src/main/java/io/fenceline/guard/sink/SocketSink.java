@@ -310,6 +310,22 @@ public final class SocketSink implements AutoCloseable {
     }
   }
 
+  /** Waits until nothing that {@link #writingUnder} covered with that permit can land. */
+  public void drain(Permit permit) {
+    boolean interrupted = false;
+    while (isHeldBy(permit)) {
+      interrupted |= Thread.interrupted();
+      LockSupport.parkNanos(LAST_WAIT_POLL_NANOS);
+    }
+    if (interrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private synchronized boolean isHeldBy(Permit permit) {
+    return !isDrained() && holds.stream().anyMatch(hold -> hold.permit.equals(permit));
+  }
+
   /** Why the guard reset the connection, or null if it has not. */
   public synchronized @Nullable Refused abortedBy() {
     return abort;

@@ -1,0 +1,53 @@
+package io.fenceline.example.effects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.testkit.Child;
+import io.fenceline.testkit.TestPostgres;
+import io.fenceline.testkit.Wait;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+
+/** Plain I/O in a component that cannot answer its abort. */
+class StuckIT extends OnCluster {
+  @Test
+  void frozenComponentsChildAndSocketAreStoppedByTheKernel() throws Exception {
+    Path ticks = directory.resolve("ticks");
+    try (Peer peer = new Peer();
+        Child component =
+            Child.java(directory.resolve("log"), Component.class.getName(), host.directory(), ticket, ticks, peer.address().getPort())) {
+      component.awaitOutput("returned");
+      Ticker.awaitTicking(ticks);
+      component.signal("STOP");
+      revoke();
+      Ticker.assertStopped(ticks);
+      peer.assertNothingMoreArrives();
+      assertThat(component.process().waitFor()).as("ended by SIGKILL").isEqualTo(137);
+    }
+  }
+
+  @Test
+  void statementThatWaitsForALockIsCancelledAndItsConnectionLives() throws Exception {
+    try (TestPostgres postgres = new TestPostgres();
+        Connection locker = DriverManager.getConnection(TestPostgres.url(postgres.port(), "postgres"));
+        Connection worker = DriverManager.getConnection(TestPostgres.url(postgres.port(), "postgres"));
+        Statement lock = locker.createStatement();
+        Statement insert = worker.createStatement()) {
+      lock.execute("CREATE TABLE notes (patient text)");
+      locker.setAutoCommit(false);
+      lock.execute("LOCK TABLE notes");
+      Future<?> job = begin(permit -> insert.execute("INSERT INTO notes VALUES ('revoked')"));
+      Wait.until("the wait", PATIENCE, () -> postgres.number("SELECT count(*) FROM pg_locks WHERE NOT granted") == 1);
+      revoke();
+      locker.commit();
+      assertRevoked(job);
+      guard.run(othersTicket, permit -> insert.execute("INSERT INTO notes VALUES ('other')"));
+      assertThat(postgres.number("SELECT count(*) FROM notes WHERE patient = 'revoked'")).isZero();
+      assertThat(postgres.number("SELECT count(*) FROM notes")).isOne();
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package io.fenceline.guard.intercept;
+
+import io.fenceline.guard.host.OpenEffect;
+import java.io.Flushable;
+import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Buffers that an effect wrote to are flushed before its permit closes. An effect that writes on
+ * after its abort gets an exception in place of an interrupt, so the file stays open for others.
+ */
+final class BareFiles {
+  /** Lets an aborted effect finish the record that it is writing. */
+  private static final long CHANNEL_GRACE_NANOS = 20_000_000;
+
+  private BareFiles() {}
+
+  static @Nullable Object buffering(@Nullable Object buffer, @Nullable Object unused) throws IOException {
+    Bare bare = Bare.current();
+    if (bare != null && buffer instanceof Flushable flushable) {
+      stopIfIgnoring(bare.effect, bare.effect.graceNanos());
+      bare.buffers.add(flushable);
+    }
+    return null;
+  }
+
+  static @Nullable Object flushing(@Nullable Object buffer, @Nullable Object unused) {
+    Bare bare = Bare.existing();
+    if (bare != null && buffer instanceof Flushable flushable) {
+      bare.buffers.remove(flushable);
+    }
+    return null;
+  }
+
+  /** Logs go through streams, so these are stopped only late. */
+  static @Nullable Object writingStream(@Nullable Object stream, @Nullable Object unused) throws IOException {
+    OpenEffect effect = OpenEffect.inProgress();
+    if (effect != null) {
+      stopIfIgnoring(effect, effect.graceNanos());
+    }
+    return null;
+  }
+
+  static @Nullable Object writingChannel(@Nullable Object channel, @Nullable Object unused) throws IOException {
+    OpenEffect effect = OpenEffect.inProgress();
+    if (effect != null) {
+      stopIfIgnoring(effect, CHANNEL_GRACE_NANOS);
+    }
+    return null;
+  }
+
+  static @Nullable Object blocking(@Nullable Object channel, @Nullable Object unused) {
+    OpenEffect.deferInterrupts(true);
+    return null;
+  }
+
+  static @Nullable Object unblocked(@Nullable Object result, @Nullable Object unused) {
+    OpenEffect.deferInterrupts(false);
+    return null;
+  }
+
+  static boolean isClosed(IOException failure) {
+    return failure instanceof ClosedChannelException
+        || "Stream closed".equalsIgnoreCase(failure.getMessage());
+  }
+
+  private static void stopIfIgnoring(OpenEffect effect, long graceNanos) throws IOException {
+    Bare bare = Bare.ignoresAbort(effect, graceNanos) ? Bare.current() : null;
+    if (bare != null && !bare.isEnding() && !isBeneathBuffer()) {
+      throw bare.refusal();
+    }
+  }
+
+  /** An exception from beneath a buffer would lose or repeat other jobs' bytes. */
+  private static boolean isBeneathBuffer() {
+    return StackWalker.getInstance()
+        .walk(
+            frames ->
+                frames
+                    .map(frame -> frame.getClassName().replace('.', '/'))
+                    .dropWhile(type -> type.startsWith("io/fenceline/guard/intercept/"))
+                    .skip(1)
+                    .anyMatch(type -> Point.BUFFERS.contains(type) || type.equals("java/io/PrintStream")));
+  }
+}

@@ -1,0 +1,173 @@
+package io.fenceline.guard.intercept;
+
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.Refused;
+import io.fenceline.guard.host.Daemons;
+import io.fenceline.guard.host.OpenEffect;
+import io.fenceline.guard.sink.SocketSink;
+import io.fenceline.guard.sink.TcpSocket;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Puts an effect's writes to the JDK's TCP sockets through a {@link SocketSink}. */
+final class BareSockets {
+  /** A sink delays the orderly end of its connection, so an idle one is soon closed. */
+  private static final long IDLE_NANOS = 5_000_000;
+
+  private static final Map<Object, Held> HELD = new ConcurrentHashMap<>();
+
+  private BareSockets() {}
+
+  /** A sink that the effects which write to one socket share. */
+  private static final class Held {
+    final Object owner;
+    final SocketSink sink;
+    private int writers;
+    private boolean closed;
+
+    Held(Object owner, SocketSink sink) {
+      this.owner = owner;
+      this.sink = sink;
+    }
+
+    synchronized boolean enter() {
+      writers++;
+      return !closed;
+    }
+
+    synchronized void leave() {
+      writers--;
+    }
+
+    synchronized void closeIfIdle() {
+      if (writers > 0 || !sink.isDrained()) {
+        Daemons.schedule(this::closeIfIdle, IDLE_NANOS);
+        return;
+      }
+      closed = true;
+      HELD.remove(owner, this);
+      try {
+        sink.close();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  static @Nullable Object writing(@Nullable Object socket, @Nullable Object descriptor) throws IOException {
+    Bare bare = Bare.current();
+    if (bare == null || socket == null || !(descriptor instanceof Integer number)) {
+      return null;
+    }
+    try (Permit.Scope own = Permit.outside()) {
+      Held held = hold(socket, number);
+      if (held != null) {
+        cover(bare, held, number);
+      }
+    }
+    return null;
+  }
+
+  /** Null for a socket with no send queue of its own, or one that is closed. */
+  private static @Nullable Held hold(Object socket, int descriptor) throws IOException {
+    Held held = HELD.get(socket);
+    while (held == null || !held.enter()) {
+      if (!TcpSocket.isTcp(descriptor)) {
+        return null;
+      }
+      Held made = new Held(socket, new SocketSink(TcpSocket.of(descriptor)));
+      Held raced = HELD.putIfAbsent(socket, made);
+      held = raced == null ? made : raced;
+      Daemons.schedule(made::closeIfIdle, IDLE_NANOS);
+    }
+    return held;
+  }
+
+  private static void cover(Bare bare, Held held, int descriptor) throws IOException {
+    OpenEffect effect = bare.effect;
+    Permit.Scope writing = null;
+    try {
+      if (Bare.ignoresAbort(effect, effect.graceNanos()) && !bare.isEnding()) {
+        // A buffer above the socket would keep these bytes, and send them later.
+        reset(descriptor);
+        throw bare.refusal();
+      }
+      try {
+        writing = held.sink.writing(effect.guard(), effect.tickets());
+      } catch (Refused | IllegalStateException noNewPermit) {
+        // The effect's own is still open, and an aborted effect may have a ROLLBACK to send.
+        writing = held.sink.writingUnder(effect);
+        bare.borrowers.add(held.sink);
+      }
+      Permit.Scope covered = writing;
+      bare.socketCall =
+          () -> {
+            covered.close();
+            held.leave();
+          };
+    } finally {
+      if (writing == null) {
+        held.leave();
+      }
+    }
+  }
+
+  static @Nullable Object returned(@Nullable Object result, @Nullable Object unused) {
+    Bare bare = Bare.existing();
+    if (bare != null && bare.socketCall != null) {
+      Permit.Scope call = bare.socketCall;
+      bare.socketCall = null;
+      call.close();
+    }
+    return null;
+  }
+
+  /** No interrupt ends a read. Just before the kill, the connection is given up instead. */
+  static @Nullable Object reading(@Nullable Object socket, @Nullable Object descriptor) {
+    Bare bare = Bare.current();
+    if (bare != null && descriptor instanceof Integer number) {
+      BlockedRead read = new BlockedRead(bare.effect, number);
+      bare.effect.setLastResort(read);
+      bare.socketCall = read;
+    }
+    return null;
+  }
+
+  private static void reset(int descriptor) throws IOException {
+    try (TcpSocket socket = TcpSocket.of(descriptor)) {
+      socket.reset();
+    }
+  }
+
+  private static final class BlockedRead implements Runnable, Permit.Scope {
+    private final OpenEffect effect;
+    private int descriptor;
+
+    BlockedRead(OpenEffect effect, int descriptor) {
+      this.effect = effect;
+      this.descriptor = descriptor;
+    }
+
+    @Override
+    public synchronized void run() {
+      try {
+        if (descriptor >= 0) {
+          // The peer may still act on the request that it has not answered.
+          effect.outcomeUnknown();
+          reset(descriptor);
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    @Override
+    public synchronized void close() {
+      descriptor = -1;
+      effect.setLastResort(null);
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package io.fenceline.example.effects;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.GuardOptions;
+import io.fenceline.testkit.Child;
+import io.fenceline.testkit.Directories;
+import io.fenceline.testkit.TestCluster;
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.net.Socket;
+import java.net.SocketException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** What instrumenting the JDK costs, in new JVMs that alternately do and do not. */
+final class InterceptionBench {
+  private InterceptionBench() {}
+
+  public static void main(String[] args) throws Exception {
+    if (args.length > 0) {
+      measure(Path.of(args[0]), Ticket.parse(args[1]), Boolean.parseBoolean(args[2]));
+      return;
+    }
+    Path home = Files.createTempDirectory("interception");
+    try (TestCluster cluster = new TestCluster(home, 1)) {
+      Path host = cluster.addHost("host").directory();
+      Ticket ticket = cluster.grant("patient", "labs");
+      for (int i = 0; i < 6; i++) {
+        try (Child child = Child.java(home.resolve("log"), InterceptionBench.class.getName(), host, ticket, i % 2 == 1)) {
+          child.finish();
+          System.out.println(child.output().lines().toList().getLast());
+        }
+      }
+    } finally {
+      Directories.delete(home);
+    }
+  }
+
+  private static void measure(Path host, Ticket ticket, boolean intercept) throws Exception {
+    GuardOptions options = GuardOptions.of(host, "bench", "test", "tests");
+    long before = privateKilobytes();
+    long start = System.nanoTime();
+    try (Guard guard = Guard.open(intercept ? options : options.withoutInterception());
+        Peer peer = new Peer()) {
+      double openMillis = (System.nanoTime() - start) / 1e6;
+      long kilobytes = privateKilobytes() - before;
+      guard.awaitLease(OnCluster.PATIENCE);
+      Writer nowhere = new BufferedWriter(Writer.nullWriter());
+      Writer file = Files.newBufferedWriter(Path.of("/dev/null"));
+      Socket socket = peer.connect();
+      Thread.ofPlatform().daemon().start(() -> discard(peer));
+      System.out.printf(
+          "intercepted %-5s open %.0f ms, %d MB; ns: a char outside an effect %.1f; an effect: empty %.0f, buffered line %.0f, socket write %.0f%n",
+          intercept,
+          openMillis,
+          kilobytes / 1024,
+          nanos(5_000_000, () -> nowhere.write('x')),
+          nanos(100_000, () -> guard.run(ticket, permit -> {})),
+          nanos(100_000, () -> guard.run(ticket, permit -> file.write("a line\n"))),
+          nanos(20_000, () -> guard.run(ticket, permit -> socket.getOutputStream().write(1))));
+    }
+  }
+
+  private interface Step {
+    void run() throws Exception;
+  }
+
+  /** The best of five passes. */
+  private static double nanos(int times, Step step) throws Exception {
+    double best = Double.MAX_VALUE;
+    for (int pass = 0; pass < 5; pass++) {
+      long start = System.nanoTime();
+      for (int i = 0; i < times; i++) {
+        step.run();
+      }
+      best = Math.min(best, (System.nanoTime() - start) / (double) times);
+    }
+    return best;
+  }
+
+  private static void discard(Peer peer) {
+    try {
+      peer.in().transferTo(OutputStream.nullOutputStream());
+    } catch (SocketException closed) {
+      // The measurement is over.
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static long privateKilobytes() throws IOException {
+    String line =
+        Files.readAllLines(Path.of("/proc/self/status")).stream()
+            .filter(each -> each.startsWith("RssAnon"))
+            .findFirst()
+            .orElseThrow();
+    return Long.parseLong(line.replaceAll("\\D", ""));
+  }
+}

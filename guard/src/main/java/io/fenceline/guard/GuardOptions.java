@@ -57,9 +57,15 @@ public record GuardOptions(
     return new GuardOptions(directory, name, kind, owner, enforcement, abortLead, value, intercepts);
   }
 
+  /** What receipts say held this component's deadlines. */
+  public String claim() {
+    boolean sinksOnly = enforcement == Enforcement.KERNEL_TIMER && !intercepts;
+    return sinksOnly ? enforcement.label() + "-sinks-only" : enforcement.label();
+  }
+
   /**
    * Leaves the JDK as it is, for a component whose effects all use sinks or are over when they
-   * return. Another guard in this JVM may still instrument it.
+   * return. Receipts say so. Another guard in this JVM may still instrument it.
    */
   public GuardOptions withoutInterception() {
     return new GuardOptions(directory, name, kind, owner, enforcement, abortLead, clock, false);

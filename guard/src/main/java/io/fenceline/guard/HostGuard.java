@@ -42,7 +42,7 @@ final class HostGuard implements Guard {
     if (enforcement == Enforcement.KERNEL_TIMER) {
       KernelTimer.checkUsable();
     }
-    if (enforcement == Enforcement.KERNEL_TIMER && options.intercepts()) {
+    if (enforcement != Enforcement.RECEIVER && options.intercepts()) {
       intercept();
     }
     keeper = Keeper.start(options, waiters, this::signalWaiters);

@@ -28,6 +28,8 @@ public final class ComponentMain {
     Guard guard =
         Guard.open(
             GuardOptions.of(Path.of(args[0]), Names.component(kind, number), kind, "drill")
+                // Its effects are over when they return, and hundreds of it share a machine.
+                .withoutInterception()
                 .withClock(SkewFile.clockAt(Path.of(args[1]))));
     Worker worker = new Worker(guard, socket);
     CountDownLatch idle = new CountDownLatch(1);

@@ -39,7 +39,7 @@ public final class GuardSlot {
     this.id = id;
     storage.allocate(0, backedBytes);
     SlotLayout.writeTexts(
-        memory, List.of(who.name(), who.kind(), who.owner(), who.enforcement().label()));
+        memory, List.of(who.name(), who.kind(), who.owner(), who.claim()));
     Words.put(
         memory,
         SlotLayout.BINDING,

@@ -1,0 +1,53 @@
+# Holding plain I/O
+
+## The problem
+`guard.run(ticket, permit -> file.write(record))` was the first example in the manual, and it leaked. The permit closed
+when the lambda returned, and the record lay in a `BufferedWriter` until 8 s after a receipt that said "acknowledged".
+A socket's send queue, a child process and a task for another thread did the same. The leases were never at fault.
+
+The abort did harm of its own. It was one interrupt. That closed a `FileChannel` which all patients' jobs shared; an
+inner permit's close cleared it, so that the outer effect ran on into the kill; and it did not end a wait for a database lock.
+
+## Options
+
+| option | result |
+| --- | --- |
+| Sinks alone (`GuardedFile`, `SocketSink`, `GuardedProcess`, `HandOff`) | Built first (ffbbd6a), and kept. They mend nothing for someone who has not heard of them, and old programs leak as before |
+| See the I/O with JFR's events, and refuse | Not built. An event comes after its write, and a write into a buffer has none |
+| Instrument the JDK, and refuse plain I/O in an effect | Not built. It breaks `Files.writeString`, which is safe, and every program that logs in an effect |
+| Instrument the JDK, and route plain I/O through the sinks | Chosen. `BareIoIT` and `StuckIT` use only calls that the first release had |
+
+The JVM loads the agent into itself through its diagnostic MBean, so it needs no option and no second process.
+
+## What it costs
+`InterceptionBench`, three JVMs each way, on a shared 32-core machine under other load:
+
+| | without | with |
+| --- | --- | --- |
+| `open` | 55 to 95 ms, 4 MB | 527 to 691 ms, 40 MB |
+| a character written outside any effect | 13 to 15 ns | 13 to 14 ns |
+| an empty effect | 1.2 to 1.3 µs | 1.2 to 1.3 µs |
+| an effect that writes a line to a buffer | 1.4 to 1.9 µs | 2.2 to 2.9 µs, with the flush |
+| an effect that writes to a socket | 3.3 to 4.4 µs | 8.0 to 10.7 µs |
+
+The drill's components opt out, as hundreds share a machine and their effects are over when they return. A guard that opts out
+registers as `kernel-timer-sinks-only`, because the receipt would otherwise claim what only the component knows.
+
+## Gentler aborts, and what they cost receipts
+`AbortBench`: one log node, 25 revokes that each meet one open effect.
+
+| the effect | median | worst |
+| --- | --- | --- |
+| none | 11.6 ms | 17.4 ms |
+| sleeps | 9.6 ms | 25.3 ms |
+| calls `check()` | 10.4 ms | 40.5 ms |
+| writes to a channel, and checks nothing | 32.3 ms | 43.2 ms |
+| computes, and polls only its interrupt flag | 512.4 ms | 533.4 ms |
+
+Only the last is much slower than under an immediate interrupt. Nothing tells such a thread from one that is about to
+use a library's shared channel, and half a second on its own patient's receipt is the smaller harm.
+
+## Things that the obvious design gets wrong
+- **An exception from beneath a buffer** loses or repeats other jobs' bytes. An aborted writer is stopped at the top of the stack, and its last flush goes through.
+- **A pool that starts a thread during an effect** would serve everyone under that effect's tickets. Only a task from the effect's own code is carried over.
+- **An aborted effect still has a `ROLLBACK` to send.** Its socket writes go on under its own permit, which stays open until they have drained.

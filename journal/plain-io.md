@@ -50,4 +50,6 @@ use a library's shared channel, and half a second on its own patient's receipt i
 ## Things that the obvious design gets wrong
 - **An exception from beneath a buffer** loses or repeats other jobs' bytes. An aborted writer is stopped at the top of the stack, and its last flush goes through.
 - **A pool that starts a thread during an effect** would serve everyone under that effect's tickets. Only a task from the effect's own code is carried over.
+- **`Statement.cancel` on a silent server killed the process.** The driver makes the statement wait for its cancel, which waited for the server. The
+  guarded data source's test of a silent server found it. The cancel now has its own thread, and leaves a statement to any sink that is already watching it.
 - **An aborted effect still has a `ROLLBACK` to send.** Its socket writes go on under its own permit, which stays open until they have drained.

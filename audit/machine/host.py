@@ -15,6 +15,7 @@ JVM = (
     "-XX:+UseSerialGC",
     "-XX:TieredStopAtLevel=1",
     "--enable-native-access=ALL-UNNAMED",
+    "-XX:+EnableDynamicAgentLoading",
 )
 
 

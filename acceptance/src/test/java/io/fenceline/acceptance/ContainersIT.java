@@ -133,6 +133,7 @@ class ContainersIT extends OnSite {
             "/run/java/bin/java",
             "-Xmx64m",
             "--enable-native-access=ALL-UNNAMED",
+            "-XX:+EnableDynamicAgentLoading",
             "-cp",
             "/opt/fenceline/build/lib/*:/opt/fenceline/acceptance/target/test-classes",
             ComponentMain.class.getName(),

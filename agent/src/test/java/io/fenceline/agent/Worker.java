@@ -25,7 +25,10 @@ public final class Worker implements AutoCloseable {
         List.of("-Xmx32m", "-XX:+UseSerialGC", "-XX:-UsePerfData", "-XX:TieredStopAtLevel=1"));
     command.addAll(
         List.of(
-            "--enable-native-access=ALL-UNNAMED", "-cp", System.getProperty("java.class.path")));
+            "--enable-native-access=ALL-UNNAMED",
+            "-XX:+EnableDynamicAgentLoading",
+            "-cp",
+            System.getProperty("java.class.path")));
     command.addAll(List.of(WorkerMain.class.getName(), directory.toString(), name));
     process = new ProcessBuilder(command).redirectErrorStream(true).start();
     commands = new PrintStream(process.getOutputStream(), true, UTF_8);

@@ -81,9 +81,21 @@ class ReleaseIT {
           .allSatisfy(origins -> assertThat(origins).content().doesNotContain(">cache="));
       List<Path> jars = all.stream().filter(file -> file.toString().endsWith(".jar")).toList();
       assertThat(jars).as("the guard and what it brings").hasSize(2);
-      return Stream.concat(Stream.of(shell.file("project/target/classes")), jars.stream())
+      return Stream.of(List.of(shell.file("project/target/classes")), jars, guardsLibraries(shell))
+          .flatMap(List::stream)
           .map(Path::toString)
           .collect(Collectors.joining(File.pathSeparator));
+    }
+  }
+
+  /** Maven's own plugins are in that repository too, maybe with other versions of these. */
+  private static List<Path> guardsLibraries(Shell shell) throws IOException {
+    Path shipped = shell.file("fenceline-" + version + "/lib");
+    try (Stream<Path> files = Files.walk(shell.file("repository"))) {
+      return files
+          .filter(file -> file.getFileName().toString().matches("(asm|jffi)-[0-9].*\\.jar"))
+          .filter(jar -> Files.exists(shipped.resolve(jar.getFileName())))
+          .toList();
     }
   }
 

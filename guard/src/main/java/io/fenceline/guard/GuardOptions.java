@@ -15,8 +15,8 @@ import java.time.Duration;
  *     least, and allows every kind
  * @param abortLead how long before the lease ends a direct effect is aborted. If it is still open
  *     when that time is up, the kernel ends the process.
- * @param intercepts whether opening instruments the JDK, so that plain I/O in a direct effect is held
- *     as if it had used a sink
+ * @param intercepts whether opening instruments the JDK, so that plain I/O in a direct effect is
+ *     held as if it had used a sink
  */
 public record GuardOptions(
     Path directory,
@@ -42,7 +42,14 @@ public record GuardOptions(
   /** The safe defaults: the kernel timer, and the machine's own clock. */
   public static GuardOptions of(Path directory, String name, String kind, String owner) {
     return new GuardOptions(
-        directory, name, kind, owner, Enforcement.KERNEL_TIMER, DEFAULT_ABORT_LEAD, Clock.system(), true);
+        directory,
+        name,
+        kind,
+        owner,
+        Enforcement.KERNEL_TIMER,
+        DEFAULT_ABORT_LEAD,
+        Clock.system(),
+        true);
   }
 
   public GuardOptions withEnforcement(Enforcement value) {
@@ -54,7 +61,8 @@ public record GuardOptions(
   }
 
   public GuardOptions withClock(Clock value) {
-    return new GuardOptions(directory, name, kind, owner, enforcement, abortLead, value, intercepts);
+    return new GuardOptions(
+        directory, name, kind, owner, enforcement, abortLead, value, intercepts);
   }
 
   /** What receipts say held this component's deadlines. */

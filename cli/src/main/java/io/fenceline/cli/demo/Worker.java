@@ -15,6 +15,7 @@ record Worker(String name, String host, Process process) {
             "-XX:TieredStopAtLevel=1",
             "-XX:-UsePerfData",
             "--enable-native-access=ALL-UNNAMED",
+            "-XX:+EnableDynamicAgentLoading",
             "-cp",
             System.getProperty("java.class.path"),
             WorkerMain.class.getName(),

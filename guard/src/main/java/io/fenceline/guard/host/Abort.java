@@ -98,7 +98,7 @@ final class Abort {
     Daemons.schedule(this::look, pauseNanos);
   }
 
-  private synchronized boolean hasSinks() {
+  synchronized boolean hasSinks() {
     return !sinks.isEmpty();
   }
 

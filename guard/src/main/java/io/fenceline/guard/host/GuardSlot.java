@@ -38,8 +38,7 @@ public final class GuardSlot {
     this.storage = storage;
     this.id = id;
     storage.allocate(0, backedBytes);
-    SlotLayout.writeTexts(
-        memory, List.of(who.name(), who.kind(), who.owner(), who.claim()));
+    SlotLayout.writeTexts(memory, List.of(who.name(), who.kind(), who.owner(), who.claim()));
     Words.put(
         memory,
         SlotLayout.BINDING,

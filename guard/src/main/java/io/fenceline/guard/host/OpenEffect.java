@@ -148,6 +148,12 @@ public final class OpenEffect extends NestedPermit {
     return hook == null;
   }
 
+  /** Whether neither it nor a sink has said how to abort what it is doing now. */
+  public boolean isLeftToGuard() {
+    Abort made = abort;
+    return hook == null && (made == null || !made.hasSinks());
+  }
+
   /** Names what to try just before the kill, in place of any earlier one. Null for nothing. */
   public void setLastResort(@Nullable Runnable step) {
     lastResort = step;

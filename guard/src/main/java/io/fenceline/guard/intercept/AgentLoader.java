@@ -22,7 +22,9 @@ final class AgentLoader {
   static Instrumentation load() throws IOException, JMException, ReflectiveOperationException {
     // A container with a read-only root still has /dev/shm.
     Path temporary = Path.of(System.getProperty("java.io.tmpdir"));
-    Path jar = Files.createTempFile(Files.isWritable(temporary) ? temporary : Path.of("/dev/shm"), "fenceline", ".jar");
+    Path jar =
+        Files.createTempFile(
+            Files.isWritable(temporary) ? temporary : Path.of("/dev/shm"), "fenceline", ".jar");
     try {
       writeJar(jar);
       return load(jar);
@@ -31,7 +33,8 @@ final class AgentLoader {
     }
   }
 
-  private static Instrumentation load(Path jar) throws IOException, JMException, ReflectiveOperationException {
+  private static Instrumentation load(Path jar)
+      throws IOException, JMException, ReflectiveOperationException {
     Object reply =
         ManagementFactory.getPlatformMBeanServer()
             .invoke(

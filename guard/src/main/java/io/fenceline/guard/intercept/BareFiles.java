@@ -16,7 +16,8 @@ final class BareFiles {
 
   private BareFiles() {}
 
-  static @Nullable Object buffering(@Nullable Object buffer, @Nullable Object unused) throws IOException {
+  static @Nullable Object buffering(@Nullable Object buffer, @Nullable Object unused)
+      throws IOException {
     Bare bare = Bare.current();
     if (bare != null && buffer instanceof Flushable flushable) {
       stopIfIgnoring(bare.effect, bare.effect.graceNanos());
@@ -34,7 +35,8 @@ final class BareFiles {
   }
 
   /** Logs go through streams, so these are stopped only late. */
-  static @Nullable Object writingStream(@Nullable Object stream, @Nullable Object unused) throws IOException {
+  static @Nullable Object writingStream(@Nullable Object stream, @Nullable Object unused)
+      throws IOException {
     OpenEffect effect = OpenEffect.inProgress();
     if (effect != null) {
       stopIfIgnoring(effect, effect.graceNanos());
@@ -42,7 +44,8 @@ final class BareFiles {
     return null;
   }
 
-  static @Nullable Object writingChannel(@Nullable Object channel, @Nullable Object unused) throws IOException {
+  static @Nullable Object writingChannel(@Nullable Object channel, @Nullable Object unused)
+      throws IOException {
     OpenEffect effect = OpenEffect.inProgress();
     if (effect != null) {
       stopIfIgnoring(effect, CHANNEL_GRACE_NANOS);
@@ -75,12 +78,12 @@ final class BareFiles {
   /** An exception from beneath a buffer would lose or repeat other jobs' bytes. */
   private static boolean isBeneathBuffer() {
     return StackWalker.getInstance()
-        .walk(
-            frames ->
-                frames
-                    .map(frame -> frame.getClassName().replace('.', '/'))
-                    .dropWhile(type -> type.startsWith("io/fenceline/guard/intercept/"))
-                    .skip(1)
-                    .anyMatch(type -> Point.BUFFERS.contains(type) || type.equals("java/io/PrintStream")));
+        .walk(frames ->
+            frames
+                .map(frame -> frame.getClassName().replace('.', '/'))
+                .dropWhile(type -> type.startsWith("io/fenceline/guard/intercept/"))
+                .skip(1)
+                .anyMatch(
+                    type -> Point.BUFFERS.contains(type) || type.equals("java/io/PrintStream")));
   }
 }

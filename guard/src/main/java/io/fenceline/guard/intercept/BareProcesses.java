@@ -11,12 +11,14 @@ import org.jspecify.annotations.Nullable;
 final class BareProcesses {
   private BareProcesses() {}
 
-  static @Nullable Object starting(@Nullable Object directory, @Nullable Object command) throws IOException {
+  static @Nullable Object starting(@Nullable Object directory, @Nullable Object command)
+      throws IOException {
     Bare bare = Bare.current();
     if (bare == null || !(command instanceof String[] words)) {
       return command;
     }
-    GuardedProcess.requireProgram(words[0], directory instanceof String name ? new File(name) : null);
+    GuardedProcess.requireProgram(
+        words[0], directory instanceof String name ? new File(name) : null);
     try {
       GuardedProcess process = GuardedProcess.prepare();
       bare.process = process;

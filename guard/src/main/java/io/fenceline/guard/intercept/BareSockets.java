@@ -57,7 +57,8 @@ final class BareSockets {
     }
   }
 
-  static @Nullable Object writing(@Nullable Object socket, @Nullable Object descriptor) throws IOException {
+  static @Nullable Object writing(@Nullable Object socket, @Nullable Object descriptor)
+      throws IOException {
     Bare bare = Bare.current();
     if (bare == null || socket == null || !(descriptor instanceof Integer number)) {
       return null;

@@ -1,6 +1,9 @@
 package io.fenceline.guard.intercept;
 
 import io.fenceline.guard.Permit;
+import io.fenceline.guard.host.Daemons;
+import io.fenceline.guard.host.OpenEffect;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.concurrent.CountDownLatch;
@@ -16,11 +19,14 @@ final class BareStatements {
 
   static @Nullable Object executing(@Nullable Object statement, @Nullable Object unused) {
     Bare bare = Bare.current();
-    if (bare != null && statement != null && bare.statement == null && bare.effect.hasDefaultAbort()) {
+    if (bare != null
+        && bare.statement == null
+        && statement instanceof Statement running
+        && bare.effect.isLeftToGuard()) {
       // A statement that follows the abort is probably tidying up, and is given a moment.
       long delayMillis = bare.effect.abortedBy() == null ? 0 : REPEAT_MILLIS;
       CountDownLatch done = new CountDownLatch(1);
-      Permit.Scope hook = bare.effect.onAbort(() -> cancel(statement, done, delayMillis));
+      Permit.Scope hook = bare.effect.onAbort(() -> stop(bare.effect, running, done, delayMillis));
       bare.statement =
           () -> {
             done.countDown();
@@ -39,13 +45,35 @@ final class BareStatements {
     return null;
   }
 
-  private static void cancel(Object statement, CountDownLatch done, long delayMillis) {
+  /** A silent server leaves the cancel unanswered too, and then the connection is given up. */
+  private static void stop(
+      OpenEffect effect, Statement statement, CountDownLatch done, long delayMillis) {
     try {
-      for (long wait = delayMillis; !done.await(wait, TimeUnit.MILLISECONDS); wait = REPEAT_MILLIS) {
-        ((Statement) statement).cancel();
+      if (done.await(delayMillis, TimeUnit.MILLISECONDS)) {
+        return;
+      }
+      Connection connection = statement.getConnection();
+      Thread canceller =
+          Daemons.named("fenceline-cancel").newThread(() -> cancel(connection, done));
+      canceller.start();
+      TimeUnit.NANOSECONDS.timedJoin(canceller, effect.graceNanos());
+      if (canceller.isAlive() || done.getCount() > 0) {
+        effect.outcomeUnknown();
+        connection.abort(Runnable::run);
       }
     } catch (SQLException | InterruptedException e) {
-      throw new IllegalStateException("cannot cancel the statement of an aborted effect", e);
+      throw new IllegalStateException("cannot stop the statement of an aborted effect", e);
+    }
+  }
+
+  /** {@code Statement.cancel} acts only once, and makes the statement wait for the server. */
+  private static void cancel(Connection connection, CountDownLatch done) {
+    try {
+      do {
+        connection.getClass().getMethod("cancelQuery").invoke(connection);
+      } while (!done.await(REPEAT_MILLIS, TimeUnit.MILLISECONDS));
+    } catch (ReflectiveOperationException | InterruptedException e) {
+      // The caller then closes the connection.
     }
   }
 }

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * not come under its tickets.
  */
 final class BareTasks {
-  private static final StackWalker STACK = StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
+  private static final StackWalker STACK =
+      StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
   /** Beneath these, a thread is being made for a pool or for a class, and not for the effect. */
   private static final Set<String> SHARED_START = Set.of("addWorker", "createWorker", "<clinit>");
@@ -40,7 +41,9 @@ final class BareTasks {
     }
     // Nothing says which type the caller needs, so a task that has two is left alone.
     if (task instanceof Runnable runnable) {
-      return task instanceof Callable || task instanceof Supplier ? task : HandOff.runnable(runnable);
+      return task instanceof Callable || task instanceof Supplier
+          ? task
+          : HandOff.runnable(runnable);
     }
     if (task instanceof Callable<?> callable) {
       return task instanceof Supplier ? task : HandOff.callable(callable);
@@ -53,7 +56,8 @@ final class BareTasks {
       return false;
     }
     List<StackFrame> frames =
-        STACK.walk(all -> all.takeWhile(frame -> frame.getDeclaringClass() != OpenEffect.class).toList());
+        STACK.walk(
+            all -> all.takeWhile(frame -> frame.getDeclaringClass() != OpenEffect.class).toList());
     Class<?> effect = null;
     for (StackFrame frame : frames) {
       if (SHARED_START.contains(frame.getMethodName())) {
@@ -63,7 +67,9 @@ final class BareTasks {
     }
     // One jar may hold an application and its libraries, which their package names tell apart.
     return effect != null
-        && Objects.equals(effect.getProtectionDomain().getCodeSource(), task.getProtectionDomain().getCodeSource())
+        && Objects.equals(
+            effect.getProtectionDomain().getCodeSource(),
+            task.getProtectionDomain().getCodeSource())
         && organisation(effect).equals(organisation(task));
   }
 

@@ -72,7 +72,8 @@ public final class Interception implements ClassFileTransformer {
       setHook(bridge, Rewriter.field(i, true), Point.ALL.get(i).exit());
     }
     for (String owner : owners) {
-      if (!owner.startsWith("org/") && (!OPTIONAL.contains(owner) || Runtime.version().feature() >= 21)) {
+      if (!owner.startsWith("org/")
+          && (!OPTIONAL.contains(owner) || Runtime.version().feature() >= 21)) {
         Class.forName(owner.replace('/', '.'), false, null);
       }
     }
@@ -112,7 +113,12 @@ public final class Interception implements ClassFileTransformer {
     try {
       if (loader != null) {
         instrumentation.redefineModule(
-            Object.class.getModule(), Set.of(), Map.of(HOME, Set.of(module)), Map.of(), Set.of(), Map.of());
+            Object.class.getModule(),
+            Set.of(),
+            Map.of(HOME, Set.of(module)),
+            Map.of(),
+            Set.of(),
+            Map.of());
       }
       return rewriter.rewrite(name, bytes);
     } catch (RuntimeException e) {

@@ -54,7 +54,8 @@ record Point(
   }
 
   static final List<String> BUFFERS =
-      List.of("java/io/BufferedWriter", "java/io/BufferedOutputStream", "java/io/OutputStreamWriter");
+      List.of(
+          "java/io/BufferedWriter", "java/io/BufferedOutputStream", "java/io/OutputStreamWriter");
 
   private static final String CHANNEL = "sun/nio/ch/FileChannelImpl";
   private static final String SOCKET = "sun/nio/ch/NioSocketImpl";
@@ -76,15 +77,22 @@ record Point(
               Operand.NONE,
               BareFiles::writingChannel,
               null),
-          new Point(List.of(CHANNEL), List.of("beginBlocking"), Operand.NONE, BareFiles::blocking, null),
-          new Point(List.of(CHANNEL), List.of("endBlocking"), Operand.NONE, null, BareFiles::unblocked),
+          new Point(
+              List.of(CHANNEL), List.of("beginBlocking"), Operand.NONE, BareFiles::blocking, null),
+          new Point(
+              List.of(CHANNEL), List.of("endBlocking"), Operand.NONE, null, BareFiles::unblocked),
           new Point(
               List.of(SOCKET, "sun/nio/ch/SocketChannelImpl"),
               List.of("write", "blockingWriteFully"),
               Operand.DESCRIPTOR,
               BareSockets::writing,
               BareSockets::returned),
-          new Point(List.of(SOCKET), List.of("implRead"), Operand.DESCRIPTOR, BareSockets::reading, BareSockets::returned),
+          new Point(
+              List.of(SOCKET),
+              List.of("implRead"),
+              Operand.DESCRIPTOR,
+              BareSockets::reading,
+              BareSockets::returned),
           new Point(
               List.of("java/lang/ProcessImpl"),
               List.of("start"),

@@ -74,7 +74,11 @@ final class Rewriter {
         new ClassVisitor(ASM9, out) {
           @Override
           public MethodVisitor visitMethod(
-              int access, String name, String descriptor, @Nullable String signature, String @Nullable [] thrown) {
+              int access,
+              String name,
+              String descriptor,
+              @Nullable String signature,
+              String @Nullable [] thrown) {
             MethodVisitor method = super.visitMethod(access, name, descriptor, signature, thrown);
             for (int i = 0; i < Point.ALL.size(); i++) {
               Point point = Point.ALL.get(i);
@@ -142,11 +146,16 @@ final class Rewriter {
       if (point.operand() == Point.Operand.DESCRIPTOR) {
         String access = "jdk/internal/access/JavaIOFileDescriptorAccess";
         super.visitMethodInsn(
-            INVOKESTATIC, "jdk/internal/access/SharedSecrets", "getJavaIOFileDescriptorAccess", "()L" + access + ";", false);
+            INVOKESTATIC,
+            "jdk/internal/access/SharedSecrets",
+            "getJavaIOFileDescriptorAccess",
+            "()L" + access + ";",
+            false);
         super.visitVarInsn(ALOAD, 0);
         super.visitFieldInsn(GETFIELD, owner, "fd", "Ljava/io/FileDescriptor;");
         super.visitMethodInsn(INVOKEINTERFACE, access, "get", "(Ljava/io/FileDescriptor;)I", true);
-        super.visitMethodInsn(INVOKESTATIC, "java/lang/Integer", "valueOf", "(I)Ljava/lang/Integer;", false);
+        super.visitMethodInsn(
+            INVOKESTATIC, "java/lang/Integer", "valueOf", "(I)Ljava/lang/Integer;", false);
       } else {
         super.visitInsn(ACONST_NULL);
       }
@@ -204,7 +213,8 @@ final class Rewriter {
     }
 
     private void apply() {
-      super.visitMethodInsn(INVOKEINTERFACE, FUNCTION, "apply", "(" + OBJECT + OBJECT + ")" + OBJECT, true);
+      super.visitMethodInsn(
+          INVOKEINTERFACE, FUNCTION, "apply", "(" + OBJECT + OBJECT + ")" + OBJECT, true);
     }
   }
 }

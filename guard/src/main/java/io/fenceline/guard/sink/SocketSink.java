@@ -117,8 +117,6 @@ public final class SocketSink implements AutoCloseable {
   public Permit.Scope writingUnder(Permit permit) throws IOException {
     try {
       lend(permit.guard(), permit.tickets());
-      // The wait for the watchdog may have been long.
-      permit.check();
     } catch (Refused refused) {
       throw Sinks.asIo(refused);
     }

@@ -62,7 +62,8 @@ final class AbortBench {
     }
   }
 
-  private static void time(TestCluster cluster, Guard guard, String name, Guard.Effect<Exception> effect)
+  private static void time(
+      TestCluster cluster, Guard guard, String name, Guard.Effect<Exception> effect)
       throws InterruptedException {
     double[] millis = new double[ROUNDS];
     for (int i = 0; i < ROUNDS; i++) {
@@ -77,10 +78,12 @@ final class AbortBench {
       worker.join();
     }
     Arrays.sort(millis);
-    System.out.printf("%-22s median %6.1f ms, worst %6.1f ms%n", name, millis[ROUNDS / 2], millis[ROUNDS - 1]);
+    System.out.printf(
+        "%-22s median %6.1f ms, worst %6.1f ms%n", name, millis[ROUNDS / 2], millis[ROUNDS - 1]);
   }
 
-  private static void work(Guard guard, Ticket ticket, CountDownLatch begun, Guard.Effect<Exception> effect) {
+  private static void work(
+      Guard guard, Ticket ticket, CountDownLatch begun, Guard.Effect<Exception> effect) {
     try {
       guard.<Exception>run(
           ticket,

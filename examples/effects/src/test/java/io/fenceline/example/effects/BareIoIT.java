@@ -1,5 +1,6 @@
 package io.fenceline.example.effects;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -41,22 +42,24 @@ class BareIoIT extends OnCluster {
   void buffersHoldNothingOnceTheEffectIsOver() throws Exception {
     Path path = directory.resolve("records");
     try (Writer buffered = Files.newBufferedWriter(path, CREATE, APPEND);
-        Writer plain = new FileWriter(path.toFile(), true);
-        PrintWriter printer = new PrintWriter(new FileOutputStream(path.toFile(), true));
-        var data = new DataOutputStream(new BufferedOutputStream(new FileOutputStream(path.toFile(), true)))) {
+        Writer plain = new FileWriter(path.toFile(), UTF_8, true);
+        PrintWriter printer =
+            new PrintWriter(new FileOutputStream(path.toFile(), true), false, UTF_8);
+        var data =
+            new DataOutputStream(
+                new BufferedOutputStream(new FileOutputStream(path.toFile(), true)))) {
       guard.run(ticket, permit -> buffered.write("a"));
       guard.run(ticket, permit -> plain.append("b"));
       guard.run(ticket, permit -> printer.print("c"));
       guard.run(ticket, permit -> data.writeByte('d'));
       assertThatIllegalStateException()
-          .isThrownBy(
-              () ->
-                  guard.run(
-                      ticket,
-                      permit -> {
-                        buffered.write("e");
-                        throw new IllegalStateException();
-                      }));
+          .isThrownBy(() ->
+              guard.run(
+                  ticket,
+                  permit -> {
+                    buffered.write("e");
+                    throw new IllegalStateException();
+                  }));
       revoke();
       assertThat(path).hasContent("abcde");
     }
@@ -160,7 +163,8 @@ class BareIoIT extends OnCluster {
             Thread::startVirtualThread,
             pool,
             task -> assertThat(pool.submit(task)).isNotNull(),
-            task -> assertThat(timer.schedule(task, 1, TimeUnit.MILLISECONDS).isCancelled()).isFalse(),
+            task ->
+                assertThat(timer.schedule(task, 1, TimeUnit.MILLISECONDS).isCancelled()).isFalse(),
             task -> assertThat(CompletableFuture.runAsync(task, forkJoin)).isNotNull(),
             virtual,
             forkJoin);
@@ -199,13 +203,12 @@ class BareIoIT extends OnCluster {
     Path path = directory.resolve("shared");
     try (FileChannel shared = FileChannel.open(path, CREATE, APPEND)) {
       Future<?> job =
-          begin(
-              permit -> {
-                while (true) {
-                  shared.write(ByteBuffer.wrap(new byte[] {'x'}));
-                  shared.force(false);
-                }
-              });
+          begin(permit -> {
+            while (true) {
+              shared.write(ByteBuffer.wrap(new byte[] {'x'}));
+              shared.force(false);
+            }
+          });
       Ticker.awaitTicking(path);
       revoke();
       Ticker.assertStopped(path);
@@ -222,13 +225,12 @@ class BareIoIT extends OnCluster {
     try (FileChannel channel = FileChannel.open(path, CREATE, APPEND);
         var shared = new BufferedOutputStream(Channels.newOutputStream(channel), 16)) {
       Future<?> job =
-          begin(
-              permit -> {
-                while (true) {
-                  shared.write(new byte[] {'a', 'b', 'c'});
-                  written.incrementAndGet();
-                }
-              });
+          begin(permit -> {
+            while (true) {
+              shared.write(new byte[] {'a', 'b', 'c'});
+              written.incrementAndGet();
+            }
+          });
       Ticker.awaitTicking(path);
       revoke();
       Ticker.assertStopped(path);

@@ -6,7 +6,9 @@ import io.fenceline.guard.GuardOptions;
 import java.net.Socket;
 import java.nio.file.Path;
 
-/** A process for tests to freeze. It leaves a child running and bytes in a socket, and then rests. */
+/**
+ * A process for tests to freeze. It leaves a child running and bytes in a socket, and then rests.
+ */
 final class Component {
   private Component() {}
 

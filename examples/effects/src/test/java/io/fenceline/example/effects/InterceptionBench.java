@@ -30,7 +30,9 @@ final class InterceptionBench {
       Path host = cluster.addHost("host").directory();
       Ticket ticket = cluster.grant("patient", "labs");
       for (int i = 0; i < 6; i++) {
-        try (Child child = Child.java(home.resolve("log"), InterceptionBench.class.getName(), host, ticket, i % 2 == 1)) {
+        try (Child child =
+            Child.java(
+                home.resolve("log"), InterceptionBench.class.getName(), host, ticket, i % 2 == 1)) {
           child.finish();
           System.out.println(child.output().lines().toList().getLast());
         }

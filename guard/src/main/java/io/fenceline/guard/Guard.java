@@ -174,6 +174,15 @@ public interface Guard extends AutoCloseable {
   Permit begin(List<Ticket> tickets, EffectOptions options) throws Refused;
 
   /**
+   * Opens a permit that <b>every</b> later revoke aborts, and that every receipt waits for. It is
+   * for a brief step under more tickets than can be open at once, such as naming a large file. It
+   * checks none of them: call {@link #check} once it is open.
+   */
+  default Permit beginForAll(EffectOptions options) throws Refused {
+    throw new UnsupportedOperationException("this stand-in for a guard holds no receipts");
+  }
+
+  /**
    * Finds the tickets that are known to be revoked, so that queued jobs and stored rows can be
    * dropped early. It needs no lease, and <b>permits nothing</b>: a ticket that is not in the
    * result may be revoked too.

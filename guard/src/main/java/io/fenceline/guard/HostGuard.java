@@ -61,8 +61,16 @@ final class HostGuard implements Guard {
     if (tickets.isEmpty()) {
       throw new IllegalArgumentException("an effect needs at least one ticket");
     }
+    return open(List.copyOf(tickets), options);
+  }
+
+  @Override
+  public Permit beginForAll(EffectOptions options) throws Refused {
+    return open(List.of(), options);
+  }
+
+  private Permit open(List<Ticket> fixed, EffectOptions options) throws Refused {
     requireAllowed(options.enforcement());
-    List<Ticket> fixed = List.copyOf(tickets);
     for (long waited = 0; waited < NEW_TICKET_WAIT_NANOS; ) {
       OpenEffect permit = attached().core.tryBegin(fixed, options);
       if (permit != null) {

@@ -2,6 +2,7 @@ package io.fenceline.agent.core;
 
 import io.fenceline.guard.host.AgentSlot;
 import io.fenceline.guard.host.DamagedFileException;
+import io.fenceline.guard.host.SlotLayout;
 import io.fenceline.guard.host.Table;
 import io.fenceline.guard.host.TableLayout;
 import java.util.ArrayList;
@@ -117,6 +118,10 @@ final class Holds {
       if (tickets != null) {
         hold(changes.revoke(i), leaseAskedNanos, tickets);
       }
+      Span wide = stale.get(ANY_CELL);
+      if (wide != null) {
+        hold(changes.revoke(i), leaseAskedNanos, wide);
+      }
     }
     return stale != null;
   }
@@ -127,12 +132,13 @@ final class Holds {
     Map<Integer, Span> stale = null;
     for (int i = slot.entriesUsed() - 1; i >= 0; i--) {
       int grant = slot.grant(i);
+      boolean wide = grant == SlotLayout.EVERY_GRANT;
       AgentSlot.Entry entry =
-          grant >= 0 && (changes.raisesAnApp() || changes.mayRaise(grant)) ? slot.entry(i) : null;
-      if (entry != null && mayBeRaised(entry, changes) && isStale(entry, table)) {
+          grant >= 0 && (wide || changes.raisesAnApp() || changes.mayRaise(grant)) ? slot.entry(i) : null;
+      if (entry != null && (wide || mayBeRaised(entry, changes)) && isStale(entry, table)) {
         mark(i, entry);
         stale = stale == null ? new HashMap<>() : stale;
-        stale.computeIfAbsent(entry.grant(), Span::new).include(i);
+        stale.computeIfAbsent(wide ? ANY_CELL : entry.grant(), Span::new).include(i);
         stale.computeIfAbsent(TableLayout.appCell(entry.app()), Span::new).include(i);
       }
     }

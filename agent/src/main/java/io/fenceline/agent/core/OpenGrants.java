@@ -2,6 +2,7 @@ package io.fenceline.agent.core;
 
 import io.fenceline.guard.host.AgentSlot;
 import io.fenceline.guard.host.DamagedFileException;
+import io.fenceline.guard.host.SlotLayout;
 import org.jspecify.annotations.Nullable;
 
 /** Spares most scans of a slot that keeps many tickets open, such as a batch consumer's. */
@@ -26,6 +27,9 @@ final class OpenGrants {
       return true;
     }
     filter = filter == null ? filterOf(slot, used) : filter;
+    if (filter.mayHold(SlotLayout.EVERY_GRANT)) {
+      return true;
+    }
     for (int i = 0; i < changes.count(); i++) {
       if (filter.mayHold(changes.cell(i))) {
         return true;

@@ -124,7 +124,10 @@ public final class GuardCore {
     return abortLeadNanos;
   }
 
-  /** Opens a permit. Null means that a ticket is newer than the table: try again shortly. */
+  /**
+   * Opens a permit. Null means that a ticket is newer than the table: try again shortly. With no
+   * tickets, the permit holds back every revoke.
+   */
   public synchronized @Nullable OpenEffect tryBegin(List<Ticket> tickets, EffectOptions options)
       throws Refused {
     if (retiredBecause != null) {
@@ -153,13 +156,19 @@ public final class GuardCore {
 
   private void add(OpenEffect effect) {
     effect.deadlineNanos = lease.endNanos() - exitNanos(effect.sends);
-    effect.entries = slot.show(effect.tickets);
+    effect.entries = slot.show(effect.tickets.isEmpty() ? everyGrant(effect) : effect.tickets);
     effect.index = open.size();
     open.add(effect);
     if (effect.direct) {
       timed++;
       setTimer(Math.min(armedForNanos, effect.deadlineNanos));
     }
+  }
+
+  private List<Ticket> everyGrant(OpenEffect effect) {
+    effect.positionAtStart = table.position();
+    int stamp = (int) effect.positionAtStart & Integer.MAX_VALUE;
+    return List.of(new Ticket(0, SlotLayout.EVERY_GRANT, 0, stamp));
   }
 
   /** The check that counts. The tickets are showing, and the timer is armed if it is needed. */
@@ -267,7 +276,7 @@ public final class GuardCore {
       return;
     }
     for (OpenEffect effect : open) {
-      if (effect.needsTimer() && objection(effect.tickets) == null) {
+      if (effect.needsTimer() && objection(effect) == null) {
         effect.deadlineNanos = lease.endNanos() - exitNanos(effect.sends);
       }
     }
@@ -301,7 +310,7 @@ public final class GuardCore {
     Refused why = effect.abortedBy;
     if (why == null) {
       why =
-          retiredBecause == null ? objection(effect.tickets) : Refused.leaseExpired(retiredBecause);
+          retiredBecause == null ? objection(effect) : Refused.leaseExpired(retiredBecause);
     }
     if (why == null && nowNanos >= abortAtNanos(effect)) {
       why = Refused.leaseExpired("the permit's time is up");
@@ -315,9 +324,12 @@ public final class GuardCore {
   }
 
   /** Why tickets that were current can no longer be taken to be, or null. */
-  private @Nullable Refused objection(List<Ticket> tickets) {
+  private @Nullable Refused objection(OpenEffect effect) {
+    if (effect.tickets.isEmpty() && table.position() != effect.positionAtStart) {
+      return Refused.leaseExpired("a revoke is waiting for this effect");
+    }
     try {
-      String fault = allCurrent(tickets) ? tableFault() : DAMAGED;
+      String fault = allCurrent(effect.tickets) ? tableFault() : DAMAGED;
       return fault == null ? null : Refused.leaseExpired(fault);
     } catch (Refused refused) {
       return refused;

@@ -25,6 +25,9 @@ public final class OpenEffect extends NestedPermit {
 
   long deadlineNanos;
 
+  /** For an effect under every grant: the table's position from before it was shown. */
+  long positionAtStart;
+
   /** When an effect that no timer holds is surely over, even by a receiver's slow clock. */
   long overNanos = Long.MAX_VALUE;
 

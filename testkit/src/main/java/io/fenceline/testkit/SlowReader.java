@@ -30,11 +30,17 @@ public final class SlowReader implements AutoCloseable {
     String request = "GET " + path + " HTTP/1.1\r\nHost: localhost\r\n\r\n";
     speaker.getOutputStream().write(request.getBytes(US_ASCII));
     speaker.getInputStream().read();
+    awaitFull(socket);
+  }
+
+  /** Waits until bytes have stopped arriving, and returns how many are unread. */
+  public static int awaitFull(Socket socket) throws IOException, InterruptedException {
     int before;
     do {
-      before = held();
+      before = socket.getInputStream().available();
       Thread.sleep(500);
-    } while (held() == 0 || held() != before);
+    } while (before == 0 || socket.getInputStream().available() != before);
+    return before;
   }
 
   /** The bytes that have reached this reader's kernel and are unread. */

@@ -1,18 +1,21 @@
 package io.fenceline.export;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.host.Daemons;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.timeout.IdleStateEvent;
+import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +25,8 @@ final class Exchanges extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static final Logger LOG = LoggerFactory.getLogger(ExportServer.class);
   private static final int MAX_PIPELINED = 4;
   private static final int LOGGED_FRAMES = 8;
+  private static final Executor HANDLERS =
+      Executors.newCachedThreadPool(Daemons.named("fenceline-export"));
 
   private final Guard guard;
   private final GuardedSocket socket;
@@ -42,15 +47,23 @@ final class Exchanges extends SimpleChannelInboundHandler<FullHttpRequest> {
       socket.reset();
       return;
     }
-    String body = message.content().toString(UTF_8);
-    var request = new Request(message.method().name(), message.uri(), message.headers(), body);
-    // HTTP/1.0 has no chunks, so its reader could not tell a cut from the end.
-    boolean valid =
-        message.decoderResult().isSuccess()
-            && message.protocolVersion().equals(HttpVersion.HTTP_1_1);
-    boolean keepAlive = valid && HttpUtil.isKeepAlive(message);
+    var request =
+        new Request(
+            message.method().name(),
+            message.uri(),
+            message.headers(),
+            ByteBufUtil.getBytes(message.content()),
+            (InetSocketAddress) context.channel().localAddress(),
+            (InetSocketAddress) context.channel().remoteAddress());
+    boolean valid = message.decoderResult().isSuccess();
+    boolean chunked = message.protocolVersion().equals(HttpVersion.HTTP_1_1);
+    boolean keepAlive = valid && chunked && HttpUtil.isKeepAlive(message);
     unanswered.add(() -> {
-      answer(request, valid ? handler : Exchanges::rejectMalformed);
+      var response = new HttpExport(guard, socket, request, chunked);
+      if (!keepAlive) {
+        response.closesConnection();
+      }
+      answer(request, response, valid ? this::handle : Exchanges::rejectMalformed);
       try {
         if (socket.isOpen()) {
           context.executor().execute(keepAlive ? this::answerNext : socket::close);
@@ -60,7 +73,7 @@ final class Exchanges extends SimpleChannelInboundHandler<FullHttpRequest> {
       }
     });
     if (unanswered.size() == 1) {
-      Thread.startVirtualThread(unanswered.element());
+      HANDLERS.execute(unanswered.element());
     }
   }
 
@@ -80,23 +93,35 @@ final class Exchanges extends SimpleChannelInboundHandler<FullHttpRequest> {
   private void answerNext() {
     unanswered.remove();
     if (!unanswered.isEmpty()) {
-      Thread.startVirtualThread(unanswered.element());
+      HANDLERS.execute(unanswered.element());
     }
   }
 
-  private void answer(Request request, ExportServer.Handler chosen) {
-    HttpExport response = new HttpExport(guard, socket);
+  private void handle(Request request, HttpExport response) throws Exception {
+    String resumeAfter = request.headers().get(Resumption.HEADER);
+    if (resumeAfter == null || Resumption.isValid(resumeAfter)) {
+      handler.handle(request, response);
+    } else {
+      response.fail(400, "invalid", Resumption.HEADER + " must be a record's SHA-256, in hex");
+    }
+  }
+
+  private void answer(Request request, HttpExport response, ExportServer.Handler chosen) {
     try {
       chosen.handle(request, response);
       response.finish();
-    } catch (Refused refused) {
-      switch (refused.reason()) {
-        case REVOKED -> response.fail(403, "revoked", "the grant has been revoked");
-        case LEASE_EXPIRED -> response.fail(503, "lease-expired", "cannot confirm the grant now");
-      }
+    } catch (Resumption.Impossible impossible) {
+      response.fail(409, "cannot-resume", String.valueOf(impossible.getMessage()));
     } catch (Exception | Error failure) {
-      log(failure);
-      response.fail(500, "internal", "the response failed; the server's log has the cause");
+      Refused refused = Refused.find(failure);
+      if (refused == null) {
+        log(failure);
+        response.fail(500, "internal", "the response failed; the server's log has the cause");
+      } else if (refused.reason() == Refused.Reason.REVOKED) {
+        response.fail(403, "revoked", "the grant has been revoked");
+      } else {
+        response.fail(503, "lease-expired", "cannot confirm the grant now");
+      }
     }
   }
 
@@ -110,6 +135,6 @@ final class Exchanges extends SimpleChannelInboundHandler<FullHttpRequest> {
   }
 
   private static void rejectMalformed(Request request, HttpExport response) {
-    response.fail(400, "invalid", "the request is not valid HTTP/1.1");
+    response.fail(400, "invalid", "the request is not valid HTTP");
   }
 }

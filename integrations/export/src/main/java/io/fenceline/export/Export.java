@@ -3,34 +3,43 @@ package io.fenceline.export;
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Batches;
 import io.fenceline.data.Ticketed;
-import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 
-/** A stream of bytes that leave in guarded chunks. One thread writes to it. */
+/**
+ * A stream of bytes that leave in guarded chunks. One thread writes to it. A write inside {@code
+ * guard.run} needs that permit's tickets as well as the data's.
+ */
 public abstract sealed class Export permits FileExport, HttpExport {
-  private static final int CHUNK_BYTES = 256 * 1024;
+  static final int CHUNK_BYTES = 256 * 1024;
 
   final Guard guard;
+  long leftOut;
 
   Export(Guard guard) {
     this.guard = guard;
   }
 
-  /** Writes one piece of data. */
+  /** Writes one record. */
   public final void write(Ticketed<byte[]> data) throws Refused, IOException {
-    byte[] bytes = data.uncheckedValue();
-    int from = 0;
-    do {
-      int length = Math.min(CHUNK_BYTES, bytes.length - from);
-      writeChunk(data.tickets(), ByteBuffer.wrap(bytes, from, length));
-      from += length;
-    } while (from < bytes.length);
+    try {
+      if (data.isKnownRevoked(guard)) {
+        throw Refused.revoked(firstRevoked(data));
+      }
+      if (wanted(List.of(data)) == 0) {
+        writeRecords(List.of(data));
+      }
+    } catch (Refused refused) {
+      leftOut += refused.reason() == Refused.Reason.REVOKED ? 1 : 0;
+      throw refused;
+    }
   }
 
   /**
@@ -39,17 +48,88 @@ public abstract sealed class Export permits FileExport, HttpExport {
    * @return the indexes of the records that were left out
    */
   public final BitSet writeAll(List<Ticketed<byte[]>> records) throws Refused, IOException {
-    return Batches.skippingRevoked(guard, records, this::writeTogether);
+    BitSet skipped = Batches.findRevoked(guard, records);
+    int[] indexes = new int[records.size() - skipped.cardinality()];
+    for (int i = 0, at = skipped.nextClearBit(0); i < indexes.length; i++) {
+      indexes[i] = at;
+      at = skipped.nextClearBit(at + 1);
+    }
+    List<Ticketed<byte[]>> rest = Batches.without(records, skipped);
+    for (int from = wanted(rest); from < rest.size(); ) {
+      int first = from;
+      from = endOfGroup(rest, from);
+      Batches.skippingRevoked(guard, rest.subList(first, from), this::writeRecords).stream()
+          .forEach(index -> skipped.set(indexes[first + index]));
+    }
+    leftOut += skipped.cardinality();
+    return skipped;
   }
 
   /** Copies a stream of any length to its end. */
   public final void transfer(Ticketed<? extends InputStream> source) throws Refused, IOException {
+    beforeTransfer();
     byte[] buffer = new byte[CHUNK_BYTES];
     int length = 0;
     do {
       writeChunk(source.tickets(), ByteBuffer.wrap(buffer, 0, length));
       length = readAvailable(source.uncheckedValue(), buffer);
     } while (length >= 0);
+  }
+
+  /** How many records have been left out because they were revoked. */
+  public final long leftOut() {
+    return leftOut;
+  }
+
+  /** The index of the first of these records that the destination does not have already. */
+  int wanted(List<Ticketed<byte[]>> records) throws Refused {
+    return 0;
+  }
+
+  /** Waits until a record of that size may be written, and returns how many bytes may be. */
+  long awaitRoom(int bytes) throws Refused, IOException {
+    return CHUNK_BYTES;
+  }
+
+  void beforeTransfer() throws IOException {}
+
+  /** Checks the tickets and writes the chunk, which the caller may then reuse. */
+  abstract void writeChunk(List<Ticket> tickets, ByteBuffer chunk) throws Refused, IOException;
+
+  /** Checks the records' tickets, and writes all of them or none. */
+  abstract void writeRecords(List<Ticketed<byte[]>> records) throws Refused, IOException;
+
+  static ByteBuffer joined(List<Ticketed<byte[]>> records) {
+    if (records.size() == 1) {
+      return ByteBuffer.wrap(records.get(0).uncheckedValue());
+    }
+    int length = records.stream().mapToInt(record -> record.uncheckedValue().length).sum();
+    ByteBuffer chunk = ByteBuffer.allocate(length);
+    records.forEach(record -> chunk.put(record.uncheckedValue()));
+    return chunk.flip();
+  }
+
+  /** The tickets, and those of the permit that this thread runs under. */
+  static List<Ticket> withCurrent(List<Ticket> own) {
+    Permit current = Permit.current();
+    return current == null
+        ? own
+        : Stream.concat(own.stream(), current.tickets().stream()).distinct().toList();
+  }
+
+  private Ticket firstRevoked(Ticketed<?> data) {
+    return data.tickets().get(Math.max(0, guard.findRevoked(data.tickets()).nextSetBit(0)));
+  }
+
+  private int endOfGroup(List<Ticketed<byte[]>> records, int from) throws Refused, IOException {
+    int firstBytes = records.get(from).uncheckedValue().length;
+    long room = Math.min(awaitRoom(firstBytes), CHUNK_BYTES) - firstBytes;
+    int last = Math.min(records.size(), from + Batches.MAX_ITEMS);
+    int end = from + 1;
+    for (; end < last && records.get(end).uncheckedValue().length <= room; end++) {
+      room -= records.get(end).uncheckedValue().length;
+    }
+    return end;
   }
 
   /** Waits for one read only, and adds whatever else is at hand. */
@@ -63,15 +143,5 @@ public abstract sealed class Export permits FileExport, HttpExport {
       length += more;
     }
     return length;
-  }
-
-  /** Checks the tickets and writes the chunk, which the caller may then reuse. */
-  abstract void writeChunk(List<Ticket> tickets, ByteBuffer chunk) throws Refused, IOException;
-
-  private void writeTogether(List<Ticketed<byte[]>> records) throws Refused, IOException {
-    int length = records.stream().mapToInt(record -> record.uncheckedValue().length).sum();
-    ByteBuffer chunk = ByteBuffer.allocate(length);
-    records.forEach(record -> chunk.put(record.uncheckedValue()));
-    writeChunk(Tickets.of(records), chunk.flip());
   }
 }

@@ -1,16 +1,14 @@
 package io.fenceline.export;
 
 import io.fenceline.guard.Guard;
+import io.fenceline.guard.sink.SocketSink;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.HttpObjectAggregator;
@@ -32,8 +30,9 @@ public final class ExportServer implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 1_024;
   private static final int MAX_REQUEST_BYTES = 1 << 20;
   private static final int EVENT_LOOPS = 2;
-  private static final WriteBufferWaterMark WRITE_AHEAD_BYTES =
-      new WriteBufferWaterMark(256 * 1024, 512 * 1024);
+
+  /** Nothing else asks a full reader for its window again, should its update have been lost. */
+  private static final int PROBE_SECONDS = 3;
 
   /** A reader that takes nothing, or asks nothing, for this long is cut off. */
   private static final int PATIENCE_SECONDS = 60;
@@ -82,16 +81,20 @@ public final class ExportServer implements AutoCloseable {
         .awaitUninterruptibly();
   }
 
+  @SuppressWarnings("deprecation") // Its successor is not in Netty 4.1, which Spring Boot 3 has.
   private static ExportServer start(
       Guard guard, InetSocketAddress address, @Nullable SslContext tls, Handler handler)
       throws IOException {
-    var loops = new MultiThreadIoEventLoopGroup(EVENT_LOOPS, EpollIoHandler.newFactory());
+    SocketSink.prepare(guard);
+    var loops = new io.netty.channel.epoll.EpollEventLoopGroup(EVENT_LOOPS);
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loops)
             .channel(EpollServerSocketChannel.class)
             .childOption(EpollChannelOption.TCP_USER_TIMEOUT, PATIENCE_SECONDS * 1_000)
-            .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WRITE_AHEAD_BYTES)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(EpollChannelOption.TCP_KEEPIDLE, PROBE_SECONDS)
+            .childOption(EpollChannelOption.TCP_KEEPINTVL, PROBE_SECONDS)
             .childHandler(new Acceptor(guard, tls, handler))
             .bind(address)
             .awaitUninterruptibly();
@@ -117,12 +120,12 @@ public final class ExportServer implements AutoCloseable {
     }
 
     @Override
-    protected void initChannel(EpollSocketChannel channel) {
+    protected void initChannel(EpollSocketChannel channel) throws IOException {
       if (!room.tryAcquire()) {
-        var _ = channel.close();
+        var unused = channel.close();
         return;
       }
-      channel.closeFuture().addListener(_ -> room.release());
+      channel.closeFuture().addListener(closed -> room.release());
       if (tls != null) {
         channel.pipeline().addLast(tls.newHandler(channel.alloc()));
       }

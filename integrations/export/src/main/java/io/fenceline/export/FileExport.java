@@ -1,68 +1,167 @@
 package io.fenceline.export;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import io.fenceline.base.Ticket;
+import io.fenceline.data.Batches;
+import io.fenceline.data.Ticketed;
+import io.fenceline.data.Tickets;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
 
 /**
- * An export to a new file on a local disk. A byte counts as exported once the kernel has it, since
- * other processes can read it from then on.
+ * An export to a new file on a local disk. The file has no name until {@link #finish}, which first
+ * takes out what has been revoked since it was written.
  */
 public final class FileExport extends Export implements AutoCloseable {
-  /** A chunk takes moments, and an interrupt would close the file under the other grants' data. */
+  /** Each effect here is one short system call, so there is nothing to abort. */
   private static final EffectOptions OPTIONS = EffectOptions.DEFAULT.withAbort(() -> {});
 
-  private final Path path;
-  private final FileChannel file;
-  private boolean finished;
+  private static final int MAX_ROUNDS = 20;
 
-  /** Creates the file, which must not exist, for its owner alone to read. */
+  /** Neighbouring bytes under the same tickets. */
+  private static final class Span {
+    long bytes;
+    long records;
+  }
+
+  private final Path path;
+  private final Draft draft;
+  private List<Ticketed<Span>> spans = new ArrayList<>();
+  private long length;
+  private boolean usable = true;
+  private boolean startsStream;
+
+  /** The file must not exist. Only its owner will be able to read it. */
   public FileExport(Guard guard, Path path) throws IOException {
     super(guard);
-    this.path = path;
-    var mode = PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
-    file = FileChannel.open(path, Set.of(CREATE_NEW, WRITE), mode);
-  }
-
-  /** Makes the file durable, and keeps it. */
-  public void finish() throws IOException {
-    file.force(true);
-    try (FileChannel directory = FileChannel.open(path.toAbsolutePath().resolveSibling("."))) {
-      directory.force(true);
+    if (Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {
+      throw new FileAlreadyExistsException(path.toString());
     }
-    finished = true;
+    this.path = path;
+    draft = new Draft(path);
   }
 
-  /** Deletes the file unless it was finished. */
+  /**
+   * Takes out the revoked records, which {@link #leftOut} then counts, makes the file durable and
+   * gives it its name. After a refusal for an expired lease, it can be called again.
+   *
+   * @throws Refused if the lease expired, or the permit that this is called in is revoked
+   */
+  public void finish() throws Refused, IOException {
+    requireUsable();
+    // Most of the rewriting and of the wait for the disk come before anything is held open.
+    guard.requireLease();
+    remove(Batches.findRevoked(guard, spans));
+    draft.sync();
+    for (int round = 0; round < MAX_ROUNDS; round++) {
+      if (tryToFinish()) {
+        usable = false;
+        draft.syncDirectory();
+        return;
+      }
+    }
+    throw new IOException(
+        "the grants in %s are being revoked faster than it can be rewritten; finish it again later, or export smaller files"
+            .formatted(path));
+  }
+
+  /** Discards the file unless it was finished. */
   @Override
   public void close() throws IOException {
-    file.close();
-    if (!finished) {
-      Files.deleteIfExists(path);
-    }
+    usable = false;
+    draft.close();
+  }
+
+  @Override
+  void beforeTransfer() {
+    startsStream = true;
   }
 
   @Override
   void writeChunk(List<Ticket> tickets, ByteBuffer chunk) throws Refused, IOException {
-    guard.run(
-        tickets,
-        OPTIONS,
-        permit -> {
-          while (chunk.hasRemaining()) {
-            file.write(chunk);
-          }
-        });
+    append(tickets, chunk);
+    note(tickets, chunk.remaining(), startsStream ? 1 : 0);
+    startsStream = false;
+  }
+
+  @Override
+  void writeRecords(List<Ticketed<byte[]>> records) throws Refused, IOException {
+    append(Tickets.of(records), joined(records));
+    records.forEach(record -> note(record.tickets(), record.uncheckedValue().length, 1));
+  }
+
+  /** Bytes past {@link #length}, from a write that failed, are overwritten or cut off later. */
+  private void append(List<Ticket> tickets, ByteBuffer bytes) throws Refused, IOException {
+    requireUsable();
+    List<Ticket> all = withCurrent(tickets);
+    int done = 0;
+    do {
+      int part = Math.min(CHUNK_BYTES, bytes.remaining() - done);
+      try (Permit writing = guard.begin(all, OPTIONS)) {
+        draft.write(length + done, bytes.slice(bytes.position() + done, part));
+      }
+      done += part;
+    } while (done < bytes.remaining());
+  }
+
+  private void note(List<Ticket> tickets, int bytes, int records) {
+    if (spans.isEmpty() || !spans.get(spans.size() - 1).tickets().equals(tickets)) {
+      spans.add(Ticketed.of(tickets, new Span()));
+    }
+    Span span = spans.get(spans.size() - 1).uncheckedValue();
+    span.bytes += bytes;
+    span.records += records;
+    length += bytes;
+  }
+
+  private boolean tryToFinish() throws Refused, IOException {
+    try (var check = new LastCheck(guard)) {
+      remove(check.begin(spans));
+      try (Draft.Naming naming = draft.prepare()) {
+        return check.link(naming);
+      }
+    }
+  }
+
+  private void remove(BitSet revoked) throws IOException {
+    // A failure half way leaves the records out of place.
+    usable = false;
+    long from = 0;
+    long to = 0;
+    for (int i = 0; i < spans.size(); i++) {
+      long kept = 0;
+      for (; i < spans.size() && !revoked.get(i); i++) {
+        kept += spans.get(i).uncheckedValue().bytes;
+      }
+      if (from != to) {
+        draft.move(from, to, kept);
+      }
+      from += kept;
+      to += kept;
+      if (i < spans.size()) {
+        from += spans.get(i).uncheckedValue().bytes;
+        leftOut += spans.get(i).uncheckedValue().records;
+      }
+    }
+    draft.truncate(to);
+    length = to;
+    spans = Batches.without(spans, revoked);
+    usable = true;
+  }
+
+  private void requireUsable() {
+    if (!usable) {
+      throw new IllegalStateException("the export of " + path + " has finished or failed");
+    }
   }
 }

@@ -1,162 +1,185 @@
 package io.fenceline.export;
 
 import io.fenceline.base.Ticket;
-import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.sink.SocketSink;
+import io.fenceline.guard.sink.TcpSocket;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.util.concurrent.Future;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.HashSet;
+import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A connection whose permits stay open until their bytes are acknowledged or thrown away.
- *
- * <p>While any is open, SO_LINGER is 0, so closing the socket discards its send queue. That also
- * holds when the kernel closes it, having ended a frozen process at its deadline.
- */
+/** A connection of the server, whose data goes through a {@link SocketSink}. */
 final class GuardedSocket {
-  /** With this many tickets open, the socket is drained before another is taken on. */
-  private static final int MAX_OPEN_TICKETS = 256;
+  /** For a response's head, a chunk's framing and TLS's. */
+  private static final int OVERHEAD_BYTES = 1_024;
+
+  /** Linux rounds its window up, so after each small write a full reader seems to have room still. */
+  private static final int LEAST_ROOM_BYTES = 16 * 1024;
 
   private static final long FIRST_POLL_NANOS = 50_000;
-  private static final long LAST_POLL_NANOS = 2_000_000;
+  private static final long LAST_POLL_NANOS = 5_000_000;
+
+  /** After this long, a reader's window is taken to have shrunk for good. */
+  private static final long WINDOW_PATIENCE_NANOS = 20_000_000_000L;
 
   private final Guard guard;
   private final EpollSocketChannel channel;
-  private final EffectOptions options =
-      EffectOptions.sending(EffectOptions.DEFAULT.budget()).withAbort(this::reset);
-
-  // The writer adds to these. The event loop also clears them, as the writer may be stuck
-  // elsewhere.
-  private final List<Permit> permits = new ArrayList<>();
-  private final Set<Ticket> covered = new HashSet<>();
-  private @Nullable Refused abort;
-
+  private final TcpSocket socket;
+  private final SocketSink sink;
   private ChannelFuture lastWrite;
+  private long widestWindow;
+  private volatile boolean broken;
 
-  GuardedSocket(Guard guard, EpollSocketChannel channel) {
+  /** Set while only the connection's end will tell the reader that it has the whole body. */
+  private volatile @Nullable TcpSocket undelimited;
+
+  /** Only on the event loop, where the descriptor cannot have been closed. */
+  GuardedSocket(Guard guard, EpollSocketChannel channel) throws IOException {
     this.guard = guard;
     this.channel = channel;
+    socket = TcpSocket.of(channel.fd().intValue());
+    sink = new SocketSink(socket);
     lastWrite = channel.newSucceededFuture();
-    channel.closeFuture().addListener(_ -> release());
+    channel.closeFuture().addListener(closed -> release());
   }
 
-  /** Returns once open permits cover the tickets, and none of them has cause to stop. */
-  void cover(List<Ticket> tickets) throws Refused, IOException {
-    if (!channel.isWritable()) {
+  /** Checks the tickets, makes the messages, and returns once the kernel has them. */
+  void send(List<Ticket> tickets, Supplier<List<Object>> messages) throws Refused, IOException {
+    requireOpen();
+    try (Permit.Scope writing = sink.writing(guard, tickets)) {
+      messages.get().forEach(message -> lastWrite = channel.write(message));
+      channel.flush();
       awaitLastWrite();
     }
-    if (isCovered(tickets)) {
-      return;
-    }
-    if (openTickets() + tickets.size() > MAX_OPEN_TICKETS) {
-      drain();
-    }
-    keep(guard.begin(tickets, options), tickets);
-    onEventLoop(() -> channel.config().setSoLinger(0).getSoLinger());
   }
 
-  /** Sends without waiting. Data must have been covered. */
-  void send(Object message) {
+  /** Sends what no grant covers, without waiting. */
+  void sendUnguarded(Object message) {
     lastWrite = channel.writeAndFlush(message);
   }
 
-  /** Waits until the peer has acknowledged everything, then closes the permits. */
-  void drain() throws Refused, IOException {
-    awaitLastWrite();
-    if (openTickets() == 0) {
+  /**
+   * Waits until the reader has room for that many bytes, and returns how many it has room for. Bytes
+   * within its window do not stay in the send queue, so their revoke need not reset the connection.
+   */
+  long awaitRoom(int bytes) throws Refused, IOException {
+    long sinceNanos = System.nanoTime();
+    for (long pause = FIRST_POLL_NANOS; ; pause = Math.min(2 * pause, LAST_POLL_NANOS)) {
+      requireOpen();
+      int queued = socket.unsentBytes();
+      long window = socket.peerWindow();
+      widestWindow = Math.max(widestWindow, window);
+      long room = window - queued - window / 64 - OVERHEAD_BYTES;
+      if (widestWindow == 0) {
+        // Linux tells the window from 5.4 on.
+        return Long.MAX_VALUE;
+      } else if (room >= Math.max(bytes, Math.min(LEAST_ROOM_BYTES, widestWindow / 4))) {
+        return room;
+      } else if (queued == 0 && System.nanoTime() - sinceNanos > WINDOW_PATIENCE_NANOS) {
+        widestWindow = Math.max(window, 1);
+        return bytes;
+      } else if (queued == 0 && bytes + OVERHEAD_BYTES > widestWindow / 4) {
+        // A reader announces room only in large steps, so it may never announce this much.
+        return bytes;
+      }
+      Permit current = Permit.current();
+      if (current != null && !current.tickets().isEmpty()) {
+        current.check();
+      }
+      LockSupport.parkNanos(pause);
+    }
+  }
+
+  /** From now until {@link #close}, whatever ends the connection resets it, even a crash. */
+  void resetUnlessClosed() throws IOException {
+    if (undelimited != null) {
       return;
     }
-    long pauseNanos = FIRST_POLL_NANOS;
-    while (onEventLoop(() -> SendQueue.bytes(channel.fd().intValue())) > 0) {
-      LockSupport.parkNanos(pauseNanos);
-      pauseNanos = Math.min(2 * pauseNanos, LAST_POLL_NANOS);
+    TcpSocket own = socket.copy();
+    undelimited = own;
+    own.discardOnExit(true);
+    if (!channel.isOpen()) {
+      own.close();
     }
-    release();
-    onEventLoop(() -> channel.config().setSoLinger(-1).getSoLinger());
+  }
+
+  /** Waits until the peer has acknowledged all guarded bytes. */
+  void drain() throws Refused, IOException {
+    awaitLastWrite();
+    sink.drain();
   }
 
   boolean isOpen() {
-    return channel.isOpen();
+    return !broken && channel.isOpen();
   }
 
-  /** Closes the connection at once. Starting at the pipeline's head skips TLS's goodbye. */
+  /** Discards the send queue and ends the connection at once, without TLS's goodbye. */
   void reset() {
+    broken = true;
     var first = channel.pipeline().firstContext();
     if (first != null && channel.isOpen()) {
-      first.close().addListener(_ -> release());
+      var unused = first.close();
     }
   }
 
   /** Closes the connection in good order. It must have been drained. */
   void close() {
-    channel.close().addListener(_ -> release());
+    unchecked(this::closeUndelimited);
+    var unused = channel.close();
   }
 
-  private synchronized boolean isCovered(List<Ticket> tickets) throws Refused {
-    for (Permit permit : permits) {
-      permit.check();
+  private void release() {
+    unchecked(() -> {
+      try (sink) {
+        if (broken || undelimited != null || !sink.isDrained()) {
+          socket.reset();
+        }
+        closeUndelimited();
+      }
+    });
+  }
+
+  private void closeUndelimited() throws IOException {
+    TcpSocket own = undelimited;
+    undelimited = null;
+    if (own != null) {
+      own.close();
     }
-    return covered.containsAll(tickets);
-  }
-
-  private synchronized int openTickets() {
-    return covered.size();
-  }
-
-  private synchronized void keep(Permit permit, List<Ticket> tickets) {
-    permits.add(permit);
-    covered.addAll(tickets);
-    if (channel.closeFuture().isDone()) {
-      release();
-    }
-  }
-
-  private synchronized void release() {
-    for (Permit permit : permits) {
-      abort = abort != null ? abort : permit.abortedBy();
-      permit.close();
-    }
-    permits.clear();
-    covered.clear();
   }
 
   private void awaitLastWrite() throws Refused, IOException {
-    if (!lastWrite.awaitUninterruptibly().isSuccess() || !channel.isOpen()) {
-      fail(lastWrite.cause());
+    if (!lastWrite.awaitUninterruptibly().isSuccess()) {
+      reset();
+      requireOpen();
     }
   }
 
-  private interface SocketCall {
-    int call() throws IOException;
+  private void requireOpen() throws Refused, IOException {
+    Refused abort = sink.abortedBy();
+    if (abort != null) {
+      throw abort;
+    }
+    if (!isOpen()) {
+      throw new IOException("the reader's connection has ended", lastWrite.cause());
+    }
   }
 
-  /** Only the event loop closes the descriptor, so there its number cannot be another socket's. */
-  private int onEventLoop(SocketCall call) throws Refused, IOException {
-    Future<Integer> result = channel.eventLoop().submit(() -> channel.isOpen() ? call.call() : -1);
-    if (!result.awaitUninterruptibly().isSuccess() || !channel.isOpen()) {
-      fail(result.cause());
-    }
-    return result.getNow();
+  private interface Step {
+    void run() throws IOException;
   }
 
-  private void fail(@Nullable Throwable cause) throws Refused, IOException {
-    reset();
-    channel.closeFuture().awaitUninterruptibly();
-    synchronized (this) {
-      release();
-      if (abort != null) {
-        throw abort;
-      }
+  private static void unchecked(Step step) {
+    try {
+      step.run();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    throw new IOException("the reader's connection has ended", cause);
   }
 }

@@ -1,6 +1,7 @@
 package io.fenceline.export;
 
 import static io.netty.handler.codec.http.HttpHeaderNames.CACHE_CONTROL;
+import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_ENCODING;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
 import static io.netty.handler.codec.http.HttpHeaderNames.RETRY_AFTER;
@@ -8,6 +9,8 @@ import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.data.Ticketed;
+import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
 import io.netty.buffer.ByteBufAllocator;
@@ -15,30 +18,60 @@ import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 
 /**
  * The response to one request. Its head goes out with the first write, under that write's tickets.
  * A byte counts as exported once it has left this machine's socket.
  *
- * <p>A revoke of anything still in the socket resets the connection. The body is chunked, so the
- * reader can tell that it was cut short.
+ * <p>A revoke of anything that is stuck in the socket resets the connection, so the reader can tell
+ * that the body was cut short. {@link #writeAll} avoids that by sending only what the reader has
+ * room for, and the response says how many records were left out.
  */
 public final class HttpExport extends Export {
+  /** Says how many records were left out, if any were. After a body it is a trailer. */
+  public static final String LEFT_OUT = "fenceline-left-out";
+
+  /** Each would have a proxy keep the response in spite of {@code Cache-Control}. */
+  private static final List<String> CACHING =
+      List.of("x-accel-expires", "cdn-cache-control", "surrogate-control");
+
   private final GuardedSocket socket;
+  private final boolean chunked;
+  private final boolean headOnly;
+
+  /** Java's own HTTP client fails on a trailer, so only a reader that asks gets one. */
+  private final boolean takesTrailers;
+
+  private final Resumption resumption;
   private final HttpResponse head = new DefaultHttpResponse(HTTP_1_1, HttpResponseStatus.OK);
   private boolean started;
   private boolean ended;
+  private boolean last;
 
-  HttpExport(Guard guard, GuardedSocket socket) {
+  /** HTTP/1.0, which nginx speaks by default, has no chunks. */
+  HttpExport(Guard guard, GuardedSocket socket, Request request, boolean chunked) {
     super(guard);
     this.socket = socket;
+    this.chunked = chunked;
+    headOnly = request.method().equals("HEAD");
+    takesTrailers = request.headers().containsValue("te", "trailers", true);
+    resumption = new Resumption(request.headers().get(Resumption.HEADER));
+  }
+
+  void closesConnection() {
+    last = true;
   }
 
   /** Sets the status, which is otherwise 200. Call it before the first write. */
@@ -49,6 +82,9 @@ public final class HttpExport extends Export {
 
   /** Adds a header. Call it before the first write. */
   public HttpExport header(String name, String value) {
+    if (name.equalsIgnoreCase("x-accel-redirect") || name.equalsIgnoreCase("x-sendfile")) {
+      throw new IllegalArgumentException(name + " would have a proxy send the data unguarded");
+    }
     head.headers().add(name, value);
     return this;
   }
@@ -58,17 +94,23 @@ public final class HttpExport extends Export {
     if (started) {
       throw new IllegalStateException("the response has begun");
     }
+    if (!headOnly || !head.headers().contains(CONTENT_LENGTH)) {
+      head.headers().set(CONTENT_LENGTH, body.length);
+    }
     var response =
         new DefaultFullHttpResponse(HTTP_1_1, head.status(), Unpooled.wrappedBuffer(body));
-    response.headers().set(head.headers()).set(CONTENT_LENGTH, body.length);
-    response.headers().set(CACHE_CONTROL, "no-store");
-    started = true;
+    response.headers().set(begin());
     ended = true;
-    socket.send(response);
+    socket.sendUnguarded(response);
   }
 
   /** Answers with an RFC 9457 problem in place of the response, or cuts off one that has begun. */
   public void fail(int status, String type, String detail) {
+    fail(status, type, detail, Map.of());
+  }
+
+  /** The same, with these headers and none that were added before. */
+  public void fail(int status, String type, String detail, Map<String, List<String>> headers) {
     if (started) {
       socket.reset();
       return;
@@ -77,7 +119,50 @@ public final class HttpExport extends Export {
     if (status == HttpResponseStatus.SERVICE_UNAVAILABLE.code()) {
       head.headers().set(RETRY_AFTER, 1);
     }
+    headers.forEach((name, values) -> head.headers().set(name, values));
     status(status).sendUnguarded(new Problem(status, type, detail).toJson().getBytes(UTF_8));
+  }
+
+  @Override
+  int wanted(List<Ticketed<byte[]>> records) throws Refused {
+    if (!resumption.isSeeking()) {
+      return 0;
+    }
+    // Hashing reads the records, so it needs a lease as sending does.
+    guard.requireLease();
+    return resumption.seek(records);
+  }
+
+  @Override
+  long awaitRoom(int bytes) throws Refused, IOException {
+    return socket.awaitRoom(bytes);
+  }
+
+  @Override
+  void beforeTransfer() throws IOException {
+    if (resumption.isSeeking()) {
+      throw new Resumption.Impossible("this response is a stream, and not a series of records");
+    }
+  }
+
+  @Override
+  void writeRecords(List<Ticketed<byte[]>> records) throws Refused, IOException {
+    List<Ticket> tickets = Tickets.of(records);
+    ByteBuffer bytes = joined(records);
+    int done = 0;
+    do {
+      int part = Math.min(CHUNK_BYTES, bytes.remaining() - done);
+      try {
+        writeChunk(tickets, bytes.slice(done, part));
+      } catch (Refused refused) {
+        if (done > 0) {
+          // Whatever followed half a record would be misread.
+          socket.reset();
+        }
+        throw refused;
+      }
+      done += part;
+    } while (done < bytes.remaining());
   }
 
   @Override
@@ -85,26 +170,69 @@ public final class HttpExport extends Export {
     if (ended) {
       throw new IllegalStateException("the response has ended");
     }
-    socket.cover(tickets);
+    if (!started && !chunked) {
+      socket.resetUnlessClosed();
+    }
+    socket.send(withCurrent(tickets), () -> messages(chunk));
+  }
+
+  private List<Object> messages(ByteBuffer chunk) {
+    List<Object> messages = new ArrayList<>();
     if (!started) {
-      started = true;
-      // A cache downstream would serve the data after a revoke.
-      head.headers().set(CACHE_CONTROL, "no-store");
-      HttpUtil.setTransferEncodingChunked(head, true);
-      socket.send(head);
+      if (!headOnly) {
+        head.headers().remove(CONTENT_LENGTH);
+      }
+      HttpUtil.setTransferEncodingChunked(head, chunked && !headOnly);
+      begin();
+      messages.add(head);
     }
     var copy = ByteBufAllocator.DEFAULT.directBuffer(chunk.remaining()).writeBytes(chunk);
-    socket.send(new DefaultHttpContent(copy));
+    messages.add(new DefaultHttpContent(copy));
+    return messages;
+  }
+
+  /** A proxy's cache or buffer would hand the data on after a revoke. */
+  private HttpHeaders begin() {
+    started = true;
+    if (last) {
+      HttpUtil.setKeepAlive(head, false);
+    }
+    CACHING.forEach(head.headers()::remove);
+    return head.headers().set(CACHE_CONTROL, "no-store").set("x-accel-buffering", "no");
   }
 
   /** Ends the response, and waits until it has left. */
   void finish() throws Refused, IOException {
-    if (!started) {
-      sendUnguarded(new byte[0]);
+    if (!started && resumption.isSeeking()) {
+      throw new Resumption.Impossible("that record is revoked or gone; name an earlier one");
+    } else if (!started) {
+      if (leftOut > 0) {
+        head.headers().set(LEFT_OUT, leftOut);
+      }
+      sendUnguarded(notice());
     } else if (!ended) {
       ended = true;
-      socket.send(LastHttpContent.EMPTY_LAST_CONTENT);
+      LastHttpContent end = new DefaultLastHttpContent(Unpooled.wrappedBuffer(notice()));
+      if (leftOut > 0 && takesTrailers) {
+        end.trailingHeaders().set(LEFT_OUT, leftOut);
+      }
+      socket.sendUnguarded(end);
     }
     socket.drain();
+  }
+
+  /** Proxies drop trailers and few clients show them, so a body of JSON lines says it as well. */
+  private byte[] notice() {
+    String type = head.headers().get(CONTENT_TYPE, "").toLowerCase(Locale.ROOT);
+    if (leftOut == 0
+        || head.headers().contains(CONTENT_ENCODING)
+        || !(type.contains("ndjson") || type.contains("jsonl"))) {
+      return new byte[0];
+    }
+    String line =
+        type.contains("fhir")
+            ? "{\"resourceType\":\"OperationOutcome\",\"issue\":[{\"severity\":\"warning\",\"code\":\"suppressed\",\"diagnostics\":\"revoked records left out: %d\"}]}\n"
+            : "{\"fenceline_left_out\":%d}\n";
+    return String.format(Locale.ROOT, line, leftOut).getBytes(UTF_8);
   }
 }

@@ -1,17 +1,69 @@
 package io.fenceline.export;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.net.InetSocketAddress;
 
-/**
- * An HTTP request.
- *
- * @param target the path and query as they were sent
- * @param body read as UTF-8
- */
-public record Request(String method, String target, HttpHeaders headers, String body) {
+/** An HTTP request. */
+public final class Request {
+  private final String method;
+  private final String target;
+  private final HttpHeaders headers;
+  private final byte[] content;
+  private final InetSocketAddress local;
+  private final InetSocketAddress remote;
+
+  Request(
+      String method,
+      String target,
+      HttpHeaders headers,
+      byte[] content,
+      InetSocketAddress local,
+      InetSocketAddress remote) {
+    this.method = method;
+    this.target = target;
+    this.headers = headers;
+    this.content = content;
+    this.local = local;
+    this.remote = remote;
+  }
+
+  public String method() {
+    return method;
+  }
+
+  /** The path and query as they were sent. */
+  public String target() {
+    return target;
+  }
+
   /** The decoded path. */
   public String path() {
     return new QueryStringDecoder(target).path();
+  }
+
+  public HttpHeaders headers() {
+    return headers;
+  }
+
+  /** The body, read as UTF-8. */
+  public String body() {
+    return new String(content, UTF_8);
+  }
+
+  /** The body as it was sent. */
+  public byte[] bodyBytes() {
+    return content.clone();
+  }
+
+  /** This server's end of the connection. */
+  public InetSocketAddress localAddress() {
+    return local;
+  }
+
+  public InetSocketAddress remoteAddress() {
+    return remote;
   }
 }

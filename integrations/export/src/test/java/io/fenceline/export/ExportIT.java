@@ -126,12 +126,14 @@ class ExportIT {
         (_, response) -> {
           response.write(data);
           unstuck.await();
+          response.write(data);
         };
     try (var own = ExportServer.onLoopback(guard, 0, handler);
         var reader = new SlowReader(own.port(), "/")) {
+      int held = reader.held();
       assertThat(cluster.revoke("stuck", "labs").counts().pending()).isZero();
-      assertThat(reader.readUntilReset()).isPositive();
       unstuck.countDown();
+      assertThat(reader.readUntilReset()).isEqualTo(held);
     }
   }
 
@@ -142,27 +144,6 @@ class ExportIT {
     var response = get(server.port(), "/" + ticket + "/1");
     assertThat(response.statusCode()).isEqualTo(403);
     assertThat(new String(response.body(), UTF_8)).contains("revoked");
-  }
-
-  @Test
-  void aFileStopsGrowingAtARevokeAndIsKeptOnlyIfFinished(@TempDir Path directory) throws Exception {
-    var dead = Ticketed.of(cluster.grant("file", "labs"), "dead".getBytes(UTF_8));
-    var kept = Ticketed.of(cluster.grant("file", "drugs"), "kept".getBytes(UTF_8));
-    Path path = directory.resolve("export");
-    try (var export = new FileExport(guard, path)) {
-      export.write(dead);
-      cluster.revoke("file", "labs");
-      assertThatThrownBy(() -> export.write(dead)).hasMessageStartingWith("revoked");
-      assertThat(Files.size(path)).isEqualTo(4);
-    }
-    assertThat(path).doesNotExist();
-
-    try (var export = new FileExport(guard, path)) {
-      assertThat(export.writeAll(List.of(kept, dead, kept)).stream()).containsExactly(1);
-      export.finish();
-    }
-    assertThatThrownBy(() -> new FileExport(guard, path)).isInstanceOf(IOException.class);
-    assertThat(path).hasContent("keptkept");
   }
 
   /** A component that serves exports. */

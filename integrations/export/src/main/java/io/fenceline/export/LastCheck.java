@@ -1,0 +1,116 @@
+package io.fenceline.export;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.data.Batches;
+import io.fenceline.data.Ticketed;
+import io.fenceline.data.Tickets;
+import io.fenceline.guard.EffectOptions;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.Refused;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The permit under which a file is rewritten and named. A revoke that comes meanwhile waits for
+ * that, or a storm could keep the file from ever being finished. If it takes too long, the permit is
+ * given up, so that a slow disk neither holds receipts nor gets the process killed.
+ */
+final class LastCheck implements AutoCloseable {
+  private static final long GRACE_MILLIS = 500;
+
+  /** A permit for more would leave the guard no room for the component's other work. */
+  private static final int MAX_TICKETS = 12_000;
+
+  private final Guard guard;
+  private final CountDownLatch ended = new CountDownLatch(1);
+  private final EffectOptions options = EffectOptions.DEFAULT.withAbort(this::giveUpSoon);
+  private @Nullable Permit permit;
+
+  LastCheck(Guard guard) {
+    this.guard = guard;
+  }
+
+  /** Opens the permit for the parts that are not revoked, and returns the indexes of the others. */
+  BitSet begin(List<? extends Ticketed<?>> parts) throws Refused {
+    while (true) {
+      guard.check(Export.withCurrent(List.of()));
+      BitSet revoked = Batches.findRevoked(guard, parts);
+      List<Ticket> tickets = Export.withCurrent(Tickets.of(Batches.without(parts, revoked)));
+      if (tickets.size() > MAX_TICKETS) {
+        return beginForAll(parts);
+      }
+      try {
+        keep(tickets.isEmpty() ? null : guard.begin(tickets, options));
+        return revoked;
+      } catch (Refused refused) {
+        rethrowUnlessRevoked(refused);
+      }
+    }
+  }
+
+  private BitSet beginForAll(List<? extends Ticketed<?>> parts) throws Refused {
+    keep(guard.beginForAll(options));
+    while (true) {
+      guard.check(Export.withCurrent(List.of()));
+      BitSet revoked = Batches.findRevoked(guard, parts);
+      try {
+        guard.check(Tickets.of(Batches.without(parts, revoked)));
+        return revoked;
+      } catch (Refused refused) {
+        rethrowUnlessRevoked(refused);
+      }
+    }
+  }
+
+  private static void rethrowUnlessRevoked(Refused refused) throws Refused {
+    if (refused.reason() != Refused.Reason.REVOKED) {
+      throw refused;
+    }
+  }
+
+  /** Names the file, unless the permit has been given up. */
+  synchronized boolean link(Draft.Naming naming) throws IOException {
+    if (ended.getCount() == 0) {
+      return false;
+    }
+    naming.link();
+    return true;
+  }
+
+  @Override
+  public void close() {
+    Permit open;
+    synchronized (this) {
+      ended.countDown();
+      open = permit;
+      permit = null;
+    }
+    if (open != null) {
+      open.close();
+    }
+  }
+
+  /** Its abort may have come and gone already. */
+  private void keep(@Nullable Permit opened) {
+    synchronized (this) {
+      permit = opened;
+    }
+    if (ended.getCount() == 0) {
+      close();
+    }
+  }
+
+  private void giveUpSoon() {
+    try {
+      var unused = ended.await(GRACE_MILLIS, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    close();
+  }
+}

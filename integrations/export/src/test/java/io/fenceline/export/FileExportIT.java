@@ -1,0 +1,190 @@
+package io.fenceline.export;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.client.Targets;
+import io.fenceline.data.Ticketed;
+import io.fenceline.guard.EffectOptions;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.GuardOptions;
+import io.fenceline.guard.Permit;
+import io.fenceline.testkit.Child;
+import io.fenceline.testkit.TestCluster;
+import io.fenceline.testkit.TestHost;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FileExportIT {
+  private static TestCluster cluster;
+  private static TestHost host;
+  private static Guard guard;
+
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void start(@TempDir Path home) throws Exception {
+    cluster = new TestCluster(home, 1);
+    host = cluster.addHost("host");
+    guard = host.guard("exporter");
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    cluster.close();
+  }
+
+  @Test
+  void aFileTakesNothingRevokedAndIsKeptOnlyIfFinished() throws Exception {
+    var dead = Ticketed.of(cluster.grant("file", "labs"), "dead".getBytes(UTF_8));
+    var kept = Ticketed.of(cluster.grant("file", "drugs"), "kept".getBytes(UTF_8));
+    Path path = directory.resolve("export");
+    try (var export = new FileExport(guard, path)) {
+      export.write(dead);
+      cluster.revoke("file", "labs");
+      assertThatThrownBy(() -> export.write(dead)).hasMessageStartingWith("revoked");
+      assertThat(directory).isEmptyDirectory();
+    }
+    assertThat(directory).isEmptyDirectory();
+
+    try (var export = new FileExport(guard, path)) {
+      assertThat(export.writeAll(List.of(kept, dead, kept)).stream()).containsExactly(1);
+      export.finish();
+    }
+    assertThatThrownBy(() -> new FileExport(guard, path)).isInstanceOf(IOException.class);
+    assertThat(path).hasContent("keptkept");
+  }
+
+  @Test
+  void whatIsRevokedAfterItWasWrittenIsTakenOut() throws Exception {
+    var rows = Rows.grant(cluster, "written", 1_000, 1_000);
+    var stream = new ByteArrayInputStream(new byte[1_000_000]);
+    Path path = directory.resolve("export");
+    try (var export = new FileExport(guard, path)) {
+      export.writeAll(rows.subList(0, 500));
+      export.transfer(Ticketed.of(rows.get(0).tickets(), stream));
+      export.writeAll(rows.subList(500, 1_000));
+      List.of("p0", "p700", "p701", "p999").forEach(patient -> cluster.revoke(patient, "written"));
+      export.finish();
+      assertThat(export.leftOut()).isEqualTo(5);
+    }
+    assertThat(Rows.patients(Files.readAllLines(path))).isEqualTo(Rows.allBut(1_000, 0, 700, 701, 999));
+  }
+
+  /** The larger file has more tickets than a guard can hold open. */
+  @ParameterizedTest
+  @ValueSource(ints = {2_000, 20_000})
+  void noRowGetsItsNameAfterItsReceiptWhileRevokesGoOn(int patients) throws Exception {
+    String scope = "storm" + patients;
+    var rows = Rows.grant(cluster, scope, patients, 200);
+    Path path = directory.resolve("export");
+    List<Integer> stoppedBeforeTheName = new ArrayList<>();
+    var storming = new CountDownLatch(20);
+    try (var export = new FileExport(guard, path);
+        var thread = Executors.newSingleThreadExecutor()) {
+      export.writeAll(rows);
+      var finished =
+          thread.submit(
+              () -> {
+                storming.await();
+                export.finish();
+                return true;
+              });
+      for (int i = 0; i < patients && !finished.isDone(); i++) {
+        cluster.revoke("p" + i, scope);
+        if (Files.notExists(path)) {
+          stoppedBeforeTheName.add(i);
+        }
+        storming.countDown();
+      }
+      finished.get();
+      List<Integer> inFile = Rows.patients(Files.readAllLines(path));
+      assertThat(inFile).doesNotContainAnyElementsOf(stoppedBeforeTheName).contains(patients - 1);
+      assertThat(inFile.size() + export.leftOut()).isEqualTo(patients);
+    }
+  }
+
+  /** With the tickets open, the agent keeps a summary of the slot, which must not hide the permit. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100})
+  void aPermitForAllHoldsAnyReceiptUntilItCloses(int open) throws Exception {
+    var others = Rows.grant(cluster, "others" + open, open, 0).stream().map(row -> row.tickets().get(0));
+    String scope = "any" + open;
+    Rows.grant(cluster, scope, 2, 0);
+    var aborted = new CountDownLatch(1);
+    List<CompletableFuture<?>> receipts = new ArrayList<>();
+    try (Permit unrelated = guard.begin(others.toList(), EffectOptions.DEFAULT)) {
+      try (Permit all = guard.beginForAll(EffectOptions.DEFAULT.withAbort(aborted::countDown))) {
+        for (String patient : List.of("p0", "p1")) {
+          var target = Targets.grant(patient, TestCluster.APP, scope);
+          var receipt = CompletableFuture.runAsync(() -> cluster.client().revoke(target).await());
+          receipts.add(receipt);
+          assertThatThrownBy(() -> receipt.get(400, TimeUnit.MILLISECONDS))
+              .isInstanceOf(TimeoutException.class);
+        }
+        aborted.await();
+      }
+      assertThat(receipts).allSatisfy(receipt -> assertThat(receipt).succeedsWithin(Duration.ofSeconds(30)));
+      unrelated.check();
+    }
+  }
+
+  @Test
+  void aFencedExporterNamesNothingAndCanFinishLater() throws Exception {
+    TestHost other = cluster.addHost("cut-off");
+    Guard alone = other.guard("exporter");
+    var rows = Rows.grant(cluster, "fenced", 3, 10);
+    Path path = directory.resolve("export");
+    try (var export = new FileExport(alone, path)) {
+      export.writeAll(rows);
+      other.cutOff();
+      cluster.revoke("p1", "fenced");
+      assertThatThrownBy(export::finish).hasMessageStartingWith("lease expired");
+      assertThat(directory).isEmptyDirectory();
+      other.heal();
+      assertThat(alone.awaitLease(Duration.ofMinutes(1))).isTrue();
+      export.finish();
+    }
+    assertThat(Rows.patients(Files.readAllLines(path))).containsExactly(0, 2);
+  }
+
+  @Test
+  void aKilledExporterLeavesNoFile(@TempDir Path logs) throws Exception {
+    Object[] arguments = {host.directory(), cluster.grant("killed", "labs"), directory.resolve("export")};
+    try (Child child = Child.java(logs.resolve("log"), Writer.class.getName(), arguments)) {
+      child.awaitOutput("written");
+    }
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  /** A component that writes a row, and waits. */
+  static final class Writer {
+    public static void main(String[] arguments) throws Exception {
+      Guard own = Guard.open(GuardOptions.of(Path.of(arguments[0]), "killed", "test", "tests"));
+      own.awaitLease(Duration.ofMinutes(1));
+      try (var export = new FileExport(own, Path.of(arguments[2]))) {
+        export.write(Ticketed.of(Ticket.parse(arguments[1]), new byte[100]));
+        System.out.println("written");
+        System.in.read();
+      }
+    }
+  }
+}

@@ -1,22 +1,28 @@
 package io.fenceline.sidecar;
 
-import io.fenceline.base.Ticket;
 import io.fenceline.data.Ticketed;
 import io.fenceline.data.Tickets;
 import io.fenceline.export.ExportServer;
 import io.fenceline.export.HttpExport;
 import io.fenceline.export.Request;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.UnitOfWork;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.zip.GZIPInputStream;
 
 /**
  * Fetches a response from the service, and exports it under the tickets that the service names in a
@@ -26,8 +32,12 @@ final class GuardingProxy implements ExportServer.Handler, AutoCloseable {
   /** The header's value on a response that holds nothing that a grant covers. */
   private static final String NO_TICKETS = "none";
 
+  /** Its first word when each line of the body names its own tickets. */
+  private static final String PER_LINE = "per-line";
+
   private static final int MAX_UNGUARDED_BYTES = 1 << 20;
   private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final Set<String> READS = Set.of("GET", "HEAD", "OPTIONS", "QUERY");
   private static final Set<String> NOT_PASSED_ON =
       Set.of(
           "connection",
@@ -43,30 +53,45 @@ final class GuardingProxy implements ExportServer.Handler, AutoCloseable {
           "upgrade",
           Tickets.HEADER);
 
+  /** What a client needs in order to act on an error whose body is withheld. */
+  private static final Pattern KEPT_ON_ERRORS =
+      Pattern.compile(
+          "www-authenticate|dpop-nonce|retry-after|allow|vary|access-control-.*",
+          Pattern.CASE_INSENSITIVE);
+
+  private final Guard guard;
   private final String origin;
+  private final Pattern searches;
   private final HttpClient client =
       HttpClient.newBuilder()
           .version(HttpClient.Version.HTTP_1_1)
           .proxy(HttpClient.Builder.NO_PROXY)
           .build();
 
-  GuardingProxy(int servicePort) {
+  /** The pattern matches the paths on which a POST only reads. */
+  GuardingProxy(Guard guard, int servicePort, Pattern searches) {
     if (servicePort < 1 || servicePort > 65_535) {
       throw new IllegalArgumentException(
           "the service's port must be 1 to 65535, not " + servicePort);
     }
+    this.guard = guard;
+    this.searches = searches;
     origin = "http://127.0.0.1:" + servicePort;
   }
 
   @Override
   public void handle(Request request, HttpExport response)
       throws Refused, IOException, InterruptedException {
-    if (!request.method().equals("GET")) {
-      response.fail(405, "invalid", "only GET is passed on: a proxy cannot guard a write");
-      return;
-    }
     HttpResponse<InputStream> answer;
     try {
+      if (!isRead(request)) {
+        response.fail(
+            405,
+            "invalid",
+            "a proxy cannot guard a write; a POST is passed on only if its path matches --search-path",
+            Map.of("allow", List.of(String.join(", ", READS.stream().sorted().toList()))));
+        return;
+      }
       answer = client.send(forward(request), HttpResponse.BodyHandlers.ofInputStream());
     } catch (IllegalArgumentException e) {
       response.fail(400, "invalid", "the request's path or headers cannot be passed on");
@@ -77,6 +102,8 @@ final class GuardingProxy implements ExportServer.Handler, AutoCloseable {
     }
     try (InputStream body = answer.body()) {
       relay(answer, body, response);
+    } catch (IllegalArgumentException e) {
+      response.fail(502, "service", "withheld: in the service's response, " + e.getMessage());
     }
   }
 
@@ -85,11 +112,19 @@ final class GuardingProxy implements ExportServer.Handler, AutoCloseable {
     client.shutdownNow();
   }
 
+  private boolean isRead(Request request) {
+    return READS.contains(request.method())
+        || (request.method().equals("POST") && searches.matcher(request.path()).matches());
+  }
+
   private HttpRequest forward(Request request) {
     if (!request.target().startsWith("/")) {
       throw new IllegalArgumentException("not a path");
     }
-    var builder = HttpRequest.newBuilder(URI.create(origin + request.target())).timeout(PATIENCE);
+    var builder =
+        HttpRequest.newBuilder(URI.create(origin + request.target()))
+            .method(request.method(), HttpRequest.BodyPublishers.ofByteArray(request.bodyBytes()))
+            .timeout(PATIENCE);
     for (var header : request.headers()) {
       if (isPassedOn(header.getKey())) {
         builder.header(header.getKey(), header.getValue());
@@ -98,34 +133,65 @@ final class GuardingProxy implements ExportServer.Handler, AutoCloseable {
     return builder.build();
   }
 
-  private static void relay(HttpResponse<?> answer, InputStream body, HttpExport response)
+  private void relay(HttpResponse<?> answer, InputStream body, HttpExport response)
       throws Refused, IOException {
-    response.status(answer.statusCode());
-    for (var header : answer.headers().map().entrySet()) {
-      if (isPassedOn(header.getKey())) {
-        header.getValue().forEach(value -> response.header(header.getKey(), value));
-      }
+    HttpHeaders headers = answer.headers();
+    String named = String.join(",", headers.allValues(Tickets.HEADER));
+    if (named.isEmpty()) {
+      withhold(answer, response);
+      return;
     }
-    String named = String.join(",", answer.headers().allValues(Tickets.HEADER));
-    if (named.equals(NO_TICKETS)) {
+    String[] words = named.split(",", 2);
+    boolean perLine = words[0].strip().equals(PER_LINE);
+    boolean headOnly = answer.request().method().equals("HEAD");
+    response.status(answer.statusCode());
+    headers.map().forEach((name, values) -> {
+      boolean describesBody = name.equalsIgnoreCase("content-length") && headOnly && !perLine;
+      boolean undone = name.equalsIgnoreCase("content-encoding") && perLine;
+      if (describesBody || (isPassedOn(name) && !undone)) {
+        values.forEach(value -> response.header(name, value));
+      }
+    });
+    if (perLine) {
+      var whole = new UnitOfWork(guard);
+      whole.add(words.length > 1 ? Tickets.parse(words[1]) : List.of());
+      relayLines(whole, headOnly ? body : decoded(headers, body), response);
+    } else if (named.equals(NO_TICKETS)) {
       relayUnguarded(body, response);
-    } else if (named.isEmpty()) {
-      // An error page can quote data too, so only its status is kept.
-      int status = answer.statusCode() >= 400 ? answer.statusCode() : 502;
-      response.fail(
-          status, "service", "withheld: the response has no " + Tickets.HEADER + " header");
     } else {
-      relayGuarded(named, body, response);
+      response.transfer(Ticketed.of(Tickets.parse(named), body));
     }
   }
 
-  private static void relayGuarded(String named, InputStream body, HttpExport response)
+  /** An error page can quote data too, so little but its status is kept. */
+  private static void withhold(HttpResponse<?> answer, HttpExport response) {
+    var kept =
+        HttpHeaders.of(answer.headers().map(), (name, value) -> KEPT_ON_ERRORS.matcher(name).matches());
+    response.fail(
+        answer.statusCode() >= 400 ? answer.statusCode() : 502,
+        "service",
+        "withheld: the response has no " + Tickets.HEADER + " header",
+        kept.map());
+  }
+
+  private static InputStream decoded(HttpHeaders headers, InputStream body) throws IOException {
+    String coding = headers.firstValue("content-encoding").orElse("identity");
+    return switch (coding.toLowerCase(Locale.ROOT)) {
+      case "identity" -> body;
+      case "gzip" -> new GZIPInputStream(body);
+      default -> throw new IllegalArgumentException("lines must be plain or gzip, not " + coding);
+    };
+  }
+
+  /** The unit's tickets, such as the reader's own, cover every line. */
+  private static void relayLines(UnitOfWork whole, InputStream body, HttpExport response)
       throws Refused, IOException {
-    try {
-      List<Ticket> tickets = Tickets.parse(named);
-      response.transfer(Ticketed.of(tickets, body));
-    } catch (IllegalArgumentException e) {
-      response.fail(502, "service", "withheld: in " + Tickets.HEADER + ", " + e.getMessage());
+    whole.check();
+    try (Permit.Scope scope = whole.makeCurrent()) {
+      var lines = new TicketedLines(body);
+      for (var records = lines.next(); !records.isEmpty(); records = lines.next()) {
+        response.writeAll(records);
+      }
     }
   }
 

@@ -17,13 +17,14 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The guard's calls that mean something across a process boundary. There is no "may I?" call for
- * direct effects: its answer could be used late by a caller that froze.
+ * The guard's calls that mean something across a process boundary. A caller may freeze after any
+ * answer, so each permit is held either over its process or by a receiver's time limit.
  */
 final class LocalApi implements ExportServer.Handler, AutoCloseable {
   private static final ObjectMapper JSON =
       new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
   private static final String PERMITS = "/v1/permits";
+  private static final String LIMIT = "receiver_limit_millis";
 
   /** A longer limit would seldom fit in what is left of a lease. */
   private static final int MAX_LIMIT_MILLIS = 2_000;
@@ -31,7 +32,11 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
   private final Guard guard;
   private final LentPermits permits;
 
-  LocalApi(Guard guard) {
+  private final boolean takesWord;
+
+  /** With {@code takesWord}, it also lends permits whose deadline it cannot hold itself. */
+  LocalApi(Guard guard, boolean takesWord) {
+    this.takesWord = takesWord;
     this.guard = guard;
     permits = new LentPermits(guard);
   }
@@ -58,6 +63,7 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
   private void route(Request request, HttpExport response)
       throws Refused, IOException, InterruptedException {
     String call = request.method() + " " + request.path();
+    String check = "GET " + PERMITS + "/";
     String giveBack = "DELETE " + PERMITS + "/";
     if (call.equals("GET /v1/ready")) {
       if (!guard.awaitLease(Duration.ZERO)) {
@@ -68,14 +74,34 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
       List<Ticket> tickets = tickets(JSON.readTree(request.body()));
       reply(response, Map.of("revoked", guard.findRevoked(tickets).stream().toArray()));
     } else if (call.equals("POST " + PERMITS)) {
-      JsonNode body = JSON.readTree(request.body());
-      reply(response.status(201), Map.of("permit", permits.lend(tickets(body), limit(body))));
+      reply(response.status(201), Map.of("permit", lend(request)));
+    } else if (call.startsWith(check)) {
+      if (permits.check(call.substring(check.length()))) {
+        response.status(204);
+      } else {
+        response.fail(404, "not-found", "that permit is not open");
+      }
     } else if (call.startsWith(giveBack)) {
       permits.takeBack(call.substring(giveBack.length()));
       response.status(204);
     } else {
       response.fail(404, "not-found", "version 1 of the local API has no " + call);
     }
+  }
+
+  private String lend(Request request) throws Refused, IOException {
+    JsonNode body = JSON.readTree(request.body());
+    List<Ticket> tickets = tickets(body);
+    if (body.has("pid")) {
+      if (!body.path("pid").isInt() || body.has(LIMIT)) {
+        throw new IllegalArgumentException("'pid' must be a number, and goes without '" + LIMIT + "'");
+      }
+      return permits.lend(tickets, new Worker(body.path("pid").intValue(), request));
+    }
+    if (!takesWord) {
+      throw new IllegalArgumentException("give 'pid': this sidecar runs with --pid-permits-only");
+    }
+    return permits.lend(tickets, limit(body));
   }
 
   private static List<Ticket> tickets(JsonNode body) {
@@ -94,11 +120,11 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
   }
 
   private static Duration limit(JsonNode body) {
-    JsonNode millis = body.path("receiver_limit_millis");
+    JsonNode millis = body.path(LIMIT);
     if (!millis.isInt() || millis.intValue() < 1 || millis.intValue() > MAX_LIMIT_MILLIS) {
       throw new IllegalArgumentException(
-          "'receiver_limit_millis' must be 1 to %d: the time limit that the receiver is already counting"
-              .formatted(MAX_LIMIT_MILLIS));
+          "give 'pid', or '%s' of 1 to %d: the time limit that the receiver is already counting"
+              .formatted(LIMIT, MAX_LIMIT_MILLIS));
     }
     return Duration.ofMillis(millis.intValue());
   }

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.ArgGroup;
@@ -65,8 +66,15 @@ public final class SidecarCommand implements Callable<Integer> {
   @Option(
       names = "--api-port",
       paramLabel = "PORT",
-      description = "Also serve the local API on this loopback port, for receiver-enforced writes.")
+      description = "Also serve the local API on this loopback port, for writes.")
   @Nullable Integer apiPort;
+
+  @Option(
+      names = "--pid-permits-only",
+      description =
+          "Lend only permits that are held over the caller's process. Receipts then say"
+              + " kernel-timer, and not self-reported.")
+  boolean pidPermitsOnly;
 
   static final class Proxy {
     @Option(
@@ -82,6 +90,12 @@ public final class SidecarCommand implements Callable<Integer> {
         required = true,
         description = "The port that readers use.")
     int port;
+
+    @Option(
+        names = "--search-path",
+        paramLabel = "REGEX",
+        description = "The paths on which a POST only reads (default: those that end in /_search or /search).")
+    Pattern searches = Pattern.compile(".*/_?search/?");
 
     @ArgGroup(exclusive = false)
     @Nullable Tls tls;
@@ -119,12 +133,14 @@ public final class SidecarCommand implements Callable<Integer> {
       throw new ParameterException(
           spec.commandLine(), "give --service-port and --port for the proxy, or --api-port");
     }
-    Enforcement enforcement = proxy == null ? Enforcement.RECEIVER : Enforcement.KERNEL_TIMER;
+    // The sidecar cannot see whether a caller's receiver really has a time limit.
+    boolean takesWord = apiPort != null && !pidPermitsOnly;
+    Enforcement enforcement = takesWord ? Enforcement.SELF_REPORTED : Enforcement.KERNEL_TIMER;
     var options = GuardOptions.of(directory, name, kind, owner).withEnforcement(enforcement);
     var closed = new CountDownLatch(1);
     try (Guard guard = Guard.open(options);
-        var api = new LocalApi(guard);
-        var relay = proxy == null ? null : new GuardingProxy(proxy.servicePort);
+        var api = new LocalApi(guard, takesWord);
+        var relay = proxy == null ? null : new GuardingProxy(guard, proxy.servicePort, proxy.searches);
         var apiServer = apiPort == null ? null : ExportServer.onLoopback(guard, apiPort, api);
         var proxyServer = proxy == null || relay == null ? null : serve(guard, proxy, relay)) {
       CountDownLatch stop = stopOnSignal(closed);

@@ -1,0 +1,79 @@
+package io.fenceline.sidecar;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.fenceline.data.Ticketed;
+import io.fenceline.data.Tickets;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Reads a bulk response, in which each line is its tickets, a tab, and a record. */
+final class TicketedLines {
+  private static final int MAX_LINE_BYTES = 16 << 20;
+
+  private final InputStream body;
+  private final byte[] buffer = new byte[64 * 1024];
+  private final ByteArrayOutputStream line = new ByteArrayOutputStream();
+  private long number;
+
+  TicketedLines(InputStream body) {
+    this.body = body;
+  }
+
+  /**
+   * The records that have arrived, each with its line break. It is empty at the end.
+   *
+   * @throws IllegalArgumentException if a line has no tickets. The message quotes nothing of it.
+   */
+  List<Ticketed<byte[]>> next() throws IOException {
+    List<Ticketed<byte[]>> records = new ArrayList<>();
+    while (records.isEmpty()) {
+      int length = body.read(buffer);
+      if (length < 0) {
+        line.write('\n');
+        endLine(records);
+        break;
+      }
+      int from = 0;
+      for (int i = 0; i < length; i++) {
+        if (buffer[i] == '\n') {
+          append(from, i + 1);
+          endLine(records);
+          from = i + 1;
+        }
+      }
+      append(from, length);
+    }
+    return records;
+  }
+
+  private void append(int from, int to) {
+    if (line.size() + to - from > MAX_LINE_BYTES) {
+      throw new IllegalArgumentException("line " + (number + 1) + " is longer than 16 MiB");
+    }
+    line.write(buffer, from, to - from);
+  }
+
+  private void endLine(List<Ticketed<byte[]>> records) {
+    byte[] bytes = line.toByteArray();
+    line.reset();
+    number++;
+    if (bytes.length == 1 || (bytes.length == 2 && bytes[0] == '\r')) {
+      return;
+    }
+    int tab = 0;
+    while (tab < bytes.length && bytes[tab] != '\t') {
+      tab++;
+    }
+    try {
+      var tickets = Tickets.parse(new String(bytes, 0, tab, US_ASCII));
+      records.add(Ticketed.of(tickets, Arrays.copyOfRange(bytes, tab + 1, bytes.length)));
+    } catch (IllegalArgumentException quotesTheLine) {
+      throw new IllegalArgumentException("line " + number + " does not start with tickets and a tab");
+    }
+  }
+}

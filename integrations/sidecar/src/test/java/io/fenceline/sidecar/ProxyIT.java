@@ -1,0 +1,228 @@
+package io.fenceline.sidecar;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.fenceline.base.FreePorts;
+import io.fenceline.client.Grant;
+import io.fenceline.testkit.Child;
+import io.fenceline.testkit.DocExamples;
+import io.fenceline.testkit.SlowReader;
+import io.fenceline.testkit.TestCluster;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The sidecar's reverse proxy: what it passes on, and how it does behind a real nginx. */
+class ProxyIT {
+  private static final HttpClient HTTP = HttpClient.newHttpClient();
+  private static final int DOWNLOAD_BYTES = 50_000_000;
+
+  /** Linux's buffers for nginx's two sockets are all that it may hold. */
+  private static final int SOCKET_BUFFER_BYTES = 12_000_000;
+
+  @TempDir static Path directory;
+  private static TestCluster cluster;
+  private static HttpServer service;
+  private static Child sidecar;
+  private static int port;
+
+  // What the service answers next.
+  private static volatile String label = "";
+  private static volatile byte[] body = {};
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = new TestCluster(directory, 1);
+    service = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    service.setExecutor(Executors.newCachedThreadPool());
+    service.createContext("/", ProxyIT::answer);
+    service.start();
+    port = FreePorts.one();
+    sidecar =
+        Child.java(
+            directory.resolve("sidecar.log"),
+            SidecarCommand.class.getName(),
+            "--host-dir=" + cluster.addHost("host").directory(),
+            "--name=records",
+            "--owner=tests",
+            "--service-port=" + service.getAddress().getPort(),
+            "--port=" + port);
+    sidecar.awaitOutput("holds a lease");
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    sidecar.close();
+    service.stop(0);
+    cluster.close();
+  }
+
+  @Test
+  void headAndPostSearchesAreGuardedReads() throws Exception {
+    serve(cluster.grant("ann", "labs").toString(), "result");
+    var head = send(port, "HEAD", "/Patient/1", "");
+    assertThat(head.statusCode()).isEqualTo(200);
+    assertThat(head.headers().firstValue("content-length")).hasValue("6");
+    assertThat(send(port, "POST", "/Patient/_search", "name=ann ").body()).isEqualTo("name=ann result");
+    assertThat(send(port, "POST", "/Patient", "{}").statusCode()).isEqualTo(405);
+
+    cluster.revoke("ann", "labs");
+    assertThat(send(port, "HEAD", "/Patient/1", "").statusCode()).isEqualTo(403);
+    assertThat(send(port, "POST", "/Patient/_search", "name=ann").statusCode()).isEqualTo(403);
+  }
+
+  @Test
+  void aChallengeIsPassedOnWithoutItsBody() throws Exception {
+    serve("", "secret");
+    var response = send(port, "GET", "/private", "");
+    assertThat(response.statusCode()).isEqualTo(401);
+    assertThat(response.headers().allValues("www-authenticate")).containsExactly("Bearer realm=\"a\"");
+    assertThat(response.body()).doesNotContain("secret");
+  }
+
+  @Test
+  void oneRevokedLineOfThousandsIsLeftOutAndTheReadersRevokeStopsAll() throws Exception {
+    var grants = IntStream.range(0, 5_000).mapToObj(i -> Grant.of("p" + i, "app", "bulk")).toList();
+    List<String> tickets = cluster.client().grantBatch(grants, true).get().tickets();
+    serve(
+        "per-line, " + cluster.grant("reader", "bulk"),
+        IntStream.range(0, 5_000).mapToObj(i -> tickets.get(i) + "\t" + i + "\n").collect(Collectors.joining()));
+    cluster.revoke("p77", "bulk");
+    assertThat(send(port, "GET", "/", "").body().lines())
+        .hasSize(5_000)
+        .doesNotContain("77")
+        .endsWith("4999", "{\"fenceline_left_out\":1}");
+
+    cluster.revoke("reader", "bulk");
+    assertThat(send(port, "GET", "/", "").statusCode()).isEqualTo(403);
+    serve("per-line", "secret\n");
+    assertThat(send(port, "GET", "/", "").body()).contains("line 1").doesNotContain("secret");
+  }
+
+  @Test
+  void aDefaultNginxDoesNotFinishADownloadAfterTheReceipt() throws Exception {
+    int front = FreePorts.one();
+    String server = "server { listen 127.0.0.1:%d; location / { proxy_pass http://127.0.0.1:%d; } }";
+    try (Child nginx = startNginx(server.formatted(front, port), front)) {
+      serve(cluster.grant("bob", "labs").toString(), "x".repeat(DOWNLOAD_BYTES));
+      assertThat(send(front, "GET", "/", "").body().length()).isEqualTo(DOWNLOAD_BYTES);
+
+      var late = new Counter();
+      try (InputStream download =
+          HTTP.send(request(front, "GET", "/", ""), HttpResponse.BodyHandlers.ofInputStream()).body()) {
+        // Time enough for an nginx that buffers to take it all.
+        Thread.sleep(3_000);
+        cluster.revoke("bob", "labs");
+        assertThatThrownBy(() -> download.transferTo(late)).isInstanceOf(IOException.class);
+      }
+      System.out.println("read after the receipt, behind a default nginx: " + late.bytes);
+      assertThat(late.bytes).isLessThan(SOCKET_BUFFER_BYTES);
+    }
+  }
+
+  @Test
+  void theDocumentedNginxDropsWhatAStalledReaderHasNotTaken() throws Exception {
+    int front = FreePorts.one();
+    Path page = Path.of(System.getProperty("fenceline.home"), "docs", "exports.md");
+    String server =
+        DocExamples.blocks(page, "nginx").get(0)
+            .replace(":8080", ":" + port)
+            .replace("listen 8000", "listen 127.0.0.1:" + front);
+    serve(cluster.grant("cy", "labs").toString(), "x".repeat(DOWNLOAD_BYTES));
+    try (Child nginx = startNginx(server, front);
+        var reader = new SlowReader(front, "/")) {
+      int held = reader.held();
+      cluster.revoke("cy", "labs");
+      Thread.sleep(5_000);
+      assertThat(reader.readUntilReset()).isLessThanOrEqualTo(held);
+    }
+  }
+
+  private static final class Counter extends OutputStream {
+    long bytes;
+
+    @Override
+    public void write(int one) {
+      bytes++;
+    }
+  }
+
+  private static Child startNginx(String server, int front) throws Exception {
+    Path home = Files.createTempDirectory(directory, "nginx");
+    String config =
+        "daemon off; master_process off; pid pid; events {} http { access_log off; proxy_temp_path proxy; %s }";
+    Files.writeString(home.resolve("nginx.conf"), config.formatted(server));
+    var command = List.of("/usr/sbin/nginx", "-p", "" + home, "-e", "stderr", "-c", "nginx.conf");
+    Child nginx = Child.start(home.resolve("log"), command);
+    nginx.await("nginx", () -> listens(front));
+    return nginx;
+  }
+
+  private static boolean listens(int front) {
+    try (var probe = new Socket(InetAddress.getLoopbackAddress(), front)) {
+      return true;
+    } catch (IOException notYet) {
+      return false;
+    }
+  }
+
+  private static void serve(String tickets, String text) {
+    label = tickets;
+    body = text.getBytes(UTF_8);
+  }
+
+  /** Echoes the request's body before its own. */
+  private static void answer(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      byte[] asked = exchange.getRequestBody().readAllBytes();
+      byte[] answer = body;
+      var headers = exchange.getResponseHeaders();
+      headers.set("content-type", "application/x-ndjson");
+      if (label.isEmpty()) {
+        headers.set("www-authenticate", "Bearer realm=\"a\"");
+      } else {
+        headers.set("fenceline-tickets", label);
+      }
+      if (exchange.getRequestMethod().equals("HEAD")) {
+        headers.set("content-length", "" + answer.length);
+        exchange.sendResponseHeaders(200, -1);
+        return;
+      }
+      exchange.sendResponseHeaders(label.isEmpty() ? 401 : 200, asked.length + answer.length);
+      exchange.getResponseBody().write(asked);
+      exchange.getResponseBody().write(answer);
+    }
+  }
+
+  private static HttpRequest request(int to, String method, String path, String text) {
+    return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + to + path))
+        .method(method, HttpRequest.BodyPublishers.ofString(text))
+        .build();
+  }
+
+  private static HttpResponse<String> send(int to, String method, String path, String text)
+      throws Exception {
+    return HTTP.send(request(to, method, path, text), HttpResponse.BodyHandlers.ofString());
+  }
+}

@@ -14,6 +14,7 @@ import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UnitOfWork;
+import io.fenceline.testkit.PausableClock;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestHost;
 import io.fenceline.testkit.TestKafka;
@@ -355,6 +356,30 @@ class GuardedQueueIT {
       patient.until(() -> consumer.pollBatch(TICK, careless) > 0);
     }
     assertThat(events).containsExactly("kept", "0 REVOKED");
+  }
+
+  /** The host is cut off too, so that no news of the revoke can come to its aid. */
+  @Test
+  void aLeaseFromBeforeAPauseThatTheClockMissedSendsNothing() throws Exception {
+    var clock = new PausableClock();
+    TestHost host = cluster.addHostOnClock("paused", clock);
+    Guard guest = host.guard("producer");
+    var revoked = job(cluster.grant("paused", topic), "late");
+    var valid = job(cluster.grant("awake", topic), "valid");
+    var config = Map.of("bootstrap.servers", kafka.address());
+    var strings = new StringSerializer();
+    try (var own = new GuardedProducer<>(guest, config, strings, strings)) {
+      own.send(valid);
+      clock.pause();
+      host.cutOff();
+      cluster.revoke("paused", topic);
+      clock.resume();
+      assertThat(guest.awaitLease(Duration.ZERO)).as("the lease looks live").isTrue();
+      assertThatThrownBy(() -> own.send(revoked)).hasMessageStartingWith("lease expired");
+      host.heal();
+      await().atMost(Duration.ofSeconds(30)).ignoreExceptions().untilAsserted(() -> own.send(valid));
+    }
+    assertThat(Topics.values(kafka, topic)).containsOnly("valid");
   }
 
   @Test

@@ -54,3 +54,21 @@ Maven had no source jars, so the client's and the storage layer's jars were deco
 | A poll that has moved a position returns its records | both consumers, `FetchCollector` | True |
 | `nextOffsets()` covers what was polled | `ConsumerRecords` | False behind an interceptor that uses the deprecated constructor: nothing was committed. The records' own offsets now count too |
 | An empty record can be appended to the clock's topic | `LogValidator.validateKey` | False if the brokers compact by default. The topic now names its policy; no test covers that |
+
+## Three brokers
+One reading for the whole cluster assumed that brokers agree within 200 ms, and the docs said so. That was a caveat where
+a design was needed: with a leader whose clock was 30 s behind, a freeze of 6 s stored a revoked job at T+6 s. Two more ways
+were found with it: a topic made again without its rule inside the 30 s for which the rule was remembered, and an
+interceptor that rebuilt the record, which Kafka's client then stamped afresh after a pause.
+
+| problem | option | verdict |
+| --- | --- | --- |
+| wrong clocks | Take the slowest of all brokers' clocks | On paper: safe, but the others would refuse every record as 30 s old |
+| | **A clock topic on each broker, read for the partition's leader** | Kept. A moved clock topic is deleted and made again |
+| the client follows a partition by itself | `retries=0` | Not allowed with idempotence |
+| | **Close the producer from the metadata listener, which runs on its I/O thread before the next send** | Kept. It costs a new connection at each move of a leader |
+| interceptors | Refuse them | Tracing agents use them |
+| | **Run them ourselves, before the check** | Kept |
+
+Each broker's clock also measures the lease (`ReceiverClock`), which stops a send after a pause that the sender's clock missed.
+`ThreeBrokersIT` has a test for each row, with libfaketime for the clocks.

@@ -134,7 +134,9 @@ final class Holds {
       int grant = slot.grant(i);
       boolean wide = grant == SlotLayout.EVERY_GRANT;
       AgentSlot.Entry entry =
-          grant >= 0 && (wide || changes.raisesAnApp() || changes.mayRaise(grant)) ? slot.entry(i) : null;
+          grant >= 0 && (wide || changes.raisesAnApp() || changes.mayRaise(grant))
+              ? slot.entry(i)
+              : null;
       if (entry != null && (wide || mayBeRaised(entry, changes)) && isStale(entry, table)) {
         mark(i, entry);
         stale = stale == null ? new HashMap<>() : stale;

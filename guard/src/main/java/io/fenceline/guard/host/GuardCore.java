@@ -309,8 +309,7 @@ public final class GuardCore {
   private @Nullable Refused review(OpenEffect effect, long nowNanos) {
     Refused why = effect.abortedBy;
     if (why == null) {
-      why =
-          retiredBecause == null ? objection(effect) : Refused.leaseExpired(retiredBecause);
+      why = retiredBecause == null ? objection(effect) : Refused.leaseExpired(retiredBecause);
     }
     if (why == null && nowNanos >= abortAtNanos(effect)) {
       why = Refused.leaseExpired("the permit's time is up");

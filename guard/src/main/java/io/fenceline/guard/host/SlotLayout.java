@@ -11,7 +11,9 @@ import java.util.List;
 public final class SlotLayout {
   public static final int MAX_OPEN_TICKETS = 16_384;
 
-  /** In an entry, this stands for every grant. Its stamp is the low bits of the table's position. */
+  /**
+   * In an entry, this stands for every grant. Its stamp is the low bits of the table's position.
+   */
   public static final int EVERY_GRANT = Integer.MAX_VALUE;
 
   /** The part that is always backed by storage. It has room for 128 open tickets. */

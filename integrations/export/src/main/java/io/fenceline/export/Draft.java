@@ -16,8 +16,8 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A file before it has its name. It has none at all, so a crash leaves nothing behind. It is written
- * without a channel, which an interrupt would close under the other grants' data.
+ * A file before it has its name. It has none at all, so a crash leaves nothing behind. It is
+ * written without a channel, which an interrupt would close under the other grants' data.
  */
 final class Draft implements AutoCloseable {
   private static final int COPY_BYTES = 256 * 1024;

@@ -20,7 +20,9 @@ final class GuardedSocket {
   /** For a response's head, a chunk's framing and TLS's. */
   private static final int OVERHEAD_BYTES = 1_024;
 
-  /** Linux rounds its window up, so after each small write a full reader seems to have room still. */
+  /**
+   * Linux rounds its window up, so after each small write a full reader seems to have room still.
+   */
   private static final int LEAST_ROOM_BYTES = 16 * 1024;
 
   private static final long FIRST_POLL_NANOS = 50_000;
@@ -66,8 +68,9 @@ final class GuardedSocket {
   }
 
   /**
-   * Waits until the reader has room for that many bytes, and returns how many it has room for. Bytes
-   * within its window do not stay in the send queue, so their revoke need not reset the connection.
+   * Waits until the reader has room for that many bytes, and returns how many it has room for.
+   * Bytes within its window do not stay in the send queue, so their revoke need not reset the
+   * connection.
    */
   long awaitRoom(int bytes) throws Refused, IOException {
     long sinceNanos = System.nanoTime();

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The permit under which a file is rewritten and named. A revoke that comes meanwhile waits for
- * that, or a storm could keep the file from ever being finished. If it takes too long, the permit is
- * given up, so that a slow disk neither holds receipts nor gets the process killed.
+ * that, or a storm could keep the file from ever being finished. If it takes too long, the permit
+ * is given up, so that a slow disk neither holds receipts nor gets the process killed.
  */
 final class LastCheck implements AutoCloseable {
   private static final long GRACE_MILLIS = 500;

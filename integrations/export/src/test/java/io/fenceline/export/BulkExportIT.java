@@ -46,7 +46,8 @@ class BulkExportIT {
   /** One row has reached the reader, one would be next in the send queue, and one is far off. */
   @Test
   void aStalledExportGoesOnWithoutThoseWhoRevokeAndSaysSo() throws Exception {
-    try (var server = serve(Rows.grant(cluster, "stalled", 10_000, ROW_BYTES), "application/x-ndjson");
+    try (var server =
+            serve(Rows.grant(cluster, "stalled", 10_000, ROW_BYTES), "application/x-ndjson");
         var socket = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
       socket.getOutputStream().write("GET / HTTP/1.0\r\n\r\n".getBytes(UTF_8));
       int next = SlowReader.awaitFull(socket) / ROW_BYTES + 1;
@@ -67,13 +68,16 @@ class BulkExportIT {
         var csv = serve(rows, "text/csv");
         var none = serve(rows.subList(1, 2), "text/csv");
         var socket = new Socket(InetAddress.getLoopbackAddress(), csv.port())) {
-      assertThat(get(fhir).body().lines().toList().get(2)).contains("OperationOutcome", "left out: 1");
+      assertThat(get(fhir).body().lines().toList().get(2))
+          .contains("OperationOutcome", "left out: 1");
       assertThat(get(csv).body()).isEqualTo("0 x\n2 x\n");
       assertThat(get(none).headers().allValues(HttpExport.LEFT_OUT)).containsExactly("1");
 
       String request = "GET / HTTP/1.1\r\nHost: a\r\nTE: trailers\r\nConnection: close\r\n\r\n";
       socket.getOutputStream().write(request.getBytes(UTF_8));
-      assertThat(socket.getInputStream()).asString(UTF_8).endsWith("\r\nfenceline-left-out: 1\r\n\r\n");
+      assertThat(socket.getInputStream())
+          .asString(UTF_8)
+          .endsWith("\r\nfenceline-left-out: 1\r\n\r\n");
     }
   }
 
@@ -91,7 +95,8 @@ class BulkExportIT {
   }
 
   private static String hash(Ticketed<byte[]> row) throws Exception {
-    return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(row.uncheckedValue()));
+    return HexFormat.of()
+        .formatHex(MessageDigest.getInstance("SHA-256").digest(row.uncheckedValue()));
   }
 
   private static ExportServer serve(List<Ticketed<byte[]>> rows, String type) throws Exception {

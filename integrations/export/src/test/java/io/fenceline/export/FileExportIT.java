@@ -86,7 +86,8 @@ class FileExportIT {
       export.finish();
       assertThat(export.leftOut()).isEqualTo(5);
     }
-    assertThat(Rows.patients(Files.readAllLines(path))).isEqualTo(Rows.allBut(1_000, 0, 700, 701, 999));
+    assertThat(Rows.patients(Files.readAllLines(path)))
+        .isEqualTo(Rows.allBut(1_000, 0, 700, 701, 999));
   }
 
   /** The larger file has more tickets than a guard can hold open. */
@@ -102,12 +103,11 @@ class FileExportIT {
         var thread = Executors.newSingleThreadExecutor()) {
       export.writeAll(rows);
       var finished =
-          thread.submit(
-              () -> {
-                storming.await();
-                export.finish();
-                return true;
-              });
+          thread.submit(() -> {
+            storming.await();
+            export.finish();
+            return true;
+          });
       for (int i = 0; i < patients && !finished.isDone(); i++) {
         cluster.revoke("p" + i, scope);
         if (Files.notExists(path)) {
@@ -122,11 +122,14 @@ class FileExportIT {
     }
   }
 
-  /** With the tickets open, the agent keeps a summary of the slot, which must not hide the permit. */
+  /**
+   * With the tickets open, the agent keeps a summary of the slot, which must not hide the permit.
+   */
   @ParameterizedTest
   @ValueSource(ints = {1, 100})
   void aPermitForAllHoldsAnyReceiptUntilItCloses(int open) throws Exception {
-    var others = Rows.grant(cluster, "others" + open, open, 0).stream().map(row -> row.tickets().get(0));
+    var others =
+        Rows.grant(cluster, "others" + open, open, 0).stream().map(row -> row.tickets().get(0));
     String scope = "any" + open;
     Rows.grant(cluster, scope, 2, 0);
     var aborted = new CountDownLatch(1);
@@ -142,7 +145,8 @@ class FileExportIT {
         }
         aborted.await();
       }
-      assertThat(receipts).allSatisfy(receipt -> assertThat(receipt).succeedsWithin(Duration.ofSeconds(30)));
+      assertThat(receipts)
+          .allSatisfy(receipt -> assertThat(receipt).succeedsWithin(Duration.ofSeconds(30)));
       unrelated.check();
     }
   }
@@ -168,7 +172,9 @@ class FileExportIT {
 
   @Test
   void aKilledExporterLeavesNoFile(@TempDir Path logs) throws Exception {
-    Object[] arguments = {host.directory(), cluster.grant("killed", "labs"), directory.resolve("export")};
+    Object[] arguments = {
+      host.directory(), cluster.grant("killed", "labs"), directory.resolve("export")
+    };
     try (Child child = Child.java(logs.resolve("log"), Writer.class.getName(), arguments)) {
       child.awaitOutput("written");
     }

@@ -19,15 +19,18 @@ final class Rows {
   static List<Ticketed<byte[]>> grant(TestCluster cluster, String scope, int patients, int bytes)
       throws Exception {
     var grants =
-        IntStream.range(0, patients).mapToObj(i -> Grant.of("p" + i, TestCluster.APP, scope)).toList();
+        IntStream.range(0, patients)
+            .mapToObj(i -> Grant.of("p" + i, TestCluster.APP, scope))
+            .toList();
     List<String> tickets = new ArrayList<>();
     for (int from = 0; from < patients; from += BATCH) {
       var batch = grants.subList(from, Math.min(patients, from + BATCH));
       tickets.addAll(cluster.client().grantBatch(batch, true).get().tickets());
     }
     return IntStream.range(0, patients)
-        .mapToObj(
-            i -> Ticketed.of(Ticket.parse(tickets.get(i)), (i + " " + "x".repeat(bytes) + "\n").getBytes(UTF_8)))
+        .mapToObj(i ->
+            Ticketed.of(
+                Ticket.parse(tickets.get(i)), (i + " " + "x".repeat(bytes) + "\n").getBytes(UTF_8)))
         .toList();
   }
 

@@ -158,6 +158,7 @@ class StuckExporterIT {
 
   private static boolean hasStuckThread(Child child) throws Exception {
     String script = "grep -qs '^State:.D' /proc/$0/task/*/status";
-    return new ProcessBuilder("sh", "-c", script, "" + child.process().pid()).start().waitFor() == 0;
+    return new ProcessBuilder("sh", "-c", script, "" + child.process().pid()).start().waitFor()
+        == 0;
   }
 }

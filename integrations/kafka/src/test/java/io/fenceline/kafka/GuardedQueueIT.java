@@ -377,7 +377,10 @@ class GuardedQueueIT {
       assertThat(guest.awaitLease(Duration.ZERO)).as("the lease looks live").isTrue();
       assertThatThrownBy(() -> own.send(revoked)).hasMessageStartingWith("lease expired");
       host.heal();
-      await().atMost(Duration.ofSeconds(30)).ignoreExceptions().untilAsserted(() -> own.send(valid));
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .ignoreExceptions()
+          .untilAsserted(() -> own.send(valid));
     }
     assertThat(Topics.values(kafka, topic)).containsOnly("valid");
   }

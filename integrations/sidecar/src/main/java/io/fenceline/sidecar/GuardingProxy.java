@@ -145,13 +145,15 @@ final class GuardingProxy implements ExportServer.Handler, AutoCloseable {
     boolean perLine = words[0].strip().equals(PER_LINE);
     boolean headOnly = answer.request().method().equals("HEAD");
     response.status(answer.statusCode());
-    headers.map().forEach((name, values) -> {
-      boolean describesBody = name.equalsIgnoreCase("content-length") && headOnly && !perLine;
-      boolean undone = name.equalsIgnoreCase("content-encoding") && perLine;
-      if (describesBody || (isPassedOn(name) && !undone)) {
-        values.forEach(value -> response.header(name, value));
-      }
-    });
+    headers
+        .map()
+        .forEach((name, values) -> {
+          boolean describesBody = name.equalsIgnoreCase("content-length") && headOnly && !perLine;
+          boolean undone = name.equalsIgnoreCase("content-encoding") && perLine;
+          if (describesBody || (isPassedOn(name) && !undone)) {
+            values.forEach(value -> response.header(name, value));
+          }
+        });
     if (perLine) {
       var whole = new UnitOfWork(guard);
       whole.add(words.length > 1 ? Tickets.parse(words[1]) : List.of());
@@ -166,7 +168,8 @@ final class GuardingProxy implements ExportServer.Handler, AutoCloseable {
   /** An error page can quote data too, so little but its status is kept. */
   private static void withhold(HttpResponse<?> answer, HttpExport response) {
     var kept =
-        HttpHeaders.of(answer.headers().map(), (name, value) -> KEPT_ON_ERRORS.matcher(name).matches());
+        HttpHeaders.of(
+            answer.headers().map(), (name, value) -> KEPT_ON_ERRORS.matcher(name).matches());
     response.fail(
         answer.statusCode() >= 400 ? answer.statusCode() : 502,
         "service",

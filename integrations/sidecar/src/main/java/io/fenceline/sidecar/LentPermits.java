@@ -34,8 +34,8 @@ final class LentPermits implements AutoCloseable {
   }
 
   /**
-   * Opens a permit on the caller's word that a receiver enforces the limit. If it is not given back,
-   * its outcome is unknown.
+   * Opens a permit on the caller's word that a receiver enforces the limit. If it is not given
+   * back, its outcome is unknown.
    *
    * @return a name for it that cannot be guessed
    */
@@ -46,7 +46,9 @@ final class LentPermits implements AutoCloseable {
     return id;
   }
 
-  /** Opens a permit that lasts while its tickets are current, and that the worker cannot outlive. */
+  /**
+   * Opens a permit that lasts while its tickets are current, and that the worker cannot outlive.
+   */
   String lend(List<Ticket> tickets, Worker worker) throws Refused {
     try {
       String id = add(new Loan(guard.begin(tickets, HELD), worker));

@@ -94,7 +94,8 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
     List<Ticket> tickets = tickets(body);
     if (body.has("pid")) {
       if (!body.path("pid").isInt() || body.has(LIMIT)) {
-        throw new IllegalArgumentException("'pid' must be a number, and goes without '" + LIMIT + "'");
+        throw new IllegalArgumentException(
+            "'pid' must be a number, and goes without '" + LIMIT + "'");
       }
       return permits.lend(tickets, new Worker(body.path("pid").intValue(), request));
     }

@@ -94,7 +94,8 @@ public final class SidecarCommand implements Callable<Integer> {
     @Option(
         names = "--search-path",
         paramLabel = "REGEX",
-        description = "The paths on which a POST only reads (default: those that end in /_search or /search).")
+        description =
+            "The paths on which a POST only reads (default: those that end in /_search or /search).")
     Pattern searches = Pattern.compile(".*/_?search/?");
 
     @ArgGroup(exclusive = false)
@@ -140,7 +141,8 @@ public final class SidecarCommand implements Callable<Integer> {
     var closed = new CountDownLatch(1);
     try (Guard guard = Guard.open(options);
         var api = new LocalApi(guard, takesWord);
-        var relay = proxy == null ? null : new GuardingProxy(guard, proxy.servicePort, proxy.searches);
+        var relay =
+            proxy == null ? null : new GuardingProxy(guard, proxy.servicePort, proxy.searches);
         var apiServer = apiPort == null ? null : ExportServer.onLoopback(guard, apiPort, api);
         var proxyServer = proxy == null || relay == null ? null : serve(guard, proxy, relay)) {
       CountDownLatch stop = stopOnSignal(closed);

@@ -73,7 +73,8 @@ final class TicketedLines {
       var tickets = Tickets.parse(new String(bytes, 0, tab, US_ASCII));
       records.add(Ticketed.of(tickets, Arrays.copyOfRange(bytes, tab + 1, bytes.length)));
     } catch (IllegalArgumentException quotesTheLine) {
-      throw new IllegalArgumentException("line " + number + " does not start with tickets and a tab");
+      throw new IllegalArgumentException(
+          "line " + number + " does not start with tickets and a tab");
     }
   }
 }

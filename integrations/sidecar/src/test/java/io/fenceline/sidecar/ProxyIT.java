@@ -84,7 +84,8 @@ class ProxyIT {
     var head = send(port, "HEAD", "/Patient/1", "");
     assertThat(head.statusCode()).isEqualTo(200);
     assertThat(head.headers().firstValue("content-length")).hasValue("6");
-    assertThat(send(port, "POST", "/Patient/_search", "name=ann ").body()).isEqualTo("name=ann result");
+    assertThat(send(port, "POST", "/Patient/_search", "name=ann ").body())
+        .isEqualTo("name=ann result");
     assertThat(send(port, "POST", "/Patient", "{}").statusCode()).isEqualTo(405);
 
     cluster.revoke("ann", "labs");
@@ -97,7 +98,8 @@ class ProxyIT {
     serve("", "secret");
     var response = send(port, "GET", "/private", "");
     assertThat(response.statusCode()).isEqualTo(401);
-    assertThat(response.headers().allValues("www-authenticate")).containsExactly("Bearer realm=\"a\"");
+    assertThat(response.headers().allValues("www-authenticate"))
+        .containsExactly("Bearer realm=\"a\"");
     assertThat(response.body()).doesNotContain("secret");
   }
 
@@ -107,7 +109,9 @@ class ProxyIT {
     List<String> tickets = cluster.client().grantBatch(grants, true).get().tickets();
     serve(
         "per-line, " + cluster.grant("reader", "bulk"),
-        IntStream.range(0, 5_000).mapToObj(i -> tickets.get(i) + "\t" + i + "\n").collect(Collectors.joining()));
+        IntStream.range(0, 5_000)
+            .mapToObj(i -> tickets.get(i) + "\t" + i + "\n")
+            .collect(Collectors.joining()));
     cluster.revoke("p77", "bulk");
     assertThat(send(port, "GET", "/", "").body().lines())
         .hasSize(5_000)
@@ -123,14 +127,16 @@ class ProxyIT {
   @Test
   void aDefaultNginxDoesNotFinishADownloadAfterTheReceipt() throws Exception {
     int front = FreePorts.one();
-    String server = "server { listen 127.0.0.1:%d; location / { proxy_pass http://127.0.0.1:%d; } }";
+    String server =
+        "server { listen 127.0.0.1:%d; location / { proxy_pass http://127.0.0.1:%d; } }";
     try (Child nginx = startNginx(server.formatted(front, port), front)) {
       serve(cluster.grant("bob", "labs").toString(), "x".repeat(DOWNLOAD_BYTES));
       assertThat(send(front, "GET", "/", "").body().length()).isEqualTo(DOWNLOAD_BYTES);
 
       var late = new Counter();
       try (InputStream download =
-          HTTP.send(request(front, "GET", "/", ""), HttpResponse.BodyHandlers.ofInputStream()).body()) {
+          HTTP.send(request(front, "GET", "/", ""), HttpResponse.BodyHandlers.ofInputStream())
+              .body()) {
         // Time enough for an nginx that buffers to take it all.
         Thread.sleep(3_000);
         cluster.revoke("bob", "labs");
@@ -146,7 +152,8 @@ class ProxyIT {
     int front = FreePorts.one();
     Path page = Path.of(System.getProperty("fenceline.home"), "docs", "exports.md");
     String server =
-        DocExamples.blocks(page, "nginx").get(0)
+        DocExamples.blocks(page, "nginx")
+            .get(0)
             .replace(":8080", ":" + port)
             .replace("listen 8000", "listen 127.0.0.1:" + front);
     serve(cluster.grant("cy", "labs").toString(), "x".repeat(DOWNLOAD_BYTES));

@@ -132,7 +132,8 @@ final class ResultSetProxy extends Forwarder {
     try {
       session.source.guard.check(tickets);
     } catch (Refused refused) {
-      if (refused.reason() == Refused.Reason.REVOKED) {
+      if (refused.ticket() != null) {
+        session.source.scope.passedOver(refused.ticket());
         return false;
       }
       throw refused;

@@ -168,6 +168,7 @@ final class Session implements AutoCloseable {
 
   /** Keeps the transaction from committing, if one is open, and returns what to throw. */
   SQLException refusal(Transaction of, Refused why) throws SQLException {
+    source.scope.refused(why);
     if (!closed && !driver.isClosed() && !driver.getAutoCommit()) {
       of.setRollbackOnly(why);
     }

@@ -1,6 +1,7 @@
 package io.fenceline.jdbc;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.guard.Refused;
 import java.util.List;
 
 /** A framework's unit of work on the calling thread, such as a request or a listener's call. */
@@ -22,4 +23,10 @@ public interface TicketScope {
 
   /** Takes the tickets of a row that is about to be handed to the work. */
   void add(List<Ticket> read);
+
+  /** Learns that a query left out a row for this revoked ticket. The row still holds its key. */
+  default void passedOver(Ticket revoked) {}
+
+  /** Learns of a refusal, which an ORM may swallow or report as something else. */
+  default void refused(Refused why) {}
 }

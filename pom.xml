@@ -34,6 +34,10 @@
     <module>integrations/kafka</module>
     <module>integrations/export</module>
     <module>integrations/sidecar</module>
+    <module>integrations/spring/starter</module>
+    <module>integrations/spring/boot3</module>
+    <module>integrations/spring/boot4</module>
+    <module>integrations/spring/tests</module>
     <module>examples/effects</module>
     <module>examples/pipeline</module>
     <module>cli</module>
@@ -54,6 +58,9 @@
     <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/generated-(test-)?sources/.* -XepOpt:NullAway:AnnotatedPackages=io.fenceline -XepOpt:NullAway:UnannotatedSubPackages=io.fenceline.protocol.pb,io.fenceline.drill.pb</errorprone>
     <kafka.version>4.4.0</kafka.version>
     <postgresql.version>42.7.15</postgresql.version>
+    <!-- The oldest that the starter supports, which it is compiled against. -->
+    <spring-boot3.version>3.5.16</spring-boot3.version>
+    <spring-kafka.version>3.3.16</spring-kafka.version>
   </properties>
   <dependencyManagement>
     <dependencies>

@@ -1,0 +1,52 @@
+package io.fenceline.spring;
+
+import io.fenceline.guard.Permit;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.springframework.web.context.request.NativeWebRequest;
+import org.springframework.web.context.request.RequestAttributes;
+import org.springframework.web.context.request.async.CallableProcessingInterceptor;
+import org.springframework.web.context.request.async.DeferredResult;
+import org.springframework.web.context.request.async.DeferredResultProcessingInterceptor;
+
+/** Ties the results that MVC gets from other threads to their request, whichever the executor. */
+final class AsyncWork
+    implements CallableProcessingInterceptor, DeferredResultProcessingInterceptor {
+  private static final ThreadLocal<Permit.@Nullable Scope> ENTERED = new ThreadLocal<>();
+
+  @Override
+  public <T> void preProcess(NativeWebRequest request, Callable<T> task) {
+    Exchange exchange = exchange(request);
+    if (exchange != null && Work.orNull() == null) {
+      ENTERED.set(exchange.work().enter());
+    }
+  }
+
+  @Override
+  public <T> void postProcess(NativeWebRequest request, Callable<T> task, @Nullable Object result) {
+    Permit.Scope scope = ENTERED.get();
+    if (scope != null) {
+      ENTERED.remove();
+      scope.close();
+    }
+  }
+
+  /** This runs on the thread that set the result, which may be a listener's. */
+  @Override
+  public <T> void postProcess(
+      NativeWebRequest request, DeferredResult<T> deferred, @Nullable Object result) {
+    Exchange exchange = exchange(request);
+    Work setter = Work.orNull();
+    Permit permit = Permit.current();
+    if (exchange != null && setter != null) {
+      exchange.work().mayHaveSeen(setter.tickets());
+    }
+    if (exchange != null && permit != null) {
+      exchange.work().mayHaveSeen(permit.tickets());
+    }
+  }
+
+  private static @Nullable Exchange exchange(NativeWebRequest request) {
+    return (Exchange) request.getAttribute(Exchange.ATTRIBUTE, RequestAttributes.SCOPE_REQUEST);
+  }
+}

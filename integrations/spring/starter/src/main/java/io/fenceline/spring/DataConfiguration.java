@@ -1,0 +1,80 @@
+package io.fenceline.spring;
+
+import static io.fenceline.spring.FencelineAutoConfiguration.later;
+
+import io.fenceline.data.Purger;
+import io.fenceline.guard.Guard;
+import jakarta.persistence.EntityManagerFactory;
+import java.sql.SQLException;
+import java.util.List;
+import org.springframework.beans.factory.BeanFactory;
+import org.springframework.beans.factory.ListableBeanFactory;
+import org.springframework.beans.factory.SmartInitializingSingleton;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
+import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Configuration;
+import org.springframework.context.annotation.Lazy;
+
+/** Guards JDBC, transactions and JPA, as far as the application has them. */
+@Configuration(proxyBeanMethods = false)
+@ConditionalOnClass(name = "org.springframework.jdbc.datasource.DelegatingDataSource")
+final class DataConfiguration {
+  @Bean
+  static DataSources fencelineDataSources(BeanFactory beans) {
+    return new DataSources(
+        later(beans, Guard.class),
+        later(beans, Reads.class),
+        later(beans, FencelineProperties.class));
+  }
+
+  @Bean
+  static Transactions fencelineTransactions(BeanFactory beans) {
+    return new Transactions(later(beans, Guard.class), later(beans, Reads.class));
+  }
+
+  /** It takes the guard so as to be closed before it. */
+  @Bean
+  @Lazy(false)
+  Tables fencelineTables(DataSources sources, Guard guard) {
+    return new Tables(sources);
+  }
+
+  /** Checks the tables once migrations have run, and keeps their purgers. */
+  static final class Tables implements SmartInitializingSingleton, AutoCloseable {
+    private final DataSources sources;
+    private List<Purger> purgers = List.of();
+
+    Tables(DataSources sources) {
+      this.sources = sources;
+    }
+
+    @Override
+    public void afterSingletonsInstantiated() {
+      sources.verify();
+      try {
+        purgers = sources.startPurgers();
+      } catch (SQLException e) {
+        throw new IllegalStateException("cannot purge: " + e.getMessage(), e);
+      }
+    }
+
+    @Override
+    public void close() {
+      purgers.forEach(Purger::close);
+    }
+  }
+
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnClass(name = "org.hibernate.SessionFactory")
+  static final class WithHibernate {
+    @Bean
+    @Lazy(false)
+    SmartInitializingSingleton fencelineEntityChecks(Reads reads, ListableBeanFactory beans) {
+      return () ->
+          beans
+              .getBeansOfType(EntityManagerFactory.class)
+              .values()
+              .forEach(factory -> EntityChecks.install(reads, factory));
+    }
+  }
+}

@@ -1,0 +1,164 @@
+package io.fenceline.spring;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.data.Purger;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.Refused;
+import io.fenceline.jdbc.GuardedDataSource;
+import io.fenceline.jdbc.TablePurge;
+import io.fenceline.jdbc.TicketScope;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import javax.sql.DataSource;
+import org.springframework.beans.factory.config.BeanPostProcessor;
+import org.springframework.core.Ordered;
+import org.springframework.jdbc.datasource.DelegatingDataSource;
+import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
+
+/** Puts a guarded data source around each pool, beneath Spring's own proxies. */
+final class DataSources implements BeanPostProcessor, Ordered, TicketScope {
+  private final Supplier<Guard> guard;
+  private final Supplier<Reads> reads;
+  private final Supplier<FencelineProperties> properties;
+  private final Map<GuardedDataSource, String> names = new LinkedHashMap<>();
+  private final List<DataSource> unguarded = new ArrayList<>();
+
+  DataSources(
+      Supplier<Guard> guard, Supplier<Reads> reads, Supplier<FencelineProperties> properties) {
+    this.guard = guard;
+    this.reads = reads;
+    this.properties = properties;
+  }
+
+  /** Before the decorators of tracing libraries, which must be outside. */
+  @Override
+  public int getOrder() {
+    return HIGHEST_PRECEDENCE;
+  }
+
+  @Override
+  public Object postProcessAfterInitialization(Object bean, String name) {
+    if (!(bean instanceof DataSource source)) {
+      return bean;
+    }
+    if (properties.get().jdbc().unguarded().contains(name)) {
+      unguarded.add(source);
+      return bean;
+    }
+    return guarded(source, name);
+  }
+
+  private DataSource guarded(DataSource source, String name) {
+    if (names.containsKey(source) || unguarded.contains(source)) {
+      return source;
+    }
+    if (source instanceof DelegatingDataSource proxy && proxy.getTargetDataSource() != null) {
+      proxy.setTargetDataSource(guarded(proxy.getTargetDataSource(), name));
+      return proxy;
+    }
+    if (source instanceof AbstractRoutingDataSource router) {
+      Map<Object, Object> targets = new LinkedHashMap<>();
+      router.getResolvedDataSources().forEach((key, pool) -> targets.put(key, guarded(pool, name)));
+      router.setTargetDataSources(targets);
+      if (router.getResolvedDefaultDataSource() != null) {
+        router.setDefaultTargetDataSource(guarded(router.getResolvedDefaultDataSource(), name));
+      }
+      router.initialize();
+      return router;
+    }
+    try {
+      if (source.isWrapperFor(GuardedDataSource.class)) {
+        if (names.containsKey(source.unwrap(GuardedDataSource.class))) {
+          return source;
+        }
+        throw new UnsafeWiringException(
+            "the data source '"
+                + name
+                + "' was guarded by hand, so responses would not learn what it reads",
+            "Declare the pool itself, and the starter guards it.");
+      }
+    } catch (SQLException e) {
+      throw unsafe(name, e);
+    }
+    GuardedDataSource guarded = new GuardedDataSource(guard.get(), source, this);
+    names.put(guarded, name);
+    return guarded;
+  }
+
+  /** Call it once migrations have run. */
+  void verify() {
+    names.forEach((source, name) -> {
+      try {
+        source.verify();
+      } catch (SQLException e) {
+        throw unsafe(name, e);
+      }
+    });
+  }
+
+  /** Starts a purger for each table that the properties name. */
+  List<Purger> startPurgers() throws SQLException {
+    List<TablePurge> purges = new ArrayList<>();
+    for (String table : properties.get().jdbc().purge()) {
+      int before = purges.size();
+      for (GuardedDataSource source : names.keySet()) {
+        if (source.protectedTables().stream().anyMatch(name -> isNamed(name, table))) {
+          purges.add(new TablePurge(guard.get(), source, table));
+        }
+      }
+      if (purges.size() == before) {
+        throw new IllegalArgumentException(
+            "fenceline.jdbc.purge names '" + table + "', which is not a protected table");
+      }
+    }
+    return purges.stream().map(purge -> Purger.start(guard.get(), purge::run)).toList();
+  }
+
+  @Override
+  public List<Ticket> tickets() {
+    Work work = Work.orNull();
+    return work == null ? List.of() : work.ticketsOfTransaction();
+  }
+
+  @Override
+  public void add(List<Ticket> read) {
+    try {
+      reads.get().fetched(read);
+    } catch (Refused refused) {
+      throw refused.unchecked();
+    }
+  }
+
+  @Override
+  public void passedOver(Ticket revoked) {
+    Work work = Work.orNull();
+    if (work != null) {
+      work.passedOver(revoked);
+    }
+  }
+
+  @Override
+  public void refused(Refused why) {
+    Work work = Work.orNull();
+    if (work != null) {
+      work.refused(why);
+    }
+  }
+
+  private static boolean isNamed(String qualified, String table) {
+    return qualified.equals(table) || qualified.endsWith("." + table);
+  }
+
+  private static UnsafeWiringException unsafe(String name, SQLException cause) {
+    var unsafe =
+        new UnsafeWiringException(
+            "in the data source '" + name + "', " + cause.getMessage(),
+            "If it holds no patient's data, list it in fenceline.jdbc.unguarded.");
+    unsafe.addSuppressed(cause);
+    return unsafe;
+  }
+}

@@ -1,0 +1,101 @@
+package io.fenceline.spring;
+
+import io.fenceline.guard.Refused;
+import jakarta.persistence.EntityManagerFactory;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.hibernate.Hibernate;
+import org.hibernate.engine.spi.SessionFactoryImplementor;
+import org.hibernate.event.service.spi.EventListenerRegistry;
+import org.hibernate.event.spi.EventType;
+import org.hibernate.event.spi.LoadEvent;
+import org.hibernate.event.spi.LoadEventListener;
+import org.hibernate.event.spi.PostLoadEvent;
+import org.hibernate.event.spi.PostLoadEventListener;
+import org.hibernate.persister.entity.AbstractEntityPersister;
+import org.hibernate.persister.entity.EntityPersister;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the entities that Hibernate finds in its persistence context or its second-level cache,
+ * for which it runs no SQL.
+ */
+final class EntityChecks implements LoadEventListener, PostLoadEventListener {
+  private final Reads reads;
+  private final SessionFactoryImplementor factory;
+
+  private EntityChecks(Reads reads, SessionFactoryImplementor factory) {
+    this.reads = reads;
+    this.factory = factory;
+  }
+
+  static void install(Reads reads, EntityManagerFactory entityManagers) {
+    var factory = entityManagers.unwrap(SessionFactoryImplementor.class);
+    if (factory.getSessionFactoryOptions().isQueryCacheEnabled()) {
+      throw new UnsafeWiringException(
+          "Hibernate's query cache keeps results without their tickets, so its hits cannot be checked",
+          "Set hibernate.cache.use_query_cache to false, and use @Cacheable methods instead.");
+    }
+    factory.getMappingMetamodel().forEachEntityDescriptor(EntityChecks::requireCheckable);
+    var checks = new EntityChecks(reads, factory);
+    var registry = factory.getServiceRegistry().requireService(EventListenerRegistry.class);
+    var keys = new RevokedKeys();
+    registry.getEventListenerGroup(EventType.MERGE).appendListener(keys);
+    registry.getEventListenerGroup(EventType.PERSIST).appendListener(keys);
+    registry.getEventListenerGroup(EventType.LOAD).appendListener(checks);
+    // First, so that no @PostLoad method sees a revoked entity.
+    registry.getEventListenerGroup(EventType.POST_LOAD).prependListener(checks);
+  }
+
+  @Override
+  public void onLoad(LoadEvent event, LoadType type) {
+    Object found = event.getResult();
+    if (found != null && Hibernate.isInitialized(found)) {
+      check(Hibernate.unproxy(found), event.getEntityId());
+    }
+  }
+
+  @Override
+  public void onPostLoad(PostLoadEvent event) {
+    check(event.getEntity(), event.getId());
+  }
+
+  private void check(@Nullable Object found, Object id) {
+    if (found instanceof GuardedEntity entity && !entity.tickets().isEmpty()) {
+      try {
+        reads.found(entity.tickets());
+      } catch (Refused refused) {
+        if (refused.ticket() != null && entity.tickets().contains(refused.ticket())) {
+          factory.getCache().evictEntityData(entity.getClass(), id);
+        }
+        throw refused.unchecked();
+      }
+    }
+  }
+
+  private static void requireCheckable(EntityPersister entity) {
+    if (!entity.canWriteToCache() || !hasTickets(entity)) {
+      return;
+    }
+    if (!GuardedEntity.class.isAssignableFrom(entity.getMappedClass())) {
+      throw new UnsafeWiringException(
+          entity.getEntityName()
+              + " has tickets and is in the second-level cache, where its hits cannot be checked",
+          "Make it extend GuardedEntity, or do not cache it.");
+    }
+    if (entity.canUseReferenceCacheEntries()) {
+      throw new UnsafeWiringException(
+          "the second-level cache hands out " + entity.getEntityName() + " without loading it",
+          "Set hibernate.cache.use_reference_entries to false.");
+    }
+  }
+
+  private static boolean hasTickets(EntityPersister entity) {
+    return entity instanceof AbstractEntityPersister mapped
+        && IntStream.range(0, mapped.getPropertyNames().length)
+            .mapToObj(mapped::getPropertyColumnNames)
+            .flatMap(Arrays::stream)
+            .anyMatch(
+                column -> column != null && column.replace("\"", "").equalsIgnoreCase("tickets"));
+  }
+}

@@ -1,0 +1,300 @@
+package io.fenceline.spring;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.Refused;
+import io.fenceline.guard.sink.SocketSink;
+import io.fenceline.guard.sink.TcpSocket;
+import jakarta.servlet.http.HttpServletResponse;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.catalina.connector.Request;
+import org.apache.catalina.connector.Response;
+import org.apache.commons.logging.Log;
+import org.apache.commons.logging.LogFactory;
+import org.apache.coyote.ActionCode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds one response to the tickets of the work that writes it.
+ *
+ * <p>Bytes pass through the application's buffers and Tomcat's, so nobody can tell which came under
+ * which ticket, or when they reach the socket. Each ticket therefore covers the socket from before
+ * the next write until its work has ended and Tomcat has been flushed.
+ */
+final class Exchange {
+  static final String ATTRIBUTE = Exchange.class.getName();
+  static final String PROXY_BUFFERING = "X-Accel-Buffering";
+
+  /** A quarter of what a guard can have open, so that one response leaves room for others. */
+  private static final int MAX_TICKETS = 4_096;
+
+  private static final Log LOG = LogFactory.getLog(Exchange.class);
+
+  private final Guard guard;
+  private final Request request;
+  private final Response response;
+  private final Work work;
+  private final Map<Work, Cover> covers = new HashMap<>();
+  private @Nullable TcpSocket socket;
+  private @Nullable SocketSink sink;
+  private @Nullable Refused refusal;
+  private boolean answered;
+  private boolean finished;
+  private volatile boolean nonBlocking;
+  private volatile boolean unflushed;
+
+  /** What is held open for one piece of work. */
+  private static final class Cover {
+    final List<Permit.Scope> writings = new ArrayList<>();
+    int seen;
+  }
+
+  interface Flush {
+    void run() throws IOException;
+  }
+
+  Exchange(Guard guard, Request request, Response response) {
+    this.guard = guard;
+    this.request = request;
+    this.response = response;
+    work = Work.ofRequest(guard);
+    request.setAttribute(ATTRIBUTE, this);
+    response.setResponse(new GuardedResponse(response.getResponse(), this));
+  }
+
+  /** Replaces a response that has not begun with a problem in the form of RFC 9457. */
+  static void answer(HttpServletResponse response, Refused refused) throws IOException {
+    boolean revoked = refused.reason() == Refused.Reason.REVOKED;
+    response.reset();
+    response.setStatus(revoked ? 403 : 503);
+    response.setContentType("application/problem+json");
+    response.setHeader("Cache-Control", "no-store");
+    if (!revoked) {
+      response.setIntHeader("Retry-After", 1);
+    }
+    String problem =
+        "{\"type\":\"urn:fenceline:problem:%s\",\"status\":%d}"
+            .formatted(revoked ? "revoked" : "lease-expired", response.getStatus());
+    response.getOutputStream().write(problem.getBytes(US_ASCII));
+  }
+
+  Work work() {
+    return work;
+  }
+
+  /** Lets nothing more of the application's out. */
+  synchronized void refuse(Refused why) {
+    refusal = refusal == null ? why : refusal;
+  }
+
+  void becomeNonBlocking() {
+    nonBlocking = true;
+  }
+
+  void beforeWrite() throws IOException {
+    cover();
+    unflushed = true;
+  }
+
+  void flush(Flush flush) throws IOException {
+    cover();
+    if (request.isAsyncStarted() && !response.isCommitted()) {
+      // A stream may send its headers before it reads its first row.
+      forbidStoring();
+    }
+    unflushed = false;
+    flush.run();
+  }
+
+  /**
+   * Sends all that Tomcat still holds, and leaves the rest to the sink. It does not wait for it.
+   */
+  void finish() {
+    try {
+      if (mayEnd()) {
+        response.setSuspended(false);
+        response.finishResponse();
+      }
+    } catch (IOException | RuntimeException e) {
+      LOG.debug("the response did not end in good order", e);
+      cutOff();
+    } finally {
+      release();
+    }
+  }
+
+  /** Holds the socket to all tickets that the response has come to depend on. */
+  synchronized void cover() throws IOException {
+    if (finished) {
+      throw new IOException("the response has ended");
+    }
+    try {
+      if (refusal != null) {
+        throw refusal;
+      }
+      Work writer = Work.orNull();
+      Permit permit = Permit.current();
+      if (writer == null && permit != null) {
+        work.mayHaveSeen(permit.tickets());
+      }
+      extend(work);
+      for (; writer != null; writer = writer.outer()) {
+        if (!writer.reportsBack() && !writer.equals(work)) {
+          extend(writer);
+        }
+      }
+      if (sink != null && !response.isCommitted()) {
+        forbidStoring();
+      }
+    } catch (Refused refused) {
+      refuse(refused);
+      // At once: after an error page Tomcat sends the status and headers without asking.
+      if (!response.isCommitted()) {
+        takeOver();
+        answer(response, refused);
+        response.finishResponse();
+        answered = true;
+      }
+      throw new IOException("the response was refused: " + refused.getMessage(), refused);
+    }
+  }
+
+  private void extend(Work writer) throws Refused, IOException {
+    Cover cover = covers.get(writer);
+    List<Ticket> more = writer.ticketsFrom(cover == null ? 0 : cover.seen);
+    if (more.isEmpty()) {
+      return;
+    }
+    if (cover == null) {
+      cover = new Cover();
+      covers.put(writer, cover);
+      // If it has ended already, its tickets are held until the response ends.
+      writer.atEnd(() -> releaseAfterFlush(writer));
+    }
+    requireCoverable(cover.seen + more.size());
+    cover.writings.add(sink().writing(guard, more));
+    cover.seen += more.size();
+  }
+
+  private void requireCoverable(int tickets) {
+    if (nonBlocking) {
+      throw new IllegalStateException(
+          "guarded data cannot be written with a WriteListener, as Tomcat keeps such bytes for later;"
+              + " use a StreamingResponseBody");
+    }
+    if (tickets > MAX_TICKETS) {
+      throw new IllegalStateException(
+          "a response may depend on %d tickets at a time; read and write each part of it inside Work.begin(guard)"
+              .formatted(MAX_TICKETS));
+    }
+  }
+
+  /**
+   * Valves may have put a proxy's headers in place of the addresses, so this asks the connector.
+   */
+  private SocketSink sink() throws IOException {
+    if (sink == null) {
+      var raw = request.getCoyoteRequest();
+      raw.action(ActionCode.REQ_LOCAL_ADDR_ATTRIBUTE, raw);
+      raw.action(ActionCode.REQ_LOCALPORT_ATTRIBUTE, raw);
+      raw.action(ActionCode.REQ_PEER_ADDR_ATTRIBUTE, raw);
+      raw.action(ActionCode.REQ_REMOTEPORT_ATTRIBUTE, raw);
+      socket =
+          TcpSocket.find(
+              new InetSocketAddress(raw.localAddr().toString(), raw.getLocalPort()),
+              new InetSocketAddress(raw.peerAddr().toString(), raw.getRemotePort()));
+      sink = new SocketSink(socket);
+    }
+    return sink;
+  }
+
+  private void forbidStoring() {
+    response.setHeader("Cache-Control", "no-store");
+    response.setHeader(PROXY_BUFFERING, "no");
+  }
+
+  private void releaseAfterFlush(Work part) {
+    synchronized (this) {
+      if (finished || refusal != null) {
+        return;
+      }
+    }
+    try {
+      if (unflushed) {
+        flush(response::flushBuffer);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    synchronized (this) {
+      Cover cover = covers.remove(part);
+      if (cover != null) {
+        cover.writings.forEach(Permit.Scope::close);
+      }
+    }
+  }
+
+  /** Returns whether anything is covered, and so has to be sent before it is released. */
+  private synchronized boolean mayEnd() throws IOException {
+    if (finished) {
+      return false;
+    }
+    try {
+      // Headers and a status can tell of guarded data too.
+      cover();
+      return sink != null;
+    } catch (IOException | IllegalStateException uncovered) {
+      if (answered) {
+        return false;
+      } else if (response.isCommitted()) {
+        throw uncovered;
+      }
+      LOG.error("cannot guard the response: " + uncovered.getMessage());
+      takeOver();
+      response.reset();
+      response.setStatus(500);
+      return true;
+    }
+  }
+
+  private void takeOver() {
+    response.setSuspended(false);
+    response.setErrorReported();
+  }
+
+  /** Drops what is queued, and lets the reader tell that the body was cut short. */
+  private synchronized void cutOff() {
+    response.getCoyoteResponse().action(ActionCode.CLOSE_NOW, null);
+    try {
+      if (socket != null) {
+        socket.reset();
+      }
+    } catch (IOException e) {
+      LOG.warn("cannot reset a connection, whose bytes stay covered", e);
+    }
+  }
+
+  private synchronized void release() {
+    if (finished) {
+      return;
+    }
+    finished = true;
+    covers.values().forEach(cover -> cover.writings.forEach(Permit.Scope::close));
+    try {
+      if (sink != null) {
+        sink.close();
+      }
+    } catch (IOException e) {
+      LOG.warn("cannot release a connection", e);
+    }
+  }
+}

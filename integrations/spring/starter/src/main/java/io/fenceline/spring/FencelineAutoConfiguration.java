@@ -1,0 +1,83 @@
+package io.fenceline.spring;
+
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.GuardOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.function.Supplier;
+import org.apache.commons.logging.LogFactory;
+import org.jspecify.annotations.Nullable;
+import org.springframework.beans.factory.BeanFactory;
+import org.springframework.boot.autoconfigure.AutoConfiguration;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
+import org.springframework.boot.context.properties.EnableConfigurationProperties;
+import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Import;
+import org.springframework.context.annotation.Lazy;
+import org.springframework.core.env.Environment;
+import org.springframework.util.function.SingletonSupplier;
+
+/** Opens the application's guard, and puts it in front of all that lets data out. */
+@AutoConfiguration
+@EnableConfigurationProperties(FencelineProperties.class)
+@Import({
+  DataConfiguration.class,
+  KafkaConfiguration.class,
+  WebConfiguration.class,
+  HealthConfiguration.class
+})
+public final class FencelineAutoConfiguration {
+  @Bean
+  @ConditionalOnMissingBean
+  Guard fencelineGuard(FencelineProperties properties, Environment environment)
+      throws IOException, InterruptedException {
+    String application = environment.getProperty("spring.application.name");
+    var options =
+        GuardOptions.of(
+            Path.of(properties.directory()),
+            required("name", properties.name(), application),
+            required(
+                "kind", properties.kind(), application != null ? application : properties.name()),
+            required("owner", properties.owner(), null));
+    Guard guard = Guard.open(options.withAbortLead(properties.abortLead()));
+    if (!guard.awaitLease(properties.startWait())) {
+      LogFactory.getLog(getClass())
+          .warn(
+              "no lease yet from an agent in "
+                  + properties.directory()
+                  + "; guarded work waits for one");
+    }
+    return guard;
+  }
+
+  /** Made at once even where other beans are lazy, so that it knows the starting thread. */
+  @Bean
+  @Lazy(false)
+  Reads fencelineReads(Guard guard) {
+    return new Reads(guard);
+  }
+
+  @Bean
+  static TaskWork fencelineTaskWork(BeanFactory beans) {
+    return new TaskWork(later(beans, Guard.class));
+  }
+
+  @Bean
+  static Caches fencelineCaches(BeanFactory beans) {
+    return new Caches(later(beans, Reads.class), later(beans, FencelineProperties.class));
+  }
+
+  /** A post-processor must not make beans before the other post-processors exist. */
+  static <T> Supplier<T> later(BeanFactory beans, Class<T> type) {
+    return SingletonSupplier.of(() -> beans.getBean(type))::obtain;
+  }
+
+  private static String required(String key, @Nullable String value, @Nullable String otherwise) {
+    String found = value != null ? value : otherwise;
+    if (found == null) {
+      throw new IllegalStateException(
+          "set fenceline." + key + ", which receipts show for this component");
+    }
+    return found;
+  }
+}

@@ -1,0 +1,59 @@
+package io.fenceline.spring;
+
+import java.time.Duration;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.springframework.boot.context.properties.ConfigurationProperties;
+import org.springframework.boot.context.properties.bind.DefaultValue;
+
+/**
+ * The starter's settings.
+ *
+ * @param directory the agent's host directory
+ * @param name the component's name in receipts; by default {@code spring.application.name}
+ * @param kind its kind in receipts; by default {@code spring.application.name}
+ * @param owner the team that answers for it
+ * @param abortLead how long before the lease ends an effect is aborted
+ * @param startWait how long start-up waits for the first lease before it goes on without one
+ */
+@ConfigurationProperties("fenceline")
+public record FencelineProperties(
+    @DefaultValue("/run/fenceline") String directory,
+    @Nullable String name,
+    @Nullable String kind,
+    @Nullable String owner,
+    @DefaultValue("1s") Duration abortLead,
+    @DefaultValue("10s") Duration startWait,
+    @DefaultValue Web web,
+    @DefaultValue Jdbc jdbc,
+    @DefaultValue Kafka kafka,
+    @DefaultValue Cache cache) {
+  /**
+   * Settings for requests.
+   *
+   * @param readerHeader the request header in which a gateway puts the reader's tickets
+   */
+  public record Web(@Nullable String readerHeader) {}
+
+  /**
+   * Settings for databases.
+   *
+   * @param unguarded the names of the DataSource beans that hold no patient's data
+   * @param purge the tables whose revoked rows this application deletes
+   */
+  public record Jdbc(@DefaultValue Set<String> unguarded, @DefaultValue Set<String> purge) {}
+
+  /**
+   * Settings for listeners and sends.
+   *
+   * @param unguarded the topics that hold no patient's data
+   */
+  public record Kafka(@DefaultValue Set<String> unguarded) {}
+
+  /**
+   * Settings for Spring's caches.
+   *
+   * @param unguarded the caches that hold no patient's data
+   */
+  public record Cache(@DefaultValue Set<String> unguarded) {}
+}

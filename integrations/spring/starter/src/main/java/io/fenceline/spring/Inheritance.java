@@ -1,0 +1,43 @@
+package io.fenceline.spring;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.Permit;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the tickets for a row or a message that does not state its own. */
+final class Inheritance {
+  private Inheritance() {}
+
+  /** Returns null if they would have to be guessed. */
+  static @Nullable List<Ticket> find(List<Ticket> has) {
+    Work work = Work.orNull();
+    if (work != null) {
+      return work.inherited(has);
+    }
+    Permit permit = Permit.current();
+    return permit == null
+        ? has
+        : Stream.concat(has.stream(), permit.tickets().stream()).distinct().toList();
+  }
+
+  /**
+   * Returns at least one ticket.
+   *
+   * @param what names the data, without showing it
+   * @param remedy how the application states the tickets
+   */
+  static List<Ticket> require(List<Ticket> has, String what, String remedy) {
+    List<Ticket> tickets = find(has);
+    if (tickets == null) {
+      throw new IllegalStateException(
+          "cannot tell which grants %s comes under, as this work has handled data of several: %s"
+              .formatted(what, remedy));
+    }
+    if (tickets.isEmpty()) {
+      throw new IllegalStateException("%s has no ticket: %s".formatted(what, remedy));
+    }
+    return tickets;
+  }
+}

@@ -1,0 +1,109 @@
+package io.fenceline.spring;
+
+import static org.apache.kafka.clients.consumer.ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG;
+
+import io.fenceline.guard.Guard;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.aopalliance.aop.Advice;
+import org.aopalliance.intercept.MethodInterceptor;
+import org.jspecify.annotations.Nullable;
+import org.springframework.aop.framework.ProxyFactory;
+import org.springframework.beans.DirectFieldAccessor;
+import org.springframework.beans.factory.config.BeanPostProcessor;
+import org.springframework.kafka.config.KafkaListenerContainerFactory;
+import org.springframework.kafka.core.ConsumerFactory;
+import org.springframework.kafka.listener.AbstractMessageListenerContainer;
+import org.springframework.kafka.listener.ContainerProperties;
+import org.springframework.kafka.listener.DelegatingMessageListener;
+import org.springframework.kafka.listener.MessageListenerContainer;
+import org.springframework.kafka.listener.adapter.AsyncRepliesAware;
+
+/** Guards each listener container that is a bean, or comes from a factory that is one. */
+final class Listeners implements BeanPostProcessor {
+  private final Supplier<Guard> guard;
+  private final Supplier<FencelineProperties> properties;
+
+  Listeners(Supplier<Guard> guard, Supplier<FencelineProperties> properties) {
+    this.guard = guard;
+    this.properties = properties;
+  }
+
+  @Override
+  public Object postProcessAfterInitialization(Object bean, String name) {
+    if (!(bean instanceof KafkaListenerContainerFactory<?>)) {
+      guardIfContainer(bean);
+      return bean;
+    }
+    // A factory has room for one customizer only, which belongs to the application.
+    ProxyFactory proxy = new ProxyFactory(bean);
+    proxy.setProxyTargetClass(true);
+    proxy.addAdvice((MethodInterceptor) call -> guardIfContainer(call.proceed()));
+    return proxy.getProxy(bean.getClass().getClassLoader());
+  }
+
+  private @Nullable Object guardIfContainer(@Nullable Object made) {
+    if (made instanceof AbstractMessageListenerContainer<?, ?> container) {
+      ContainerProperties settings = container.getContainerProperties();
+      List<Advice> chain = new ArrayList<>(Arrays.asList(settings.getAdviceChain()));
+      if (chain.stream().noneMatch(ListenerAdvice.class::isInstance)) {
+        Set<String> unguarded = properties.get().kafka().unguarded();
+        String[] topics = settings.getTopics();
+        if (topics == null || !unguarded.containsAll(Arrays.asList(topics))) {
+          requireGuardable(container);
+        }
+        chain.add(0, new ListenerAdvice(guard.get(), unguarded, container));
+        settings.setAdviceChain(chain.toArray(Advice[]::new));
+      }
+    } else if (made instanceof MessageListenerContainer other) {
+      throw unsafe(other, "is of a kind that cannot pause at a job", "Use a consumer group.");
+    }
+    return made;
+  }
+
+  /** The deprecated manager still starts a transaction around the listener. */
+  @SuppressWarnings({"deprecation", "removal"})
+  private static void requireGuardable(AbstractMessageListenerContainer<?, ?> container) {
+    ContainerProperties settings = container.getContainerProperties();
+    if (settings.getKafkaAwareTransactionManager() != null
+        || settings.getTransactionManager() != null) {
+      throw unsafe(
+          container,
+          "commits a transaction after its job's check is over",
+          "Take the transaction manager off the container, and put @Transactional on the method.");
+    }
+    var consumers =
+        (ConsumerFactory<?, ?>)
+            new DirectFieldAccessor(container).getPropertyValue("consumerFactory");
+    Object autoCommit = settings.getKafkaConsumerProperties().get(ENABLE_AUTO_COMMIT_CONFIG);
+    if (autoCommit == null && consumers != null) {
+      autoCommit = consumers.getConfigurationProperties().get(ENABLE_AUTO_COMMIT_CONFIG);
+    }
+    if (Boolean.parseBoolean(String.valueOf(autoCommit))) {
+      throw unsafe(
+          container,
+          "would commit the offsets of jobs that wait for a lease",
+          "Set " + ENABLE_AUTO_COMMIT_CONFIG + " to false.");
+    }
+    Object listener = settings.getMessageListener();
+    while (listener instanceof DelegatingMessageListener<?> outer) {
+      listener = outer.getDelegate();
+    }
+    if (listener instanceof AsyncRepliesAware adapter && adapter.isAsyncReplies()) {
+      throw unsafe(
+          container,
+          "returns before its job is done, so a refusal would lose the job",
+          "Return a plain value, and raise the listener's concurrency instead.");
+    }
+  }
+
+  private static UnsafeWiringException unsafe(
+      MessageListenerContainer container, String cause, String remedy) {
+    String[] topics = container.getContainerProperties().getTopics();
+    String which = topics == null ? "a listener" : "the listener of " + String.join(", ", topics);
+    return new UnsafeWiringException(which + " " + cause, remedy);
+  }
+}

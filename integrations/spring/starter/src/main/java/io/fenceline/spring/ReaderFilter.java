@@ -1,0 +1,74 @@
+package io.fenceline.spring;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.Refused;
+import jakarta.servlet.DispatcherType;
+import jakarta.servlet.FilterChain;
+import jakarta.servlet.ServletException;
+import jakarta.servlet.http.HttpFilter;
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletResponse;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+
+/** Checks a request's reader before its handler runs, and answers refusals with 403 or 503. */
+final class ReaderFilter extends HttpFilter {
+  private final Guard guard;
+  private final ReaderResolver readers;
+
+  ReaderFilter(Guard guard, ReaderResolver readers) {
+    this.guard = guard;
+    this.readers = readers;
+  }
+
+  @Override
+  protected void doFilter(
+      HttpServletRequest request, HttpServletResponse response, FilterChain chain)
+      throws IOException, ServletException {
+    Exchange exchange = (Exchange) request.getAttribute(Exchange.ATTRIBUTE);
+    // Under MockMvc there is no server, and so no exchange.
+    Work work = exchange == null ? Work.ofRequest(guard) : exchange.work();
+    try (Permit.Scope entered = exchange == null ? work.enterUntilEnd() : () -> {}) {
+      if (request.getDispatcherType() != DispatcherType.REQUEST || nameReader(request, response)) {
+        chain.doFilter(request, response);
+      }
+    } catch (Refused | IOException | ServletException | RuntimeException failure) {
+      Refused refused = work.refusalBehind(failure);
+      if (refused == null) {
+        throw rethrow(failure);
+      } else if (exchange == null) {
+        Exchange.answer(response, refused);
+      } else {
+        exchange.refuse(refused);
+      }
+    }
+  }
+
+  /** Returns false if the request has been answered. */
+  private boolean nameReader(HttpServletRequest request, HttpServletResponse response)
+      throws Refused, IOException {
+    try {
+      Optional<List<Ticket>> reader = readers.resolve(request);
+      if (reader.isPresent()) {
+        Work.current().readFor(reader.get());
+      }
+      return true;
+    } catch (IllegalArgumentException badTicket) {
+      response.sendError(HttpServletResponse.SC_BAD_REQUEST, badTicket.getMessage());
+      return false;
+    }
+  }
+
+  private static ServletException rethrow(Exception failure) throws IOException {
+    if (failure instanceof IOException io) {
+      throw io;
+    }
+    if (failure instanceof RuntimeException unchecked) {
+      throw unchecked;
+    }
+    return failure instanceof ServletException servlet ? servlet : new ServletException(failure);
+  }
+}

@@ -1,0 +1,61 @@
+package io.fenceline.spring;
+
+import io.fenceline.base.Ticket;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The tickets of the data that some work has handled, and which of them came together. */
+final class Sources {
+  private final Set<Set<Ticket>> rows = new HashSet<>();
+  private final Set<Set<Ticket>> effects = new HashSet<>();
+  private final Set<Ticket> seen = new HashSet<>();
+  private final List<Ticket> inOrder = new ArrayList<>();
+  private final Set<Ticket> passedOver = new HashSet<>();
+
+  synchronized void addRead(List<Ticket> row) {
+    rows.add(Set.copyOf(row));
+    addOther(row);
+  }
+
+  /** An effect's tickets include those of the work, so only new ones make it a source. */
+  synchronized void addEffect(List<Ticket> tickets) {
+    int before = inOrder.size();
+    addOther(tickets);
+    if (inOrder.size() > before) {
+      effects.add(Set.copyOf(ticketsFrom(before)));
+    }
+  }
+
+  synchronized void addOther(List<Ticket> tickets) {
+    for (Ticket ticket : tickets) {
+      if (seen.add(ticket)) {
+        inOrder.add(ticket);
+      }
+    }
+  }
+
+  synchronized void addPassedOver(Ticket revoked) {
+    passedOver.add(revoked);
+  }
+
+  synchronized List<Ticket> passedOver() {
+    return List.copyOf(passedOver);
+  }
+
+  synchronized List<Ticket> ticketsFrom(int index) {
+    return List.copyOf(inOrder.subList(index, inOrder.size()));
+  }
+
+  synchronized List<Ticket> read() {
+    return rows.stream().flatMap(Set::stream).toList();
+  }
+
+  synchronized void collect(Set<Set<Ticket>> into, boolean withEffects) {
+    into.addAll(rows);
+    if (withEffects) {
+      into.addAll(effects);
+    }
+  }
+}

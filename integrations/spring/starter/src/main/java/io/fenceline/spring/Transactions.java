@@ -1,0 +1,88 @@
+package io.fenceline.spring;
+
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.Refused;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.springframework.beans.factory.config.BeanPostProcessor;
+import org.springframework.core.PriorityOrdered;
+import org.springframework.transaction.ConfigurableTransactionManager;
+import org.springframework.transaction.PlatformTransactionManager;
+import org.springframework.transaction.TransactionExecution;
+import org.springframework.transaction.TransactionExecutionListener;
+import org.springframework.transaction.annotation.AnnotationTransactionAttributeSource;
+import org.springframework.transaction.interceptor.RollbackRuleAttribute;
+import org.springframework.transaction.jta.JtaTransactionManager;
+import org.springframework.transaction.support.TransactionSynchronization;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
+
+/**
+ * Makes any refusal roll a transaction back, and each transaction remember its effects' tickets.
+ */
+final class Transactions
+    implements BeanPostProcessor, PriorityOrdered, TransactionExecutionListener {
+  private final Supplier<Guard> guard;
+  private final Supplier<Reads> reads;
+
+  Transactions(Supplier<Guard> guard, Supplier<Reads> reads) {
+    this.guard = guard;
+    this.reads = reads;
+  }
+
+  /** Spring reads and caches the rules for a method as soon as it looks at the first bean. */
+  @Override
+  public int getOrder() {
+    return HIGHEST_PRECEDENCE;
+  }
+
+  @Override
+  public Object postProcessAfterInitialization(Object bean, String name) {
+    if (bean instanceof AnnotationTransactionAttributeSource attributes) {
+      attributes.addDefaultRollbackRule(new OnRefusal());
+    } else if (bean instanceof JtaTransactionManager) {
+      throw new UnsafeWiringException(
+          "'" + name + "' uses JTA, and a prepared transaction can be committed at any later time",
+          "Use a JpaTransactionManager or a JdbcTransactionManager.");
+    } else if (bean instanceof ConfigurableTransactionManager manager) {
+      if (bean instanceof PlatformTransactionManager) {
+        manager.addListener(this);
+      } else {
+        throw new UnsafeWiringException(
+            "'" + name + "' runs reactive transactions, whose commits cannot be checked",
+            "Use JDBC or JPA.");
+      }
+    }
+    return bean;
+  }
+
+  @Override
+  public void afterBegin(TransactionExecution transaction, @Nullable Throwable failure) {
+    if (failure != null
+        || transaction.isNested()
+        || !TransactionSynchronizationManager.isSynchronizationActive()) {
+      return;
+    }
+    Permit.Scope work =
+        Work.ofTransaction(guard.get(), reads.get().isStartingThread()).enterUntilEnd();
+    TransactionSynchronizationManager.registerSynchronization(
+        new TransactionSynchronization() {
+          @Override
+          public void afterCompletion(int status) {
+            work.close();
+          }
+        });
+  }
+
+  /** Spring commits after a checked exception, which a refusal is, and may be wrapped in. */
+  private static final class OnRefusal extends RollbackRuleAttribute {
+    OnRefusal() {
+      super(Refused.class);
+    }
+
+    @Override
+    public int getDepth(Throwable failure) {
+      return Refused.find(failure) == null ? -1 : 0;
+    }
+  }
+}

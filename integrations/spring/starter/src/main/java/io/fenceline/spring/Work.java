@@ -1,0 +1,356 @@
+package io.fenceline.spring;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.Refused;
+import io.fenceline.guard.UnitOfWork;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tickets that one request, listener call or task depends on: its reader's or its job's, and
+ * those of all that it has read. Its commits, sends and response are checked under them.
+ *
+ * <p>The starter begins one wherever Spring starts work. Begin one yourself on any other thread, or
+ * to keep one patient's part of a long job apart from the rest.
+ */
+public final class Work {
+  private static final ThreadLocal<@Nullable Work> CURRENT = new ThreadLocal<>();
+
+  private final Guard guard;
+
+  /** The work that it is part of. */
+  private final @Nullable Work outer;
+
+  /** Whether the outer work may be given what this one reads. */
+  private final boolean reportsBack;
+
+  /** Shows the tickets to the guard's sinks. A transaction's connection keeps track by itself. */
+  private final @Nullable UnitOfWork unit;
+
+  private final Sources sources = new Sources();
+  private final List<Runnable> atEnd = new ArrayList<>();
+  private volatile Principal principal;
+  private volatile @Nullable Refused lastRefusal;
+  private boolean ended;
+
+  /**
+   * On whose behalf the work is done.
+   *
+   * @param tickets the reader's or the jobs'
+   */
+  private record Principal(Kind kind, List<Ticket> tickets) {}
+
+  private enum Kind {
+    /** A thread that may hand its results to work which would never learn their tickets. */
+    UNKNOWN_THREAD,
+    UNKNOWN_READER,
+    READER,
+    JOB,
+    BATCH
+  }
+
+  private Work(
+      Guard guard, @Nullable Work outer, boolean reportsBack, boolean hasUnit, Principal alone) {
+    this.guard = guard;
+    this.outer = outer;
+    this.reportsBack = reportsBack;
+    unit = hasUnit ? new UnitOfWork(guard) : null;
+    principal = outer == null ? alone : outer.principal;
+    depend(principal.tickets());
+  }
+
+  /**
+   * Begins work on this thread, until the scope is closed. Inside other work it has that work's
+   * tickets too, but what it reads stays its own: finish with that data, and flush any buffer of
+   * yours that holds it, before closing the scope.
+   */
+  public static Permit.Scope begin(Guard guard) {
+    Work work = new Work(guard, CURRENT.get(), false, true, new Principal(Kind.JOB, List.of()));
+    if (work.principal.kind() == Kind.UNKNOWN_THREAD || isInEffect()) {
+      work.nameReaderByEffect();
+    }
+    return work.enterUntilEnd();
+  }
+
+  /**
+   * This thread's work.
+   *
+   * @throws IllegalStateException if there is none
+   */
+  public static Work current() {
+    Work work = CURRENT.get();
+    if (work == null) {
+      throw unknownThread();
+    }
+    return work;
+  }
+
+  /**
+   * Names the app that this work reads for. From now on it needs that grant as well as the data's.
+   *
+   * @param reader the tickets of the reader's grants for the patient. With none, only the grants
+   *     that the data came under are checked, which suits the app that it came from.
+   */
+  public void readFor(List<Ticket> reader) throws Refused {
+    if (!reader.isEmpty()) {
+      guard.check(reader);
+    }
+    Principal before = principal;
+    boolean isJob = before.kind() == Kind.JOB || before.kind() == Kind.BATCH;
+    principal = new Principal(isJob ? before.kind() : Kind.READER, union(before.tickets(), reader));
+    depend(reader);
+    if (reportsBack && outer != null) {
+      outer.readFor(reader);
+    }
+  }
+
+  /** Every ticket that it has come to depend on, as data derived from all of it must carry. */
+  public List<Ticket> tickets() {
+    List<Ticket> own = sources.ticketsFrom(0);
+    return outer == null ? own : union(outer.tickets(), own);
+  }
+
+  static @Nullable Work orNull() {
+    return CURRENT.get();
+  }
+
+  static Work ofRequest(Guard guard) {
+    return new Work(guard, null, false, true, new Principal(Kind.UNKNOWN_READER, List.of()));
+  }
+
+  static Work ofJobs(Guard guard, List<Ticket> tickets, boolean several) {
+    return new Work(
+        guard, null, false, true, new Principal(several ? Kind.BATCH : Kind.JOB, tickets));
+  }
+
+  /** For a task that this thread hands to another, and whose result it may use. */
+  static Work ofTask(Guard guard, @Nullable Work submitter, @Nullable Permit permit) {
+    Work work = new Work(guard, submitter, true, true, new Principal(Kind.JOB, List.of()));
+    if (permit != null) {
+      work.depend(permit.tickets());
+      if (!(permit instanceof UnitOfWork)) {
+        work.nameReaderByEffect();
+      }
+    }
+    return work;
+  }
+
+  /**
+   * For a transaction.
+   *
+   * @param mayRead whether it may read even if it is not part of other work
+   */
+  static Work ofTransaction(Guard guard, boolean mayRead) {
+    Kind kind = mayRead ? Kind.JOB : Kind.UNKNOWN_THREAD;
+    return new Work(guard, CURRENT.get(), true, false, new Principal(kind, List.of()));
+  }
+
+  /** Makes it this thread's work for a while. */
+  Permit.Scope enter() {
+    Work before = CURRENT.get();
+    CURRENT.set(this);
+    Permit.Scope shown = unit == null ? () -> {} : unit.makeCurrent();
+    Permit.Scope watch = Permit.watch(this::noteEffect);
+    return () -> {
+      watch.close();
+      shown.close();
+      CURRENT.set(before);
+    };
+  }
+
+  Permit.Scope enterUntilEnd() {
+    Permit.Scope scope = enter();
+    return () -> {
+      try (scope) {
+        end();
+      }
+    };
+  }
+
+  /** Checks the reader's grants before it is given a row, and notes the row's. */
+  void read(List<Ticket> row) throws Refused {
+    Principal now = principal;
+    if (now.kind() == Kind.UNKNOWN_THREAD && !isInEffect()) {
+      throw unknownThread();
+    }
+    if (now.kind() == Kind.UNKNOWN_READER && !isInEffect()) {
+      throw new IllegalStateException(
+          "this request reads guarded data, but no reader was named whose own grant could be checked:"
+              + " declare a ReaderResolver bean, set fenceline.web.reader-header,"
+              + " or call Work.current().readFor(tickets)");
+    }
+    if (now.kind() == Kind.READER && !now.tickets().isEmpty()) {
+      guard.check(now.tickets());
+    }
+    report(work -> {
+      work.sources.addRead(row);
+      if (work.unit != null) {
+        work.unit.add(row);
+      }
+    });
+  }
+
+  /** Notes data that may have been seen, so that a response is held to its tickets. */
+  void mayHaveSeen(List<Ticket> tickets) {
+    report(work -> work.sources.addOther(tickets));
+  }
+
+  /** Notes a refusal, in case the exception that ends the work no longer shows it. */
+  void refused(Refused why) {
+    report(work -> work.lastRefusal = why);
+  }
+
+  @Nullable Refused lastRefusal() {
+    return lastRefusal;
+  }
+
+  /** The refusal that caused a failure of this work, or null. */
+  @Nullable Refused refusalBehind(Throwable failure) {
+    Refused shown = Refused.find(failure);
+    return shown != null ? shown : lastRefusal;
+  }
+
+  void passedOver(Ticket revoked) {
+    if (unit == null) {
+      sources.addPassedOver(revoked);
+    }
+  }
+
+  /** The revoked tickets for which rows were hidden from it, if it is a transaction. */
+  List<Ticket> passedOver() {
+    return sources.passedOver();
+  }
+
+  /**
+   * The tickets for data that is being stored without saying where it came from.
+   *
+   * @param has the tickets that it already carries
+   * @return null if the work has handled data of several sources, any of which it may come from.
+   *     Too few tickets would leak it, and too many would lose it to another patient's revoke.
+   */
+  @Nullable List<Ticket> inherited(List<Ticket> has) {
+    if (principal.kind() == Kind.BATCH) {
+      return null;
+    }
+    Set<Set<Ticket>> candidates = new HashSet<>();
+    // Inside guard.run the effects that came before it are over, and its own tickets are known.
+    for (Work work = this; work != null; work = work.outer) {
+      work.sources.collect(candidates, !isInEffect());
+    }
+    candidates.removeIf(principal.tickets()::containsAll);
+    List<Ticket> known = union(has, principal.tickets());
+    if (candidates.size() > 1 && !candidates.stream().allMatch(Set.copyOf(known)::containsAll)) {
+      return null;
+    }
+    for (Set<Ticket> source : candidates) {
+      known = union(known, source);
+    }
+    Permit permit = Permit.current();
+    return permit == null ? known : union(known, permit.tickets());
+  }
+
+  /** What a copy that other readers may be given depends on: all but this reader's own grants. */
+  List<Ticket> ticketsOfData() {
+    Set<Ticket> all = new LinkedHashSet<>(tickets());
+    if (principal.kind() == Kind.READER) {
+      principal.tickets().forEach(all::remove);
+    }
+    for (Work work = this; work != null; work = work.outer) {
+      all.addAll(work.sources.read());
+    }
+    return List.copyOf(all);
+  }
+
+  /** The tickets of the effects that began inside it, if it is a transaction. */
+  List<Ticket> ticketsOfTransaction() {
+    return unit == null ? sources.ticketsFrom(0) : List.of();
+  }
+
+  /** Its own tickets in the order that it got them, from the nth on. */
+  List<Ticket> ticketsFrom(int index) {
+    return sources.ticketsFrom(index);
+  }
+
+  /** Whether it is a transaction that is part of no other work, and so ends before its caller. */
+  boolean isLoneTransaction() {
+    return unit == null && (outer == null || outer.isLoneTransaction());
+  }
+
+  @Nullable Work outer() {
+    return outer;
+  }
+
+  /** Whether the outer work has all of its tickets. */
+  boolean reportsBack() {
+    return reportsBack && outer != null;
+  }
+
+  /** Returns false if it has ended. */
+  synchronized boolean atEnd(Runnable step) {
+    return !ended && atEnd.add(step);
+  }
+
+  static IllegalStateException unknownThread() {
+    return new IllegalStateException(
+        "guarded data was read on a thread that belongs to no request, listener or task, so its"
+            + " tickets would be lost on the way to where it is used: use one of Spring's"
+            + " executors, or do all of the work inside Work.begin(guard)");
+  }
+
+  /** Whether the thread is inside {@code guard.run}, which says under whose grant it acts. */
+  static boolean isInEffect() {
+    Permit permit = Permit.current();
+    return permit != null && !(permit instanceof UnitOfWork);
+  }
+
+  private void end() {
+    List<Runnable> steps;
+    synchronized (this) {
+      ended = true;
+      steps = List.copyOf(atEnd);
+    }
+    steps.forEach(Runnable::run);
+  }
+
+  private void nameReaderByEffect() {
+    Kind kind = principal.kind();
+    if (kind == Kind.UNKNOWN_THREAD || kind == Kind.UNKNOWN_READER) {
+      principal = new Principal(Kind.JOB, principal.tickets());
+    }
+  }
+
+  private void depend(List<Ticket> tickets) {
+    sources.addOther(tickets);
+    if (unit != null) {
+      unit.add(tickets);
+    }
+  }
+
+  private void noteEffect(Permit effect) {
+    if (!(effect instanceof UnitOfWork) && equals(CURRENT.get())) {
+      List<Ticket> tickets = effect.tickets();
+      report(work -> work.sources.addEffect(tickets));
+    }
+  }
+
+  private void report(Consumer<Work> note) {
+    note.accept(this);
+    if (reportsBack && outer != null) {
+      outer.report(note);
+    }
+  }
+
+  private static List<Ticket> union(Collection<Ticket> first, Collection<Ticket> second) {
+    Set<Ticket> all = new LinkedHashSet<>(first);
+    all.addAll(second);
+    return List.copyOf(all);
+  }
+}

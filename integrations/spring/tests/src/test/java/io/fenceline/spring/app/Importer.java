@@ -1,0 +1,78 @@
+package io.fenceline.spring.app;
+
+import io.fenceline.data.Tickets;
+import io.fenceline.guard.Guard;
+import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.springframework.beans.factory.annotation.Value;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnProperty;
+import org.springframework.kafka.annotation.KafkaListener;
+import org.springframework.kafka.core.KafkaTemplate;
+import org.springframework.transaction.annotation.Transactional;
+import org.springframework.web.bind.annotation.PostMapping;
+import org.springframework.web.bind.annotation.RestController;
+
+@RestController
+@ConditionalOnProperty("topic")
+class Importer {
+  private final Guard guard;
+  private final Notes notes;
+  private final KafkaTemplate<String, String> kafka;
+
+  @Value("${hurry:false}")
+  private boolean hurry;
+
+  Importer(Guard guard, Notes notes, KafkaTemplate<String, String> kafka) {
+    this.guard = guard;
+    this.notes = notes;
+    this.kafka = kafka;
+  }
+
+  @KafkaListener(topics = "${topic}", groupId = "importer-${topic}")
+  @Transactional
+  void store(ConsumerRecord<String, String> job) {
+    notes.save(new Note(job.key(), job.key(), job.value()));
+    kafka.send("changes", job.key(), "stored").join();
+  }
+
+  @KafkaListener(topics = "${topic}-batch", groupId = "batch-${topic}", batch = "true")
+  @Transactional
+  void storeAll(List<ConsumerRecord<String, String>> jobs) {
+    for (var job : jobs) {
+      Note note = new Note(job.key(), job.key(), job.value());
+      note.carry(Tickets.parse(job.headers().lastHeader(Tickets.HEADER).value()));
+      notes.save(note);
+    }
+  }
+
+  /** The first time, it is at work when the lease ends, and hides the failure that follows. */
+  @KafkaListener(topics = "${topic}-slow", groupId = "slow-${topic}")
+  void swallow(ConsumerRecord<String, String> job) {
+    try {
+      if (!hurry) {
+        hurry = true;
+        System.out.println("began " + job.key());
+        Thread.sleep(60_000);
+      }
+      notes.save(new Note(job.key(), job.key(), job.value()));
+    } catch (InterruptedException | RuntimeException e) {
+      System.out.println("swallowed " + e);
+    }
+  }
+
+  @PostMapping("/send")
+  void send(String to, String id) {
+    notes.findById(id);
+    kafka.send(to, id, "sent").join();
+  }
+
+  @PostMapping("/send-late")
+  void sendLate(String id) throws InterruptedException {
+    Note note = notes.findById(id).orElseThrow();
+    System.out.println("holding " + id);
+    while (guard.findRevoked(note.tickets()).isEmpty()) {
+      Thread.sleep(5);
+    }
+    kafka.send("changes", "late", note.body).join();
+  }
+}

@@ -1,0 +1,99 @@
+package io.fenceline.spring.app;
+
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.UncheckedRefused;
+import jakarta.persistence.EntityManager;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.springframework.cache.annotation.Cacheable;
+import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.stereotype.Service;
+import org.springframework.transaction.annotation.Transactional;
+import org.springframework.web.bind.annotation.GetMapping;
+import org.springframework.web.bind.annotation.RequestMapping;
+import org.springframework.web.bind.annotation.RestController;
+
+/** Each says on standard output what it was given, which the response's own check would hide. */
+@RestController
+@RequestMapping("/read")
+class Lookups {
+  private final Guard guard;
+  private final EntityManager entities;
+  private final JdbcTemplate jdbc;
+  private final Notes notes;
+  private final Bodies bodies;
+
+  Lookups(Guard guard, EntityManager entities, JdbcTemplate jdbc, Notes notes, Bodies bodies) {
+    this.guard = guard;
+    this.entities = entities;
+    this.jdbc = jdbc;
+    this.notes = notes;
+    this.bodies = bodies;
+  }
+
+  @Service
+  static class Bodies {
+    @Cacheable(cacheNames = "bodies", key = "#id")
+    String of(String id, Notes notes) {
+      return notes.findById(id).map(note -> note.body).orElse("none");
+    }
+  }
+
+  @GetMapping("/jpa")
+  String jpa(String id) {
+    return given(notes.findById(id).map(note -> note.body).orElse("none"));
+  }
+
+  @GetMapping("/jdbc")
+  String jdbc(String id) {
+    List<String> found =
+        jdbc.query("SELECT * FROM note WHERE id = ?", (row, n) -> row.getString("body"), id);
+    return given(found.isEmpty() ? "none" : found.get(0));
+  }
+
+  @GetMapping("/second-level")
+  String secondLevel(String id) {
+    Profile profile = entities.find(Profile.class, id);
+    return given(profile == null ? "none" : profile.body);
+  }
+
+  @GetMapping("/cacheable")
+  String cacheable(String id) {
+    return given(bodies.of(id, notes));
+  }
+
+  @GetMapping("/projection")
+  String projection(String id) {
+    return given(
+        entities
+            .createQuery("SELECT n.body FROM Note n WHERE n.id = :id", String.class)
+            .setParameter("id", id)
+            .getSingleResult());
+  }
+
+  @GetMapping("/stray-thread")
+  String strayThread(String id) {
+    return CompletableFuture.supplyAsync(() -> jpa(id)).join();
+  }
+
+  @GetMapping("/twice")
+  @Transactional(readOnly = true)
+  String twice(String id) throws InterruptedException {
+    Note note = entities.find(Note.class, id);
+    System.out.println("holding " + id);
+    while (guard.findRevoked(note.tickets()).isEmpty()) {
+      Thread.sleep(5);
+    }
+    try {
+      return given(entities.find(Note.class, id).body);
+    } catch (UncheckedRefused refused) {
+      System.out.println("refused " + id);
+      throw refused;
+    }
+  }
+
+  private static String given(String body) {
+    System.out.println("given " + body);
+    return body;
+  }
+}

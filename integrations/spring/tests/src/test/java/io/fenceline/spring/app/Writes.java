@@ -1,0 +1,93 @@
+package io.fenceline.spring.app;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.Refused;
+import jakarta.persistence.EntityManager;
+import java.io.IOException;
+import java.util.List;
+import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.transaction.annotation.Transactional;
+import org.springframework.web.bind.annotation.PostMapping;
+import org.springframework.web.bind.annotation.RequestMapping;
+import org.springframework.web.bind.annotation.RequestParam;
+import org.springframework.web.bind.annotation.RestController;
+
+@RestController
+@RequestMapping("/write")
+@Transactional
+class Writes {
+  private final Guard guard;
+  private final EntityManager entities;
+  private final JdbcTemplate jdbc;
+  private final Notes notes;
+
+  Writes(Guard guard, EntityManager entities, JdbcTemplate jdbc, Notes notes) {
+    this.guard = guard;
+    this.entities = entities;
+    this.jdbc = jdbc;
+    this.notes = notes;
+  }
+
+  @PostMapping("/visit")
+  void visit(String id, String ticket) throws Refused {
+    guard.run(Ticket.parse(ticket), permit -> entities.persist(new Visit(id)));
+  }
+
+  @PostMapping("/note")
+  void note(String id, String ticket) throws Refused {
+    guard.run(Ticket.parse(ticket), permit -> entities.persist(new Note(id, id, "new")));
+  }
+
+  @PostMapping("/jdbc")
+  void jdbc(String id, String ticket) throws Refused {
+    guard.run(Ticket.parse(ticket), permit -> jdbc.update("INSERT INTO visit VALUES (?)", id));
+  }
+
+  @PostMapping("/loop")
+  void loop(String id, String ticket, boolean swallow) throws Refused {
+    try {
+      guard.run(
+          Ticket.parse(ticket),
+          permit -> {
+            for (int i = 0; ; i++) {
+              permit.check();
+              entities.persist(new Visit(id + i));
+              entities.flush();
+              if (i == 16) {
+                System.out.println("looping " + id);
+              }
+            }
+          });
+    } catch (Refused refused) {
+      if (!swallow) {
+        throw refused;
+      }
+    }
+  }
+
+  @PostMapping("/each")
+  void each(String id, @RequestParam List<String> tickets, boolean wrap)
+      throws Refused, IOException {
+    try {
+      for (int i = 0; i < tickets.size(); i++) {
+        note(id + i, tickets.get(i));
+      }
+    } catch (Refused refused) {
+      if (wrap) {
+        throw new IOException(refused);
+      }
+      throw refused;
+    }
+  }
+
+  @PostMapping("/save")
+  void save(String id) {
+    notes.save(new Note(id, id, "saved"));
+  }
+
+  @PostMapping("/edit")
+  void edit(String patient) {
+    notes.findByPatientOrderById(patient).forEach(note -> note.body = "edited");
+  }
+}

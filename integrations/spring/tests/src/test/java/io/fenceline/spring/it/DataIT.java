@@ -1,0 +1,235 @@
+package io.fenceline.spring.it;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.spring.it.Site.Patient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Transactions, reads and caches, judged by what PostgreSQL holds and what handlers were given. */
+class DataIT {
+  private static final List<String> READS = List.of("jpa", "jdbc", "second-level", "cacheable");
+
+  private static Site site;
+
+  @BeforeAll
+  static void start(@TempDir Path directory) throws Exception {
+    site = new Site(directory);
+    site.startApps(boot -> List.of());
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    site.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aWriteThatWaitsForALockCannotCommitAfterTheReceipt(Boot boot) throws Exception {
+    App app = site.app(boot);
+    for (String way : List.of("visit", "note", "jdbc")) {
+      String table = way.equals("note") ? "note" : "visit";
+      Patient valid = site.patient();
+      Patient revoked = site.patient();
+      try (Connection locker = DriverManager.getConnection(site.postgres.url());
+          Statement statement = locker.createStatement()) {
+        locker.setAutoCommit(false);
+        statement.execute("LOCK TABLE " + table);
+        var kept = app.send("POST", write(way, valid));
+        var refused = app.send("POST", write(way, revoked));
+        app.child.await(
+            "both to wait",
+            () -> site.postgres.number("SELECT count(*) FROM pg_locks WHERE NOT granted") == 2);
+        site.revoke(revoked);
+        locker.rollback();
+
+        assertThat(refused.join().statusCode()).as(way).isEqualTo(403);
+        assertThat(kept.join().statusCode()).as(way).isEqualTo(200);
+      }
+      assertThat(site.rows(table, revoked.id())).as(way).isZero();
+      assertThat(site.rows(table, valid.id())).as(way).isOne();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRevokeDuringALoopRollsItBackEvenIfTheRefusalIsCaught(Boot boot) throws Exception {
+    App app = site.app(boot);
+    for (boolean swallow : List.of(false, true)) {
+      Patient patient = site.patient();
+      var answer = app.send("POST", write("loop", patient) + "&swallow=" + swallow);
+      app.child.awaitOutput("looping " + patient.id());
+      site.revoke(patient);
+      assertThat(answer.join().statusCode()).isEqualTo(403);
+      assertThat(site.rows("visit", patient.id())).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void theCheckedRefusalRollsBackWhatCameBeforeIt(Boot boot) throws Exception {
+    Patient first = site.patient();
+    Patient second = site.patient();
+    String each = "/write/each?tickets=" + first.ticket() + "," + second.ticket();
+    assertThat(site.app(boot).post(each + "&wrap=false&id=" + first.id()).statusCode())
+        .isEqualTo(200);
+    assertThat(site.noteCarries(first.id() + 0, first.ticket())).isTrue();
+    assertThat(site.noteCarries(first.id() + 1, second.ticket())).isTrue();
+
+    site.revoke(second);
+    for (boolean wrap : List.of(false, true)) {
+      assertThat(site.app(boot).post(each + "&wrap=" + wrap + "&id=" + second.id()).statusCode())
+          .isEqualTo(403);
+      assertThat(site.rows("note", second.id())).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRowInheritsItsTicketsUnlessTheyWouldBeAGuess(Boot boot) throws Exception {
+    App app = site.app(boot);
+    Patient patient = site.patientWithNote();
+    Ticket viewer = site.reader(patient, "viewer");
+    String id = patient.id();
+    assertThat(app.post("/write/save?id=new-" + id, viewer).statusCode()).isEqualTo(200);
+    assertThat(site.noteCarries("new-" + id, viewer)).isTrue();
+    assertThat(app.post("/write/save?id=bare-" + id).statusCode()).isEqualTo(500);
+    app.child.awaitOutput("a new Note has no ticket");
+
+    assertThat(app.post("/write/edit?patient=" + id, viewer).statusCode()).isEqualTo(200);
+    assertThat(site.noteCarries(id, patient.ticket(), viewer)).isTrue();
+
+    Ticket vitals = site.cluster.grant(id, "vitals");
+    site.postgres.execute(
+        "UPDATE note SET body = 'old' WHERE id = '%1$s'; INSERT INTO note VALUES ('%1$s-v', '%1$s', 'old', '{%2$s}')"
+            .formatted(id, vitals));
+    assertThat(app.post("/write/edit?patient=" + id, viewer).statusCode()).isEqualTo(500);
+    app.child.awaitOutput("cannot tell which grants a changed Note comes under");
+    assertThat(site.noteCarries(id + "-v", vitals)).isTrue();
+
+    for (int time = 0; time < 2; time++) {
+      assertThat(app.post("/patients/" + id + "/summary", viewer).statusCode()).isEqualTo(200);
+      assertThat(site.noteCarries("summary-" + id, patient.ticket(), viewer, vitals)).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRevokedRowThatIsNotPurgedYetDoesNotKeepItsKey(Boot boot) throws Exception {
+    Patient patient = site.patientWithNote();
+    site.revoke(patient);
+    Ticket again = site.cluster.grant(patient.id(), "labs");
+    assertThat(site.app(boot).post("/write/save?id=" + patient.id(), again).statusCode())
+        .isEqualTo(200);
+    assertThat(site.noteCarries(patient.id(), again)).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aReadNeedsTheReadersOwnGrant(Boot boot) throws Exception {
+    App app = site.app(boot);
+    Patient patient = site.patientWithNote();
+    Ticket viewer = site.reader(patient, "viewer");
+    Ticket diary = site.reader(patient, "diary");
+    String body = "of-" + patient.id();
+    assertThat(app.get("/patients/" + patient.id() + "/notes", viewer).body())
+        .contains(body)
+        .doesNotContain("ticket");
+    for (String way : READS) {
+      assertThat(app.get(read(way, patient), viewer).body()).as(way).isEqualTo(body);
+    }
+    // From here on, the old body can only come from a cache.
+    site.postgres.execute(
+        "UPDATE note SET body = 'new' WHERE id = '%1$s'; UPDATE profile SET body = 'new' WHERE id = '%1$s'"
+            .formatted(patient.id()));
+
+    site.revokeReader(patient, "viewer");
+    long given = app.printed("given ");
+    for (String way : READS) {
+      assertThat(app.get(read(way, patient), viewer).statusCode()).as(way).isEqualTo(403);
+      assertThat(app.get(read(way, patient)).statusCode()).as("no reader: " + way).isEqualTo(500);
+    }
+    assertThat(app.printed("given ")).isEqualTo(given);
+    app.child.awaitOutput("no reader was named");
+    assertThat(READS.stream().map(way -> app.get(read(way, patient), diary).body()))
+        .containsExactly("new", "new", body, body);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void noQueryOrCacheHandsOverARevokedRow(Boot boot) throws Exception {
+    App app = site.app(boot);
+    Patient patient = site.patientWithNote();
+    Ticket viewer = site.reader(patient, "viewer");
+    READS.forEach(way -> app.get(read(way, patient), viewer));
+    assertThat(app.printed("given of-" + patient.id())).isEqualTo(READS.size());
+    var twice = app.send("GET", read("twice", patient), viewer);
+    app.child.awaitOutput("holding " + patient.id());
+
+    site.revoke(patient);
+    assertThat(twice.join().statusCode()).isEqualTo(403);
+    assertThat(app.printed("refused " + patient.id())).isOne();
+    assertThat(app.get(read("second-level", patient), viewer).statusCode()).isEqualTo(403);
+    for (String way : READS) {
+      assertThat(app.get(read(way, patient), viewer).body()).as(way).isEqualTo("none");
+    }
+    assertThat(app.printed("given of-" + patient.id())).isEqualTo(READS.size());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aReadWhoseTicketsWouldBeLostIsAnError(Boot boot) throws Exception {
+    App app = site.app(boot);
+    Patient patient = site.patientWithNote();
+    for (String way : List.of("projection", "stray-thread")) {
+      assertThat(app.get(read(way, patient), patient.ticket()).statusCode()).as(way).isEqualTo(500);
+    }
+    app.child.awaitOutput("belongs to no request, listener or task");
+    assertThat(app.printed("given of-" + patient.id())).isZero();
+  }
+
+  @Test
+  void aHostThatIsCutOffReadsNothingAndSaysSo() throws Exception {
+    Patient patient = site.patientWithNote();
+    for (Boot boot : Boot.values()) {
+      site.app(boot).awaitHealth("UP");
+      READS.forEach(way -> site.app(boot).get(read(way, patient), patient.ticket()));
+      site.app(boot).host.cutOff();
+    }
+    try {
+      for (Boot boot : Boot.values()) {
+        App app = site.app(boot);
+        app.awaitHealth("OUT_OF_SERVICE");
+        for (String way : READS) {
+          // With no reader, nothing is checked before the read itself.
+          assertThat(app.get(read(way, patient)).statusCode()).as(way).isEqualTo(503);
+        }
+        assertThat(app.printed("given of-" + patient.id())).isEqualTo(READS.size());
+      }
+    } finally {
+      for (Boot boot : Boot.values()) {
+        site.app(boot).host.heal();
+        site.app(boot).awaitHealth("UP");
+      }
+    }
+  }
+
+  private static String write(String way, Patient patient) {
+    return "/write/" + way + "?id=" + patient.id() + "&ticket=" + patient.ticket();
+  }
+
+  private static String read(String way, Patient patient) {
+    return "/read/" + way + "?id=" + patient.id();
+  }
+}

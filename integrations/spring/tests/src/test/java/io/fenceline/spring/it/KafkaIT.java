@@ -1,0 +1,244 @@
+package io.fenceline.spring.it;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.data.Tickets;
+import io.fenceline.kafka.GuardedProducer;
+import io.fenceline.spring.it.Site.Patient;
+import io.fenceline.testkit.TestKafka;
+import io.fenceline.testkit.Wait;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Listeners and sends, judged by what PostgreSQL and the broker hold. */
+class KafkaIT {
+  /** Twice the listeners' max.poll.interval.ms, and more than the error handler's ten attempts. */
+  private static final Duration OUTAGE = Duration.ofSeconds(13);
+
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  private static Site site;
+  private static TestKafka kafka;
+  private static Admin admin;
+  private static KafkaProducer<String, String> producer;
+
+  @BeforeAll
+  static void start(@TempDir Path directory) throws Exception {
+    site = new Site(directory);
+    kafka = new TestKafka(directory.resolve("kafka"));
+    admin = Admin.create(config());
+    producer = new KafkaProducer<>(config(), new StringSerializer(), new StringSerializer());
+    List<NewTopic> topics = new ArrayList<>();
+    topics.add(topic("changes").configs(GuardedProducer.TOPIC_CONFIG));
+    topics.addAll(List.of(topic("audit"), topic("lax")));
+    for (Boot boot : Boot.values()) {
+      topics.addAll(
+          List.of(topic(boot.id()), topic(boot.id() + "-batch"), topic(boot.id() + "-slow")));
+    }
+    admin.createTopics(topics).all().get();
+    site.startApps(boot ->
+        List.of(
+            "--topic=" + boot.id(),
+            "--fenceline.kafka.unguarded=audit",
+            "--spring.kafka.bootstrap-servers=" + kafka.address()));
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    producer.close();
+    admin.close();
+    site.close();
+    kafka.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aJobsTicketsGoToItsRowAndItsSendAndARevokedJobIsDropped(Boot boot) throws Exception {
+    for (String topic : List.of(boot.id(), boot.id() + "-batch")) {
+      Patient before = site.patient();
+      Patient revoked = site.patient();
+      Patient after = site.patient();
+      site.revoke(revoked);
+      queue(topic, before);
+      queue(topic, revoked);
+      var unused = producer.send(new ProducerRecord<>(topic, "bare-" + before.id(), "no ticket"));
+      queue(topic, after);
+      awaitStored(after);
+
+      assertThat(site.noteCarries(before.id(), before.ticket())).isTrue();
+      assertThat(site.noteCarries(after.id(), after.ticket())).isTrue();
+      assertThat(site.rows("note", revoked.id()) + site.rows("note", "bare-")).isZero();
+      assertThat(site.app(boot).child.output())
+          .containsPattern(topic + "-0@\\d+ revoked: ")
+          .contains("cannot run " + topic + "-0@");
+      if (topic.equals(boot.id())) {
+        assertThat(stored("changes"))
+            .containsEntry(after.id(), after.ticket().toString())
+            .doesNotContainKey(revoked.id());
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRevokeDuringABatchCostsNoOtherJob(Boot boot) throws Exception {
+    Patient first = site.patient();
+    Patient revoked = site.patient();
+    Patient last = site.patient();
+    try (Connection locker = DriverManager.getConnection(site.postgres.url());
+        Statement statement = locker.createStatement()) {
+      locker.setAutoCommit(false);
+      statement.execute("LOCK TABLE note");
+      List.of(revoked, first, last).forEach(patient -> queue(boot.id() + "-batch", patient));
+      Wait.until(
+          "the batch to wait",
+          PATIENCE,
+          () -> site.postgres.number("SELECT count(*) FROM pg_locks WHERE NOT granted") > 0);
+      site.revoke(revoked);
+    }
+    awaitStored(first);
+    awaitStored(last);
+    assertThat(site.rows("note", revoked.id())).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aSendCarriesWhatWasReadAndNeedsATopicThatHoldsItsDeadline(Boot boot) throws Exception {
+    App app = site.app(boot);
+    Patient patient = site.patientWithNote();
+    Ticket viewer = site.reader(patient, "viewer");
+    assertThat(app.post("/send?to=changes&id=" + patient.id(), viewer).statusCode()).isEqualTo(200);
+    assertThat(Tickets.parse(stored("changes").get(patient.id())))
+        .containsExactlyInAnyOrder(patient.ticket(), viewer);
+
+    assertThat(app.post("/send?to=lax&id=" + patient.id(), viewer).statusCode()).isEqualTo(500);
+    assertThat(stored("lax")).isEmpty();
+    assertThat(app.post("/send?to=changes&id=nobody").statusCode()).isEqualTo(500);
+    app.child.awaitOutput("a record for the topic 'changes' has no ticket");
+    assertThat(app.post("/send?to=audit&id=" + boot).statusCode()).isEqualTo(200);
+    Wait.until("the plain record", PATIENCE, () -> stored("audit").containsKey(boot.name()));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRevokedSendReachesNeitherTheBrokerNorTheLog(Boot boot) throws Exception {
+    App app = site.app(boot);
+    Patient patient = site.patientWithNote();
+    var answer = app.send("POST", "/send-late?id=" + patient.id(), site.reader(patient, "viewer"));
+    app.child.awaitOutput("holding " + patient.id());
+    site.revoke(patient);
+    assertThat(answer.join().statusCode()).isEqualTo(403);
+    assertThat(stored("changes")).doesNotContainKey("late");
+    assertThat(app.printed("when sending a message")).isPositive();
+    assertThat(app.printed("of-" + patient.id())).isZero();
+  }
+
+  /** The application under Boot 4 is also stopped in good order while it is paused. */
+  @Test
+  void anOutageLosesNoValidJobAndRunsNoRevokedOne() throws Exception {
+    List<Patient> valid = new ArrayList<>();
+    for (Boot boot : Boot.values()) {
+      valid.add(site.patient());
+      queue(boot.id() + "-slow", valid.getLast());
+      site.app(boot).child.awaitOutput("began " + valid.getLast().id());
+    }
+    Instant end = Instant.now().plus(OUTAGE);
+    Patient revoked = site.patient();
+    Stream.of(Boot.values()).forEach(boot -> site.app(boot).host.cutOff());
+    site.revoke(revoked);
+    for (Boot boot : Boot.values()) {
+      for (String topic : List.of(boot.id(), boot.id() + "-batch")) {
+        queue(topic, revoked);
+        for (int i = 0; i < 3; i++) {
+          valid.add(site.patient());
+          queue(topic, valid.getLast());
+        }
+        site.app(boot).child.awaitOutput("paused at " + topic + "-0@");
+      }
+      site.app(boot).child.awaitOutput("swallowed ");
+    }
+    Thread.sleep(Duration.between(Instant.now(), end));
+    for (Patient patient : valid) {
+      assertThat(site.rows("note", patient.id())).isZero();
+    }
+    App stopped = site.app(Boot.BOOT4);
+    stopped.child.process().destroy();
+    stopped.child.process().waitFor();
+    Stream.of(Boot.values()).forEach(boot -> site.app(boot).host.heal());
+    stopped.start("--hurry=true");
+    stopped.awaitStart();
+
+    for (Patient patient : valid) {
+      awaitStored(patient);
+    }
+    assertThat(site.rows("note", revoked.id())).isZero();
+    assertThat(site.app(Boot.BOOT3).child.output()).doesNotContain("poll timeout has expired");
+  }
+
+  private static Map<String, Object> config() {
+    return Map.of("bootstrap.servers", kafka.address());
+  }
+
+  private static NewTopic topic(String name) {
+    return new NewTopic(name, 1, (short) 1);
+  }
+
+  private static void queue(String topic, Patient patient) {
+    var record = new ProducerRecord<>(topic, patient.id(), "imported");
+    record
+        .headers()
+        .add(Tickets.HEADER, patient.ticket().toString().getBytes(StandardCharsets.US_ASCII));
+    var unused = producer.send(record);
+  }
+
+  private static void awaitStored(Patient patient) throws Exception {
+    Wait.until("the note of " + patient.id(), PATIENCE, () -> site.rows("note", patient.id()) == 1);
+  }
+
+  /** The tickets of each key in the topic. */
+  private static Map<String, String> stored(String topic) {
+    Map<String, String> tickets = new HashMap<>();
+    var partitions = List.of(new TopicPartition(topic, 0));
+    try (var consumer =
+        new KafkaConsumer<>(config(), new StringDeserializer(), new StringDeserializer())) {
+      consumer.assign(partitions);
+      consumer.seekToBeginning(partitions);
+      long end = consumer.endOffsets(partitions).get(partitions.getFirst());
+      while (consumer.position(partitions.getFirst()) < end) {
+        for (var record : consumer.poll(Duration.ofSeconds(1))) {
+          var header = record.headers().lastHeader(Tickets.HEADER);
+          tickets.put(
+              record.key(),
+              header == null ? "" : new String(header.value(), StandardCharsets.US_ASCII));
+        }
+      }
+    }
+    return tickets;
+  }
+}

@@ -1,0 +1,109 @@
+package io.fenceline.spring.it;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Grant;
+import io.fenceline.client.Targets;
+import io.fenceline.receipt.Receipt;
+import io.fenceline.testkit.TestCluster;
+import io.fenceline.testkit.TestPostgres;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** A cluster and a database, and the notes application under each version of Spring Boot. */
+final class Site implements AutoCloseable {
+  final Path directory;
+  final TestCluster cluster;
+  final TestPostgres postgres;
+
+  private final Map<Boot, App> apps = new EnumMap<>(Boot.class);
+  private int patients;
+
+  /** A patient with a grant for the app that the notes come from. */
+  record Patient(String id, Ticket ticket) {}
+
+  Site(Path directory) throws Exception {
+    this.directory = directory;
+    cluster = new TestCluster(directory, 1);
+    postgres = new TestPostgres();
+    try (var schema = Site.class.getResourceAsStream("/notes.sql")) {
+      postgres.execute(new String(schema.readAllBytes(), UTF_8));
+    }
+    postgres.protect("notes", "note", "profile");
+  }
+
+  String databaseUrl() {
+    return TestPostgres.url(postgres.port(), "notes");
+  }
+
+  void startApps(Function<Boot, List<String>> arguments) throws Exception {
+    for (Boot boot : Boot.values()) {
+      apps.put(boot, new App(this, boot, arguments.apply(boot)));
+    }
+    for (App app : apps.values()) {
+      app.awaitStart();
+    }
+  }
+
+  App app(Boot boot) {
+    return apps.get(boot);
+  }
+
+  Patient patient() {
+    String id = "p" + ++patients + "x";
+    return new Patient(id, cluster.grant(id, "labs"));
+  }
+
+  /** A patient with one note and one profile, which have the patient's id and "of-ID" as body. */
+  Patient patientWithNote() throws SQLException {
+    Patient patient = patient();
+    postgres.execute(
+        """
+        INSERT INTO note VALUES ('%1$s', '%1$s', 'of-%1$s', '{%2$s}');
+        INSERT INTO profile VALUES ('%1$s', 'of-%1$s', '{%2$s}')
+        """
+            .formatted(patient.id(), patient.ticket()));
+    return patient;
+  }
+
+  /** Grants another app the right to read the patient's data. */
+  Ticket reader(Patient patient, String app) {
+    return Ticket.parse(
+        FencelineClient.await(cluster.client().grant(Grant.of(patient.id(), app, "labs"))));
+  }
+
+  Receipt revoke(Patient patient) {
+    return cluster.revoke(patient.id(), "labs");
+  }
+
+  void revokeReader(Patient patient, String app) {
+    cluster.client().revoke(Targets.grant(patient.id(), app, "labs")).await();
+  }
+
+  long rows(String table, String idPrefix) throws SQLException {
+    return postgres.number(
+        "SELECT count(*) FROM %s WHERE id LIKE '%s%%'".formatted(table, idPrefix));
+  }
+
+  boolean noteCarries(String id, Ticket... tickets) throws SQLException {
+    String array = List.of(tickets).toString().replace('[', '{').replace(']', '}');
+    return postgres.number(
+            "SELECT count(*) FROM note WHERE id = '%1$s' AND tickets @> '%2$s' AND tickets <@ '%2$s'"
+                .formatted(id, array))
+        == 1;
+  }
+
+  @Override
+  public void close() throws IOException {
+    apps.values().forEach(App::close);
+    postgres.close();
+    cluster.close();
+  }
+}

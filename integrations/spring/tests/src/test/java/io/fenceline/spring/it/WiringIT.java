@@ -1,0 +1,53 @@
+package io.fenceline.spring.it;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.base.FreePorts;
+import io.fenceline.spring.standalone.Miswired;
+import io.fenceline.testkit.Child;
+import io.fenceline.testkit.TestHost;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WiringIT {
+  @Test
+  void wiringThatCannotBeMadeSafeFailsAtOnceAndSaysWhy(@TempDir Path directory) throws Exception {
+    try (Site site = new Site(directory)) {
+      TestHost host = site.cluster.addHost("host");
+      List<Child> children = new ArrayList<>();
+      for (Boot boot : Boot.values()) {
+        children.add(
+            boot.start(
+                directory.resolve(boot.id() + ".log"),
+                Miswired.class,
+                "--fenceline.directory=" + host.directory(),
+                "--spring.datasource.url=" + site.databaseUrl(),
+                "--superuser-url=" + site.postgres.url(),
+                "--spring.kafka.bootstrap-servers=127.0.0.1:" + FreePorts.one(),
+                "--server.port=0",
+                "--logging.level.root=off"));
+      }
+      for (Child child : children) {
+        try (child) {
+          child.finish();
+          assertThat(child.output())
+              .contains("sound: started")
+              .containsPattern("http2: Fenceline cannot .* Set server.http2.enabled to false")
+              .containsPattern(
+                  "query-cache: Fenceline cannot .* Set hibernate.cache.use_query_cache to false")
+              .containsPattern("auto-commit: Fenceline cannot .* Set enable.auto.commit to false")
+              .containsPattern(
+                  "kafka-transactions: Fenceline cannot .* Remove its transaction-id-prefix")
+              .containsPattern("async-listener: Fenceline cannot .* returns before its job is done")
+              .containsPattern("by-hand: Fenceline cannot .* Declare the pool itself")
+              .containsPattern("superuser: Fenceline cannot .* superuser")
+              .contains(
+                  "purge: fenceline.jdbc.purge names 'visit', which is not a protected table");
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package io.fenceline.spring.standalone;
+
+import io.fenceline.guard.Guard;
+import io.fenceline.jdbc.GuardedDataSource;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import javax.sql.DataSource;
+import org.springframework.beans.factory.annotation.Value;
+import org.springframework.boot.SpringApplication;
+import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.context.annotation.Bean;
+import org.springframework.core.NestedExceptionUtils;
+import org.springframework.jdbc.datasource.DriverManagerDataSource;
+import org.springframework.kafka.annotation.KafkaListener;
+
+/** Starts one application after another, and prints how each start ended. */
+public final class Miswired {
+  private Miswired() {}
+
+  @EnableAutoConfiguration
+  static class Plain {}
+
+  static class Listener {
+    @KafkaListener(topics = "jobs", groupId = "jobs", autoStartup = "false")
+    void run(String job) {}
+  }
+
+  static class AsyncListener {
+    @KafkaListener(topics = "jobs", groupId = "jobs", autoStartup = "false")
+    CompletableFuture<Void> run(String job) {
+      return CompletableFuture.completedFuture(null);
+    }
+  }
+
+  static class GuardedByHand {
+    @Bean
+    DataSource dataSource(Guard guard, @Value("${spring.datasource.url}") String url) {
+      return new GuardedDataSource(guard, new DriverManagerDataSource(url));
+    }
+  }
+
+  /** The arguments go to each. */
+  public static void main(String[] arguments) {
+    start("sound", Listener.class, arguments);
+    start("http2", Listener.class, arguments, "--server.http2.enabled=true");
+    start(
+        "query-cache",
+        Listener.class,
+        arguments,
+        "--spring.jpa.properties.hibernate.cache.use_query_cache=true");
+    start(
+        "auto-commit",
+        Listener.class,
+        arguments,
+        "--spring.kafka.consumer.enable-auto-commit=true");
+    start(
+        "kafka-transactions",
+        Listener.class,
+        arguments,
+        "--spring.kafka.producer.transaction-id-prefix=t");
+    start("async-listener", AsyncListener.class, arguments);
+    start("by-hand", GuardedByHand.class, arguments);
+    start(
+        "superuser",
+        Listener.class,
+        arguments,
+        "--spring.datasource.hikari.jdbc-url=${superuser-url}");
+    start("purge", Listener.class, arguments, "--fenceline.jdbc.purge=visit");
+    System.exit(0);
+  }
+
+  private static void start(String name, Class<?> part, String[] arguments, String... more) {
+    var application = new SpringApplication(Plain.class, part);
+    String[] all = Stream.concat(Stream.of(arguments), Stream.of(more)).toArray(String[]::new);
+    try (var context = application.run(all)) {
+      System.out.println(name + ": started");
+    } catch (RuntimeException e) {
+      System.out.println(name + ": " + NestedExceptionUtils.getMostSpecificCause(e).getMessage());
+    }
+  }
+}

@@ -40,6 +40,7 @@
     <module>integrations/spring/tests</module>
     <module>examples/effects</module>
     <module>examples/pipeline</module>
+    <module>examples/spring</module>
     <module>cli</module>
     <module>dist</module>
     <module>acceptance</module>

@@ -56,13 +56,13 @@ final class Site implements AutoCloseable {
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final Path directory;
-  private final Class<?> workerClass;
+  private final Program program;
   private final int partitions;
   private int starts;
 
-  Site(Path directory, Class<?> workerClass, int partitions) throws Exception {
+  Site(Path directory, Program program, int partitions) throws Exception {
     this.directory = directory;
-    this.workerClass = workerClass;
+    this.program = program;
     this.partitions = partitions;
     kafka = new TestKafka(directory.resolve("kafka"));
     postgres = new TestPostgres();
@@ -99,15 +99,15 @@ final class Site implements AutoCloseable {
   /** Starts a worker, in place of any earlier one of that name. */
   Child start(String role, String name, TestHost host) throws IOException {
     Child worker =
-        Child.java(
+        Child.start(
             directory.resolve(name + "." + ++starts + ".log"),
-            workerClass.getName(),
-            role,
-            name,
-            host.directory(),
-            kafka.address(),
-            TestPostgres.url(postgres.port(), "pipeline"),
-            role.equals("cache") ? cachePort : exportPort);
+            program.command(
+                role,
+                name,
+                host.directory(),
+                kafka.address(),
+                TestPostgres.url(postgres.port(), "pipeline"),
+                role.equals("cache") ? cachePort : exportPort));
     Child earlier = workers.put(name, worker);
     if (earlier != null) {
       earlier.close();

@@ -21,7 +21,7 @@ public final class Tour {
     Path directory = Files.createTempDirectory("fenceline-pipeline");
     System.out.println("Starting Fenceline, Kafka, PostgreSQL and four workers in " + directory);
     try (var cluster = new TestCluster(directory, 3);
-        var site = new Site(directory, Pipeline.class, 1)) {
+        var site = new Site(directory, Program.named(arguments), 1)) {
       site.startOneOfEach(cluster.addHost("host"));
       show(cluster, site);
     }

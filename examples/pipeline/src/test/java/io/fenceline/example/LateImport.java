@@ -92,7 +92,7 @@ final class LateImport {
 
   private static Outcome run(Path directory, boolean guarded, Duration delay) throws Exception {
     try (var cluster = new TestCluster(Files.createDirectories(directory), 3);
-        var site = new Site(directory, guarded ? Pipeline.class : NoGuard.class, 1)) {
+        var site = new Site(directory, Program.of(guarded ? Pipeline.class : NoGuard.class), 1)) {
       return new LateImport(cluster, site, guarded).run(delay);
     }
   }

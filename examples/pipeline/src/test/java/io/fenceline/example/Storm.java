@@ -62,14 +62,14 @@ final class Storm {
 
   public static void main(String[] arguments) throws Exception {
     Path directory = Files.createTempDirectory("fenceline-storm");
-    var figures = run(directory, new Size(2_000_000, 400_000, 4), Pipeline.class);
+    var figures = run(directory, new Size(2_000_000, 400_000, 4), Program.named(arguments));
     figures.forEach((name, value) -> System.out.println(name + ": " + value));
     Directories.delete(directory);
     System.exit(
         Evidence.VIOLATIONS.stream().allMatch(name -> figures.get(name).equals(0L)) ? 0 : 1);
   }
 
-  static Map<String, Object> run(Path directory, Size size, Class<?> worker) throws Exception {
+  static Map<String, Object> run(Path directory, Size size, Program worker) throws Exception {
     try (var cluster = new TestCluster(directory, 3);
         var site = new Site(directory, worker, 4 * size.workers())) {
       return new Storm(size, cluster, site).run();

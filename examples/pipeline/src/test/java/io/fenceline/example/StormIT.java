@@ -11,7 +11,7 @@ class StormIT {
 
   @Test
   void thePipelineKeepsEveryPromiseThroughFaults(@TempDir Path directory) throws Exception {
-    var figures = Storm.run(directory, SMALL, Pipeline.class);
+    var figures = Storm.run(directory, SMALL, Program.of(Pipeline.class));
     for (String violation : Evidence.VIOLATIONS) {
       assertThat(figures).containsEntry(violation, 0L);
     }
@@ -21,7 +21,7 @@ class StormIT {
 
   @Test
   void theSameEvidenceConvictsThePipelineWithoutTheGuard(@TempDir Path directory) throws Exception {
-    var figures = Storm.run(directory, SMALL, NoGuard.class);
+    var figures = Storm.run(directory, SMALL, Program.of(NoGuard.class));
     assertThat((long) figures.get(Evidence.LATE_COMMITS)).isPositive();
     assertThat((long) figures.get(Evidence.STALE_READS)).isPositive();
   }

@@ -80,7 +80,7 @@ final class Throughput {
   public static void main(String[] arguments) throws Exception {
     Path directory = Files.createTempDirectory("fenceline-throughput");
     try (var cluster = new TestCluster(directory, 1);
-        var site = new Site(directory, Pipeline.class, 1)) {
+        var site = new Site(directory, Program.of(Pipeline.class), 1)) {
       var parts = new Throughput(directory, cluster, site);
       for (String part : arguments.length == 0 ? PARTS : List.of(arguments)) {
         parts.time(part);

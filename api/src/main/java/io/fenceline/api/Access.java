@@ -63,7 +63,8 @@ record Access(Tokens tokens, Service service) {
         : reply;
   }
 
-  private Future<Void> confirm(Call call) {
+  /** Completes once a part of a reply may be sent ahead of the rest. */
+  Future<Void> confirm(Call call) {
     if (call.isVouchedForWithin(VOUCHED_NANOS)) {
       return Future.succeededFuture();
     }

@@ -26,12 +26,12 @@ final class Admission {
     }
   }
 
-  /** Takes a place, or throws a refusal with a retry hint. */
-  void enter(Traffic traffic) {
+  /** Takes so many places, or throws a refusal with a retry hint. */
+  void enter(Traffic traffic, int count) {
     if (traffic.yieldsToRevokes && revokesAreQueuing()) {
       throw OVERLOADED.retryAfter(traffic.retryMillis, "revokes are queuing, and they go first");
     }
-    if (!tryEnter(traffic)) {
+    if (!tryEnter(traffic, count)) {
       throw OVERLOADED.retryAfter(
           traffic.retryMillis,
           "this node has %d %s requests open, which is its limit"
@@ -39,12 +39,12 @@ final class Admission {
     }
   }
 
-  boolean tryEnter(Traffic traffic) {
-    return placesOf(traffic).tryAcquire();
+  boolean tryEnter(Traffic traffic, int count) {
+    return placesOf(traffic).tryAcquire(count);
   }
 
-  void leave(Traffic traffic) {
-    placesOf(traffic).release();
+  void leave(Traffic traffic, int count) {
+    placesOf(traffic).release(count);
   }
 
   int open(Traffic traffic) {

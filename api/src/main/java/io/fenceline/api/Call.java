@@ -5,10 +5,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.fenceline.base.Clock;
 import io.fenceline.client.FencelineException;
-import io.fenceline.client.ReceiptPacer;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
-import io.vertx.core.Promise;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -30,6 +28,7 @@ final class Call {
   private final boolean keepsConnection;
   private final long arrivedNanos = Clock.system().bootNanos();
   private Traffic traffic;
+  private int places = 1;
   private boolean committed;
   private long heldBytes;
   private long heldBodyBytes;
@@ -50,9 +49,9 @@ final class Call {
     String caller = token == null ? "" : token.id();
     account = admission.calls.of(caller);
     bodyAccount = traffic.isBatch() ? admission.batches.of(caller) : account;
-    admission.enter(traffic);
+    admission.enter(traffic, places);
     if (token != null && !tryToHold(incoming.overheadBytes())) {
-      admission.leave(traffic);
+      admission.leave(traffic, places);
       throw noMemory();
     }
     // A stream is as busy as the calls on it.
@@ -152,31 +151,29 @@ final class Call {
     return Future.fromCompletionStage(result, loop);
   }
 
-  /** Runs the rest of a call when it is its receipt's turn on this loop. */
-  Future<Reply> paced(Supplier<Future<Reply>> rest) {
-    Promise<Void> turn = Promise.promise();
-    Future<Reply> reply = turn.future().compose(_ -> rest.get());
-    ReceiptPacer.of(loop).execute(turn::complete);
-    return reply;
-  }
-
   /** Does heavy work off the event loops. */
   <T> Future<T> offload(Executor workers, Supplier<T> work) {
     return await(CompletableFuture.supplyAsync(work, workers));
   }
 
+  /** Takes further places, for a call that stands for so many, or throws if there are none. */
+  void standFor(int calls) {
+    admission.enter(traffic, calls - places);
+    places = calls;
+  }
+
   /** Gives up this request's place for one among {@code other}, or throws if there is none. */
   void become(Traffic other) {
-    admission.enter(other);
-    admission.leave(traffic);
+    admission.enter(other, places);
+    admission.leave(traffic, places);
     traffic = other;
   }
 
   /** Gives up this request's place for one among those that wait, if there is one. */
   boolean tryToWait() {
-    boolean room = admission.tryEnter(Traffic.WAIT);
+    boolean room = admission.tryEnter(Traffic.WAIT, places);
     if (room) {
-      admission.leave(traffic);
+      admission.leave(traffic, places);
       traffic = Traffic.WAIT;
     }
     return room;
@@ -188,6 +185,6 @@ final class Call {
     if (keepsConnection) {
       incoming.connection().callEnded();
     }
-    admission.leave(traffic);
+    admission.leave(traffic, places);
   }
 }

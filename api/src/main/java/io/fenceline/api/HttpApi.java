@@ -74,7 +74,8 @@ final class HttpApi implements AutoCloseable {
             .flatMap(List::stream)
             .toList();
     Access access = new Access(keys.tokens(), service);
-    Endpoint calls = new StreamEndpoint(plain, access, meters).endpoint();
+    Endpoint groups = new RevokeGroups(log, receipts, access, meters).endpoint();
+    Endpoint calls = new StreamEndpoint(plain, groups, access, meters).endpoint();
     endpoints = Stream.concat(Stream.of(calls), plain.stream()).toList();
     dispatcher = new Dispatcher(endpoints, access, admission, meters);
   }

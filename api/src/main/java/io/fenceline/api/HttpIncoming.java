@@ -4,7 +4,6 @@ import static io.fenceline.client.Problem.Kind.TOO_SLOW;
 
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.Wire;
-import io.fenceline.receipt.Receipt;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
@@ -106,11 +105,6 @@ record HttpIncoming(HttpServerRequest request, ApiConnection connection) impleme
               .putHeader("content-type", Wire.JSON_LINES)
               .write(Reply.json(acceptance).body());
     }
-  }
-
-  @Override
-  public Receipt abridge(Receipt receipt) {
-    return receipt;
   }
 
   void cutOff() {

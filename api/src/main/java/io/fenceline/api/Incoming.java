@@ -1,6 +1,5 @@
 package io.fenceline.api;
 
-import io.fenceline.receipt.Receipt;
 import io.vertx.core.Future;
 import java.util.Optional;
 import java.util.function.IntConsumer;
@@ -27,7 +26,4 @@ interface Incoming {
 
   /** Says that a revoke is accepted, if the caller wants to hear of that before the reply. */
   void announce(Object acceptance);
-
-  /** The receipt, less whatever has been sent ahead of it. */
-  Receipt abridge(Receipt receipt);
 }

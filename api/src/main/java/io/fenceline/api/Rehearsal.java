@@ -1,9 +1,8 @@
 package io.fenceline.api;
 
 import io.fenceline.client.Accepted;
-import io.fenceline.client.ExpiredChange;
-import io.fenceline.client.FencedChange;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.GroupReplies;
 import io.fenceline.client.Profile;
 import io.fenceline.client.Targets;
 import io.fenceline.client.Wire;
@@ -49,9 +48,9 @@ record Rehearsal(Profile self) implements Runnable {
         Target.class,
         Counts.class,
         Component.class,
-        FencedChange.class,
         ExpiredHost.class,
-        ExpiredChange.class);
+        GroupReplies.Outcomes.class,
+        GroupReplies.Receipts.class);
     try (FencelineClient client = FencelineClient.open(self)) {
       for (int round = 0; round < ROUNDS; round++) {
         // A lookup goes through the log. A revoke of a blank patient goes up to it, and is refused.

@@ -17,6 +17,7 @@ import com.google.common.base.Utf8;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.Wire;
 import io.fenceline.protocol.pb.GrantItem;
+import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.protocol.pb.Target;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -39,6 +40,7 @@ final class RequestReader {
           .build();
   private static final List<String> PATIENT_FIELDS = List.of("patient", "app");
   private static final List<String> TARGET_FIELDS = List.of("patient", "app", "scope");
+  private static final List<String> KEYED_FIELDS = List.of("key", "patient", "app", "scope");
   private static final List<String> GRANT_FIELDS = List.of("patient", "app", "scope", "epoch");
 
   /** What an item of a request may be. */
@@ -58,6 +60,7 @@ final class RequestReader {
   private final JsonParser parser;
   private boolean inList;
   private int index;
+  private String key = "";
 
   private RequestReader(JsonParser parser) {
     this.parser = parser;
@@ -75,6 +78,16 @@ final class RequestReader {
       throw INVALID.because("'" + list + "' is empty");
     }
     return items;
+  }
+
+  /** Reads a body that is an object with a list of targets, each of which may have a key. */
+  static List<RevokeRequest> group(byte[] body) {
+    List<RevokeRequest> revokes =
+        whole(body, reader -> reader.list("revokes", RequestReader::keyed));
+    if (revokes.isEmpty() || revokes.size() > Wire.MAX_GROUP) {
+      throw INVALID.because("'revokes' takes 1 to " + Wire.MAX_GROUP + " items");
+    }
+    return revokes;
   }
 
   /** Reads a body that is an object with one list of texts, which may be empty. */
@@ -142,12 +155,25 @@ final class RequestReader {
     return items;
   }
 
+  private RevokeRequest keyed() throws IOException {
+    key = "";
+    Target target = item(Shape.TARGET, KEYED_FIELDS).getTarget();
+    if (!key.isEmpty() && !Wire.isIdempotencyKey(key)) {
+      throw invalid(Wire.IDEMPOTENCY_KEY_RULE);
+    }
+    return RevokeRequest.newBuilder().addTargets(target).setIdempotencyKey(key).build();
+  }
+
   private GrantItem item(Shape shape) throws IOException {
-    expect(parser.currentToken(), START_OBJECT, "an item must be an object");
-    List<String> names =
+    return item(
+        shape,
         shape == Shape.GRANT_WITH_EPOCH
             ? GRANT_FIELDS
-            : shape == Shape.PATIENT ? PATIENT_FIELDS : TARGET_FIELDS;
+            : shape == Shape.PATIENT ? PATIENT_FIELDS : TARGET_FIELDS);
+  }
+
+  private GrantItem item(Shape shape, List<String> names) throws IOException {
+    expect(parser.currentToken(), START_OBJECT, "an item must be an object");
     Target.Builder target = Target.newBuilder();
     int epoch = 0;
     int seen = 0;
@@ -164,6 +190,7 @@ final class RequestReader {
         case "patient" -> target.setPatient(text(name));
         case "app" -> target.setApp(text(name));
         case "scope" -> target.setScope(text(name));
+        case "key" -> key = text(name);
         default -> epoch = epoch();
       }
     }

@@ -56,16 +56,12 @@ record RevokeEndpoints(Submitter log, Receipts receipts, Executor workers, ApiMe
         .compose(answer -> {
           Accepted accepted = Tallies.accepted(answer, request.getTargetsList());
           return announce(call, accepted, waitMillis, false)
-              .compose(complete ->
-                  complete
-                      ? call.paced(() -> reply(call, answer, accepted, true))
-                      : reply(call, answer, accepted, false));
+              .compose(complete -> reply(call, answer, accepted, complete));
         });
   }
 
   private Future<Reply> reply(Call call, Answer answer, Accepted accepted, boolean complete) {
     return receipt(call, answer, complete)
-        .map(call.incoming()::abridge)
         .map(receipt ->
             Reply.json(
                     accepted.repeated()

@@ -1,5 +1,6 @@
 package io.fenceline.api;
 
+import io.fenceline.client.Wire;
 import io.vertx.core.Future;
 import java.util.List;
 import java.util.Map;
@@ -14,13 +15,15 @@ final class StreamEndpoint {
   private final Access access;
   private final ApiMeters meters;
 
-  StreamEndpoint(List<Endpoint> others, Access access, ApiMeters meters) {
+  StreamEndpoint(List<Endpoint> others, Endpoint groups, Access access, ApiMeters meters) {
     Function<String, Endpoint> at =
         path -> others.stream().filter(each -> each.path().equals(path)).findAny().orElseThrow();
     this.byWord =
         Map.of(
             REVOKE,
             at.apply("/v1/revokes"),
+            Wire.CALL_REVOKES,
+            groups,
             "grant",
             at.apply("/v1/grants"),
             "lookup",
@@ -40,7 +43,7 @@ final class StreamEndpoint {
   Endpoint named(String word) {
     Endpoint endpoint = byWord.get(word);
     if (endpoint == null) {
-      throw new IllegalArgumentException("a call is a revoke, a grant or a lookup");
+      throw new IllegalArgumentException("a call is revoke, revokes, grant or lookup");
     }
     return endpoint;
   }

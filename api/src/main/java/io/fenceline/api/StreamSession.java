@@ -2,19 +2,13 @@ package io.fenceline.api;
 
 import static io.fenceline.client.Problem.Kind.INVALID;
 
-import io.fenceline.client.ExpiredChange;
-import io.fenceline.client.FencedChange;
 import io.fenceline.client.Lines;
 import io.fenceline.client.Wire;
-import io.fenceline.receipt.Component;
-import io.fenceline.receipt.ExpiredHost;
-import io.fenceline.receipt.Receipt;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Timer;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerResponse;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -37,9 +31,6 @@ final class StreamSession {
   private final Lines.Reader in = new Lines.Reader(MAX_LINE_BYTES, this::received);
   private final Lines.Writer out;
   private final Promise<Reply> ended = Promise.promise();
-  private final boolean takesExpiredLines;
-  private List<Component> lastFenced = List.of();
-  private List<ExpiredHost> lastExpired = List.of();
   private int open;
   private long unsentBytes;
   private boolean dropped;
@@ -51,7 +42,6 @@ final class StreamSession {
   StreamSession(StreamEndpoint endpoints, Call opening) {
     this.endpoints = endpoints;
     this.opening = opening;
-    takesExpiredLines = opening.header(Wire.LINES).orElse("").equals(Wire.LINE_EXPIRED);
     http = (HttpIncoming) opening.incoming();
     response = http.request().response();
     out = new Lines.Writer(http.loop(), this::write);
@@ -185,7 +175,8 @@ final class StreamSession {
     http.cutOff();
   }
 
-  private final class Streamed implements Incoming {
+  /** A call that is a line. */
+  final class Streamed implements Incoming {
     private final long number;
     private final String path;
     private final @Nullable String key;
@@ -234,22 +225,12 @@ final class StreamSession {
 
     @Override
     public void announce(Object acceptance) {
-      out.write(number, Wire.LINE_ACCEPTED, Wire.encode(acceptance));
+      tell(Wire.LINE_ACCEPTED, acceptance);
     }
 
-    @Override
-    public Receipt abridge(Receipt receipt) {
-      if (!receipt.fenced().isEmpty()) {
-        FencedChange change = FencedChange.between(lastFenced, receipt.fenced());
-        lastFenced = receipt.fenced();
-        out.write(number, Wire.LINE_FENCED, Wire.encode(change));
-      }
-      if (takesExpiredLines && !receipt.expiredHosts().isEmpty()) {
-        ExpiredChange change = ExpiredChange.between(lastExpired, receipt.expiredHosts());
-        lastExpired = receipt.expiredHosts();
-        out.write(number, Wire.LINE_EXPIRED, Wire.encode(change));
-      }
-      return receipt.withLists(List.of(), takesExpiredLines ? List.of() : receipt.expiredHosts());
+    /** Sends a line of this call's ahead of its reply. */
+    void tell(String kind, Object value) {
+      out.write(number, kind, Wire.encode(value));
     }
   }
 }

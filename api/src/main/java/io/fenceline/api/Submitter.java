@@ -47,7 +47,7 @@ record Submitter(Service service) {
     });
   }
 
-  private static FencelineException refusal(Rejection rejection) {
+  static FencelineException refusal(Rejection rejection) {
     String reason = rejection.getReason();
     return switch (rejection.getKind()) {
       case KIND_WITHDRAWN -> UNAUTHENTICATED.because(reason);

@@ -114,12 +114,15 @@ paths:
         or `/v1/lookups`. Each call needs its own role, and is admitted and answered by itself.
 
         A reply line is `N KIND JSON`. `accepted` is a revoke's acceptance. `done` has the operation's
-        reply and `problem` its refusal; either ends the call. Ignore other kinds. A receipt's `fenced`
-        is empty in `done`. If it has entries they come first, in a `fenced` line, as a change to the
-        last such list on this stream: `dropped` has numbers to remove, and `put` entries to add or
-        replace. With the header `Fenceline-Lines: expired`, its `expired_hosts` is empty in `done` too.
-        If it has entries, an `expired` line comes first, with the list as `hosts`, or without `hosts` if
-        it equals the last such list on this stream.
+        reply and `problem` its refusal; either ends the call. Ignore other kinds.
+
+        `N revokes {"revokes":[{"key":KEY,"patient":...},...]}` is a group of up to 64 single revokes, each
+        with its own key, outcome and receipt. Its `accepted` has `revokes`: in order, an `accepted` or a
+        `problem` for each. Receipts come as they complete, in `receipts` lines and in `done`, as `runs`.
+        A run is a whole `receipt`, and in `alike` the receipts that differ from it only in `id`, `target`,
+        `epoch`, `known` and `ended`. One that has not come by `done` is pending. A `problem` line refuses
+        the whole group.
+
         After a malformed line the node says `0 problem JSON` and reads no further.
       security: [token: [revoke], token: [grant], token: [lookup]]
       parameters:

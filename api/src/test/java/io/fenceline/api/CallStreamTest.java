@@ -5,17 +5,12 @@ import static java.util.Comparator.comparing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fenceline.client.FencedChange;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Lines;
 import io.fenceline.client.Revocation;
 import io.fenceline.client.Targets;
-import io.fenceline.client.Wire;
 import io.fenceline.log.LogNode;
 import io.fenceline.protocol.pb.Answer;
-import io.fenceline.receipt.Cause;
-import io.fenceline.receipt.Component;
-import io.fenceline.receipt.Outcome;
 import io.fenceline.receipt.Receipt;
 import io.vertx.core.buffer.Buffer;
 import java.io.IOException;
@@ -23,14 +18,9 @@ import java.io.OutputStream;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -126,110 +116,41 @@ class CallStreamTest extends OnHeldNode {
   }
 
   @Test
-  void aLongFencedListCrossesOnceAndEveryReceiptIsWhole() throws Exception {
+  void everyReceiptHasItsOwnFencedList() throws Exception {
     int count = 100;
     node.applyRevokesThatFenceMoreAndMore(count, 150);
     FencelineClient client = cluster.client(cluster.files.profile());
 
-    StringBuilder lines = new StringBuilder();
     for (int id = 1; id <= count; id++) {
       Revocation<Receipt> revocation = client.revoke(Targets.patient("p"));
       node.service().held.take().answer().complete(accepted(id));
       assertThat(revocation.await()).isEqualTo(node.history().compact(id).orElseThrow());
       assertThat(revocation.await().fenced()).hasSize(150 + id);
-      lines.append(id).append(" revoke key {'patient':'p'}\n");
     }
-    var reply = http.sendAsync("POST", "/v1/calls?wait=10s", lines.toString());
-    for (int id = 1; id <= count; id++) {
-      node.service().held.take().answer().complete(accepted(id));
-    }
-
-    assertThat(reply.get().raw().body()).contains(count + " done ").hasSizeLessThan(count * 2_000);
   }
 
   @Test
-  void expiredHostsCrossOnlyWhenTheyChangeAndEveryReceiptIsWhole() throws Exception {
+  void everyReceiptNamesItsExpiredHosts() throws Exception {
     int count = 100;
     IntUnaryOperator expired = id -> id % 10 == 0 ? 0 : id < 55 ? 30 : 31;
     node.applyRevokesThatExpireHosts(count, 31, expired);
     FencelineClient client = cluster.client(cluster.files.profile());
 
+    List<Revocation<Receipt>> revocations =
+        IntStream.range(0, count).mapToObj(_ -> client.revoke(Targets.patient("p"))).toList();
     for (int id = 1; id <= count; id++) {
-      Revocation<Receipt> revocation = client.revoke(Targets.patient("p"));
       node.service().held.take().answer().complete(accepted(id));
-      assertThat(revocation.await()).isEqualTo(node.history().compact(id).orElseThrow());
-      assertThat(revocation.await().expiredHosts()).hasSize(expired.applyAsInt(id));
+    }
+    for (int id = 1; id <= count; id++) {
+      Receipt receipt = revocations.get(id - 1).await();
+      assertThat(receipt).isEqualTo(node.history().compact(id).orElseThrow());
+      assertThat(receipt.expiredHosts()).hasSize(expired.applyAsInt(id));
     }
 
-    assertThat(answeredTogether(count, Wire.LINES, Wire.LINE_EXPIRED))
-        .filteredOn(line -> line.contains("host-30"))
-        .hasSize(2);
     assertThat(answeredTogether(count))
-        .as("a caller that did not ask for the lines finds the hosts in each receipt")
         .filteredOn(line -> line.contains("host-30"))
         .hasSize(90)
         .allMatch(line -> line.contains(" done "));
-  }
-
-  @Test
-  void theNodeLetsAcceptancesOvertakeABacklogOfReceipts() throws Exception {
-    int count = 3_000;
-    node.applyRevokesThatExpireHosts(count, 40, _ -> 40);
-
-    List<String> kinds =
-        answeredTogether(count).stream().map(line -> line.split(" ", 3)[1]).toList();
-
-    assertThat(Collections.frequency(kinds, "done")).isEqualTo(count);
-    List<String> afterwards = kinds.subList(kinds.lastIndexOf("accepted"), kinds.size());
-    assertThat(Collections.frequency(afterwards, "done")).isGreaterThan(count / 2);
-  }
-
-  @Test
-  void theClientLetsAnAcceptanceOvertakeABacklogOfReceipts() throws Exception {
-    int count = 200;
-    node.applyRevokes(count + 1);
-    FencelineClient client = cluster.client(cluster.files.profile());
-    List<Revocation<Receipt>> backlog = new ArrayList<>();
-    for (int id = 1; id <= count; id++) {
-      backlog.add(client.revoke(Targets.patient("p")));
-      node.service().held.take().answer().complete(accepted(id));
-      await(backlog.getLast().accepted());
-    }
-    Revocation<Receipt> late = client.revoke(Targets.patient("p"));
-    HeldService.Held held = node.service().held.take();
-    AtomicInteger read = new AtomicInteger();
-    CompletableFuture<Integer> readBefore = late.accepted().thenApply(_ -> read.get());
-    // These run on the client's loop, and make each receipt slow until the acceptance is there.
-    Runnable slowly =
-        () -> {
-          LockSupport.parkNanos(late.accepted().isDone() ? 0 : 100_000_000);
-          if (read.incrementAndGet() == 5) {
-            held.answer().complete(accepted(count + 1));
-          }
-        };
-    var allRead = backlog.stream().map(each -> each.complete().thenRun(slowly)).toList();
-
-    node.applySeal(count);
-
-    assertThat(readBefore.get()).isLessThan(count / 2);
-    allRead.forEach(CompletableFuture::join);
-  }
-
-  @Test
-  void aChangeLeadsFromAnyFencedListToAnyOther() {
-    Random random = new Random(1);
-    List<Component> before = List.of();
-    for (int round = 0; round < 1_000; round++) {
-      List<Component> after =
-          IntStream.range(0, 8)
-              .filter(_ -> random.nextBoolean())
-              .mapToObj(n -> fenced(n, random.nextBoolean() ? Cause.BARRED : Cause.EXITED))
-              .toList();
-      FencedChange change = FencedChange.between(before, after);
-      assertThat(change.applyTo(before)).isEqualTo(after);
-      assertThat(change.put()).noneMatch(before::contains);
-      before = after;
-    }
   }
 
   @Test
@@ -253,7 +174,7 @@ class CallStreamTest extends OnHeldNode {
   }
 
   /** The reply's lines, when the log answers so many revokes in one turn of the node's loop. */
-  private List<String> answeredTogether(int count, String... headers) throws Exception {
+  private List<String> answeredTogether(int count) throws Exception {
     HeldService service = node.service();
     service.onSubmit =
         () -> {
@@ -266,16 +187,7 @@ class CallStreamTest extends OnHeldNode {
         IntStream.rangeClosed(1, count)
             .mapToObj(id -> id + " revoke key {'patient':'p'}\n")
             .collect(Collectors.joining());
-    return http.sendAsync("POST", "/v1/calls?wait=10s", lines, headers)
-        .get()
-        .raw()
-        .body()
-        .lines()
-        .toList();
-  }
-
-  private static Component fenced(int number, Cause cause) {
-    return new Component(number, "c" + number, "k", "o", "h", 1, "e", Outcome.FENCED, cause);
+    return http.sendAsync("POST", "/v1/calls?wait=10s", lines).get().raw().body().lines().toList();
   }
 
   private static Answer accepted(long id) {

@@ -13,6 +13,7 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Profile;
 import io.fenceline.client.Revocation;
 import io.fenceline.client.Targets;
+import io.fenceline.client.Wire;
 import io.fenceline.protocol.Credential;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Rejection;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -120,9 +122,12 @@ class ClientTest {
   void thousandsOfCallsMoveOnceAndAnAnswerFromTheOldNodeStillCounts() throws Exception {
     int count = 3_000;
     FencelineClient client = cluster.client(profile);
-    List<Revocation<Receipt>> revocations =
-        IntStream.range(0, count).mapToObj(_ -> client.revoke(Targets.patient("p"))).toList();
+    List<Revocation<Receipt>> revocations = new ArrayList<>();
+    revocations.add(client.revoke(Targets.patient("p")));
     Held oldest = first.service().held.take();
+    while (revocations.size() < count) {
+      revocations.add(client.revoke(Targets.patient("p")));
+    }
 
     first.service().inTouch = false;
     second.service().inTouch = true;
@@ -137,7 +142,8 @@ class ClientTest {
       moved.answer().complete(accepted(keys.size()));
     }
     revocations.forEach(revocation -> await(revocation.accepted()));
-    assertThat(first.service().held).hasSizeLessThan(512);
+    // The window of 512 calls, of which four grouped revokes take one.
+    assertThat(first.service().held).hasSizeLessThan(4 * 512 + Wire.MAX_GROUP);
   }
 
   @Test

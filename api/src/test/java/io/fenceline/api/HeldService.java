@@ -5,7 +5,9 @@ import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.ClusterStatus;
 import io.fenceline.protocol.pb.Progress;
 import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.RevokeGroup;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +29,28 @@ final class HeldService implements Service {
 
   @Override
   public CompletableFuture<Answer> submit(Request request, String token) {
+    return request.hasGroup() ? holdEach(request.getGroup()) : hold(request);
+  }
+
+  /** A group is answered once each of its revokes is, and refused if one of them is. */
+  private CompletableFuture<Answer> holdEach(RevokeGroup group) {
+    List<CompletableFuture<Answer>> each =
+        group.getRevokesList().stream()
+            .map(revoke -> hold(Request.newBuilder().setRevoke(revoke).build()))
+            .toList();
+    return CompletableFuture.allOf(each.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> {
+          List<Answer> answers = each.stream().map(CompletableFuture::join).toList();
+          Answer whole =
+              Answer.newBuilder()
+                  .addAllEach(answers)
+                  .setEvent(answers.getFirst().getEvent())
+                  .build();
+          return answers.stream().filter(Answer::hasRejection).findAny().orElse(whole);
+        });
+  }
+
+  private CompletableFuture<Answer> hold(Request request) {
     Held call = new Held(request, new CompletableFuture<>());
     held.add(call);
     onSubmit.run();

@@ -34,6 +34,16 @@ final class Bodies {
     return list(name, targets, Bodies::target);
   }
 
+  static byte[] group(List<SingleRevoke> revokes) {
+    return list(
+        "revokes",
+        revokes,
+        (out, revoke) -> {
+          out.writeStringField("key", revoke.key());
+          target(out, revoke.target());
+        });
+  }
+
   static byte[] grants(List<Grant> grants) {
     return list("grants", grants, Bodies::grant);
   }

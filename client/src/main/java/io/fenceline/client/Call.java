@@ -1,6 +1,8 @@
 package io.fenceline.client;
 
+import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What the caller wants, which may take several exchanges with several nodes. */
 interface Call {
@@ -26,8 +28,17 @@ interface Call {
 
   void fail(RuntimeException cause);
 
-  /** What the caller should know if no answer comes. */
-  default String ifUnanswered() {
-    return "it is safe to ask again";
+  /** Fails it because no answer came, with what the caller should know then. */
+  default void giveUp(String why) {
+    fail(Problem.Kind.UNAVAILABLE.because(why + "; it is safe to ask again"));
+  }
+
+  /**
+   * Smaller calls that go on in its place, or none if it goes on, or fails, as it is.
+   *
+   * @param refusal why it would fail; null if it would be sent again
+   */
+  default List<Call> parts(@Nullable Problem refusal) {
+    return List.of();
   }
 }

@@ -2,8 +2,6 @@ package io.fenceline.client;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fenceline.receipt.Component;
-import io.fenceline.receipt.ExpiredHost;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
@@ -26,12 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class CallStream {
   static final Exchange OPENING =
       new Exchange(
-          HttpMethod.POST,
-          "/v1/calls?" + Exchange.WAIT,
-          Map.of(Wire.LINES, Wire.LINE_EXPIRED),
-          Buffer.buffer(0),
-          false,
-          null);
+          HttpMethod.POST, "/v1/calls?" + Exchange.WAIT, Map.of(), Buffer.buffer(0), 1, null);
 
   private static final int MAX_LINE_BYTES = 1 << 20;
 
@@ -40,9 +33,6 @@ final class CallStream {
     final Runnable answered;
     final Consumer<Document> reader;
     boolean begun;
-    boolean accepted;
-    List<Component> fenced = List.of();
-    List<ExpiredHost> expiredHosts = List.of();
 
     Waiting(Runnable answered, Consumer<Document> reader) {
       this.answered = answered;
@@ -55,28 +45,19 @@ final class CallStream {
         answered.run();
       }
     }
-
-    void finish(byte[] json) {
-      reader.accept(new Document(json, fenced, expiredHosts));
-      ended.complete();
-    }
   }
 
   private final Future<HttpClientRequest> request;
   private final Runnable heard;
-  private final ReceiptPacer receipts;
   private final Lines.Writer out;
   private final Lines.Reader in = new Lines.Reader(MAX_LINE_BYTES, this::received);
   private final Map<Long, Waiting> waiting = new HashMap<>();
-  private List<Component> lastFenced = List.of();
-  private List<ExpiredHost> lastExpired = List.of();
   private long lastCall;
   private @Nullable Throwable failure;
 
   /** Runs {@code heard} whenever the node says something. */
   CallStream(Context loop, Future<HttpClientRequest> unsent, Runnable heard) {
     this.heard = heard;
-    receipts = ReceiptPacer.of(loop);
     request = unsent.map(opened -> opened.setChunked(true));
     out = new Lines.Writer(loop, this::write);
     request
@@ -133,26 +114,11 @@ final class CallStream {
     }
     call.begin();
     switch (line.word()) {
-      case Wire.LINE_ACCEPTED -> {
-        call.accepted = true;
-        call.reader.accept(new Document(line.rest()));
-      }
-      case Wire.LINE_FENCED -> {
-        lastFenced = Wire.decode(line.rest(), FencedChange.class).applyTo(lastFenced);
-        call.fenced = lastFenced;
-      }
-      case Wire.LINE_EXPIRED -> {
-        lastExpired = Wire.decode(line.rest(), ExpiredChange.class).applyTo(lastExpired);
-        call.expiredHosts = lastExpired;
-      }
+      case Wire.LINE_ACCEPTED, Wire.LINE_RECEIPTS -> call.reader.accept(new Document(line.rest()));
       case Wire.LINE_DONE -> {
         waiting.remove(number);
-        byte[] json = line.rest();
-        if (call.accepted) {
-          receipts.execute(() -> call.finish(json));
-        } else {
-          call.finish(json);
-        }
+        call.reader.accept(new Document(line.rest()));
+        call.ended.complete();
       }
       case Wire.LINE_PROBLEM -> {
         FencelineException refusal = Replies.refusal(line.rest());

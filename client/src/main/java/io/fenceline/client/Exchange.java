@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One HTTP request, which is safe to send again and to any node.
  *
- * @param waits the node is meant to be slow to begin its reply
+ * @param weight how much of a node's window it takes until its reply begins; 0 if that is meant to
+ *     be slow
  * @param line the words that stand for it on a call stream, if it can go on one
  */
 record Exchange(
@@ -16,7 +17,7 @@ record Exchange(
     String uri,
     Map<String, String> headers,
     Buffer body,
-    boolean waits,
+    int weight,
     @Nullable String line) {
   static final String WAIT = "wait=10s";
 
@@ -27,19 +28,23 @@ record Exchange(
   }
 
   static Exchange waiting(String uri) {
-    return new Exchange(HttpMethod.GET, uri, Map.of(), Buffer.buffer(0), true, null);
+    return new Exchange(HttpMethod.GET, uri, Map.of(), Buffer.buffer(0), 0, null);
+  }
+
+  static Exchange receiptWait(long id) {
+    return waiting("/v1/receipts/" + id + "?" + WAIT);
   }
 
   static Exchange of(HttpMethod method, String uri) {
-    return new Exchange(method, uri, Map.of(), Buffer.buffer(0), false, null);
+    return new Exchange(method, uri, Map.of(), Buffer.buffer(0), 1, null);
   }
 
   static Exchange post(String uri, byte[] json) {
-    return new Exchange(HttpMethod.POST, uri, JSON_BODY, Buffer.buffer(json), false, null);
+    return new Exchange(HttpMethod.POST, uri, JSON_BODY, Buffer.buffer(json), 1, null);
   }
 
   static Exchange put(String uri, byte[] json) {
-    return new Exchange(HttpMethod.PUT, uri, JSON_BODY, Buffer.buffer(json), false, null);
+    return new Exchange(HttpMethod.PUT, uri, JSON_BODY, Buffer.buffer(json), 1, null);
   }
 
   /** Asks for the acceptance and the completion as two lines of one reply. */
@@ -52,12 +57,16 @@ record Exchange(
             Wire.JSON_LINES,
             Wire.IDEMPOTENCY_KEY,
             idempotencyKey);
-    return new Exchange(HttpMethod.POST, uri, headers, Buffer.buffer(json), false, null);
+    return new Exchange(HttpMethod.POST, uri, headers, Buffer.buffer(json), 1, null);
   }
 
   /** The same, as a line of a call stream. A body that is too large goes alone, to be refused. */
   Exchange asLine(String words) {
+    return asLine(words, weight);
+  }
+
+  Exchange asLine(String words, int lineWeight) {
     boolean fits = body.length() <= Wire.MAX_SMALL_BODY_BYTES;
-    return fits ? new Exchange(method, uri, headers, body, waits, words) : this;
+    return fits ? new Exchange(method, uri, headers, body, lineWeight, words) : this;
   }
 }

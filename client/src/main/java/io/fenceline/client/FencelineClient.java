@@ -74,15 +74,9 @@ public final class FencelineClient implements AutoCloseable {
    * the target has been granted since: see {@link Accepted#liveAgain}.
    */
   public Revocation<Receipt> revoke(Target target, String idempotencyKey) {
-    RevokeCall<Receipt> call =
-        new RevokeCall<>(
-            Exchange.revoke("/v1/revokes?" + WAIT, Bodies.of(target), idempotencyKey)
-                .asLine("revoke " + idempotencyKey),
-            idempotencyKey,
-            accepted -> receiptWait(accepted.first()),
-            (_, reply) -> Optional.of(reply.receipt()).filter(Receipt::isComplete));
-    transport.quick.submit(call, Route.HEALTHY);
-    return call.revocation();
+    Revocation<Receipt> revocation = Revocation.open(idempotencyKey);
+    transport.revokes.submit(new SingleRevoke(target, revocation));
+    return revocation;
   }
 
   /** Revokes up to {@link Wire#MAX_BATCH} targets, all or none. Each gets its own receipt. */
@@ -95,7 +89,7 @@ public final class FencelineClient implements AutoCloseable {
         new RevokeCall<>(
             Exchange.revoke(
                 "/v1/revokes/batch?" + WAIT, Bodies.targets("targets", targets), idempotencyKey),
-            idempotencyKey,
+            Revocation.open(idempotencyKey),
             accepted -> rangeWait(accepted.first(), accepted.last()),
             (accepted, reply) ->
                 Optional.of(accepted).filter(_ -> reply.as(Completion.class).complete()));
@@ -152,7 +146,7 @@ public final class FencelineClient implements AutoCloseable {
 
   /** The compact receipt, once it is complete. */
   public CompletableFuture<Receipt> completeReceipt(long id) {
-    return quick(query(receiptWait(id), Receipt.class).until(Receipt::isComplete));
+    return quick(query(Exchange.receiptWait(id), Receipt.class).until(Receipt::isComplete));
   }
 
   /** The receipt with every component and, if it is complete, its proof. */
@@ -281,10 +275,6 @@ public final class FencelineClient implements AutoCloseable {
   @Override
   public void close() {
     transport.close();
-  }
-
-  private static Exchange receiptWait(long id) {
-    return Exchange.waiting("/v1/receipts/" + id + "?" + WAIT);
   }
 
   private static Exchange rangeWait(long first, long last) {

@@ -119,9 +119,7 @@ final class Lane {
       call.fail(OVERLOADED.retryAfter(100, why));
       return;
     }
-    Open entry = new Open(call, route, System.nanoTime() + patience.toNanos());
-    openBytes.addAndGet(entry.bytes);
-    open.add(entry);
+    Open entry = track(call, route, System.nanoTime() + patience.toNanos());
     if (closed) {
       close();
       return;
@@ -131,6 +129,17 @@ final class Lane {
       enqueue(entry);
       pump();
     });
+  }
+
+  private Open track(Call call, Route route, long deadlineNanos) {
+    Open entry = new Open(call, route, deadlineNanos);
+    openBytes.addAndGet(entry.bytes);
+    open.add(entry);
+    return entry;
+  }
+
+  boolean isClosed() {
+    return closed;
   }
 
   /** Fails every open call, now and later. */
@@ -175,7 +184,7 @@ final class Lane {
       } else if (nowNanos - entry.deadlineNanos > 0) {
         giveUp(entry);
       } else if (isStranded(entry)) {
-        enqueue(entry);
+        retry(entry);
       }
     }
     // While no node answers, only a queue's head is looked at, and that may always be a live call.
@@ -190,19 +199,37 @@ final class Lane {
   }
 
   private void giveUp(Open entry) {
-    String why =
-        "no answer within %d ms (%s%s); %s"
-            .formatted(
-                patience.toMillis(),
-                entry.lastRefusal,
-                links.describe(),
-                entry.call.ifUnanswered());
-    fail(entry, UNAVAILABLE.because(why));
+    forget(entry);
+    entry.call.giveUp(
+        "no answer within %d ms (%s%s)"
+            .formatted(patience.toMillis(), entry.lastRefusal, links.describe()));
   }
 
   private void review() {
     links.judge(System.nanoTime());
     pump();
+  }
+
+  private void retry(Open entry) {
+    if (open.contains(entry) && !split(entry, null)) {
+      enqueue(entry);
+    }
+  }
+
+  /** Puts a call's parts in its place, with its deadline, if it has any. */
+  private boolean split(Open entry, @Nullable Problem refusal) {
+    List<Call> parts = entry.call.parts(refusal);
+    if (parts.isEmpty()) {
+      return false;
+    }
+    parts.forEach(part -> enqueue(track(part, entry.route, entry.deadlineNanos)));
+    entry.current = null;
+    forget(entry);
+    if (closed) {
+      close();
+    }
+    pumpSoon();
+    return true;
   }
 
   /** Revokes go first, and then the oldest call, however often it has been moved. */
@@ -306,7 +333,9 @@ final class Lane {
     }
     Integer hintMillis = refusal.problem().retryAfterMillis();
     if (hintMillis == null) {
-      fail(entry, refusal);
+      if (!split(entry, refusal.problem())) {
+        fail(entry, refusal);
+      }
     } else if (refusal.problem().is(OVERLOADED)) {
       rest(entry, (long) hintMillis << Math.min(entry.overloads++, 3));
     } else {
@@ -321,7 +350,7 @@ final class Lane {
         .setTimer(
             jittered,
             _ -> {
-              enqueue(entry);
+              retry(entry);
               pumpSoon();
             });
   }

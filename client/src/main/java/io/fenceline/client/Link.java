@@ -132,7 +132,7 @@ final class Link {
    * @param answered runs when the reply begins or the exchange fails
    */
   Future<Void> send(Exchange exchange, Runnable answered, Consumer<Document> reader) {
-    int weight = exchange.waits() ? 0 : 1;
+    int weight = exchange.weight();
     unanswered += weight;
     Runnable begun =
         () -> {

@@ -1,7 +1,6 @@
 package io.fenceline.client;
 
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -11,35 +10,16 @@ import org.jspecify.annotations.Nullable;
  * A revoke and the wait for its completion: one exchange if all goes well. Once it is accepted,
  * only the wait is ever repeated.
  */
-final class RevokeCall<T> implements Call {
-  private final Exchange request;
-  private final Function<Accepted, Exchange> waitFor;
-  private final BiFunction<Accepted, Document, Optional<T>> ifComplete;
-  private final Revocation<T> revocation;
-  private @Nullable Accepted accepted;
-
-  RevokeCall(
-      Exchange request,
-      String idempotencyKey,
-      Function<Accepted, Exchange> waitFor,
-      BiFunction<Accepted, Document, Optional<T>> ifComplete) {
-    if (!Wire.isIdempotencyKey(idempotencyKey)) {
-      throw new IllegalArgumentException(Wire.IDEMPOTENCY_KEY_RULE);
-    }
-    this.request = request;
-    this.waitFor = waitFor;
-    this.ifComplete = ifComplete;
-    this.revocation =
-        new Revocation<>(idempotencyKey, new CompletableFuture<>(), new CompletableFuture<>());
-  }
-
-  Revocation<T> revocation() {
-    return revocation;
-  }
+record RevokeCall<T>(
+    Exchange request,
+    Revocation<T> revocation,
+    Function<Accepted, Exchange> waitFor,
+    BiFunction<Accepted, Document, Optional<T>> ifComplete)
+    implements Call {
 
   @Override
   public Attempt next() {
-    Accepted known = accepted;
+    Accepted known = revocation.acceptance();
     return known == null
         ? new Attempt(request, new TwoLines())
         : new Attempt(waitFor.apply(known), document -> progressed(known, document));
@@ -53,7 +33,6 @@ final class RevokeCall<T> implements Call {
     public void accept(Document line) {
       if (first == null) {
         first = line.as(Accepted.class);
-        accepted = first;
         revocation.accepted().complete(first);
       } else {
         progressed(first, line);
@@ -77,20 +56,16 @@ final class RevokeCall<T> implements Call {
 
   @Override
   public boolean finished() {
-    return revocation.accepted().isDone() && revocation.complete().isDone();
+    return revocation.isSettled();
   }
 
   @Override
   public void fail(RuntimeException cause) {
-    revocation.accepted().completeExceptionally(cause);
-    revocation.complete().completeExceptionally(cause);
+    revocation.fail(cause);
   }
 
   @Override
-  public String ifUnanswered() {
-    return accepted == null
-        ? "the revoke may or may not have been accepted, so send it again with idempotency key "
-            + revocation.idempotencyKey()
-        : "the revoke was accepted as receipt " + accepted.first() + ", and its deadline holds";
+  public void giveUp(String why) {
+    revocation.giveUp(why);
   }
 }

@@ -28,9 +28,11 @@ import java.util.concurrent.CompletableFuture;
  */
 final class Transport implements AutoCloseable {
   private static final int WINDOW_BYTES = 8 << 20;
+  private static final int MAX_OPEN = 60_000;
 
   final Lane quick;
   final Lane bulk;
+  final RevokeGatherer revokes;
   private final Vertx vertx;
   private final HttpClientAgent http;
 
@@ -43,12 +45,14 @@ final class Transport implements AutoCloseable {
                 .setUseDaemonThread(true)
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
     http = vertx.createHttpClient(options);
+    Context quickLoop = newLoop();
     quick =
         new Lane(
-            newLoop(),
+            quickLoop,
             http,
             profile,
-            new Lane.Sizing(Duration.ofMillis(250), 512, 60_000, 32 << 20));
+            new Lane.Sizing(Duration.ofMillis(250), 512, MAX_OPEN, 32 << 20));
+    revokes = new RevokeGatherer(quick, quickLoop, MAX_OPEN);
     // Here a probe may have to queue behind megabytes.
     bulk =
         new Lane(
@@ -59,6 +63,7 @@ final class Transport implements AutoCloseable {
   @Override
   public void close() {
     quick.close();
+    revokes.close();
     bulk.close();
     Future<Void> closed = vertx.close();
     if (!Context.isOnVertxThread()) {

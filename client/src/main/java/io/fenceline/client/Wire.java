@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** What the client and the server agree on in version 1 of the HTTP API. */
@@ -18,14 +17,15 @@ public final class Wire {
   /** The kinds of line in which a node answers on a call stream. The last two end a call. */
   public static final String LINE_ACCEPTED = "accepted";
 
-  public static final String LINE_FENCED = "fenced";
-  public static final String LINE_EXPIRED = "expired";
-
-  /** The header by which a call stream asks for {@link #LINE_EXPIRED}. */
-  public static final String LINES = "fenceline-lines";
-
+  public static final String LINE_RECEIPTS = "receipts";
   public static final String LINE_DONE = "done";
   public static final String LINE_PROBLEM = "problem";
+
+  /** The call that carries a group of single revokes. */
+  public static final String CALL_REVOKES = "revokes";
+
+  /** The most revokes in such a group. */
+  public static final int MAX_GROUP = 64;
 
   /** The largest body of a single revoke, grant or lookup. */
   public static final int MAX_SMALL_BODY_BYTES = 8 << 10;
@@ -48,8 +48,6 @@ public final class Wire {
   public static final String IDEMPOTENCY_KEY_RULE =
       "an idempotency key is 1 to 128 visible ASCII characters";
 
-  private static final Pattern KEY = Pattern.compile("[!-~]{1,128}");
-
   private static final ObjectMapper JSON =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -62,7 +60,12 @@ public final class Wire {
   private Wire() {}
 
   public static boolean isIdempotencyKey(String text) {
-    return KEY.matcher(text).matches();
+    for (int i = 0; i < text.length(); i++) {
+      if (text.charAt(i) < '!' || text.charAt(i) > '~') {
+        return false;
+      }
+    }
+    return !text.isEmpty() && text.length() <= 128;
   }
 
   /** Studies these types now, which would otherwise hold up the first reply that has one. */

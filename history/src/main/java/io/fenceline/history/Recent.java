@@ -15,6 +15,9 @@ final class Recent {
   /** The largest chunk that is kept when it is recorded. Any single revoke is smaller. */
   static final int CHUNK_BYTES = 16 << 10;
 
+  /** Larger entries are batches, whose receipts nobody is about to read. */
+  static final int ENTRY_REVOKES = 512;
+
   /** The last values put, by key. Any thread may call. */
   static final class Window<T> {
     private final ConcurrentSkipListMap<Long, T> values = new ConcurrentSkipListMap<>();

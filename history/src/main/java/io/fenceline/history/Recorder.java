@@ -184,7 +184,7 @@ final class Recorder {
       if (postings.isFull()) {
         closePostings(sink);
       }
-      if (revokes.size() <= Chunk.MAX_REVOKES && encoded.packed.length <= Recent.CHUNK_BYTES) {
+      if (revokes.size() <= Recent.ENTRY_REVOKES && encoded.packed.length <= Recent.CHUNK_BYTES) {
         recent.chunks.put(chunk.last(), chunk);
       }
     }

@@ -5,12 +5,14 @@ import io.fenceline.log.ledger.Loads;
 import io.fenceline.protocol.pb.ComponentInfo;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.protocol.pb.Target;
 import java.util.List;
 
 /** The sizes that the log accepts, and the checks that need no state. */
 public final class Limits {
   public static final int BATCH_ITEMS = 10_000;
+  public static final int GROUP_REVOKES = 64;
   public static final int TEXT_BYTES = Texts.MAX_BYTES;
   public static final int SETTING_BYTES = 4_096;
   public static final int SETTINGS = 100_000;
@@ -53,11 +55,19 @@ public final class Limits {
         check(request.getList(), true);
       }
       case REVOKE -> {
-        targets(request.getRevoke().getTargetsList(), true);
         Texts.check("the requester", request.getRevoke().getRequester());
-        if (!request.getRevoke().getIdempotencyKey().isEmpty()) {
-          Texts.check("the idempotency key", request.getRevoke().getIdempotencyKey());
+        check(request.getRevoke());
+      }
+      case GROUP -> {
+        Texts.check("the requester", request.getGroup().getRequester());
+        List<RevokeRequest> revokes = request.getGroup().getRevokesList();
+        if (revokes.isEmpty()
+            || revokes.size() > GROUP_REVOKES
+            || revokes.stream().anyMatch(revoke -> revoke.getTargetsCount() != 1)) {
+          throw new IllegalArgumentException(
+              "a group takes 1 to " + GROUP_REVOKES + " revokes of one target each");
         }
+        revokes.forEach(Limits::check);
       }
       case SETTING -> {
         Texts.check("the setting's key", request.getSetting().getKey());
@@ -97,6 +107,13 @@ public final class Limits {
     }
     if (!whole) {
       Texts.checkScope("the scope", target.getScope());
+    }
+  }
+
+  private static void check(RevokeRequest revoke) {
+    targets(revoke.getTargetsList(), true);
+    if (!revoke.getIdempotencyKey().isEmpty()) {
+      Texts.check("the idempotency key", revoke.getIdempotencyKey());
     }
   }
 

@@ -139,6 +139,8 @@ public final class LogNode implements Service, AutoCloseable {
     Request.Builder stamped = canonical.toBuilder();
     if (request.hasRevoke()) {
       stamped.getRevokeBuilder().setRequested(now());
+    } else if (request.hasGroup()) {
+      stamped.getGroupBuilder().setRequested(now());
     }
     return call(Call.newBuilder().setRequest(stamped).setToken(token))
         .thenApply(reply ->

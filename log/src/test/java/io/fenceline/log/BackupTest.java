@@ -43,7 +43,7 @@ class BackupTest extends OnOneNode {
       apply(restored, refound.build());
       Answer answer = apply(restored, revoking(OTHER));
       restored.history().held(answer.getEvent()).get(1, TimeUnit.MINUTES);
-      assertThat(restored.history().compact(answer.getFirstPosition()))
+      assertThat(restored.history().compact(answer.getEach(0).getFirstPosition()))
           .hasValueSatisfying(receipt -> assertThat(receipt.target().patient()).isEqualTo("p2"));
     }
   }
@@ -81,6 +81,7 @@ class BackupTest extends OnOneNode {
 
   private LogEntry entryOf(Request request) throws IOException {
     node.offer(request).cancel(false);
+    node.core.step();
     return LogEntry.parseFrom(node.entries.getLast().data().duplicate());
   }
 

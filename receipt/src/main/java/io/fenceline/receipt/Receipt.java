@@ -132,17 +132,25 @@ public record Receipt(
   }
 
   public Receipt with(@Nullable List<Component> components, @Nullable Proof proof) {
-    return copy(fenced, expiredHosts, components, proof);
+    return copy(id, target, epoch, known, ended, components, proof);
   }
 
-  /** The same with other lists, for a transport that sends them apart. */
-  public Receipt withLists(List<Component> fenced, List<ExpiredHost> expiredHosts) {
-    return copy(fenced, expiredHosts, components, proof);
+  /** The compact receipt of a revoke that shares this one's log entry and seal. */
+  public Receipt alike(long id, Target target, int epoch, boolean known, @Nullable Integer ended) {
+    return copy(id, target, epoch, known, ended, null, null);
+  }
+
+  /** Whether {@link #alike} can make the other from this one. */
+  public boolean isAlike(Receipt other) {
+    return other.equals(alike(other.id, other.target, other.epoch, other.known, other.ended));
   }
 
   private Receipt copy(
-      List<Component> fenced,
-      List<ExpiredHost> expiredHosts,
+      long id,
+      Target target,
+      int epoch,
+      boolean known,
+      @Nullable Integer ended,
       @Nullable List<Component> components,
       @Nullable Proof proof) {
     return new Receipt(

@@ -2,6 +2,7 @@ package io.fenceline.sim;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.fenceline.protocol.pb.LogEntry;
+import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.protocol.pb.Target;
 import java.util.ArrayList;
@@ -49,7 +50,12 @@ final class Truth {
       throw new IllegalStateException(e);
     }
     time.trace(() -> "committed " + parsed);
-    RevokeRequest request = parsed.getRequest().getRequest().getRevoke();
+    Request request = parsed.getRequest().getRequest();
+    committed(request.getRevoke(), entry);
+    request.getGroup().getRevokesList().forEach(revoke -> committed(revoke, entry));
+  }
+
+  private void committed(RevokeRequest request, Consensus.Entry entry) {
     if (firstPositionOfKey.putIfAbsent(request.getIdempotencyKey(), revokes.size() + 1L) == null) {
       for (Target target : request.getTargetsList()) {
         revokes.add(new Revoke(revokes.size() + 1, target, entry.proposedNanos()));

@@ -125,6 +125,9 @@ public final class Core {
   }
 
   public void following() {
+    if (leader != null) {
+      leader.stop();
+    }
     leader = null;
   }
 

@@ -1,5 +1,6 @@
 package io.fenceline.log.core;
 
+import io.fenceline.log.ledger.Requests;
 import io.fenceline.protocol.pb.Reply;
 import io.fenceline.protocol.pb.Request;
 import java.util.ArrayDeque;
@@ -57,7 +58,7 @@ final class Intake {
     }
 
     boolean isBulk() {
-      return !request.hasRevoke() && isLarge();
+      return !Requests.revokes(request) && isLarge();
     }
   }
 
@@ -83,7 +84,7 @@ final class Intake {
   }
 
   void offer(Asking asking) {
-    boolean revoke = asking.request().hasRevoke();
+    boolean revoke = Requests.revokes(asking.request());
     if (revoke) {
       quietFromNanos = asking.sinceNanos() + QUIET_NANOS;
     }
@@ -151,7 +152,7 @@ final class Intake {
     if (asking.request().hasSync()) {
       return REVOKE_ROOM + SMALL_REVOKE_ROOM;
     }
-    if (!asking.request().hasRevoke()) {
+    if (!Requests.revokes(asking.request())) {
       return OTHER_ROOM;
     }
     if (!asking.isLarge()) {

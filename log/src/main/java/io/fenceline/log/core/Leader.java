@@ -71,6 +71,7 @@ final class Leader {
   private final Stages stages;
   private final Intake intake;
   private final Scale scale;
+  private final RevokeGatherer gatherer = new RevokeGatherer(this::order);
   private final RangeSet<Long> sealing = TreeRangeSet.create();
   private final Map<TableWatch, Asked> renewals = new LinkedHashMap<>();
   private final Set<TableKey> amending = new HashSet<>();
@@ -96,11 +97,16 @@ final class Leader {
     this.sealer = new Sealer(ledger, fleet);
     this.rollCaller = new RollCaller(ledger, fleet, nowNanos);
     this.stages = stages;
-    this.intake = new Intake(this::order, this::refuse, fleet::keepsUp, nowNanos);
+    this.intake = new Intake(this::admit, this::refuse, fleet::keepsUp, nowNanos);
     this.scale = new Scale(ledger.loads(), intake);
     this.lastRenewalsNanos = nowNanos - RENEWAL_SPACING_NANOS;
     this.lastEvictionNanos = nowNanos;
     this.nextSealNanos = nowNanos;
+  }
+
+  /** Ends the term. What has not been proposed yet is abandoned with the rest. */
+  void stop() {
+    gatherer.flush();
   }
 
   Sealer sealer() {
@@ -128,21 +134,31 @@ final class Leader {
         .accept(Calls.rejected(Rejection.Kind.KIND_OVERLOADED, "the log is at its capacity"));
   }
 
-  private void order(Intake.Asking asking) {
-    Request request = asking.request();
-    Consumer<Reply> reply = asking.reply();
+  private void admit(Intake.Asking asking) {
+    gatherer.add(
+        asking.request(),
+        asking.weight(),
+        answer -> {
+          intake.settled(asking);
+          asking
+              .reply()
+              .accept(
+                  answer == null
+                      ? Calls.unavailable("the leader lost its majority")
+                      : Reply.newBuilder().setAnswer(answer).build());
+        });
+  }
+
+  private void order(Request request, Consumer<@Nullable Answer> then) {
     Runnable committed = stages.startCommit(request);
     propose(
         LogEntry.newBuilder()
             .setRequest(OrderedRequest.newBuilder().setRequest(request).setOrdered(time.get())),
         answer -> {
-          intake.settled(asking);
-          if (answer == null) {
-            reply.accept(Calls.unavailable("the leader lost its majority"));
-          } else {
+          if (answer != null) {
             committed.run();
-            reply.accept(Reply.newBuilder().setAnswer(answer).build());
           }
+          then.accept(answer);
         });
   }
 
@@ -183,6 +199,7 @@ final class Leader {
       evict(nowNanos);
     }
     intake.step(nowNanos);
+    gatherer.flush();
   }
 
   private void seal(long nowNanos) {

@@ -18,7 +18,7 @@ import java.util.function.Consumer;
  */
 final class Scale {
   /** What an entry costs beside its items. */
-  private static final int ENTRY_WEIGHT = 10;
+  static final int ENTRY_WEIGHT = 10;
 
   private static final int BYTES_PER_ITEM = 256;
 

@@ -1,6 +1,7 @@
 package io.fenceline.log.core;
 
 import io.fenceline.base.Clock;
+import io.fenceline.log.ledger.Requests;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.Seal;
 import io.micrometer.core.instrument.Counter;
@@ -32,7 +33,7 @@ final class Stages {
 
   /** Returns what to run when the request has been applied. */
   Runnable startCommit(Request request) {
-    return request.hasRevoke() ? start(commit) : () -> {};
+    return Requests.revokes(request) ? start(commit) : () -> {};
   }
 
   /** A request's revokes, from this position on, have been applied. */

@@ -3,6 +3,7 @@ package io.fenceline.log.ledger;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import io.fenceline.protocol.pb.HeadRow;
 import io.fenceline.protocol.pb.KeyRow;
@@ -11,7 +12,7 @@ import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.protocol.pb.Target;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a retried revoke from acting twice. Keys are kept in two generations, and age by the count
@@ -30,56 +31,64 @@ final class IdempotencyKeys {
     this.keysPerGeneration = keysPerGeneration;
   }
 
-  /** What came of the request before, if it has been made. */
-  Optional<KeyRow> earlier(RevokeRequest request) throws Rejected {
-    if (request.getIdempotencyKey().isEmpty()) {
-      return Optional.empty();
-    }
-    for (int age = 0; age < 2; age++) {
-      byte[] stored = rows.get(key(generation() - age, request));
-      if (stored != null) {
-        KeyRow row = Rows.parse(KeyRow.parser(), stored);
-        if (!isOf(request, row)) {
-          throw new Rejected(
-              Rejection.Kind.KIND_KEY_REUSED,
-              "this idempotency key was used for a different revoke, receipt "
-                  + row.getFirstPosition());
-        }
-        return Optional.of(row);
+  /** A request's key, hashed with its requester, and the fingerprint of its targets. */
+  record Key(HashCode hash, long fingerprint, long fingerprintAsSpelled) {
+    /** Null if the request has no key. */
+    static @Nullable Key of(String requester, RevokeRequest request) {
+      if (request.getIdempotencyKey().isEmpty()) {
+        return null;
       }
+      String name = requester + '\0' + request.getIdempotencyKey();
+      long targets = IdempotencyKeys.fingerprint(request.getTargetsList());
+      return new Key(
+          Hashing.sha256().hashString(name, UTF_8),
+          targets,
+          request.hasFingerprintAsSpelled() ? request.getFingerprintAsSpelled() : targets);
     }
-    return Optional.empty();
+
+    /** Refuses the key if the row shows that it was used for other targets. */
+    KeyRow requireOwn(KeyRow row) throws Rejected {
+      if (row.getFingerprint() != fingerprint && row.getFingerprint() != fingerprintAsSpelled) {
+        throw new Rejected(
+            Rejection.Kind.KIND_KEY_REUSED,
+            "this idempotency key was used for a different revoke, receipt "
+                + row.getFirstPosition());
+      }
+      return row;
+    }
   }
 
-  void remember(RevokeRequest request, KeyRow.Builder outcome) {
-    if (request.getIdempotencyKey().isEmpty()) {
-      return;
+  /** What came of the key's use in an earlier entry, if there was one. */
+  @Nullable KeyRow earlier(Key key) {
+    for (int age = 0; age < 2 && age <= generation(); age++) {
+      byte[] stored = rows.get(rowKey(generation() - age, key));
+      if (stored != null) {
+        return Rows.parse(KeyRow.parser(), stored);
+      }
     }
-    outcome.setFingerprint(fingerprint(request.getTargetsList()));
-    rows.put(key(generation(), request), outcome.build());
+    return null;
+  }
+
+  KeyRow remember(Key key, KeyRow.Builder outcome) {
+    KeyRow row = outcome.setFingerprint(key.fingerprint()).build();
+    rows.put(rowKey(generation(), key), row);
     head.setKeyedRequests(head.getKeyedRequests() + 1);
     if (head.getKeyedRequests() % keysPerGeneration == 0 && generation() >= 2) {
       rows.deleteRange(Rows.key(Rows.KEY, generation() - 2), Rows.key(Rows.KEY, generation() - 1));
     }
+    return row;
   }
 
   private int generation() {
     return (int) (head.getKeyedRequests() / keysPerGeneration);
   }
 
-  private static byte[] key(int generation, RevokeRequest request) {
-    String name = request.getRequester() + '\0' + request.getIdempotencyKey();
+  private static byte[] rowKey(int generation, Key key) {
     byte[] prefix = Rows.key(Rows.KEY, generation);
     return ByteBuffer.allocate(prefix.length + HASH_BYTES)
         .put(prefix)
-        .put(Hashing.sha256().hashString(name, UTF_8).asBytes(), 0, HASH_BYTES)
+        .put(key.hash().asBytes(), 0, HASH_BYTES)
         .array();
-  }
-
-  private static boolean isOf(RevokeRequest request, KeyRow row) {
-    return row.getFingerprint() == fingerprint(request.getTargetsList())
-        || (request.hasFingerprintAsSpelled()
-            && row.getFingerprint() == request.getFingerprintAsSpelled());
   }
 
   static long fingerprint(List<Target> targets) {

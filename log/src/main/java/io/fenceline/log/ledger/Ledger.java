@@ -16,6 +16,7 @@ import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.OrderedRequest;
 import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.RevokeGroup;
 import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.protocol.pb.Revoked;
 import io.fenceline.protocol.pb.RevokedItem;
@@ -86,6 +87,7 @@ public final class Ledger {
   private final Revokes revokes;
   private final Version1Requests version1;
   private final IdempotencyKeys keys;
+  private final RevokeGroups groups;
   private final Registry registry;
   private final RangeSet<Long> open = TreeRangeSet.create();
   private final Map<String, String> settings = new ConcurrentHashMap<>();
@@ -123,6 +125,7 @@ public final class Ledger {
     revokes = new Revokes(rows, epochs, recent);
     version1 = new Version1Requests(rows, epochs, recent);
     keys = new IdempotencyKeys(rows, head, retention.idempotencyKeys());
+    groups = new RevokeGroups(keys, revokes);
     registry = new Registry(rows, head, this::emit);
   }
 
@@ -158,10 +161,10 @@ public final class Ledger {
   /** Does an entry's slowest part before its turn. Any thread may call. */
   public ReadAhead readAhead(LogEntry entry) {
     long grantedAgain = storedGrantedAgain;
-    List<Target> targets = entry.getRequest().getRequest().getRevoke().getTargetsList();
-    return grantedAgain < 0
+    Request request = entry.getRequest().getRequest();
+    return grantedAgain < 0 || !Requests.revokes(request)
         ? ReadAhead.NONE
-        : ReadAhead.of(targets, rows, apps, loads, grantedAgain);
+        : ReadAhead.of(Requests.targets(request), rows, apps, loads, grantedAgain);
   }
 
   /**
@@ -342,6 +345,7 @@ public final class Ledger {
       switch (request.getKindCase()) {
         case GRANT -> grant(request.getGrant().getItemsList(), answer, answered);
         case REVOKE -> revoke(request.getRevoke(), ahead, ordered.getOrdered(), answer, answered);
+        case GROUP -> revoke(request.getGroup(), ahead, ordered.getOrdered(), answer);
         case LOOKUP, PREVIEW, LIST -> {
           if (answered) {
             query(request, answer);
@@ -385,10 +389,10 @@ public final class Ledger {
       boolean answered)
       throws Rejected {
     List<Target> targets = request.getTargetsList();
-    Optional<KeyRow> earlier = keys.earlier(request);
-    if (earlier.isPresent()) {
-      answer.setFirstPosition(earlier.get().getFirstPosition()).setRepeated(true);
-      answer.setTally(earlier.get().getTally());
+    IdempotencyKeys.Key key = IdempotencyKeys.Key.of(request.getRequester(), request);
+    KeyRow earlier = key == null ? null : keys.earlier(key);
+    if (key != null && earlier != null) {
+      answer.mergeFrom(RevokeGroups.repeated(key.requireOwn(earlier)).build());
       if (answered) {
         revokes.preview(targets).forEach(item -> answer.addLive(item.getEnded()));
       }
@@ -404,17 +408,34 @@ public final class Ledger {
     } else {
       items = version1.revoke(targets, accepted.getLatestMicros());
     }
-    keys.remember(request, outcome);
+    if (key != null) {
+      keys.remember(key, outcome);
+    }
+    answer.setFirstPosition(first);
+    revoked(items, request.getRequester(), request.getRequested(), accepted);
+  }
+
+  private void revoke(RevokeGroup group, ReadAhead ahead, Moment accepted, Answer.Builder answer) {
+    ahead.confirm(grants.grantedAgain(), epochs::isLive);
+    List<RevokedItem> items =
+        groups.revoke(group, ahead, position() + 1, accepted.getLatestMicros(), answer);
+    if (!items.isEmpty()) {
+      revoked(items, group.getRequester(), group.getRequested(), accepted);
+    }
+  }
+
+  private void revoked(
+      List<RevokedItem> items, String requester, Moment requested, Moment accepted) {
+    long first = position() + 1;
     head.setPosition(recent.position()).setDigest(recent.digest());
     open.add(positions(first, position()));
-    answer.setFirstPosition(first);
     emit(
         Event.newBuilder()
             .setRevoked(
                 Revoked.newBuilder()
                     .setFirst(first)
-                    .setRequester(request.getRequester())
-                    .setRequested(request.getRequested())
+                    .setRequester(requester)
+                    .setRequested(requested)
                     .setAccepted(accepted)
                     .setRegistryVersion(registry.version())
                     .addAllItems(items)));

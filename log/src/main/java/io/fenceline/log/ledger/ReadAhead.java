@@ -54,6 +54,15 @@ public final class ReadAhead {
     }
   }
 
+  /** What was read for these items, in this order. */
+  ReadAhead only(List<Integer> items) {
+    ReadAhead part = new ReadAhead(items.size(), grantedAgain);
+    for (int i = 0; i < items.size(); i++) {
+      part.grants[i] = has(items.get(i)) ? grant(items.get(i)) : null;
+    }
+    return part;
+  }
+
   boolean has(int item) {
     return item < grants.length && grants[item] != null;
   }

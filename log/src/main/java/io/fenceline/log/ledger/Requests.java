@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.fenceline.base.Texts;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.protocol.pb.Target;
 import java.util.List;
 
@@ -11,10 +12,15 @@ import java.util.List;
 public final class Requests {
   private Requests() {}
 
+  public static boolean revokes(Request request) {
+    return request.hasRevoke() || request.hasGroup();
+  }
+
   public static List<Target> targets(Request request) {
     return switch (request.getKindCase()) {
       case GRANT -> Lists.transform(request.getGrant().getItemsList(), GrantItem::getTarget);
       case REVOKE -> request.getRevoke().getTargetsList();
+      case GROUP -> Lists.transform(request.getGroup().getRevokesList(), one -> one.getTargets(0));
       case LOOKUP -> request.getLookup().getTargetsList();
       case PREVIEW -> request.getPreview().getTargetsList();
       case LIST -> List.of(request.getList());
@@ -39,18 +45,23 @@ public final class Requests {
           changed.getGrantBuilder().getItemsBuilder(i).setTarget(targets.get(i));
         }
       }
-      case REVOKE ->
-          changed
-              .getRevokeBuilder()
-              .setFingerprintAsSpelled(IdempotencyKeys.fingerprint(given))
-              .clearTargets()
-              .addAllTargets(targets);
+      case REVOKE -> respell(changed.getRevokeBuilder(), targets);
+      case GROUP -> {
+        for (int i = 0; i < targets.size(); i++) {
+          respell(changed.getGroupBuilder().getRevokesBuilder(i), targets.subList(i, i + 1));
+        }
+      }
       case LOOKUP -> changed.getLookupBuilder().clearTargets().addAllTargets(targets);
       case PREVIEW -> changed.getPreviewBuilder().clearTargets().addAllTargets(targets);
       case LIST -> changed.setList(targets.getFirst());
       case SETTING, SYNC, KIND_NOT_SET -> {}
     }
     return changed.build();
+  }
+
+  private static void respell(RevokeRequest.Builder revoke, List<Target> targets) {
+    revoke.setFingerprintAsSpelled(IdempotencyKeys.fingerprint(revoke.getTargetsList()));
+    revoke.clearTargets().addAllTargets(targets);
   }
 
   private static Target canonical(Target target) {

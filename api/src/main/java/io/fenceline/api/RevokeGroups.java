@@ -1,0 +1,137 @@
+package io.fenceline.api;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.fenceline.client.GroupReplies;
+import io.fenceline.client.Wire;
+import io.fenceline.history.History;
+import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.RevokeGroup;
+import io.fenceline.protocol.pb.RevokeRequest;
+import io.fenceline.receipt.Receipt;
+import io.vertx.core.Future;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Single revokes that come as one line of a call stream. They share that line's log entry, wait and
+ * replies, but each has its own key, outcome and receipt.
+ */
+record RevokeGroups(Submitter log, Receipts receipts, Access access, ApiMeters meters) {
+  /** A revoke's objects, from its request to its receipt. */
+  private static final int BYTES_PER_REVOKE = 512;
+
+  Endpoint endpoint() {
+    return Endpoint.of("POST /v1/revokes?wait", Set.of(Role.REVOKE), Traffic.REVOKE, this::revoke);
+  }
+
+  private Future<Reply> revoke(Call call) {
+    return call.body()
+        .compose(body -> {
+          List<RevokeRequest> revokes = RequestReader.group(body);
+          call.standFor(revokes.size());
+          if (!call.tryToHold((long) BYTES_PER_REVOKE * revokes.size())) {
+            throw call.noMemory();
+          }
+          RevokeGroup.Builder group =
+              RevokeGroup.newBuilder().setRequester(call.token().name()).addAllRevokes(revokes);
+          return log.submit(call, Request.newBuilder().setGroup(group))
+              .compose(answer -> accepted(call, revokes, answer.getEachList()));
+        });
+  }
+
+  private Future<Reply> accepted(Call call, List<RevokeRequest> revokes, List<Answer> answers) {
+    List<GroupReplies.Outcome> outcomes = new ArrayList<>(answers.size());
+    Wait wait = new Wait(this, call);
+    for (int i = 0; i < answers.size(); i++) {
+      Answer answer = answers.get(i);
+      if (answer.hasRejection()) {
+        outcomes.add(
+            new GroupReplies.Outcome(null, Submitter.refusal(answer.getRejection()).problem()));
+      } else {
+        outcomes.add(
+            new GroupReplies.Outcome(
+                Tallies.accepted(answer, revokes.get(i).getTargetsList()), null));
+        wait.add(answer.getFirstPosition(), answer.getRepeated());
+      }
+    }
+    call.incoming().announce(new GroupReplies.Outcomes(outcomes));
+    return wait.start();
+  }
+
+  /** Sends a group's receipts as they complete, since an open effect holds back only its own. */
+  private static final class Wait {
+    private final RevokeGroups api;
+    private final Call call;
+    private final History history;
+    private final SortedSet<Long> open = new TreeSet<>();
+    private final Set<Long> repeated = new HashSet<>();
+    private long endNanos;
+
+    Wait(RevokeGroups api, Call call) {
+      this.api = api;
+      this.call = call;
+      this.history = api.receipts.history();
+    }
+
+    void add(long id, boolean isRepeat) {
+      if (open.add(id) && isRepeat) {
+        repeated.add(id);
+      }
+      if (!isRepeat) {
+        api.meters.accepted(1, call.elapsedNanos());
+      }
+    }
+
+    /** With no room to wait, the revokes still stand, and the caller asks again. */
+    Future<Reply> start() {
+      int waitMillis = call.tryToWait() ? call.parameters().waitMillis() : 0;
+      endNanos = System.nanoTime() + MILLISECONDS.toNanos(waitMillis);
+      return next();
+    }
+
+    private Future<Reply> next() {
+      if (open.isEmpty()) {
+        return Future.succeededFuture(Reply.json(GroupReplies.Receipts.of(List.of())));
+      }
+      int leftMillis = (int) Math.max(0, NANOSECONDS.toMillis(endNanos - System.nanoTime()));
+      CompletableFuture<Void> progress = history.anyCompletion(open);
+      return Receipts.within(call, leftMillis, progress)
+          .compose(came -> {
+            progress.cancel(false);
+            // A new receipt is in memory, but a repeated key may name one of any age.
+            Future<List<Receipt>> complete =
+                repeated.isEmpty()
+                    ? Future.succeededFuture(history.complete(open))
+                    : call.offload(api.receipts.workers(), () -> history.complete(open));
+            return complete.compose(found -> send(found, came));
+          });
+    }
+
+    private Future<Reply> send(List<Receipt> complete, boolean waitOn) {
+      for (Receipt receipt : complete) {
+        open.remove(receipt.id());
+        if (!repeated.remove(receipt.id())) {
+          api.meters.completed(call.elapsedNanos());
+        }
+      }
+      GroupReplies.Receipts line = GroupReplies.Receipts.of(complete);
+      if (open.isEmpty() || !waitOn) {
+        return Future.succeededFuture(Reply.json(line));
+      }
+      return api.access
+          .confirm(call)
+          .compose(_ -> {
+            ((StreamSession.Streamed) call.incoming()).tell(Wire.LINE_RECEIPTS, line);
+            return next();
+          });
+    }
+  }
+}

@@ -1,0 +1,165 @@
+package io.fenceline.api;
+
+import static io.fenceline.client.FencelineClient.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.client.Accepted;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Grant;
+import io.fenceline.client.GroupReplies;
+import io.fenceline.client.Problem;
+import io.fenceline.client.Revocation;
+import io.fenceline.client.Targets;
+import io.fenceline.client.Wire;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
+import io.fenceline.receipt.Receipt;
+import io.fenceline.receipt.Verifier;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Single revokes that travel together get what each would get alone, on three real nodes. */
+@Timeout(90)
+class RevokeGroupsTest {
+  private static Cluster cluster;
+  private static FencelineClient client;
+  private static Http http;
+  private static Guard guard;
+
+  @BeforeAll
+  static void start(@TempDir Path directory) throws Exception {
+    cluster = Cluster.start(directory, 3);
+    cluster.startAgent("h1");
+    guard = cluster.openGuards("h1", "exporter", "team", List.of("worker")).getFirst();
+    client = cluster.client(cluster.files.profile());
+    http = Http.to(cluster.files, cluster.follower(), HttpClient.Version.HTTP_2);
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    cluster.close();
+  }
+
+  @Test
+  void aBurstSharesEntriesAndEachReceiptIsItsOwnAndVerifies() throws Exception {
+    int count = 1_000;
+    await(
+        client.grantBatch(
+            IntStream.range(0, count)
+                .filter(n -> n % 3 > 0)
+                .mapToObj(n -> Grant.of("b" + n, "app", "labs"))
+                .toList(),
+            false));
+
+    List<Revocation<Receipt>> burst =
+        IntStream.range(0, count)
+            .mapToObj(n -> client.revoke(Targets.grant("b" + n, "app", "labs")))
+            .toList();
+
+    List<Receipt> receipts = burst.stream().map(Revocation::await).toList();
+    Verifier verifier = Verifier.parse(Files.readString(cluster.files.publicKeyFile()));
+    for (int n = 0; n < count; n++) {
+      Receipt receipt = receipts.get(n);
+      assertThat(receipt.target().patient()).isEqualTo("b" + n);
+      assertThat(receipt.ended()).isEqualTo(n % 3 > 0 ? 1 : 0);
+      assertThat(await(burst.get(n).accepted()).first()).isEqualTo(receipt.id());
+      if (n % 20 == 0) {
+        assertThat(verifier.verify(await(client.receiptFile(receipt.id()))).with(null, null))
+            .isEqualTo(receipt);
+      }
+    }
+    assertThat(receipts.stream().map(Receipt::id)).doesNotHaveDuplicates();
+    assertThat(receipts.stream().map(Receipt::accepted).distinct()).hasSizeLessThan(count / 2);
+  }
+
+  @Test
+  void keysThatRepeatWithinAGroupOrAcrossGroupsRevokeOnce() {
+    await(client.grant(Grant.of("ann", "app", "labs")));
+    await(client.grant(Grant.of("bea", "app", "labs")));
+    Accepted earlier = accepted(send("{'key':'k1','patient':'ann'}").getFirst());
+    await(client.grant(new Grant(Targets.grant("ann", "app", "labs"), 1)));
+
+    List<GroupReplies.Outcome> outcomes =
+        send(
+            "{'key':'k1','patient':'ann'}",
+            "{'key':'k2','patient':'bea'}",
+            "{'key':'k2','patient':'bea'}",
+            "{'key':'k2','patient':'ann'}",
+            "{'key':'k1','patient':'bea'}",
+            "{'patient':'bea'}");
+
+    Accepted stale = accepted(outcomes.get(0));
+    assertThat(stale.first()).isEqualTo(earlier.first());
+    assertThat(stale.liveAgain()).hasSize(1);
+    Accepted fresh = accepted(outcomes.get(1));
+    assertThat(fresh)
+        .isEqualTo(new Accepted(fresh.first(), fresh.first(), false, 1, List.of(), List.of()));
+    assertThat(accepted(outcomes.get(2)))
+        .isEqualTo(new Accepted(fresh.first(), fresh.first(), true, 1, List.of(), List.of()));
+    assertThat(outcomes.subList(3, 5))
+        .allMatch(outcome -> Objects.requireNonNull(outcome.problem()).is(Problem.Kind.KEY_REUSED));
+    Accepted keyless = accepted(outcomes.get(5));
+    assertThat(keyless.first()).isEqualTo(fresh.first() + 1);
+    assertThat(keyless.ended()).isZero();
+    assertThat(await(client.preview(List.of(Targets.patient("ann")))).ended()).isOne();
+  }
+
+  @Test
+  void anOpenEffectHoldsBackOnlyItsOwnReceipt() throws Exception {
+    Ticket ticket = Ticket.parse(await(client.grant(Grant.of("o100", "app", "labs"))));
+    List<Revocation<Receipt>> burst;
+    try (Permit _ = Cluster.beginStubbornEffect(guard, ticket)) {
+      burst =
+          IntStream.range(0, 200).mapToObj(n -> client.revoke(Targets.patient("o" + n))).toList();
+      IntStream.range(0, 200).filter(n -> n != 100).forEach(n -> burst.get(n).await());
+      assertThat(burst.get(100).complete()).isNotDone();
+    }
+    assertThat(burst.get(100).await().ended()).isOne();
+  }
+
+  @Test
+  void aBadRevokeFailsAloneInTheClientAndRefusesAWrittenGroupWhole() {
+    List<Revocation<Receipt>> burst =
+        IntStream.range(0, 200)
+            .mapToObj(n -> client.revoke(Targets.patient(n == 100 ? " " : "c" + n)))
+            .toList();
+
+    assertThatThrownBy(burst.get(100)::await).hasMessageContaining("patient");
+    IntStream.range(0, 200).filter(n -> n != 100).forEach(n -> burst.get(n).await());
+
+    await(client.grant(Grant.of("dan", "app", "labs")));
+    assertThat(post("{'patient':'dan'},{'patiend':'eve'}"))
+        .startsWith("1 problem ")
+        .contains("item 2");
+    assertThat(post("{'patient':'dan'},".repeat(Wire.MAX_GROUP) + "{'patient':'dan'}"))
+        .startsWith("1 problem ");
+    assertThat(await(client.preview(List.of(Targets.patient("dan")))).ended()).isOne();
+  }
+
+  private static List<GroupReplies.Outcome> send(String... revokes) {
+    String line = post(String.join(",", revokes)).lines().findFirst().orElseThrow();
+    assertThat(line).startsWith("1 accepted ");
+    byte[] json = line.split(" ", 3)[2].getBytes(UTF_8);
+    return Wire.decode(json, GroupReplies.Outcomes.class).revokes();
+  }
+
+  private static String post(String items) {
+    return http.post("/v1/calls?wait=10s", "1 revokes {'revokes':[" + items + "]}\n").raw().body();
+  }
+
+  private static Accepted accepted(GroupReplies.Outcome outcome) {
+    return Objects.requireNonNull(outcome.accepted(), outcome::toString);
+  }
+}

@@ -1,0 +1,143 @@
+package io.fenceline.client;
+
+import static io.fenceline.client.Problem.Kind.INVALID;
+import static io.fenceline.client.Problem.Kind.TOO_LARGE;
+
+import io.fenceline.receipt.Receipt;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Single revokes that travel as one line of a call stream. Each keeps its own key, outcome and
+ * receipt.
+ */
+final class RevokeGroupCall implements Call {
+  /** So many revokes of a group cost a node about as much as one call by itself. */
+  private static final int REVOKES_PER_CALL = 4;
+
+  private final List<SingleRevoke> revokes;
+  private final Exchange whole;
+
+  private RevokeGroupCall(List<SingleRevoke> revokes, Exchange whole) {
+    this.revokes = revokes;
+    this.whole = whole;
+  }
+
+  /** Sends the revokes, in as many groups as the limit on a line's size makes necessary. */
+  static void submit(Lane lane, List<SingleRevoke> revokes) {
+    if (revokes.isEmpty()) {
+      return;
+    }
+    Exchange exchange =
+        Exchange.post("/v1/calls", Bodies.group(revokes))
+            .asLine(Wire.CALL_REVOKES, 1 + (revokes.size() - 1) / REVOKES_PER_CALL);
+    if (exchange.line() != null) {
+      lane.submit(new RevokeGroupCall(revokes, exchange), Route.HEALTHY);
+    } else if (revokes.size() == 1) {
+      lane.submit(revokes.get(0).alone(), Route.HEALTHY);
+    } else {
+      submit(lane, revokes.subList(0, revokes.size() / 2));
+      submit(lane, revokes.subList(revokes.size() / 2, revokes.size()));
+    }
+  }
+
+  @Override
+  public Attempt next() {
+    return new Attempt(whole, new Reader(revokes));
+  }
+
+  /** One bad revoke must not fail its neighbours, and accepted ones only wait again. */
+  @Override
+  public List<Call> parts(@Nullable Problem refusal) {
+    boolean apart =
+        refusal == null
+            ? revokes.stream().anyMatch(revoke -> revoke.revocation().acceptance() != null)
+            : refusal.is(INVALID) || refusal.is(TOO_LARGE);
+    return revokes.stream()
+        .filter(revoke -> apart && !revoke.revocation().isSettled())
+        .map(SingleRevoke::alone)
+        .toList();
+  }
+
+  /** Reads one attempt's lines: every revoke's outcome, and then receipts as they complete. */
+  private static final class Reader implements Consumer<Document> {
+    private final List<SingleRevoke> sent;
+
+    /** A key that is used twice gives two revokes one receipt. */
+    private final Map<Long, List<SingleRevoke>> byReceipt = new HashMap<>();
+
+    private boolean answered;
+
+    Reader(List<SingleRevoke> sent) {
+      this.sent = sent;
+    }
+
+    @Override
+    public void accept(Document line) {
+      if (answered) {
+        line.as(GroupReplies.Receipts.class).forEach(this::completed);
+        return;
+      }
+      answered = true;
+      List<GroupReplies.Outcome> outcomes = line.as(GroupReplies.Outcomes.class).revokes();
+      if (outcomes.size() != sent.size()) {
+        throw new IllegalArgumentException("the node answered another number of revokes");
+      }
+      for (int i = 0; i < sent.size(); i++) {
+        settle(sent.get(i), outcomes.get(i));
+      }
+    }
+
+    private void settle(SingleRevoke revoke, GroupReplies.Outcome outcome) {
+      Accepted accepted = outcome.accepted();
+      if (accepted != null) {
+        byReceipt.computeIfAbsent(accepted.first(), id -> new ArrayList<>(1)).add(revoke);
+        revoke.revocation().accepted().complete(accepted);
+      } else if (outcome.problem() != null) {
+        revoke.revocation().fail(new FencelineException(outcome.problem()));
+      } else {
+        throw new IllegalArgumentException("the node gave a revoke no outcome");
+      }
+    }
+
+    private void completed(Receipt receipt) {
+      for (SingleRevoke revoke : byReceipt.getOrDefault(receipt.id(), List.of())) {
+        revoke.revocation().complete().complete(receipt);
+      }
+    }
+  }
+
+  @Override
+  public boolean finished() {
+    for (SingleRevoke revoke : revokes) {
+      if (!revoke.revocation().isSettled()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public int bodyBytes() {
+    return whole.body().length();
+  }
+
+  @Override
+  public boolean isUrgent() {
+    return true;
+  }
+
+  @Override
+  public void fail(RuntimeException cause) {
+    revokes.forEach(revoke -> revoke.revocation().fail(cause));
+  }
+
+  @Override
+  public void giveUp(String why) {
+    revokes.forEach(revoke -> revoke.revocation().giveUp(why));
+  }
+}

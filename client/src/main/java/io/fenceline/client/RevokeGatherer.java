@@ -37,7 +37,8 @@ final class RevokeGatherer {
       return;
     }
     open.incrementAndGet();
-    var unused = revoke.revocation().complete().whenComplete((receipt, failure) -> open.decrementAndGet());
+    var unused =
+        revoke.revocation().complete().whenComplete((receipt, failure) -> open.decrementAndGet());
     waiting.add(revoke);
     if (lane.isClosed()) {
       close();

@@ -112,7 +112,8 @@ public final class LogNode implements Service, AutoCloseable {
             new SecureRandom(),
             options.terms(),
             meters,
-            host.thread()));
+            host.thread(),
+            entry -> CompletableFuture.supplyAsync(() -> state.readAhead(entry))));
   }
 
   public History history() {

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.NativeLibraryLoader;
@@ -46,7 +47,11 @@ final class WorkingState implements AutoCloseable {
   private RocksStore store;
   private WriteBehind writes;
   private volatile Ledger ledger;
+
+  /** Whether the store is closed, and the lock under which that changes. */
   private boolean closed;
+
+  private final StampedLock open = new StampedLock();
 
   WorkingState(Path directory, String node, Consumer<Throwable> onFatal) throws IOException {
     Files.createDirectories(directory);
@@ -78,9 +83,17 @@ final class WorkingState implements AutoCloseable {
     return ledger;
   }
 
-  /** For the thread that loads snapshots. Reading a closed store would crash the process. */
-  synchronized ReadAhead readAhead(LogEntry entry) {
-    return closed ? ReadAhead.NONE : ledger.readAhead(entry);
+  /** Any thread may call. Reading a closed store would crash the process. */
+  ReadAhead readAhead(LogEntry entry) {
+    long stamp = open.tryReadLock();
+    if (stamp == 0) {
+      return ReadAhead.NONE;
+    }
+    try {
+      return closed ? ReadAhead.NONE : ledger.readAhead(entry);
+    } finally {
+      open.unlockRead(stamp);
+    }
   }
 
   History history() {
@@ -153,6 +166,7 @@ final class WorkingState implements AutoCloseable {
 
   void load(Path snapshot) throws IOException {
     saving.join();
+    setClosed(true);
     writes.close();
     store.close();
     emptyLedgerDirectory();
@@ -170,18 +184,23 @@ final class WorkingState implements AutoCloseable {
     writes = new WriteBehind(store);
     history.load(snapshot.resolve(HISTORY));
     ledger = openLedger();
+    setClosed(false);
   }
 
   @Override
   public void close() throws IOException {
-    synchronized (this) {
-      closed = true;
-    }
+    setClosed(true);
     saver.close();
     history.close();
     writes.close();
     store.close();
     lock.close();
+  }
+
+  private void setClosed(boolean now) {
+    long stamp = open.writeLock();
+    closed = now;
+    open.unlockWrite(stamp);
   }
 
   private Ledger openLedger() {

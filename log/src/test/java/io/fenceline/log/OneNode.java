@@ -80,7 +80,8 @@ final class OneNode implements ReplicatedLog, Clock {
                 random,
                 LeaseTerms.DEFAULT,
                 meters,
-                Runnable::run),
+                Runnable::run,
+                entry -> CompletableFuture.completedFuture(ledger.readAhead(entry))),
             ledger);
   }
 

@@ -28,7 +28,14 @@ class ReadAheadTest extends OnOneNode {
         node.ask(granting(grant, node.grant(grant, 0).getEpoch()));
       }
       node.ask(revoking("", Stream.generate(this::anyTarget).limit(200).toArray(Target[]::new)));
+      // Few keys, so that most are used again, and some between their reading and their turn.
+      for (int i = 0; i < 10; i++) {
+        int key = random.nextInt(100);
+        node.offer(revoking("key-" + key, target("p" + key % 50, "app0", "s0"))).cancel(false);
+        node.pass(random.nextInt(2));
+      }
     }
+    node.pass(1);
     try (OneNode never = new OneNode(directory.resolve("never"));
         OneNode early = new OneNode(directory.resolve("early"))) {
       Queue<Committed> read = new ArrayDeque<>();

@@ -176,7 +176,8 @@ final class NodeRun implements ReplicatedLog {
                 random,
                 world.terms,
                 meters,
-                program::run),
+                program::run,
+                entry -> CompletableFuture.completedFuture(ledger.readAhead(entry))),
             ledger);
   }
 

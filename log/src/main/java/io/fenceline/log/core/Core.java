@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import io.fenceline.base.Clock;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.log.ledger.Ledger;
+import io.fenceline.log.ledger.ReadAhead;
 import io.fenceline.log.ledger.Registry.TableKey;
 import io.fenceline.protocol.pb.AgentMessage;
 import io.fenceline.protocol.pb.Answer;
@@ -29,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +53,7 @@ public final class Core {
    * @param time what receipts say that the time is
    * @param terms used only if this node founds the cluster
    * @param thread runs a task on the core's thread
+   * @param reader reads a proposed entry's rows while it commits
    */
   public record Setting(
       String node,
@@ -61,7 +64,8 @@ public final class Core {
       RandomGenerator random,
       LeaseTerms terms,
       MeterRegistry meters,
-      Executor thread) {}
+      Executor thread,
+      Function<LogEntry, CompletableFuture<ReadAhead>> reader) {}
 
   private final Setting setting;
   private final ReplicatedLog log;
@@ -109,7 +113,9 @@ public final class Core {
   }
 
   public void leading(long term) {
-    leader = new Leader(term, log, setting.time(), ledger, fleet, stages, clock.bootNanos());
+    leader =
+        new Leader(
+            term, log, setting.time(), setting.reader(), ledger, fleet, stages, clock.bootNanos());
     if (!ledger.founded()) {
       byte[] secret = new byte[32];
       setting.random().nextBytes(secret);

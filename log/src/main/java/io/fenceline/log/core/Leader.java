@@ -3,7 +3,9 @@ package io.fenceline.log.core;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.fenceline.log.ledger.Ledger;
+import io.fenceline.log.ledger.ReadAhead;
 import io.fenceline.log.ledger.Registry.TableKey;
+import io.fenceline.log.ledger.Requests;
 import io.fenceline.protocol.pb.AgentMessage;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Founded;
@@ -26,8 +28,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -54,8 +58,11 @@ final class Leader {
   private static final long ALLOWED_LAG_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long EVICTION_SPACING_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** What to do once an entry's fate on this node is known. */
-  record Proposal(Consumer<@Nullable Answer> appliedOrAbandoned) {}
+  /** An entry, its rows as they are read meanwhile, and what to do once its fate is known here. */
+  record Proposal(
+      LogEntry entry,
+      CompletableFuture<ReadAhead> ahead,
+      Consumer<@Nullable Answer> appliedOrAbandoned) {}
 
   private record Sample(long position, long nanos) {}
 
@@ -64,6 +71,7 @@ final class Leader {
   private final long term;
   private final ReplicatedLog log;
   private final Supplier<Moment> time;
+  private final Function<LogEntry, CompletableFuture<ReadAhead>> reader;
   private final Ledger ledger;
   private final Fleet fleet;
   private final Sealer sealer;
@@ -85,6 +93,7 @@ final class Leader {
       long term,
       ReplicatedLog log,
       Supplier<Moment> time,
+      Function<LogEntry, CompletableFuture<ReadAhead>> reader,
       Ledger ledger,
       Fleet fleet,
       Stages stages,
@@ -92,6 +101,7 @@ final class Leader {
     this.term = term;
     this.log = log;
     this.time = time;
+    this.reader = reader;
     this.ledger = ledger;
     this.fleet = fleet;
     this.sealer = new Sealer(ledger, fleet);
@@ -283,8 +293,12 @@ final class Leader {
     }
   }
 
-  private void propose(LogEntry.Builder entry, Consumer<@Nullable Answer> then) {
-    byte[] bytes = entry.setVersion(Ledger.FORMAT_VERSION).build().toByteArray();
-    log.propose(term, bytes, new Proposal(then));
+  private void propose(LogEntry.Builder builder, Consumer<@Nullable Answer> then) {
+    LogEntry entry = builder.setVersion(Ledger.FORMAT_VERSION).build();
+    CompletableFuture<ReadAhead> ahead =
+        Requests.revokes(entry.getRequest().getRequest())
+            ? reader.apply(entry)
+            : CompletableFuture.completedFuture(ReadAhead.NONE);
+    log.propose(term, entry.toByteArray(), new Proposal(entry, ahead, then));
   }
 }

@@ -11,7 +11,9 @@ import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.protocol.pb.Target;
 import java.nio.ByteBuffer;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,10 @@ import org.jspecify.annotations.Nullable;
 final class IdempotencyKeys {
   private static final int HASH_BYTES = 16;
 
+  /** More than are in flight at 100,000 revokes a second. Past it, a key is only read again. */
+  private static final int LATEST_KEYS = 1 << 14;
+
+  private final SequencedSet<Long> latest = new LinkedHashSet<>();
   private final Rows rows;
   private final HeadRow.Builder head;
   private final long keysPerGeneration;
@@ -32,15 +38,15 @@ final class IdempotencyKeys {
   }
 
   /** A request's key, hashed with its requester, and the fingerprint of its targets. */
-  record Key(HashCode hash, long fingerprint, long fingerprintAsSpelled) {
+  record HashedKey(HashCode hash, long fingerprint, long fingerprintAsSpelled) {
     /** Null if the request has no key. */
-    static @Nullable Key of(String requester, RevokeRequest request) {
+    static @Nullable HashedKey of(String requester, RevokeRequest request) {
       if (request.getIdempotencyKey().isEmpty()) {
         return null;
       }
       String name = requester + '\0' + request.getIdempotencyKey();
       long targets = IdempotencyKeys.fingerprint(request.getTargetsList());
-      return new Key(
+      return new HashedKey(
           Hashing.sha256().hashString(name, UTF_8),
           targets,
           request.hasFingerprintAsSpelled() ? request.getFingerprintAsSpelled() : targets);
@@ -59,9 +65,21 @@ final class IdempotencyKeys {
   }
 
   /** What came of the key's use in an earlier entry, if there was one. */
-  @Nullable KeyRow earlier(Key key) {
-    for (int age = 0; age < 2 && age <= generation(); age++) {
-      byte[] stored = rows.get(rowKey(generation() - age, key));
+  @Nullable KeyRow earlier(HashedKey key) {
+    return stored(key, head.getKeyedRequests());
+  }
+
+  /** Whether a key that was unused after so many keyed requests is certainly unused still. */
+  boolean isStillUnused(HashedKey key, long keyedRequests) {
+    return head.getKeyedRequests() - keyedRequests <= latest.size()
+        && !latest.contains(key.hash().asLong());
+  }
+
+  /** The key's row, if it was among the first so many. Any thread may call. */
+  @Nullable KeyRow stored(HashedKey key, long keyedRequests) {
+    int generation = (int) (keyedRequests / keysPerGeneration);
+    for (int age = 0; age < 2 && age <= generation; age++) {
+      byte[] stored = rows.get(rowKey(generation - age, key));
       if (stored != null) {
         return Rows.parse(KeyRow.parser(), stored);
       }
@@ -69,10 +87,14 @@ final class IdempotencyKeys {
     return null;
   }
 
-  KeyRow remember(Key key, KeyRow.Builder outcome) {
+  KeyRow remember(HashedKey key, KeyRow.Builder outcome) {
     KeyRow row = outcome.setFingerprint(key.fingerprint()).build();
     rows.put(rowKey(generation(), key), row);
     head.setKeyedRequests(head.getKeyedRequests() + 1);
+    latest.addLast(key.hash().asLong());
+    if (latest.size() > LATEST_KEYS) {
+      latest.removeFirst();
+    }
     if (head.getKeyedRequests() % keysPerGeneration == 0 && generation() >= 2) {
       rows.deleteRange(Rows.key(Rows.KEY, generation() - 2), Rows.key(Rows.KEY, generation() - 1));
     }
@@ -83,7 +105,7 @@ final class IdempotencyKeys {
     return (int) (head.getKeyedRequests() / keysPerGeneration);
   }
 
-  private static byte[] rowKey(int generation, Key key) {
+  private static byte[] rowKey(int generation, HashedKey key) {
     byte[] prefix = Rows.key(Rows.KEY, generation);
     return ByteBuffer.allocate(prefix.length + HASH_BYTES)
         .put(prefix)

@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state: a function of the log's entries and nothing else, so it reads no clock.
@@ -92,8 +93,8 @@ public final class Ledger {
   private final RangeSet<Long> open = TreeRangeSet.create();
   private final Map<String, String> settings = new ConcurrentHashMap<>();
 
-  /** {@link Grants#grantedAgain} as of the store, or -1 while its rows are of an older version. */
-  private volatile long storedGrantedAgain = -1;
+  /** What the store holds, or null while its rows are of an older version. */
+  private volatile ReadAhead.@Nullable AsOf stored;
 
   /**
    * Opens the state that a store holds.
@@ -160,11 +161,11 @@ public final class Ledger {
 
   /** Does an entry's slowest part before its turn. Any thread may call. */
   public ReadAhead readAhead(LogEntry entry) {
-    long grantedAgain = storedGrantedAgain;
+    ReadAhead.AsOf asOf = stored;
     Request request = entry.getRequest().getRequest();
-    return grantedAgain < 0 || !Requests.revokes(request)
+    return asOf == null || !Requests.revokes(request)
         ? ReadAhead.NONE
-        : ReadAhead.of(Requests.targets(request), rows, apps, loads, grantedAgain);
+        : ReadAhead.of(request, rows, apps, loads, keys, asOf);
   }
 
   /**
@@ -389,7 +390,7 @@ public final class Ledger {
       boolean answered)
       throws Rejected {
     List<Target> targets = request.getTargetsList();
-    IdempotencyKeys.Key key = IdempotencyKeys.Key.of(request.getRequester(), request);
+    IdempotencyKeys.HashedKey key = IdempotencyKeys.HashedKey.of(request.getRequester(), request);
     KeyRow earlier = key == null ? null : keys.earlier(key);
     if (key != null && earlier != null) {
       answer.mergeFrom(RevokeGroups.repeated(key.requireOwn(earlier)).build());
@@ -496,6 +497,7 @@ public final class Ledger {
     }
     rows.put(new byte[] {Rows.HEAD}, head.build());
     rows.commit();
-    storedGrantedAgain = isUpgraded() ? grants.grantedAgain() : -1;
+    stored =
+        isUpgraded() ? new ReadAhead.AsOf(grants.grantedAgain(), head.getKeyedRequests()) : null;
   }
 }

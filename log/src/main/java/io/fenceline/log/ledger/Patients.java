@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 /** The rows of the patients that one request names, each read once. */
 final class Patients {
   /** Reading rows is most of a large request's work, and needs no order. */
-  static final int PARALLEL_ABOVE = 128;
+  private static final int PARALLEL_ABOVE = 128;
 
   private final Rows rows;
   private final List<Patient> distinct = new ArrayList<>();

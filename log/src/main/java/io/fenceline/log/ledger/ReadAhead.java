@@ -2,7 +2,10 @@ package io.fenceline.log.ledger;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fenceline.log.ledger.IdempotencyKeys.HashedKey;
 import io.fenceline.protocol.pb.GrantRow;
+import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.RevokeGroup;
 import io.fenceline.protocol.pb.Target;
 import java.util.List;
 import java.util.function.Predicate;
@@ -10,44 +13,63 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of a batch revoke's grants, read while earlier entries are still applied. Whatever it
- * lacks is read when the entry's turn comes.
+ * The rows of a revoke's grants, and its keys, read while it commits or while earlier entries are
+ * still applied. Whatever it lacks is read when the entry's turn comes.
  *
  * <p>Only one part of such a row can change, the epoch in which it was last granted, and only once
  * the grant has ended. So a row that is live when its turn comes is right, however early it was
  * read. So is any other, unless something has been granted again meanwhile.
  */
 public final class ReadAhead {
-  public static final ReadAhead NONE = new ReadAhead(0, 0);
+  public static final ReadAhead NONE = new ReadAhead(0, new AsOf(0, 0));
 
-  private final @Nullable GrantRow[] grants;
-  private final long grantedAgain;
-
-  private ReadAhead(int items, long grantedAgain) {
-    this.grants = new GrantRow[items];
-    this.grantedAgain = grantedAgain;
-  }
+  /** Fewer items are read by one thread. */
+  private static final int PARALLEL_ABOVE = 32;
 
   /**
-   * Reads the rows, but for large ones, which a request may name many times.
+   * Two counts as of an entry that the store holds, by which to tell what has changed since.
    *
-   * @param grantedAgain {@link Grants#grantedAgain} as of an entry that the store holds
+   * @param grantedAgain see {@link Grants#grantedAgain}
    */
-  static ReadAhead of(List<Target> targets, Rows rows, Apps apps, Loads loads, long grantedAgain) {
-    if (targets.size() <= Patients.PARALLEL_ABOVE) {
-      return NONE;
-    }
-    ReadAhead ahead = new ReadAhead(targets.size(), grantedAgain);
-    IntStream.range(0, targets.size())
-        .parallel()
-        .filter(item -> !loads.mayBeLarge(targets.get(item).getPatient()))
-        .forEach(item -> ahead.read(item, targets.get(item), rows, apps));
+  record AsOf(long grantedAgain, long keyedRequests) {}
+
+  private final @Nullable GrantRow[] grants;
+  private final @Nullable HashedKey[] unusedKeys;
+  private final AsOf asOf;
+
+  private ReadAhead(int items, AsOf asOf) {
+    this.grants = new GrantRow[items];
+    this.unusedKeys = new HashedKey[items];
+    this.asOf = asOf;
+  }
+
+  /** Reads the rows, but for large ones, which a request may name many times. */
+  static ReadAhead of(
+      Request request, Rows rows, Apps apps, Loads loads, IdempotencyKeys keys, AsOf asOf) {
+    List<Target> targets = Requests.targets(request);
+    ReadAhead ahead = new ReadAhead(targets.size(), asOf);
+    IntStream items = IntStream.range(0, targets.size());
+    (targets.size() > PARALLEL_ABOVE ? items.parallel() : items)
+        .forEach(item -> {
+          if (!loads.mayBeLarge(targets.get(item).getPatient())) {
+            ahead.read(item, targets.get(item), rows, apps);
+          }
+          if (request.hasGroup()) {
+            ahead.readKey(item, request.getGroup(), keys);
+          }
+        });
     return ahead;
+  }
+
+  /** The key of a group's revoke, if it is known to be new. */
+  @Nullable HashedKey unusedKey(int item, IdempotencyKeys keys) {
+    HashedKey key = item < unusedKeys.length ? unusedKeys[item] : null;
+    return key != null && keys.isStillUnused(key, asOf.keyedRequests()) ? key : null;
   }
 
   /** Drops the rows that may be out of date. Call it when the entry's turn has come. */
   void confirm(long grantedAgainByNow, Predicate<GrantRow> isLive) {
-    for (int i = 0; grantedAgainByNow != grantedAgain && i < grants.length; i++) {
+    for (int i = 0; grantedAgainByNow != asOf.grantedAgain() && i < grants.length; i++) {
       if (has(i) && !isLive.test(grant(i))) {
         grants[i] = null;
       }
@@ -56,7 +78,7 @@ public final class ReadAhead {
 
   /** What was read for these items, in this order. */
   ReadAhead only(List<Integer> items) {
-    ReadAhead part = new ReadAhead(items.size(), grantedAgain);
+    ReadAhead part = new ReadAhead(items.size(), asOf);
     for (int i = 0; i < items.size(); i++) {
       part.grants[i] = has(items.get(i)) ? grant(items.get(i)) : null;
     }
@@ -69,6 +91,13 @@ public final class ReadAhead {
 
   GrantRow grant(int item) {
     return requireNonNull(grants[item]);
+  }
+
+  private void readKey(int item, RevokeGroup group, IdempotencyKeys keys) {
+    HashedKey key = HashedKey.of(group.getRequester(), group.getRevokes(item));
+    if (key != null && keys.stored(key, asOf.keyedRequests()) == null) {
+      unusedKeys[item] = key;
+    }
   }
 
   private void read(int item, Target target, Rows rows, Apps apps) {

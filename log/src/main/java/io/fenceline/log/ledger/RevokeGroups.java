@@ -3,7 +3,7 @@ package io.fenceline.log.ledger;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.HashCode;
-import io.fenceline.log.ledger.IdempotencyKeys.Key;
+import io.fenceline.log.ledger.IdempotencyKeys.HashedKey;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.KeyRow;
 import io.fenceline.protocol.pb.RevokeGroup;
@@ -29,16 +29,18 @@ record RevokeGroups(IdempotencyKeys keys, Revokes revokes) {
   List<RevokedItem> revoke(
       RevokeGroup group, ReadAhead ahead, long first, long acceptedMicros, Answer.Builder answer) {
     int count = group.getRevokesCount();
-    @Nullable Key[] keyOf = new Key[count];
+    @Nullable HashedKey[] keyOf = new HashedKey[count];
     @Nullable Answer[] outcomes = new Answer[count];
     Map<HashCode, @Nullable KeyRow> usedHere = HashMap.newHashMap(count);
     List<Integer> fresh = new ArrayList<>(count);
     List<Target> targets = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
       Target target = group.getRevokes(i).getTargets(0);
-      Key key = Key.of(group.getRequester(), group.getRevokes(i));
+      HashedKey unused = ahead.unusedKey(i, keys);
+      HashedKey key =
+          unused != null ? unused : HashedKey.of(group.getRequester(), group.getRevokes(i));
       keyOf[i] = key;
-      KeyRow earlier = key == null ? null : keys.earlier(key);
+      KeyRow earlier = key == null || unused != null ? null : keys.earlier(key);
       if (key != null && earlier != null) {
         outcomes[i] = again(key, earlier, revokes.preview(List.of(target)).getFirst().getEnded());
       } else if (key == null || !usedHere.containsKey(key.hash())) {
@@ -57,7 +59,7 @@ record RevokeGroups(IdempotencyKeys keys, Revokes revokes) {
               .setTally(Revokes.tally(items.subList(n, n + 1)));
       outcomes[fresh.get(n)] =
           Answer.newBuilder().setFirstPosition(first + n).setTally(row.getTally()).build();
-      Key key = keyOf[fresh.get(n)];
+      HashedKey key = keyOf[fresh.get(n)];
       if (key != null) {
         usedHere.put(key.hash(), keys.remember(key, row));
       }
@@ -65,7 +67,7 @@ record RevokeGroups(IdempotencyKeys keys, Revokes revokes) {
     for (int i = 0; i < count; i++) {
       Answer outcome = outcomes[i];
       if (outcome == null) {
-        Key key = requireNonNull(keyOf[i]);
+        HashedKey key = requireNonNull(keyOf[i]);
         outcome = again(key, requireNonNull(usedHere.get(key.hash())), 0);
       }
       answer.addEach(outcome);
@@ -80,7 +82,7 @@ record RevokeGroups(IdempotencyKeys keys, Revokes revokes) {
         .setTally(earlier.getTally());
   }
 
-  private static Answer again(Key key, KeyRow earlier, int liveNow) {
+  private static Answer again(HashedKey key, KeyRow earlier, int liveNow) {
     try {
       return repeated(key.requireOwn(earlier)).addLive(liveNow).build();
     } catch (Rejected e) {

@@ -1,5 +1,6 @@
 package io.fenceline.agent;
 
+import java.time.temporal.ChronoUnit;
 import io.fenceline.agent.core.Rehearsal;
 import io.fenceline.guard.host.DamagedFileException;
 import io.fenceline.guard.host.HostDirectory;
@@ -25,7 +26,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Agent implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
-  private static final Duration FAREWELL = Duration.ofMillis(500);
   private static final long POLL_MILLIS = 5;
   private static final long RETRY_MILLIS = 1_000;
 
@@ -78,7 +78,7 @@ public final class Agent implements AutoCloseable {
     try {
       new Standby(options, agent.tls, agent.loop).awaitVacancy(agent.estate, onReady);
     } catch (IOException | InterruptedException | RuntimeException e) {
-      agent.close();
+      agent.halt();
       throw e;
     }
     return agent.begin();
@@ -89,7 +89,7 @@ public final class Agent implements AutoCloseable {
     if (started.isSuccess()) {
       return this;
     }
-    close();
+    halt();
     throw started.cause() instanceof IOException cause ? cause : new IOException(started.cause());
   }
 
@@ -142,19 +142,24 @@ public final class Agent implements AutoCloseable {
   }
 
   /**
-   * Stops, after a short wait for the log to record the guards that have closed. The guards keep
-   * the table and the slots: an agent that starts within the lease carries on, and no job is
-   * refused.
+   * Gives the host's lease back and stops, so that no receipt waits for it. That takes as long as
+   * the guards' open effects do, and about 7 s at most. The guards keep the table and the slots, and
+   * their jobs wait for the next agent: if one starts within the lease, none is refused.
    */
   @Override
   public void close() {
-    if (closed.getAndSet(true)) {
-      return;
-    }
     try {
-      await(() -> !onLoop(this::anyDeparting), FAREWELL);
+      await(this::hasLeft, ChronoUnit.FOREVER.getDuration());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+    halt();
+  }
+
+  /** Stops at once, and leaves the guards and the log as a crash would. */
+  synchronized void halt() {
+    if (closed.getAndSet(true)) {
+      return;
     }
     onLoop(this::stop);
     if (options.threads() == null) {
@@ -162,9 +167,8 @@ public final class Agent implements AutoCloseable {
     }
   }
 
-  private boolean anyDeparting() {
-    Incarnation incarnation = running;
-    return incarnation != null && incarnation.anyDeparting();
+  private synchronized boolean hasLeft() {
+    return closed.get() || onLoop(() -> running == null || running.stop());
   }
 
   private boolean stop() {

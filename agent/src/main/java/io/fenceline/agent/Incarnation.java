@@ -139,9 +139,11 @@ final class Incarnation implements Links.Listener, AutoCloseable {
     return status.withTrouble(cutOff ? "no log node is in touch" + detail : links.relayTrouble());
   }
 
-  boolean anyDeparting() {
+  /** Begins an orderly stop, and returns whether it is over. */
+  boolean stop() {
+    core.stop();
     tick();
-    return !stopped && core.anyDeparting();
+    return stopped || core.hasStopped();
   }
 
   void retireTable() {

@@ -95,7 +95,7 @@ class DamageIT extends OnLiveHost {
   }
 
   private void hideAnEffectWhileNoAgentLooks(Worker worker, Path slot) {
-    host.agent().close();
+    host.agent().halt();
     assertThatCode(
             () -> {
               byte[] copy = Files.readAllBytes(slot);

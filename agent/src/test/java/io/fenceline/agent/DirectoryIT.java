@@ -80,7 +80,7 @@ class DirectoryIT extends OnLiveHost {
     Worker dead = host.worker("dead").leased();
     int deadComponent = log.component("dead");
     frozen.signal("STOP");
-    host.agent().close();
+    host.agent().halt();
     dead.close();
     host.startAgent();
 
@@ -93,7 +93,7 @@ class DirectoryIT extends OnLiveHost {
   void standbyTakesOverThoughEveryGuardIsFrozen() throws Exception {
     host.worker("w").leased().signal("STOP");
     long generation = host.agent().status().generation();
-    try (Agent next = Agent.takeOver(host.options(), host.agent()::close)) {
+    try (Agent next = Agent.takeOver(host.options(), host.agent()::halt)) {
       assertThat(next.status().generation()).isEqualTo(generation);
       awaitOutcome(log.component("w"), log.revoke(REVOKED), Outcome.BARRED);
     }

@@ -119,6 +119,7 @@ public final class FakeLog {
             Member.newBuilder().setComponent(component).setSlot(enrolment.getSlot());
         members.put(component, member.setJoinedAt(position).build());
       }
+      incarnation = amend.getLeave() && members.isEmpty() ? 0 : incarnation;
       rosterVersion++;
     }
     sendRoster(from);

@@ -92,7 +92,7 @@ public final class LiveHost implements AutoCloseable {
   @Override
   public void close() {
     closers.forEach(Runnable::run);
-    agent.close();
+    agent.halt();
     threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
   }
 

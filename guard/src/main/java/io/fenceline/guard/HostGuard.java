@@ -77,6 +77,7 @@ final class HostGuard implements Guard {
         permit.setGuard(this);
         return permit;
       }
+      awaitNextAgent(options);
       // New grants ring no bell, since that would wake every guard for each of them.
       long before = System.nanoTime();
       LockSupport.parkNanos(Math.clamp(waited / 4, MIN_POLL_NANOS, MAX_POLL_NANOS));
@@ -103,9 +104,24 @@ final class HostGuard implements Guard {
 
   @Override
   public void requireLease() throws Refused {
-    if (!attached().core.hasRoom(Checks.MOMENT)) {
-      throw Refused.leaseExpired("this component holds no lease");
+    while (!attached().core.hasRoom(Checks.MOMENT)) {
+      if (!awaitNextAgent(Checks.MOMENT) && !hasRoom(Checks.MOMENT)) {
+        throw Refused.leaseExpired("this component holds no lease");
+      }
     }
+  }
+
+  /** Waits while a recalled lease would still have had room. Returns whether it did wait. */
+  private boolean awaitNextAgent(EffectOptions options) throws Refused {
+    boolean waited = false;
+    while (attached().core.awaitsNextAgent(options)) {
+      LockSupport.parkNanos(MAX_POLL_NANOS);
+      if (Thread.currentThread().isInterrupted()) {
+        throw Refused.leaseExpired("the host's agent has stopped");
+      }
+      waited = true;
+    }
+    return waited;
   }
 
   @Override

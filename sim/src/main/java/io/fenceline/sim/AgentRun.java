@@ -41,6 +41,7 @@ final class AgentRun implements Slots, Outbox {
   private final Map<Integer, Connection> connections = new TreeMap<>();
   private final List<SlotFile> opened = new ArrayList<>();
   private long timerNanos = Long.MAX_VALUE;
+  private long downNanos;
 
   AgentRun(Host host, World world) {
     this.host = host;
@@ -62,12 +63,21 @@ final class AgentRun implements Slots, Outbox {
       try {
         input.into(core);
         tickIn(core.tick());
+        if (core.hasStopped()) {
+          host.restartAgentAfter(downNanos);
+        }
       } catch (DamagedFileException e) {
         retireTable(e);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
     });
+  }
+
+  /** Stops in order. The next run starts so long after this one has ended. */
+  void stopFor(long nanos) {
+    downNanos = nanos;
+    input(AgentCore::stop);
   }
 
   String complaint() {

@@ -32,6 +32,7 @@ final class Nemesis {
     LEADER_LOST(Harm.NONE),
     SNAPSHOT(Harm.NONE),
     AGENT_UPGRADE(Harm.NONE),
+    AGENT_HANDOVER(Harm.NONE),
     CONNECTIONS_RESET(Harm.NONE),
     WORKER_PAUSE(Harm.NONE),
     PAUSE_IN_CHECK(Harm.NONE),
@@ -40,6 +41,7 @@ final class Nemesis {
     WORKER_JOIN(Harm.NONE),
     WORKER_LEAVE(Harm.NONE),
     HOST_JOIN(Harm.NONE),
+    AGENT_STOP(Harm.HOSTS),
     AGENT_PAUSE(Harm.HOSTS),
     AGENT_KILL(Harm.HOSTS),
     HOST_SUSPEND(Harm.HOSTS),
@@ -105,6 +107,8 @@ final class Nemesis {
       case WORKER_LEAVE -> withWorker(Worker::leave);
       case HOST_JOIN -> addHost("h" + (world.hosts.size() + 1));
       case TWIN_HOST -> addHost(host.certified);
+      case AGENT_HANDOVER -> host.agent().stopFor(time.span(MILLIS, SECONDS));
+      case AGENT_STOP -> stopAgent(host, nanos);
       case AGENT_PAUSE -> pause(host.agent().program, nanos);
       case AGENT_KILL -> host.restartAgentAfter(nanos);
       case HOST_SUSPEND -> host.suspend(nanos);
@@ -134,6 +138,14 @@ final class Nemesis {
   void skew(Machine machine) {
     double between = time.random.nextDouble(LeaseTerms.SLOWEST_RATE, LeaseTerms.FASTEST_RATE);
     machine.setRate(time.pick(List.of(LeaseTerms.SLOWEST_RATE, LeaseTerms.FASTEST_RATE, between)));
+  }
+
+  /** Often with a worker stopped inside its check, and a revoke of that grant to follow. */
+  private void stopAgent(Host host, long nanos) {
+    if (time.chance(0.5) && !host.living().isEmpty()) {
+      pauseInCheck(time.pick(host.living()), time.span(MILLIS, SECONDS));
+    }
+    host.agent().stopFor(time.chance(0.5) ? time.span(MILLIS, SECONDS) : nanos);
   }
 
   private void loseLeader(Node leader) {

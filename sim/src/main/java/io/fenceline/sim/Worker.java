@@ -74,6 +74,13 @@ final class Worker {
     }
   }
 
+  /** Sends something to a receiver and never hears of it again. Only on its own thread. */
+  void abandon(Job job, long limitNanos) {
+    if (attempt(List.of(job), Kind.REMOTE, limitNanos / 2) == Outcome.STARTED) {
+      running.getLast().finish(false);
+    }
+  }
+
   /** Starts and ends more effects than its guard tells the kernel of. Only on its own thread. */
   void keepBusy(Job job) {
     Attachment attachment = current;

@@ -1,5 +1,6 @@
 package io.fenceline.agent.core;
 
+import org.jspecify.annotations.Nullable;
 import static io.fenceline.agent.core.Times.LONG_AGO;
 import static io.fenceline.agent.core.Times.MILLIS;
 
@@ -69,6 +70,7 @@ public final class AgentCore {
   private long catchUpTo;
   private int cellsToScrub;
   private String linkTrouble = "";
+  private @Nullable Shutdown shutdown;
 
   public AgentCore(
       TableWriter table, Slots slots, Outbox outbox, int nodeCount, Clock clock, Pace pace) {
@@ -247,12 +249,36 @@ public final class AgentCore {
     }
     tenants.poll();
     chooseFeeder(now);
-    long due = nodes.feederState().getInTouch() ? talk(now) : Times.NEVER;
+    boolean inTouch = nodes.feederState().getInTouch();
+    long due = shutdown == null ? Times.NEVER : stepShutdown(shutdown, now, inTouch);
+    if (inTouch && !hasStopped()) {
+      due = Math.min(due, talk(now));
+    }
     // Every receipt waits for the report, so the rest comes after it, and in short steps.
     outbox.flush();
     due = Math.min(due, doChores(now));
     due = Math.min(due, tenants.wakeDue());
     return Math.max(0, due - clock.bootNanos());
+  }
+
+  /** Begins an orderly stop. Go on as before until {@link #hasStopped}. */
+  public void stop() {
+    if (shutdown == null) {
+      shutdown = new Shutdown(tenants, lease.terms(), clock.bootNanos());
+    }
+  }
+
+  public boolean hasStopped() {
+    return shutdown != null && shutdown.isOver();
+  }
+
+  private long stepShutdown(Shutdown stopping, long now, boolean inTouch) throws DamagedFileException {
+    boolean wasLeaving = stopping.isLeaving();
+    long due = stopping.step(now, isJoined(), inTouch && nodes.hearsFeeder(now));
+    if (stopping.isLeaving() && !wasLeaving) {
+      amendAtNanos = LONG_AGO;
+    }
+    return due;
   }
 
   /** Returns when there will be more to do. */
@@ -341,9 +367,13 @@ public final class AgentCore {
   }
 
   private void amend(long now) {
-    // A component of a host that is not serving yet would only be listed as fenced.
-    Amend amend = tenants.amendment(roster.getVersion(), lease.leftNanos(now) > 0);
-    boolean empty = amend.getEnrolCount() + amend.getDepartCount() == 0;
+    // A component of a host that is not serving would only be listed as fenced.
+    boolean enrol = lease.leftNanos(now) > 0 && (shutdown == null || shutdown.enrols());
+    Amend amend =
+        shutdown != null && shutdown.isLeaving()
+            ? tenants.lastAmendment(roster.getVersion())
+            : tenants.amendment(roster.getVersion(), enrol);
+    boolean empty = amend.getEnrolCount() + amend.getDepartCount() == 0 && !amend.getLeave();
     amendAtNanos = now + (empty ? CHORES_NANOS / 5 : RESEND_NANOS);
     if (!empty) {
       send(FromAgent.newBuilder().setAmend(amend));
@@ -356,11 +386,6 @@ public final class AgentCore {
 
   private boolean isJoined() {
     return roster.getIncarnation() == table.incarnation();
-  }
-
-  /** Whether a guard has stopped for good and the log has yet to record it. */
-  public boolean anyDeparting() {
-    return tenants.anyDeparting();
   }
 
   private String trouble(long now) {

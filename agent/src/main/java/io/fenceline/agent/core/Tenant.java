@@ -52,6 +52,10 @@ final class Tenant {
   private Cause gone = Cause.CAUSE_UNSPECIFIED;
 
   private boolean anyOpen = true;
+
+  /** Whether leases have been recalled, and it has not been seen with nothing open since. */
+  private boolean draining;
+
   private long exitCheckedNanos = LONG_AGO;
 
   /** Every lease that it may hold comes from one that the agent asked for by this time. */
@@ -74,10 +78,6 @@ final class Tenant {
       member = value;
       firstSerialOffered = NOT_OFFERED;
     }
-  }
-
-  boolean isMember() {
-    return member != null;
   }
 
   private boolean isLive() {
@@ -119,6 +119,7 @@ final class Tenant {
       if (scannedThrough < table.position() || !isLive()) {
         confirmScans(slot, table.position(), limits);
       }
+      draining = draining && (anyOpen || !slot.isComplete());
       planWakeup(slot, table.position(), limits);
       return slot.suspect();
     } catch (DamagedFileException e) {
@@ -296,7 +297,28 @@ final class Tenant {
   }
 
   @Nullable Departure departure(Limits limits) {
-    if (member == null || !isFinished(limits)) {
+    return isFinished(limits) ? departure(cause(limits)) : null;
+  }
+
+  /** Call after the table says that leases are recalled. */
+  void recalled(long nowNanos) {
+    draining = true;
+    // It answers the roll call before it leaves, and a busy one makes its count exact.
+    wakeups.dueBy(nowNanos);
+  }
+
+  /** Whether, at some moment since the last recall, nothing that it did could still land. */
+  boolean isDrained(Limits limits) {
+    return member == null || isLeaseOut(limits) || (found != null && !draining);
+  }
+
+  /** Only if it is drained, and leases are still recalled. */
+  @Nullable Departure departureOnRecall(Limits limits) {
+    return departure(isFinished(limits) ? cause(limits) : Cause.CAUSE_LEASE_EXPIRED);
+  }
+
+  private @Nullable Departure departure(Cause cause) {
+    if (member == null) {
       return null;
     }
     // An effect that ran into its deadline was stopped by the fence, not by its guard.
@@ -304,7 +326,7 @@ final class Tenant {
     return Departure.newBuilder()
         .setComponent(member.getComponent())
         .setAcknowledgedThrough(vouched)
-        .setCause(cause(limits))
+        .setCause(cause)
         .build();
   }
 

@@ -63,6 +63,7 @@ final class Tenants {
   private long awaitedSinceNanos = LONG_AGO;
   private long pollAtNanos = NEVER;
   private int deadlineKills;
+  private boolean recalled;
 
   Tenants(TableWriter table, Slots slots, AgentLease lease, Clock clock, Pace pace) {
     this.table = table;
@@ -139,10 +140,42 @@ final class Tenants {
         tenant.wakeWithin(nowNanos, STAGGER_NANOS);
       }
     }
-    if (offered) {
+    if (offered && recalled) {
+      table.recallLeases();
+    } else if (offered) {
       table.raiseLeaseSerial();
     }
     renewedNanos = renewed ? nowNanos : renewedNanos;
+  }
+
+  /** No effect starts from now until {@link #resumeLeases}. Those that are open are still renewed. */
+  void recallLeases(long nowNanos) throws DamagedFileException {
+    recalled = true;
+    table.recallLeases();
+    byId.values().forEach(tenant -> tenant.recalled(nowNanos));
+  }
+
+  void resumeLeases(long nowNanos) throws DamagedFileException {
+    recalled = false;
+    table.raiseLeaseSerial();
+    wakeAll(nowNanos);
+  }
+
+  /** Whether each member has been seen with nothing that could land, since the last recall. */
+  boolean areDrained() {
+    return byId.values().stream().allMatch(tenant -> tenant.isDrained(limits));
+  }
+
+  /** Takes every member out of the roster. Only while leases are recalled and all are drained. */
+  Amend lastAmendment(long rosterVersion) {
+    Amend.Builder amend = Amend.newBuilder().setRosterVersion(rosterVersion).setLeave(true);
+    for (Tenant tenant : byId.values()) {
+      Departure departure = tenant.departureOnRecall(limits);
+      if (departure != null) {
+        amend.addDepart(departure);
+      }
+    }
+    return amend.build();
   }
 
   void wakeAll(long nowNanos) {
@@ -268,11 +301,5 @@ final class Tenants {
       }
     }
     return amend.build();
-  }
-
-  /** Whether some guard has stopped for good and is still in the roster. */
-  boolean anyDeparting() {
-    return byId.values().stream()
-        .anyMatch(tenant -> tenant.isMember() && tenant.isFinished(limits));
   }
 }

@@ -66,6 +66,8 @@ public final class GuardCore {
     synchronized (this) {
       slot.settle();
       takeLease();
+      // Remembered from here on, even if the table is put back.
+      boolean unused = lease.isRecalled(table);
       if (!lease.fits(table) || table.state() == Table.State.RETIRED) {
         retire("the host's table is being replaced");
       }
@@ -125,8 +127,8 @@ public final class GuardCore {
   }
 
   /**
-   * Opens a permit. Null means that a ticket is newer than the table: try again shortly. With no
-   * tickets, the permit holds back every revoke.
+   * Opens a permit. Null means try again shortly: a ticket is newer than the table, or the lease
+   * has been recalled. With no tickets, the permit holds back every revoke.
    */
   public synchronized @Nullable OpenEffect tryBegin(List<Ticket> tickets, EffectOptions options)
       throws Refused {
@@ -138,7 +140,7 @@ public final class GuardCore {
     // This first look only spares the agent a stale ticket and the kernel a call.
     boolean current = allCurrent(tickets);
     requireRoom(options);
-    if (!current) {
+    if (!current || lease.isRecalled(table)) {
       return null;
     }
     OpenEffect effect = new OpenEffect(this, tickets, options);
@@ -173,7 +175,7 @@ public final class GuardCore {
 
   /** The check that counts. The tickets are showing, and the timer is armed if it is needed. */
   private boolean confirm(OpenEffect effect, EffectOptions options) throws Refused {
-    if (!allCurrent(effect.tickets)) {
+    if (!allCurrent(effect.tickets) || lease.isRecalled(table)) {
       return false;
     }
     long now = requireRoom(options);
@@ -186,6 +188,15 @@ public final class GuardCore {
 
   /** Whether such an effect would be started now under a current ticket. */
   public synchronized boolean hasRoom(EffectOptions options) {
+    return leaseCovers(options) && !lease.isRecalled(table);
+  }
+
+  /** Whether only a recall holds such an effect up, so that the next agent is worth waiting for. */
+  public synchronized boolean awaitsNextAgent(EffectOptions options) {
+    return leaseCovers(options) && lease.isRecalled(table);
+  }
+
+  private boolean leaseCovers(EffectOptions options) {
     if (retiredBecause != null) {
       return false;
     }

@@ -19,6 +19,8 @@ final class GuardLease {
   private long endNanos = NEVER;
   private long renewedAtNanos = NEVER;
   private long position;
+  private long grantedSerial;
+  private long recalledSerial;
 
   GuardLease(GuardSlot slot, Clock clock) {
     this.slot = slot;
@@ -34,7 +36,14 @@ final class GuardLease {
     long seen = slot.acknowledged();
     return seen >= 0
         && table.position() >= Math.max(position, seen)
-        && table.leaseSerial() >= serial;
+        && table.leaseSerial() >= serial
+        && table.recalledSerial() >= recalledSerial;
+  }
+
+  /** Whether the agent has taken it back. Open effects keep their deadlines, and none may start. */
+  boolean isRecalled(Table table) {
+    recalledSerial = Math.max(recalledSerial, table.recalledSerial());
+    return grantedSerial <= recalledSerial;
   }
 
   /** When the last request that was granted was made. */
@@ -69,6 +78,7 @@ final class GuardLease {
       return false;
     }
     awaitingAnswer = false;
+    grantedSerial = serial;
     renewedAtNanos = askedAtNanos;
     position = Math.max(position, answerPosition);
     long before = endNanos;

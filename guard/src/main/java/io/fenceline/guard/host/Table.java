@@ -66,6 +66,11 @@ public final class Table {
     return word(TableLayout.LEASE_SERIAL, Words.MAX_VALUE);
   }
 
+  /** No effect may start on a lease that was asked for under a serial up to this one. */
+  long recalledSerial() {
+    return word(TableLayout.RECALLED, Words.MAX_VALUE);
+  }
+
   /** A damaged state reads as retired. */
   public State state() {
     long state = word(TableLayout.STATE, STATES.size() - 1);

@@ -22,6 +22,7 @@ public final class TableLayout {
   static final long CLUSTER_CHECK = 48;
 
   // What every check reads shares one cache line.
+  static final long RECALLED = 64;
   static final long POSITION = 72;
   static final long LEASE_SERIAL = 80;
   static final long STATE = 88;

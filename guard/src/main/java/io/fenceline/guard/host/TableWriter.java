@@ -33,6 +33,7 @@ public final class TableWriter {
   private long digestOffset;
   private long digest;
   private long leaseSerial;
+  private long recalledSerial;
   private int grants;
   private int apps;
   private int highestEpoch;
@@ -54,6 +55,7 @@ public final class TableWriter {
     salt = table.generation();
     position = table.position();
     leaseSerial = table.leaseSerial();
+    recalledSerial = table.recalledSerial();
     grants = table.grants();
     apps = table.apps();
     highestEpoch = table.highestEpoch();
@@ -63,7 +65,7 @@ public final class TableWriter {
     digestOffset =
         holdsDigest(TableLayout.DIGESTS) ? TableLayout.DIGESTS : other(TableLayout.DIGESTS);
     require(
-        (position | leaseSerial | grants | apps | highestEpoch | sumOfCells | starts) >= 0,
+        (position | leaseSerial | recalledSerial | grants | apps | highestEpoch | sumOfCells | starts) >= 0,
         "its header");
     require(holdsDigest(digestOffset), "its digest");
     require(hasCluster || (position == 0 && grants == 0), "its cluster's id");
@@ -87,6 +89,7 @@ public final class TableWriter {
       TableLayout.INCARNATION,
       TableLayout.POSITION,
       TableLayout.LEASE_SERIAL,
+      TableLayout.RECALLED,
       TableLayout.STATE,
       TableLayout.GRANTS,
       TableLayout.APPS,
@@ -166,6 +169,19 @@ public final class TableWriter {
   public void raiseLeaseSerial() throws DamagedFileException {
     verifyHeader();
     write(TableLayout.LEASE_SERIAL, ++leaseSerial);
+  }
+
+  /**
+   * The same, but no effect may start on the lease that a guard has or is now given. Whatever the
+   * caller reads next is read after these writes.
+   */
+  public void recallLeases() throws DamagedFileException {
+    verifyHeader();
+    recalledSerial = ++leaseSerial;
+    write(TableLayout.RECALLED, recalledSerial);
+    write(TableLayout.LEASE_SERIAL, leaseSerial);
+    // Pairs with the fence in GuardSlot.show, as in advance.
+    VarHandle.fullFence();
   }
 
   /** Brings more cells into use, at epoch 0. Lower counts change nothing. */
@@ -256,6 +272,7 @@ public final class TableWriter {
             && table.word(TableLayout.GENERATION_CHECK, 0) == 0
             && table.position() == position
             && table.leaseSerial() == leaseSerial
+            && table.recalledSerial() == recalledSerial
             && table.state() == state
             && table.grants() == grants
             && table.apps() == apps

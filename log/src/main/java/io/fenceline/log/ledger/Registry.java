@@ -110,6 +110,10 @@ public final class Registry {
       Departure.Builder departure = Departure.newBuilder().setCause(Cause.CAUSE_LEASE_EXPIRED);
       depart(departure.setComponent(row.getMember().getComponent()).build(), change);
     }
+    remove(table, change);
+  }
+
+  private void remove(TableRow table, RegistryChanged.Builder change) {
     byNumber.remove(table.getNumber());
     byKey.remove(TableKey.of(table));
     rows.delete(Rows.key(Rows.TABLE, table.getNumber()));
@@ -165,7 +169,11 @@ public final class Registry {
         change.addJoined(Joined.newBuilder().setComponent(component).setInfo(enrolment.getInfo()));
       }
     }
-    put(table.toBuilder().clearMembers().addAllMembers(List.copyOf(members.values())), change);
+    if (amend.getLeave() && members.isEmpty()) {
+      remove(table, change);
+    } else {
+      put(table.toBuilder().clearMembers().addAllMembers(List.copyOf(members.values())), change);
+    }
   }
 
   private void depart(Departure departure, RegistryChanged.Builder change) {

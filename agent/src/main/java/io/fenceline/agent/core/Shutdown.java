@@ -1,0 +1,107 @@
+package io.fenceline.agent.core;
+
+import static io.fenceline.agent.core.Times.MILLIS;
+import static io.fenceline.agent.core.Times.NEVER;
+
+import io.fenceline.base.LeaseTerms;
+import io.fenceline.guard.host.DamagedFileException;
+
+/**
+ * An agent's orderly stop. It recalls the guards' leases, waits until nothing can land, and takes
+ * the host out of the registry, so that no receipt waits for it. It reports all the while.
+ *
+ * <p>It cannot know whether another agent will follow, so it aborts nothing. If an effect outlasts
+ * the recall, it leases again and tries once that has ended. When its time is up it stops as it is.
+ */
+final class Shutdown {
+  /** The longest that one try holds up the host's jobs. */
+  private static final long DRAIN_NANOS = 1_000 * MILLIS;
+
+  /** After a try, the guards get this long to take their new leases and catch up. */
+  private static final long REST_NANOS = 300 * MILLIS;
+
+  /** Beyond the fence wait, which is how long a frozen guard's effect may take to be over. */
+  private static final long SPARE_NANOS = 1_000 * MILLIS;
+
+  /** Outlasts an election. */
+  private static final long LOG_PATIENCE_NANOS = 700 * MILLIS;
+
+  private enum Phase {
+    SERVING,
+    DRAINING,
+    LEAVING,
+    OVER
+  }
+
+  private final Tenants tenants;
+  private final long lastTryNanos;
+  private Phase phase = Phase.SERVING;
+  private long sinceNanos;
+  private long inTouchNanos;
+
+  Shutdown(Tenants tenants, LeaseTerms terms, long nowNanos) {
+    this.tenants = tenants;
+    lastTryNanos = nowNanos + terms.fenceWaitNanos() + SPARE_NANOS;
+    inTouchNanos = nowNanos;
+    sinceNanos = nowNanos - REST_NANOS;
+  }
+
+  /**
+   * Call after each poll of the guards. Returns when to call again.
+   *
+   * @param joined whether the registry has this incarnation
+   * @param inTouch whether the log could record a change now
+   */
+  long step(long nowNanos, boolean joined, boolean inTouch) throws DamagedFileException {
+    inTouchNanos = inTouch ? nowNanos : inTouchNanos;
+    Phase next = next(nowNanos, joined, inTouch);
+    if (next != phase) {
+      if (next == Phase.DRAINING) {
+        tenants.recallLeases(nowNanos);
+      } else if (next == Phase.SERVING) {
+        tenants.resumeLeases(nowNanos);
+      }
+      phase = next;
+      sinceNanos = nowNanos;
+      return nowNanos;
+    }
+    return phase == Phase.DRAINING ? nowNanos + MILLIS : NEVER;
+  }
+
+  private Phase next(long nowNanos, boolean joined, boolean inTouch) {
+    long spentNanos = nowNanos - sinceNanos;
+    return switch (phase) {
+      case SERVING -> {
+        if (spentNanos < REST_NANOS) {
+          yield Phase.SERVING;
+        }
+        if (!joined || nowNanos >= lastTryNanos || nowNanos - inTouchNanos >= LOG_PATIENCE_NANOS) {
+          yield Phase.OVER;
+        }
+        yield inTouch && tenants.areDrained() ? Phase.DRAINING : Phase.SERVING;
+      }
+      case DRAINING -> {
+        if (tenants.areDrained()) {
+          yield Phase.LEAVING;
+        }
+        yield spentNanos < DRAIN_NANOS ? Phase.DRAINING : Phase.SERVING;
+      }
+      case LEAVING -> joined && spentNanos < 2 * LOG_PATIENCE_NANOS ? Phase.LEAVING : Phase.OVER;
+      case OVER -> Phase.OVER;
+    };
+  }
+
+  /** Whether the roster may still gain members. */
+  boolean enrols() {
+    return phase == Phase.SERVING;
+  }
+
+  /** Whether the log should be asked to take the host out of the registry. */
+  boolean isLeaving() {
+    return phase == Phase.LEAVING && tenants.areDrained();
+  }
+
+  boolean isOver() {
+    return phase == Phase.OVER;
+  }
+}

@@ -1,0 +1,116 @@
+package io.fenceline.sim;
+
+import static io.fenceline.sim.Timeline.MILLIS;
+import static io.fenceline.sim.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.sim.Receipts.Receipt;
+import io.fenceline.sim.Worker.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** An agent that is told to stop gives its lease back, but only once nothing can land. */
+class LeavingTest {
+  private static final long FOR_GOOD = 1_000 * SECONDS;
+
+  private final Scene scene = new Scene(1, 2, 2);
+  private final AgentRun agent = scene.host.agent();
+
+  @AfterEach
+  void nothingLandedLate() {
+    scene.world.judge.safety();
+  }
+
+  @Test
+  void noReceiptWaitsAndTheHostStartsNothingMore() {
+    agent.stopFor(FOR_GOOD);
+    assertThatNoReceiptWaitsFor(SECONDS);
+    assertThatTheHostHasLeft();
+    assertThat(scene.keepTrying(4 * SECONDS))
+        .startsWith(Outcome.NOT_YET)
+        .endsWith(Outcome.LEASE_EXPIRED)
+        .doesNotContain(Outcome.STARTED);
+  }
+
+  @Test
+  void aGuardThatIsFrozenWithNothingOpenDelaysNothingAndStartsNothingWhenItWakes() {
+    scene.worker.program.pause(SECONDS);
+    agent.stopFor(FOR_GOOD);
+    scene.time.pass(200 * MILLIS);
+    assertThatTheHostHasLeft();
+    scene.revoke(Scene.GRANT);
+    scene.time.pass(900 * MILLIS);
+    assertThat(scene.attempt(scene.worker, scene.job)).isEqualTo(Outcome.NOT_YET);
+  }
+
+  @Test
+  void itReportsUntilAFrozenEffectsLeaseIsOut() {
+    scene.attempt(scene.worker, scene.job, Effect.Kind.STUBBORN, 20 * SECONDS);
+    scene.worker.program.pause(20 * SECONDS);
+    agent.stopFor(FOR_GOOD);
+    assertThatNoReceiptWaitsFor(3 * SECONDS);
+    assertThat(agent.program.alive()).isTrue();
+    assertThatNoReceiptWaitsFor(3 * SECONDS);
+    assertThatTheHostHasLeft();
+  }
+
+  @Test
+  void itWaitsOutAnEffectOfUnknownOutcome() {
+    scene.worker.program.run(() -> scene.worker.abandon(scene.job, 2 * SECONDS));
+    agent.stopFor(FOR_GOOD);
+    scene.time.pass(100 * MILLIS);
+    Receipt ofItsGrant = scene.revoke(Scene.GRANT);
+    assertThatNoReceiptWaitsFor(1_500 * MILLIS);
+    assertThat(ofItsGrant.complete()).isFalse();
+    assertThatNoReceiptWaitsFor(2 * SECONDS);
+    assertThat(ofItsGrant.complete()).isTrue();
+    assertThatTheHostHasLeft();
+  }
+
+  @Test
+  void aLongEffectIsNotAbortedAndTheNextAgentCarriesItOn() {
+    scene.world.judge.workMustFlow = true;
+    scene.attempt(scene.worker, scene.job, Effect.Kind.STUBBORN, 20 * SECONDS);
+    agent.stopFor(300 * MILLIS);
+    scene.time.pass(1_100 * MILLIS);
+    assertThat(scene.keepTrying(12 * SECONDS)).containsOnly(Outcome.STARTED);
+    assertThat(agent.program.alive()).isFalse();
+  }
+
+  @Test
+  void jobsWaitForTheNextAgentAndReceiptsDoNot() {
+    agent.stopFor(SECONDS);
+    assertThatNoReceiptWaitsFor(500 * MILLIS);
+    assertThat(scene.keepTrying(2 * SECONDS))
+        .containsOnly(Outcome.NOT_YET, Outcome.STARTED)
+        .endsWith(Outcome.STARTED);
+    assertThat(scene.revoke(Scene.OTHER).members).hasSize(4);
+  }
+
+  @Test
+  void anAgentThatIsCutOffStopsWithinTwoSeconds() {
+    scene.world.network.isolate(List.of(scene.host.machine), FOR_GOOD);
+    agent.stopFor(FOR_GOOD);
+    scene.time.pass(2 * SECONDS);
+    assertThat(agent.program.alive()).isFalse();
+  }
+
+  private void assertThatTheHostHasLeft() {
+    assertThat(agent.program.alive()).isFalse();
+    assertThat(scene.revoke(Scene.OTHER).members)
+        .hasSize(2)
+        .noneMatch(member -> member.name().startsWith(scene.host + "w"));
+  }
+
+  private void assertThatNoReceiptWaitsFor(long nanos) {
+    List<Receipt> receipts = new ArrayList<>();
+    for (long until = scene.time.now() + nanos; scene.time.now() < until; ) {
+      receipts.add(scene.revoke(Scene.OTHER));
+      scene.time.pass(10 * MILLIS);
+    }
+    scene.time.pass(100 * MILLIS);
+    assertThat(receipts).allMatch(each -> each.sealedNanos - each.acceptedNanos < 100 * MILLIS);
+  }
+}

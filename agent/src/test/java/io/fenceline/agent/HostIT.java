@@ -1,5 +1,6 @@
 package io.fenceline.agent;
 
+import java.util.concurrent.ExecutorService;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -113,6 +114,41 @@ class HostIT extends OnLiveHost {
     awaitOutcome(component, held, Outcome.ACKNOWLEDGED);
     assertThat(host.agent().status().generation()).isEqualTo(generation);
     assertThat(host.agent().status().incarnation()).isEqualTo(2);
+  }
+
+  @Test
+  void anAgentThatStopsTakesItsGuardsOutOfTheRegistryAndTheirJobsWaitForTheNext() throws Exception {
+    Guard guard = host.guard("g");
+    int component = log.component("g");
+    host.agent().close();
+    assertThat(log.outcome(component, log.revoke(1))).isEqualTo(Outcome.LEASE_EXPIRED);
+
+    Ticket staleTicket = log.ticket(2);
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      Future<Boolean> stale = threads.submit(() -> guard.call(List.of(staleTicket), EffectOptions.DEFAULT, _ -> true));
+      Future<Boolean> valid = threads.submit(() -> guard.call(List.of(log.ticket(3)), EffectOptions.DEFAULT, _ -> true));
+      Future<Boolean> read = threads.submit(() -> {
+        guard.requireLease();
+        return true;
+      });
+      Thread.sleep(200);
+      assertThat(List.of(stale, valid, read)).noneMatch(Future::isDone);
+      log.revoke(2);
+      host.startAgent();
+      assertThat(valid.get()).isTrue();
+      assertThat(read.get()).isTrue();
+      assertThatThrownBy(stale::get).hasCauseInstanceOf(Refused.class);
+    }
+  }
+
+  @Test
+  void jobsAreRefusedOnceNoAgentHasComeWithinTheLease() throws Exception {
+    Guard guard = host.guard("g");
+    host.agent().close();
+    assertThatThrownBy(() -> guard.run(log.ticket(1), _ -> {}))
+        .isInstanceOfSatisfying(
+            Refused.class, refused -> assertThat(refused.reason()).isEqualTo(Refused.Reason.LEASE_EXPIRED));
+    assertThatThrownBy(guard::requireLease).isInstanceOf(Refused.class);
   }
 
   @Test

@@ -44,6 +44,13 @@ class OutagesIT {
     assertThat(summary.at("/recovery_of_all_ms")).hasSize(7).allMatch(ms -> ms.asDouble() < 2_000);
   }
 
+  /** A receipt that waited for a host would take a second for a new agent, or four for a lease. */
+  @Test
+  void noReceiptWaitsWhileEveryAgentIsUpgradedAndEveryHostReplaced() throws Exception {
+    JsonNode summary = run("small-rollout");
+    assertThat(summary.at("/revokes/complete_ms/max").asDouble()).isLessThan(1_000);
+  }
+
   private JsonNode run(String name) throws Exception {
     JsonNode summary = Drill.run(name, directory.resolve("out"));
     assertThat(summary.at("/revokes/complete")).isEqualTo(summary.at("/revokes/sent"));

@@ -1,5 +1,7 @@
 package io.fenceline.drill.host;
 
+import io.fenceline.drill.part.Supervised;
+import java.util.Optional;
 import io.fenceline.agent.Agent;
 import io.fenceline.agent.AgentOptions;
 import io.fenceline.agent.Pace;
@@ -26,11 +28,13 @@ public final class AgentMain {
     Signals.dieWithParent();
     List<InetSocketAddress> logs =
         Stream.of(args[3].split(",")).map(Address::parse).map(Site::socket).toList();
-    Agent agent =
-        Agent.start(
-            AgentOptions.of(Path.of(args[0]), logs, Credential.load(Path.of(args[2])))
-                .withPace(new Pace(Duration.parse(args[4]), Duration.parse(args[5])))
-                .withClock(SkewFile.clockAt(Path.of(args[1]))));
+    AgentOptions options =
+        AgentOptions.of(Path.of(args[0]), logs, Credential.load(Path.of(args[2])))
+            .withPace(new Pace(Duration.parse(args[4]), Duration.parse(args[5])))
+            .withClock(SkewFile.clockAt(Path.of(args[1])));
+    Optional<ProcessHandle> predecessor =
+        Optional.ofNullable(System.getenv(Supervised.PREDECESSOR)).map(Long::parseLong).flatMap(ProcessHandle::of);
+    Agent agent = Agent.takeOver(options, () -> predecessor.ifPresent(ProcessHandle::destroy));
     Runtime.getRuntime().addShutdownHook(new Thread(agent::close));
     Thread.sleep(Long.MAX_VALUE);
   }

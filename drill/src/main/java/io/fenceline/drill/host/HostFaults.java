@@ -1,5 +1,7 @@
 package io.fenceline.drill.host;
 
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import io.fenceline.checker.IdSet;
 import io.fenceline.checker.Line.Ending;
 import io.fenceline.checker.Recorder;
@@ -39,10 +41,14 @@ record HostFaults(
       reached.add(components.probe());
     }
     long beganAt = Recorder.now();
+    // An agent that stops in order takes the host's components out of the registry until it has gone.
+    boolean stopsAgent =
+        strike.hosts().contains(host) && Set.of(Action.RESTART, Action.UPGRADE).contains(strike.fault().action());
+    CompletableFuture<?> gone = stopsAgent ? agent.onExit() : CompletableFuture.completedFuture(true);
     Runnable lift = apply(strike, logNodes, reached);
     IdSet numbers = IdSet.of(reached.stream().mapToInt(Place::number).filter(n -> n >= 0));
     String victims = logNodes.isEmpty() ? stage.name() : Strikes.describe(logNodes);
-    strikes.applied(strike, beganAt, victims, numbers, lift);
+    strikes.applied(strike, beganAt, victims, numbers, gone, lift);
   }
 
   /** Returns what lifts it. */
@@ -69,6 +75,10 @@ record HostFaults(
       case RESTART, RETIRE -> {
         processes.forEach(Supervised::stop);
         yield release;
+      }
+      case UPGRADE -> {
+        agent.startSuccessor();
+        yield () -> {};
       }
       case JOIN -> {
         release.run();

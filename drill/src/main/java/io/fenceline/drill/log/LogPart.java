@@ -135,7 +135,7 @@ public final class LogPart implements Part {
         Objects.requireNonNull(skews).add(Skew.of(strike.fault(), fromNanos));
         yield () -> {};
       }
-      case PAUSE_IN_EFFECT, JOIN, RETIRE ->
+      case PAUSE_IN_EFFECT, UPGRADE, JOIN, RETIRE ->
           throw new IllegalStateException(strike + " cannot hit a log node");
     };
   }

@@ -1,5 +1,6 @@
 package io.fenceline.drill.part;
 
+import java.util.concurrent.CompletableFuture;
 import io.fenceline.checker.IdSet;
 import io.fenceline.checker.Line;
 import io.fenceline.checker.Recorder;
@@ -47,15 +48,25 @@ public final class Strikes {
 
   /** Records a strike as in force, and has it lifted in time. */
   public void applied(Strike strike, long beganAt, String victims, IdSet numbers, Runnable lift) {
+    applied(strike, beganAt, victims, numbers, CompletableFuture.completedFuture(true), lift);
+  }
+
+  /** The same for a strike that is not lifted before something has ended. */
+  public void applied(Strike strike, long beganAt, String victims, IdSet numbers, CompletableFuture<?> ended, Runnable lift) {
     Recorder recorder = stage.recorder();
     recorder.write(
         new Line.FaultApplied(Recorder.now(), beganAt, strike.number(), victims, numbers));
-    stage.after(
-        strike.fault().forS(),
-        () -> {
-          recorder.write(new Line.FaultLifted(Recorder.now(), strike.number()));
-          lift.run();
-        });
+    Stage.Task lifted = () -> {
+      recorder.write(new Line.FaultLifted(Recorder.now(), strike.number()));
+      lift.run();
+    };
+    stage.after(strike.fault().forS(), () -> {
+      if (ended.isDone()) {
+        lifted.run();
+      } else {
+        var unused = ended.thenRun(() -> stage.run(lifted));
+      }
+    });
   }
 
   public static String describe(List<Integer> logNodes) {

@@ -1,5 +1,9 @@
 package io.fenceline.drill.part;
 
+import java.util.stream.Stream;
+import java.util.Objects;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import io.fenceline.checker.Line.Ending;
 import io.fenceline.drill.fault.Signals;
 import java.io.IOException;
@@ -14,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("BadInstanceof") // It names a value that may be null.
 public final class Supervised {
+  /** Gives a successor the id of the process that it is to stop once it is ready. */
+  public static final String PREDECESSOR = "DRILL_PREDECESSOR";
+
   private static final int SIGKILL_STATUS = 137;
   private static final double RESTART_AFTER_S = 1;
   private static final double STOP_PATIENCE_S = 15;
@@ -29,6 +36,9 @@ public final class Supervised {
   private int pauses;
   private volatile @Nullable Process process;
   private @Nullable Ending asked;
+
+  /** Until it has gone, it gets every signal that its successor does. */
+  private @Nullable Process predecessor;
 
   public Supervised(
       Stage stage, String name, Supplier<ProcessBuilder> command, Consumer<Ending> onEnd) {
@@ -51,9 +61,9 @@ public final class Supervised {
   /** Sends SIGKILL, and holds it down. */
   public void kill(Ending ending) {
     holds++;
-    if (process instanceof Process running) {
+    if (process != null) {
       asked = ending;
-      running.destroyForcibly();
+      living().forEach(Process::destroyForcibly);
     }
   }
 
@@ -62,7 +72,7 @@ public final class Supervised {
     holds++;
     if (process instanceof Process running && asked == null) {
       asked = Ending.STOPPED;
-      running.destroy();
+      living().forEach(Process::destroy);
       stage.after(STOP_PATIENCE_S, () -> killIfAlive(running));
     }
   }
@@ -70,7 +80,7 @@ public final class Supervised {
   /** Waits for a killed process to be gone. */
   public void awaitEnd() {
     if (process instanceof Process running) {
-      running.onExit().join();
+      onExit().join();
       ended(running);
     }
   }
@@ -87,20 +97,42 @@ public final class Supervised {
       return () -> {};
     }
     pauses++;
-    Signals.stop(running);
+    living().forEach(Signals::stop);
     return () -> {
       if (running.equals(process) && --pauses == 0) {
-        Signals.resume(running);
+        living().forEach(Signals::resume);
       }
     };
   }
 
-  private void startIfDue() {
-    if (holds > 0 || process != null) {
-      return;
+  /** Starts another process beside the one that runs, unless a fault is at work on that. */
+  public void startSuccessor() {
+    if (process instanceof Process running && holds == 0 && pauses == 0 && living().size() == 1) {
+      ProcessBuilder builder = command.get();
+      builder.environment().put(PREDECESSOR, String.valueOf(running.pid()));
+      predecessor = running;
+      start(builder);
     }
+  }
+
+  /** Completes when what runs now has ended. */
+  public CompletableFuture<?> onExit() {
+    return CompletableFuture.allOf(living().stream().map(Process::onExit).toArray(CompletableFuture<?>[]::new));
+  }
+
+  private List<Process> living() {
+    return Stream.of(predecessor, process).filter(Objects::nonNull).filter(Process::isAlive).toList();
+  }
+
+  private void startIfDue() {
+    if (holds <= 0 && process == null) {
+      start(command.get());
+    }
+  }
+
+  private void start(ProcessBuilder builder) {
     try {
-      Process started = command.get().start();
+      Process started = builder.start();
       process = started;
       var unused = started.onExit().thenRun(() -> stage.run(() -> ended(started)));
     } catch (IOException e) {
@@ -116,6 +148,7 @@ public final class Supervised {
         gone.exitValue() == SIGKILL_STATUS ? Ending.KILLED_AT_DEADLINE : Ending.CRASHED;
     Ending ending = asked != null ? asked : unasked;
     double restartAfterS = asked != null ? 0 : RESTART_AFTER_S;
+    living().forEach(Process::destroyForcibly);
     process = null;
     asked = null;
     pauses = 0;

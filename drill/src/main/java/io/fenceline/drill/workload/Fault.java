@@ -6,6 +6,7 @@ package io.fenceline.drill.workload;
  * @param forS infinite if it is never lifted
  * @param share 0 if {@code count} applies
  * @param everyS infinite if it happens once
+ * @param inTurn whether its repeats take the hosts one after the other
  * @param name empty if it has none; so is {@code sameAs}
  * @param amount the kind's extra number: {@code ms}, {@code by_s}, {@code rate} or {@code age_s}
  */
@@ -18,6 +19,7 @@ public record Fault(
     double share,
     double everyS,
     double untilS,
+    boolean inTurn,
     String name,
     String sameAs,
     Direction direction,
@@ -27,6 +29,7 @@ public record Fault(
   public enum Action {
     KILL,
     RESTART,
+    UPGRADE,
     PAUSE,
     PAUSE_IN_EFFECT,
     SPLIT,

@@ -131,6 +131,12 @@ public final class Plan {
   }
 
   private List<Integer> drawHosts(double atS, Fault fault) {
+    if (fault.inTurn()) {
+      int hosts = workload.fleet().hosts();
+      int count = victims(fault, hosts);
+      int turn = (int) Math.round((atS - fault.atS()) / fault.everyS());
+      return IntStream.range(0, count).map(i -> (turn * count + i) % hosts).sorted().boxed().toList();
+    }
     Set<Integer> down = new HashSet<>();
     stopping(atS).forEach(strike -> down.addAll(strike.hosts()));
     return take(fault, range(workload.fleet().hosts()), down);

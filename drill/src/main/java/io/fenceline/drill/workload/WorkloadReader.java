@@ -131,21 +131,33 @@ final class WorkloadReader {
         fields.number("burst_every_s", SHORTEST_S, DAY_S, 0));
   }
 
+  private enum Order {
+    RANDOM,
+    IN_TURN
+  }
+
   private static Fault fault(Fields fields, double lastS) {
     double atS = fields.number("at_s", 0, lastS);
     Action action = fields.choice("kind", List.of(Action.values()));
     boolean counted = fields.has("count");
     fields.require(!counted || !fields.has("share"), "share", "cannot be given beside count");
     fields.require(!fields.has("until_s") || fields.has("every_s"), "until_s", "needs every_s");
+    Target target = fields.choice("target", targets(action));
+    boolean inTurn = fields.has("order") && fields.choice("order", List.of(Order.values())) == Order.IN_TURN;
+    fields.require(
+        !inTurn || target == Target.HOST || target == Target.HOST_SERVICE,
+        "order",
+        "can be in_turn only for host and host_service");
     return new Fault(
         atS,
         action,
-        fields.choice("target", targets(action)),
-        fields.number("for_s", 0, DAY_S, action == Action.RESTART ? 0 : POSITIVE_INFINITY),
+        target,
+        fields.number("for_s", 0, DAY_S, action == Action.RESTART || action == Action.UPGRADE ? 0 : POSITIVE_INFINITY),
         fields.count("count", 1, MAX_PROCESSES, 1),
         fields.number("share", 0.000_001, 1, 0),
         fields.number("every_s", SHORTEST_S, DAY_S, POSITIVE_INFINITY),
         Math.min(lastS, fields.number("until_s", atS, DAY_S, lastS)),
+        inTurn,
         fields.text("name", ""),
         fields.text("same_as", ""),
         action == Action.SPLIT && fields.has("one_way")
@@ -157,6 +169,7 @@ final class WorkloadReader {
   static List<Target> targets(Action action) {
     return switch (action) {
       case JOIN, RETIRE -> List.of(Target.COMPONENT);
+      case UPGRADE -> List.of(Target.HOST_SERVICE);
       case PAUSE_IN_EFFECT -> List.of(Target.COMPONENT, Target.HOST);
       case PAUSE, SPLIT -> List.of(Target.values());
       default -> List.of(Target.values()).stream().filter(t -> t != Target.SINK).toList();

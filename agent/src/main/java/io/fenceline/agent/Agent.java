@@ -1,6 +1,5 @@
 package io.fenceline.agent;
 
-import java.time.temporal.ChronoUnit;
 import io.fenceline.agent.core.Rehearsal;
 import io.fenceline.guard.host.DamagedFileException;
 import io.fenceline.guard.host.HostDirectory;
@@ -10,6 +9,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -143,8 +143,8 @@ public final class Agent implements AutoCloseable {
 
   /**
    * Gives the host's lease back and stops, so that no receipt waits for it. That takes as long as
-   * the guards' open effects do, and about 7 s at most. The guards keep the table and the slots, and
-   * their jobs wait for the next agent: if one starts within the lease, none is refused.
+   * the guards' open effects do, and about 7 s at most. The guards keep the table and the slots,
+   * and their jobs wait for the next agent: if one starts within the lease, none is refused.
    */
   @Override
   public void close() {
@@ -157,7 +157,7 @@ public final class Agent implements AutoCloseable {
   }
 
   /** Stops at once, and leaves the guards and the log as a crash would. */
-  synchronized void halt() {
+  public synchronized void halt() {
     if (closed.getAndSet(true)) {
       return;
     }

@@ -1,6 +1,5 @@
 package io.fenceline.agent;
 
-import java.util.concurrent.ExecutorService;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -125,12 +125,16 @@ class HostIT extends OnLiveHost {
 
     Ticket staleTicket = log.ticket(2);
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
-      Future<Boolean> stale = threads.submit(() -> guard.call(List.of(staleTicket), EffectOptions.DEFAULT, _ -> true));
-      Future<Boolean> valid = threads.submit(() -> guard.call(List.of(log.ticket(3)), EffectOptions.DEFAULT, _ -> true));
-      Future<Boolean> read = threads.submit(() -> {
-        guard.requireLease();
-        return true;
-      });
+      Future<Boolean> stale =
+          threads.submit(() -> guard.call(List.of(staleTicket), EffectOptions.DEFAULT, _ -> true));
+      Future<Boolean> valid =
+          threads.submit(
+              () -> guard.call(List.of(log.ticket(3)), EffectOptions.DEFAULT, _ -> true));
+      Future<Boolean> read =
+          threads.submit(() -> {
+            guard.requireLease();
+            return true;
+          });
       Thread.sleep(200);
       assertThat(List.of(stale, valid, read)).noneMatch(Future::isDone);
       log.revoke(2);
@@ -147,7 +151,8 @@ class HostIT extends OnLiveHost {
     host.agent().close();
     assertThatThrownBy(() -> guard.run(log.ticket(1), _ -> {}))
         .isInstanceOfSatisfying(
-            Refused.class, refused -> assertThat(refused.reason()).isEqualTo(Refused.Reason.LEASE_EXPIRED));
+            Refused.class,
+            refused -> assertThat(refused.reason()).isEqualTo(Refused.Reason.LEASE_EXPIRED));
     assertThatThrownBy(guard::requireLease).isInstanceOf(Refused.class);
   }
 

@@ -88,7 +88,7 @@ class ConsoleOutageIT {
 
     watchLeader();
     browser.shows("#health", "1 of 3 log nodes unreachable");
-    agent.close();
+    agent.halt();
     browser.shows("#health", "Every host is fenced");
     browser.shows("#also", "1 of 3 log nodes unreachable");
     browser.screenshot("console-fenced");

@@ -224,7 +224,7 @@ class ConsoleReceiptsIT {
     Agent agent = cluster.startAgent("lost");
     cluster.openGuards("lost", "cache", "serving", List.of("cache-1"));
     await(client.grant(Grant.of("gil", "slow", "labs")));
-    agent.close();
+    agent.halt();
     var receipt = client.revoke(Targets.patient("gil")).await();
 
     browser.search(Map.of("id", "" + receipt.id()));

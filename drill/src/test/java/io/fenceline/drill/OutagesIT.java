@@ -49,6 +49,7 @@ class OutagesIT {
   void noReceiptWaitsWhileEveryAgentIsUpgradedAndEveryHostReplaced() throws Exception {
     JsonNode summary = run("small-rollout");
     assertThat(summary.at("/revokes/complete_ms/max").asDouble()).isLessThan(1_000);
+    assertThat(summary.at("/jobs/valid_refused").asInt()).isZero();
   }
 
   private JsonNode run(String name) throws Exception {

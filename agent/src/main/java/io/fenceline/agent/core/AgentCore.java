@@ -1,6 +1,5 @@
 package io.fenceline.agent.core;
 
-import org.jspecify.annotations.Nullable;
 import static io.fenceline.agent.core.Times.LONG_AGO;
 import static io.fenceline.agent.core.Times.MILLIS;
 
@@ -31,6 +30,7 @@ import io.fenceline.protocol.pb.ToAgent;
 import io.fenceline.protocol.pb.Unsubscribe;
 import java.io.IOException;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One incarnation of an agent on one generation of its table. Tell it what arrives, then call
@@ -272,7 +272,8 @@ public final class AgentCore {
     return shutdown != null && shutdown.isOver();
   }
 
-  private long stepShutdown(Shutdown stopping, long now, boolean inTouch) throws DamagedFileException {
+  private long stepShutdown(Shutdown stopping, long now, boolean inTouch)
+      throws DamagedFileException {
     boolean wasLeaving = stopping.isLeaving();
     long due = stopping.step(now, isJoined(), inTouch && nodes.hearsFeeder(now));
     if (stopping.isLeaving() && !wasLeaving) {

@@ -148,7 +148,9 @@ final class Tenants {
     renewedNanos = renewed ? nowNanos : renewedNanos;
   }
 
-  /** No effect starts from now until {@link #resumeLeases}. Those that are open are still renewed. */
+  /**
+   * No effect starts from now until {@link #resumeLeases}. Those that are open are still renewed.
+   */
   void recallLeases(long nowNanos) throws DamagedFileException {
     recalled = true;
     table.recallLeases();

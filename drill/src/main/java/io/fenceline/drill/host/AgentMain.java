@@ -1,7 +1,5 @@
 package io.fenceline.drill.host;
 
-import io.fenceline.drill.part.Supervised;
-import java.util.Optional;
 import io.fenceline.agent.Agent;
 import io.fenceline.agent.AgentOptions;
 import io.fenceline.agent.Pace;
@@ -9,12 +7,14 @@ import io.fenceline.client.Address;
 import io.fenceline.drill.fault.Signals;
 import io.fenceline.drill.fault.SkewFile;
 import io.fenceline.drill.part.Site;
+import io.fenceline.drill.part.Supervised;
 import io.fenceline.protocol.Credential;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -33,7 +33,9 @@ public final class AgentMain {
             .withPace(new Pace(Duration.parse(args[4]), Duration.parse(args[5])))
             .withClock(SkewFile.clockAt(Path.of(args[1])));
     Optional<ProcessHandle> predecessor =
-        Optional.ofNullable(System.getenv(Supervised.PREDECESSOR)).map(Long::parseLong).flatMap(ProcessHandle::of);
+        Optional.ofNullable(System.getenv(Supervised.PREDECESSOR))
+            .map(Long::parseLong)
+            .flatMap(ProcessHandle::of);
     Agent agent = Agent.takeOver(options, () -> predecessor.ifPresent(ProcessHandle::destroy));
     Runtime.getRuntime().addShutdownHook(new Thread(agent::close));
     Thread.sleep(Long.MAX_VALUE);

@@ -1,7 +1,5 @@
 package io.fenceline.drill.host;
 
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import io.fenceline.checker.IdSet;
 import io.fenceline.checker.Line.Ending;
 import io.fenceline.checker.Recorder;
@@ -16,6 +14,8 @@ import io.fenceline.drill.workload.Fault.Target;
 import io.fenceline.drill.workload.Strike;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Applies a host's share of each strike. */
@@ -41,10 +41,13 @@ record HostFaults(
       reached.add(components.probe());
     }
     long beganAt = Recorder.now();
-    // An agent that stops in order takes the host's components out of the registry until it has gone.
+    // An agent that stops in order takes the host's components out of the registry until it has
+    // gone.
     boolean stopsAgent =
-        strike.hosts().contains(host) && Set.of(Action.RESTART, Action.UPGRADE).contains(strike.fault().action());
-    CompletableFuture<?> gone = stopsAgent ? agent.onExit() : CompletableFuture.completedFuture(true);
+        strike.hosts().contains(host)
+            && Set.of(Action.RESTART, Action.UPGRADE).contains(strike.fault().action());
+    CompletableFuture<?> gone =
+        stopsAgent ? agent.onExit() : CompletableFuture.completedFuture(true);
     Runnable lift = apply(strike, logNodes, reached);
     IdSet numbers = IdSet.of(reached.stream().mapToInt(Place::number).filter(n -> n >= 0));
     String victims = logNodes.isEmpty() ? stage.name() : Strikes.describe(logNodes);

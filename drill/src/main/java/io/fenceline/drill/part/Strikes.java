@@ -1,6 +1,5 @@
 package io.fenceline.drill.part;
 
-import java.util.concurrent.CompletableFuture;
 import io.fenceline.checker.IdSet;
 import io.fenceline.checker.Line;
 import io.fenceline.checker.Recorder;
@@ -8,6 +7,7 @@ import io.fenceline.drill.workload.Names;
 import io.fenceline.drill.workload.Strike;
 import io.fenceline.drill.workload.Strike.LogVictims;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /** Applies a part's share of the plan's strikes at their times, and records that. */
@@ -52,21 +52,30 @@ public final class Strikes {
   }
 
   /** The same for a strike that is not lifted before something has ended. */
-  public void applied(Strike strike, long beganAt, String victims, IdSet numbers, CompletableFuture<?> ended, Runnable lift) {
+  public void applied(
+      Strike strike,
+      long beganAt,
+      String victims,
+      IdSet numbers,
+      CompletableFuture<?> ended,
+      Runnable lift) {
     Recorder recorder = stage.recorder();
     recorder.write(
         new Line.FaultApplied(Recorder.now(), beganAt, strike.number(), victims, numbers));
-    Stage.Task lifted = () -> {
-      recorder.write(new Line.FaultLifted(Recorder.now(), strike.number()));
-      lift.run();
-    };
-    stage.after(strike.fault().forS(), () -> {
-      if (ended.isDone()) {
-        lifted.run();
-      } else {
-        var unused = ended.thenRun(() -> stage.run(lifted));
-      }
-    });
+    Stage.Task lifted =
+        () -> {
+          recorder.write(new Line.FaultLifted(Recorder.now(), strike.number()));
+          lift.run();
+        };
+    stage.after(
+        strike.fault().forS(),
+        () -> {
+          if (ended.isDone()) {
+            lifted.run();
+          } else {
+            var unused = ended.thenRun(() -> stage.run(lifted));
+          }
+        });
   }
 
   public static String describe(List<Integer> logNodes) {

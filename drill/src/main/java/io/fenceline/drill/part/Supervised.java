@@ -1,15 +1,15 @@
 package io.fenceline.drill.part;
 
-import java.util.stream.Stream;
-import java.util.Objects;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import io.fenceline.checker.Line.Ending;
 import io.fenceline.drill.fault.Signals;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,11 +117,15 @@ public final class Supervised {
 
   /** Completes when what runs now has ended. */
   public CompletableFuture<?> onExit() {
-    return CompletableFuture.allOf(living().stream().map(Process::onExit).toArray(CompletableFuture<?>[]::new));
+    return CompletableFuture.allOf(
+        living().stream().map(Process::onExit).toArray(CompletableFuture<?>[]::new));
   }
 
   private List<Process> living() {
-    return Stream.of(predecessor, process).filter(Objects::nonNull).filter(Process::isAlive).toList();
+    return Stream.of(predecessor, process)
+        .filter(Objects::nonNull)
+        .filter(Process::isAlive)
+        .toList();
   }
 
   private void startIfDue() {

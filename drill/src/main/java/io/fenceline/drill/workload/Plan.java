@@ -135,7 +135,11 @@ public final class Plan {
       int hosts = workload.fleet().hosts();
       int count = victims(fault, hosts);
       int turn = (int) Math.round((atS - fault.atS()) / fault.everyS());
-      return IntStream.range(0, count).map(i -> (turn * count + i) % hosts).sorted().boxed().toList();
+      return IntStream.range(0, count)
+          .map(i -> (turn * count + i) % hosts)
+          .sorted()
+          .boxed()
+          .toList();
     }
     Set<Integer> down = new HashSet<>();
     stopping(atS).forEach(strike -> down.addAll(strike.hosts()));

@@ -143,7 +143,8 @@ final class WorkloadReader {
     fields.require(!counted || !fields.has("share"), "share", "cannot be given beside count");
     fields.require(!fields.has("until_s") || fields.has("every_s"), "until_s", "needs every_s");
     Target target = fields.choice("target", targets(action));
-    boolean inTurn = fields.has("order") && fields.choice("order", List.of(Order.values())) == Order.IN_TURN;
+    boolean inTurn =
+        fields.has("order") && fields.choice("order", List.of(Order.values())) == Order.IN_TURN;
     fields.require(
         !inTurn || target == Target.HOST || target == Target.HOST_SERVICE,
         "order",
@@ -152,7 +153,11 @@ final class WorkloadReader {
         atS,
         action,
         target,
-        fields.number("for_s", 0, DAY_S, action == Action.RESTART || action == Action.UPGRADE ? 0 : POSITIVE_INFINITY),
+        fields.number(
+            "for_s",
+            0,
+            DAY_S,
+            action == Action.RESTART || action == Action.UPGRADE ? 0 : POSITIVE_INFINITY),
         fields.count("count", 1, MAX_PROCESSES, 1),
         fields.number("share", 0.000_001, 1, 0),
         fields.number("every_s", SHORTEST_S, DAY_S, POSITIVE_INFINITY),

@@ -65,7 +65,15 @@ public final class TableWriter {
     digestOffset =
         holdsDigest(TableLayout.DIGESTS) ? TableLayout.DIGESTS : other(TableLayout.DIGESTS);
     require(
-        (position | leaseSerial | recalledSerial | grants | apps | highestEpoch | sumOfCells | starts) >= 0,
+        (position
+                | leaseSerial
+                | recalledSerial
+                | grants
+                | apps
+                | highestEpoch
+                | sumOfCells
+                | starts)
+            >= 0,
         "its header");
     require(holdsDigest(digestOffset), "its digest");
     require(hasCluster || (position == 0 && grants == 0), "its cluster's id");

@@ -57,6 +57,7 @@
     <protobuf.version>3.25.9</protobuf.version>
     <vertx.version>5.2.3</vertx.version>
     <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/generated-(test-)?sources/.* -XepOpt:NullAway:AnnotatedPackages=io.fenceline -XepOpt:NullAway:UnannotatedSubPackages=io.fenceline.protocol.pb,io.fenceline.drill.pb</errorprone>
+    <jffi.version>1.4.7</jffi.version>
     <kafka.version>4.4.0</kafka.version>
     <postgresql.version>42.7.15</postgresql.version>
     <!-- The oldest that the starter supports, which it is compiled against. -->

@@ -8,4 +8,18 @@
   </parent>
   <artifactId>fenceline-base</artifactId>
   <description>Tickets, clocks and lease arithmetic.</description>
+  <dependencies>
+    <dependency>
+      <groupId>com.github.jnr</groupId>
+      <artifactId>jffi</artifactId>
+      <version>${jffi.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.github.jnr</groupId>
+      <artifactId>jffi</artifactId>
+      <version>${jffi.version}</version>
+      <classifier>native</classifier>
+      <scope>runtime</scope>
+    </dependency>
+  </dependencies>
 </project>

@@ -168,15 +168,12 @@ final class HostGuard implements Guard {
 
   private <T> T fromTable(Function<Table, T> reader, T withoutTable) {
     Attachment attachment = keeper.current();
-    try {
-      return attachment == null ? withoutTable : reader.apply(attachment.table);
-    } catch (IllegalStateException e) {
-      // The keeper unmaps a table only after it has moved on.
-      if (attachment != null && attachment.equals(keeper.current())) {
-        throw e;
-      }
+    if (attachment == null) {
       return withoutTable;
     }
+    T result = reader.apply(attachment.table);
+    // The keeper unmaps a table only after it has moved on.
+    return attachment.equals(keeper.current()) ? result : withoutTable;
   }
 
   @Override

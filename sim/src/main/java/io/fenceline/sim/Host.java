@@ -1,11 +1,11 @@
 package io.fenceline.sim;
 
+import io.fenceline.guard.host.Memory;
 import io.fenceline.guard.host.AgentSlot;
 import io.fenceline.guard.host.SlotLayout;
 import io.fenceline.guard.host.TableLayout;
 import io.fenceline.protocol.pb.ToAgent;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -18,15 +18,15 @@ final class Host {
 
   /** One generation of the table. */
   static final class TableFile {
-    final MemorySegment memory = zeroed(TableLayout.bytesFor(MOST_GRANTS));
+    final Memory memory = Memory.allocate(TableLayout.bytesFor(MOST_GRANTS));
     final Milestones position = new Milestones();
   }
 
   /** One guard's slot. The kernel holds a lock on it while its owner lives. */
-  record SlotFile(long id, MemorySegment memory, AtomicLong length, Program owner, Runnable bell) {
+  record SlotFile(long id, Memory memory, AtomicLong length, Program owner, Runnable bell) {
     SlotFile(long id, Program owner, Runnable bell) {
       // A real slot grows when a guard has more tickets open than its first part holds.
-      this(id, zeroed(8 * SlotLayout.FIRST_BYTES), new AtomicLong(), owner, bell);
+      this(id, Memory.allocate(8 * SlotLayout.FIRST_BYTES), new AtomicLong(), owner, bell);
     }
 
     /** The kernel shortens it for nobody. */
@@ -101,9 +101,6 @@ final class Host {
     living().forEach(worker -> worker.program.pause(nanos));
   }
 
-  private static MemorySegment zeroed(long bytes) {
-    return MemorySegment.ofArray(new long[(int) Math.ceilDiv(bytes, Long.BYTES)]);
-  }
 
   @Override
   public String toString() {

@@ -1,13 +1,12 @@
 package io.fenceline.sim;
 
+import io.fenceline.guard.host.Memory;
 import static io.fenceline.sim.Timeline.MILLIS;
 import static io.fenceline.sim.Timeline.SECONDS;
 
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.guard.host.TableLayout;
 import io.fenceline.protocol.pb.ToAgent;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -285,20 +284,21 @@ final class Nemesis {
   }
 
   /** Copies a file now, and later overwrites it in place with that copy. */
-  private void putBack(MemorySegment memory, long ageNanos) {
+  private void putBack(Memory memory, long ageNanos) {
     world.filesDamaged = true;
-    MemorySegment copy = MemorySegment.ofArray(memory.toArray(ValueLayout.JAVA_LONG));
+    byte[] copy = memory.toArray();
     time.after(
         ageNanos,
         () -> {
           time.trace(() -> "puts back a file of " + memory.byteSize() + " bytes");
-          memory.copyFrom(copy);
+          memory.setBytes(0, copy);
         });
   }
 
-  private void flip(MemorySegment memory, long offset) {
+  private void flip(Memory memory, long offset) {
     time.trace(() -> "flips a bit at " + offset + " of " + memory.byteSize());
-    int flipped = memory.get(ValueLayout.JAVA_BYTE, offset) ^ (1 << time.random.nextInt(8));
-    memory.set(ValueLayout.JAVA_BYTE, offset, (byte) flipped);
+    byte[] flipped = memory.getBytes(offset, 1);
+    flipped[0] ^= (byte) (1 << time.random.nextInt(8));
+    memory.setBytes(offset, flipped);
   }
 }

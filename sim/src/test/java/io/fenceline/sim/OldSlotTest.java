@@ -1,12 +1,11 @@
 package io.fenceline.sim;
 
+import io.fenceline.guard.host.Memory;
 import static io.fenceline.sim.Timeline.MILLIS;
 import static io.fenceline.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.sim.Receipts.Receipt;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -14,8 +13,8 @@ import org.junit.jupiter.api.Test;
  */
 class OldSlotTest {
   private final Scene scene = new Scene(1, 1, 1);
-  private final MemorySegment slot = scene.host.slots.getFirst().memory();
-  private final MemorySegment copy = MemorySegment.ofArray(slot.toArray(ValueLayout.JAVA_LONG));
+  private final Memory slot = scene.host.slots.getFirst().memory();
+  private final byte[] copy = slot.toArray();
 
   @Test
   void theAgentNoticesWhileTheGuardIsFrozen() {
@@ -42,14 +41,14 @@ class OldSlotTest {
   @Test
   void aGuardThatIsTooBusyToTellTheKernelIsAsked() {
     scene.worker.program.run(() -> scene.worker.keepBusy(scene.job));
-    copy.copyFrom(slot);
+    System.arraycopy(slot.toArray(), 0, copy, 0, copy.length);
     scene.attempt(scene.worker, scene.job, Effect.Kind.STUBBORN, 10 * SECONDS);
     assertThat(scene.worker.slot().isBusy()).isTrue();
     assertThatTheReceiptWaits();
   }
 
   private void assertThatTheReceiptWaits() {
-    slot.copyFrom(copy);
+    slot.setBytes(0, copy);
     Receipt receipt = scene.revoke(Scene.GRANT);
     scene.time.pass(3 * SECONDS);
     assertThat(receipt.complete()).isFalse();

@@ -1,12 +1,12 @@
 package io.fenceline.agent.core;
 
+import io.fenceline.guard.host.Memory;
 import io.fenceline.guard.host.TableLayout;
 import io.fenceline.guard.host.TableWriter;
 import io.fenceline.protocol.CellPacker;
 import io.fenceline.protocol.Parcel;
 import io.fenceline.protocol.pb.Feed;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.util.SplittableRandom;
 
 /**
@@ -24,7 +24,7 @@ public final class Rehearsal {
   public static void run() {
     SplittableRandom random = new SplittableRandom();
     try {
-      var memory = Arena.ofAuto().allocate(TableLayout.bytesFor(GRANTS), Long.BYTES);
+      var memory = Memory.allocate(TableLayout.bytesFor(GRANTS));
       TableWriter table = TableWriter.create(memory, (_, _) -> {}, random.nextLong());
       for (int block = 1; block <= BLOCKS; block++) {
         CellPacker packer = new CellPacker();

@@ -1,5 +1,6 @@
 package io.fenceline.agent.core;
 
+import io.fenceline.guard.host.Memory;
 import static io.fenceline.agent.core.Times.MILLIS;
 
 import io.fenceline.agent.FakeLog;
@@ -21,8 +22,6 @@ import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.NodeState;
 import io.fenceline.protocol.pb.ToAgent;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -63,7 +62,7 @@ abstract class OnMemoryHost {
   TableWriter table;
   AgentCore agent;
 
-  private final MemorySegment memory = Arena.ofAuto().allocate(TableLayout.bytesFor(GRANTS), 8);
+  private final Memory memory = Memory.allocate(TableLayout.bytesFor(GRANTS));
   private final Deque<Map.Entry<Integer, ToAgent>> arriving = new ArrayDeque<>();
   private int discovered;
   private int slotIds;
@@ -167,7 +166,7 @@ abstract class OnMemoryHost {
   }
 
   final class Component implements Slots.Found, KillTimer {
-    final MemorySegment slotMemory = Arena.ofAuto().allocate(SlotLayout.MAPPED_BYTES, 8);
+    final Memory slotMemory = Memory.allocate(SlotLayout.MAPPED_BYTES);
     final GuardCore guard;
     int number;
     boolean paused;

@@ -1,5 +1,6 @@
 package io.fenceline.agent.core;
 
+import io.fenceline.guard.host.Memory;
 import static io.fenceline.agent.FakeLog.Outcome.ACKNOWLEDGED;
 import static io.fenceline.agent.FakeLog.Outcome.BARRED;
 import static io.fenceline.agent.FakeLog.Outcome.BLOCKED_AT_HOST;
@@ -14,8 +15,6 @@ import io.fenceline.protocol.CellPacker;
 import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.TablePart;
 import io.fenceline.protocol.pb.ToAgent;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -93,12 +92,12 @@ class ReportsTest extends OnMemoryHost {
   @Test
   void slotThatIsPutBackWhileItHoldsARevokeGoesOnHoldingIt() throws Exception {
     Component component = enrolled();
-    byte[] copy = component.slotMemory.toArray(ValueLayout.JAVA_BYTE);
+    byte[] copy = component.slotMemory.toArray();
     component.begin(1);
     component.paused = true;
     long revoke = log.revoke(1);
     run(2);
-    component.slotMemory.copyFrom(MemorySegment.ofArray(copy));
+    component.slotMemory.setBytes(0, copy);
     run(3_000);
     assertThat(component.receipt(revoke)).isEqualTo(PENDING);
   }

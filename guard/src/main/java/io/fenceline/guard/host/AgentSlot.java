@@ -2,7 +2,6 @@ package io.fenceline.guard.host;
 
 import io.fenceline.base.Texts;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.LongSupplier;
@@ -14,14 +13,14 @@ public final class AgentSlot {
   /** A ticket that the guard shows as open. */
   public record Entry(int grant, int app, int stamp) {}
 
-  private final MemorySegment memory;
+  private final Memory memory;
   private final LongSupplier length;
   private final long id;
   private final List<String> texts;
   private long shown;
 
   /** The supplier gives the length of the slot's file. */
-  public AgentSlot(MemorySegment memory, LongSupplier length, long id, long generation)
+  public AgentSlot(Memory memory, LongSupplier length, long id, long generation)
       throws IOException {
     SlotLayout.FORMAT.check(memory);
     if (length.getAsLong() < SlotLayout.MAPPED_BYTES) {
@@ -44,7 +43,7 @@ public final class AgentSlot {
   }
 
   /** Whether the guard has written its part, which ends with the first word. */
-  public static boolean isFilledIn(MemorySegment memory) {
+  public static boolean isFilledIn(Memory memory) {
     return Words.get(memory, 0) != 0;
   }
 

@@ -1,7 +1,5 @@
 package io.fenceline.guard.host;
 
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 
 /** The futex in a mapped slot, on which that guard's background thread sleeps. */
 public final class Bell {
@@ -9,11 +7,13 @@ public final class Bell {
   private static final int FUTEX_WAIT_BITSET = 9;
   private static final int ANY_BIT = -1;
 
-  private final MemorySegment slot;
-  private final MemorySegment deadline = Arena.ofAuto().allocate(16, 8);
+  private final Memory slot;
+  private final long address;
+  private final Scratch deadline = new Scratch(16);
 
-  public Bell(MemorySegment slot) {
+  public Bell(Memory slot) {
     this.slot = slot;
+    address = slot.address() + SlotLayout.BELL;
   }
 
   /** Read this before looking at the table, and pass it to {@link #await}. */
@@ -23,8 +23,8 @@ public final class Bell {
 
   /** Has the guard look at everything: its lease, its open effects and the table. */
   public void ring() {
-    long unused = (long) Words.LONG.getAndAdd(slot, SlotLayout.BELL, 1L);
-    Linux.FUTEX.call(slot.address() + SlotLayout.BELL, FUTEX_WAKE, 1, 0);
+    slot.incrementLong(SlotLayout.BELL);
+    Linux.FUTEX.call(address, FUTEX_WAKE, 1, 0);
   }
 
   /**
@@ -35,9 +35,8 @@ public final class Bell {
    */
   public void await(long seenRings, long nanoTime, boolean listening) {
     Words.put(slot, SlotLayout.LISTENING, listening ? 1 : 0);
-    Words.putTimespec(deadline, 0, nanoTime);
-    long bell = slot.address() + SlotLayout.BELL;
+    deadline.putTimespec(0, nanoTime);
     long expected = seenRings & 0xffffffffL;
-    Linux.FUTEX.call(bell, FUTEX_WAIT_BITSET, expected, deadline.address(), 0, ANY_BIT);
+    Linux.FUTEX.call(address, FUTEX_WAIT_BITSET, expected, deadline.address(), 0, ANY_BIT);
   }
 }

@@ -1,8 +1,6 @@
 package io.fenceline.guard.host;
 
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -54,9 +52,8 @@ public final class Descriptor implements AutoCloseable {
 
   /** Each opening has locks of its own. */
   public static Descriptor open(Path path, Access access) throws IOException {
-    try (Arena scratch = Arena.ofConfined()) {
-      long name = scratch.allocateFrom(path.toString()).address();
-      long result = Linux.OPENAT.call(AT_FDCWD, name, access.flags | O_CLOEXEC | O_NONBLOCK, 0);
+    try (Scratch name = Scratch.of(path.toString())) {
+      long result = Linux.OPENAT.call(AT_FDCWD, name.address(), access.flags | O_CLOEXEC | O_NONBLOCK, 0);
       if (result < 0 && Files.notExists(path)) {
         throw new NoSuchFileException(path.toString());
       }
@@ -66,10 +63,9 @@ public final class Descriptor implements AutoCloseable {
 
   /** Empty memory that is in no directory, cannot shrink, and only this user can open again. */
   public static Descriptor anonymous(String label) throws IOException {
-    try (Arena scratch = Arena.ofConfined()) {
-      long name = scratch.allocateFrom(label).address();
+    try (Scratch name = Scratch.of(label)) {
       Descriptor memory =
-          from(Linux.MEMFD_CREATE.call(name, MFD_CLOEXEC_SEALABLE, 0, 0), "make " + label);
+          from(Linux.MEMFD_CREATE.call(name.address(), MFD_CLOEXEC_SEALABLE, 0, 0), "make " + label);
       Linux.FCNTL.call(memory.number, F_ADD_SEALS, F_SEAL_SEAL_SHRINK, 0);
       Files.setAttribute(memory.path(), "unix:mode", 0600);
       return memory;
@@ -109,10 +105,9 @@ public final class Descriptor implements AutoCloseable {
 
   /** How many more descriptors this process could open at most, as the lowest is taken first. */
   public long numbersAbove() {
-    try (Arena scratch = Arena.ofConfined()) {
-      MemorySegment limits = scratch.allocate(16, 8);
+    try (Scratch limits = new Scratch(16)) {
       Linux.PRLIMIT64.call(0, RLIMIT_NOFILE, 0, limits.address());
-      return Words.get(limits, 0) - 1 - number;
+      return limits.bytes.getLong(0) - 1 - number;
     }
   }
 

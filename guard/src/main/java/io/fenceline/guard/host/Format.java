@@ -1,19 +1,18 @@
 package io.fenceline.guard.host;
 
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 
 /** The first word of a shared file: four bytes that say what it is, and four for its version. */
 record Format(String name, int magic, int version) {
-  void write(MemorySegment memory) {
+  void write(Memory memory) {
     Words.put(memory, 0, word());
   }
 
-  boolean matches(MemorySegment memory) {
+  boolean matches(Memory memory) {
     return Words.get(memory, 0) == word();
   }
 
-  void check(MemorySegment memory) throws IOException {
+  void check(Memory memory) throws IOException {
     long found = Words.get(memory, 0);
     if ((int) found != magic) {
       throw new DamagedFileException("the " + name + " does not start like one");

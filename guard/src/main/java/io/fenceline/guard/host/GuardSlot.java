@@ -5,7 +5,6 @@ import io.fenceline.base.Ticket;
 import io.fenceline.guard.GuardOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 import java.util.BitSet;
 import java.util.List;
@@ -13,7 +12,7 @@ import java.util.function.LongConsumer;
 
 /** The guard's side of its slot. Apart from {@link #acknowledge}, one thread at a time. */
 public final class GuardSlot {
-  private final MemorySegment memory;
+  private final Memory memory;
   private final TableWriter.Storage storage;
   private final long id;
   private final ShownCount shown;
@@ -27,7 +26,7 @@ public final class GuardSlot {
    * @param lengthen makes the slot's file at least so long, and allocates nothing
    */
   public GuardSlot(
-      MemorySegment memory,
+      Memory memory,
       TableWriter.Storage storage,
       LongConsumer lengthen,
       long id,
@@ -69,8 +68,7 @@ public final class GuardSlot {
       if (recorded < 0 || recorded >= position || !shown.beforeAcknowledging()) {
         return;
       }
-      if ((boolean)
-          Words.LONG.compareAndSet(memory, offset, stored, Words.encode(position, offset, id))) {
+      if (memory.compareAndSetLong(offset, stored, Words.encode(position, offset, id))) {
         return;
       }
     }

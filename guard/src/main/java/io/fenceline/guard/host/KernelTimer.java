@@ -6,8 +6,6 @@ import io.fenceline.base.Clock;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 
 /** A POSIX timer on CLOCK_BOOTTIME that sends SIGKILL. It is created when first armed. */
 public final class KernelTimer implements KillTimer, AutoCloseable {
@@ -15,8 +13,8 @@ public final class KernelTimer implements KillTimer, AutoCloseable {
   private static final int TIMER_ABSTIME = 1;
   private static final int SIGKILL = 9;
   private static final int SIGEVENT_BYTES = 64;
-  private static final long SIGEVENT_SIGNAL = 8;
-  private static final long ITIMERSPEC_VALUE = 16;
+  private static final int SIGEVENT_SIGNAL = 8;
+  private static final int ITIMERSPEC_VALUE = 16;
   private static final int NONE = -1;
 
   /** Twice what freeing a GiB of small pages was measured to take. */
@@ -25,7 +23,7 @@ public final class KernelTimer implements KillTimer, AutoCloseable {
   private static final long MEASURE_EVERY_NANOS = 100_000_000;
 
   private final Clock clock;
-  private final MemorySegment setting = Arena.ofAuto().allocate(32, 8);
+  private final Scratch setting = new Scratch(32);
   private int id = NONE;
   private long exitNanos;
   private long measuredNanos = System.nanoTime() - MEASURE_EVERY_NANOS;
@@ -45,16 +43,15 @@ public final class KernelTimer implements KillTimer, AutoCloseable {
   }
 
   private static int create() {
-    try (Arena scratch = Arena.ofConfined()) {
-      MemorySegment event = scratch.allocate(SIGEVENT_BYTES, 8);
-      MemorySegment result = scratch.allocate(4, 4);
-      Words.INT.setVolatile(event, SIGEVENT_SIGNAL, SIGKILL);
+    try (Scratch event = new Scratch(SIGEVENT_BYTES);
+        Scratch result = new Scratch(4)) {
+      event.bytes.putInt(SIGEVENT_SIGNAL, SIGKILL);
       if (Linux.TIMER_CREATE.call(CLOCK_BOOTTIME, event.address(), result.address(), 0) != 0) {
         throw new IllegalStateException(
             "the kernel gives no CLOCK_BOOTTIME timer; check ulimit -i and the seccomp profile,"
                 + " or open the guard with Enforcement.RECEIVER");
       }
-      return (int) Words.INT.getVolatile(result, 0L);
+      return result.bytes.getInt(0);
     }
   }
 
@@ -93,7 +90,7 @@ public final class KernelTimer implements KillTimer, AutoCloseable {
   }
 
   private void set(long kernelNanos) {
-    Words.putTimespec(setting, ITIMERSPEC_VALUE, kernelNanos);
+    setting.putTimespec(ITIMERSPEC_VALUE, kernelNanos);
     if (Linux.TIMER_SETTIME.call(id, TIMER_ABSTIME, setting.address(), 0) != 0) {
       throw new IllegalStateException("the kernel refused to set the kill timer");
     }

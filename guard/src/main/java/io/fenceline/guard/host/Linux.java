@@ -1,15 +1,8 @@
 package io.fenceline.guard.host;
 
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import io.fenceline.base.Libc;
 
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.invoke.MethodHandle;
-
-/**
- * The system calls that Java does not offer. All go through one handle, because each further shape
- * of native call adds to the start-up of every component.
- */
+/** The system calls that Java does not offer. */
 enum Linux {
   CLOSE(3, 57),
   LSEEK(8, 62),
@@ -67,27 +60,10 @@ enum Linux {
 
   /** Returns -1 on failure. */
   long call(long a, long b, long c, long d) {
-    return call(a, b, c, d, 0, 0);
+    return Libc.syscall(number, a, b, c, d);
   }
 
   long call(long a, long b, long c, long d, long e, long f) {
-    try {
-      return (long) Libc.SYSCALL.invokeExact(number, a, b, c, d, e, f);
-    } catch (RuntimeException | Error unchecked) {
-      throw unchecked;
-    } catch (Throwable impossible) {
-      throw new IllegalStateException(impossible);
-    }
-  }
-
-  private static final class Libc {
-    static final MethodHandle SYSCALL =
-        Linker.nativeLinker()
-            .downcallHandle(
-                Linker.nativeLinker().defaultLookup().findOrThrow("syscall"),
-                FunctionDescriptor.of(
-                    JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG,
-                    JAVA_LONG),
-                Linker.Option.firstVariadicArg(1));
+    return Libc.syscall(number, a, b, c, d, e, f);
   }
 }

@@ -1,12 +1,8 @@
 package io.fenceline.guard.host;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-import static java.lang.foreign.ValueLayout.JAVA_SHORT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -42,12 +38,11 @@ public record LocalSocket(Descriptor descriptor) implements AutoCloseable {
   }
 
   private static LocalSocket impatient(Descriptor socket) {
-    try (Arena scratch = Arena.ofConfined()) {
-      MemorySegment time = scratch.allocate(16, 8);
-      time.set(JAVA_LONG, 8, PATIENCE_MICROS);
+    try (Scratch time = new Scratch(16)) {
+      time.bytes.putLong(8, PATIENCE_MICROS);
       Linux.SETSOCKOPT.call(socket.number(), SOL_SOCKET, SO_RCVTIMEO, time.address(), 16, 0);
       // Connecting to a full backlog gives up at once: a guard's thread has aborts to make.
-      time.set(JAVA_LONG, 8, 1L);
+      time.bytes.putLong(8, 1L);
       Linux.SETSOCKOPT.call(socket.number(), SOL_SOCKET, SO_SNDTIMEO, time.address(), 16, 0);
     }
     return new LocalSocket(socket);
@@ -101,11 +96,10 @@ public record LocalSocket(Descriptor descriptor) implements AutoCloseable {
   }
 
   private boolean aim(Linux call, String name) {
-    try (Arena scratch = Arena.ofConfined()) {
-      MemorySegment address = scratch.allocate(3 + name.length(), 2);
-      address.set(JAVA_SHORT, 0, AF_UNIX);
-      address.setString(2, name);
-      return call.call(descriptor.number(), address.address(), address.byteSize(), 0) == 0;
+    try (Scratch address = new Scratch(3 + name.length())) {
+      address.bytes.putShort(0, AF_UNIX);
+      address.bytes.put(2, name.getBytes(UTF_8));
+      return call.call(descriptor.number(), address.address(), address.bytes.capacity(), 0) == 0;
     }
   }
 
@@ -122,43 +116,40 @@ public record LocalSocket(Descriptor descriptor) implements AutoCloseable {
 
   /** Sends copies, without waiting. False if the peer has gone or there is no room. */
   public boolean send(List<Descriptor> descriptors) {
-    try (Arena scratch = Arena.ofConfined()) {
-      MemorySegment control = scratch.allocate(CONTROL_HEADER + 4L * descriptors.size(), 8);
-      control.set(JAVA_LONG, 0, control.byteSize());
-      control.set(JAVA_INT, 8, SOL_SOCKET);
-      control.set(JAVA_INT, 12, SCM_RIGHTS);
+    try (Scratch control = new Scratch(CONTROL_HEADER + 4 * descriptors.size())) {
+      control.bytes.putLong(0, control.bytes.capacity());
+      control.bytes.putInt(8, SOL_SOCKET);
+      control.bytes.putInt(12, SCM_RIGHTS);
       for (int i = 0; i < descriptors.size(); i++) {
-        control.set(JAVA_INT, CONTROL_HEADER + 4L * i, descriptors.get(i).number());
+        control.bytes.putInt(CONTROL_HEADER + 4 * i, descriptors.get(i).number());
       }
-      return transfer(Linux.SENDMSG, control, MSG_DONTWAIT | MSG_NOSIGNAL, scratch);
+      return transfer(Linux.SENDMSG, control, MSG_DONTWAIT | MSG_NOSIGNAL);
     }
   }
 
   /** The next message, for the caller to close. Empty if there is none. */
   public List<Descriptor> receive(boolean wait) {
-    try (Arena scratch = Arena.ofConfined()) {
-      MemorySegment control = scratch.allocate(CONTROL_HEADER + 4L * MAX_DESCRIPTORS, 8);
-      transfer(Linux.RECVMSG, control, MSG_CMSG_CLOEXEC | (wait ? 0 : MSG_DONTWAIT), scratch);
+    try (Scratch control = new Scratch(CONTROL_HEADER + 4 * MAX_DESCRIPTORS)) {
+      transfer(Linux.RECVMSG, control, MSG_CMSG_CLOEXEC | (wait ? 0 : MSG_DONTWAIT));
       List<Descriptor> received = new ArrayList<>();
-      long end = control.get(JAVA_INT, 12) == SCM_RIGHTS ? control.get(JAVA_LONG, 0) : 0;
-      for (long at = CONTROL_HEADER; at < end; at += 4) {
-        received.add(new Descriptor(control.get(JAVA_INT, at)));
+      long end = control.bytes.getInt(12) == SCM_RIGHTS ? control.bytes.getLong(0) : 0;
+      for (int at = CONTROL_HEADER; at < end; at += 4) {
+        received.add(new Descriptor(control.bytes.getInt(at)));
       }
       return received;
     }
   }
 
   /** Fills in a {@code msghdr} and an {@code iovec} of one byte. */
-  private boolean transfer(Linux call, MemorySegment control, int flags, Arena scratch) {
-    MemorySegment vector = scratch.allocate(16, 8);
-    vector.set(JAVA_LONG, 0, scratch.allocate(1).address());
-    vector.set(JAVA_LONG, 8, 1L);
-    MemorySegment header = scratch.allocate(56, 8);
-    header.set(JAVA_LONG, 16, vector.address());
-    header.set(JAVA_LONG, 24, 1L);
-    header.set(JAVA_LONG, 32, control.address());
-    header.set(JAVA_LONG, 40, control.byteSize());
-    return call.call(descriptor.number(), header.address(), flags, 0) == 1;
+  private boolean transfer(Linux call, Scratch control, int flags) {
+    int vector = 56;
+    int payload = vector + 16;
+    try (Scratch header = new Scratch(payload + 1)) {
+      header.bytes.putLong(16, header.address() + vector).putLong(24, 1);
+      header.bytes.putLong(32, control.address()).putLong(40, control.bytes.capacity());
+      header.bytes.putLong(vector, header.address() + payload).putLong(vector + 8, 1);
+      return call.call(descriptor.number(), header.address(), flags, 0) == 1;
+    }
   }
 
   @Override

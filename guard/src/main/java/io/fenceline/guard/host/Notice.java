@@ -1,11 +1,10 @@
 package io.fenceline.guard.host;
 
+import java.util.Arrays;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.RandomAccessFile;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.file.AccessMode;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -32,7 +31,7 @@ public record Notice(long generation, int incarnation) {
    */
   public static @Nullable Notice read(Path path) throws IOException {
     try {
-      MemorySegment words = load(path);
+      Memory words = load(path);
       if (TableLayout.FORMAT.matches(words)) {
         return null;
       }
@@ -51,11 +50,12 @@ public record Notice(long generation, int incarnation) {
   }
 
   /** Through streams, since an interrupt would close a channel. */
-  private static MemorySegment load(Path path) throws IOException {
+  private static Memory load(Path path) throws IOException {
     path.getFileSystem().provider().checkAccess(path, AccessMode.READ);
     try (InputStream in = new FileInputStream(path.toFile())) {
-      MemorySegment words = MemorySegment.ofArray(new long[BYTES / 8]);
-      return words.copyFrom(MemorySegment.ofArray(in.readNBytes(BYTES)));
+      Memory words = Memory.allocate(BYTES);
+      words.setBytes(0, in.readNBytes(BYTES));
+      return words;
     }
   }
 
@@ -68,38 +68,38 @@ public record Notice(long generation, int incarnation) {
 
   /** Makes the file say this, in place, so that the guards' locks on it last. */
   public void post(Path path) throws IOException {
-    MemorySegment words = MemorySegment.ofArray(new long[BYTES / 8]);
+    Memory words = Memory.allocate(BYTES);
     FORMAT.write(words);
     Words.put(words, GENERATION, generation);
     Words.write(words, INCARNATION, generation, incarnation);
     if (!Files.isWritable(path)) {
       Files.deleteIfExists(path);
     }
-    if (Files.notExists(path) || load(path).mismatch(words) >= 0) {
+    if (Files.notExists(path) || !Arrays.equals(load(path).toArray(), words.toArray())) {
       try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
         Files.setAttribute(path, "unix:mode", 0644);
-        file.write(words.toArray(ValueLayout.JAVA_BYTE));
+        file.write(words.toArray());
         file.setLength(BYTES);
       }
     }
   }
 
   /** Whether the agent that posted this has no use for that slot, and will never lease to it. */
-  public boolean dismisses(long tableGeneration, MemorySegment slot) {
+  public boolean dismisses(long tableGeneration, Memory slot) {
     return tableGeneration != generation || Words.get(slot, SlotLayout.SERVED_BY) < incarnation;
   }
 
   /** Marks a slot as served by this agent. Do so before posting. */
-  public void admit(MemorySegment slot) {
+  public void admit(Memory slot) {
     Words.put(slot, SlotLayout.SERVED_BY, incarnation);
   }
 
   /** Marks a slot as given up by every agent. */
-  public static void dismiss(MemorySegment slot) {
+  public static void dismiss(Memory slot) {
     Words.put(slot, SlotLayout.SERVED_BY, 0);
   }
 
-  public static boolean isDismissed(MemorySegment slot) {
+  public static boolean isDismissed(Memory slot) {
     return Words.get(slot, SlotLayout.SERVED_BY) == 0;
   }
 }

@@ -1,8 +1,8 @@
 package io.fenceline.guard.host;
 
+import io.fenceline.base.Libc;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.lang.foreign.MemorySegment;
 import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -10,9 +10,11 @@ import java.nio.ByteOrder;
 /** Zeroed memory for a system call's arguments. It stays in place until it is closed. */
 final class Scratch implements AutoCloseable {
   final ByteBuffer bytes;
+  private final long address;
 
   Scratch(int size) {
     bytes = ByteBuffer.allocateDirect(size).order(ByteOrder.nativeOrder());
+    address = Libc.addressOf(bytes);
   }
 
   /** A string that ends in a zero byte. */
@@ -23,8 +25,12 @@ final class Scratch implements AutoCloseable {
     return scratch;
   }
 
+  void putTimespec(int offset, long nanos) {
+    bytes.putLong(offset, nanos / 1_000_000_000L).putLong(offset + 8, nanos % 1_000_000_000L);
+  }
+
   long address() {
-    return MemorySegment.ofBuffer(bytes).address();
+    return address;
   }
 
   @Override

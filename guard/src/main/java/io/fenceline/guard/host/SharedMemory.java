@@ -1,9 +1,8 @@
 package io.fenceline.guard.host;
 
+import java.lang.ref.Cleaner;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 
 /**
  * A mapped table or slot. The mapping is longer than what is allocated, which is how it grows under
@@ -14,28 +13,29 @@ public final class SharedMemory implements AutoCloseable {
   private static final int PROT_READ = 1;
   private static final int PROT_WRITE = 2;
   private static final int MAP_SHARED = 1;
+  private static final int MAP_PRIVATE_FIXED_ANONYMOUS_NORESERVE = 0x2 | 0x10 | 0x20 | 0x4000;
   private static final int SEEK_END = 2;
 
   private final Descriptor descriptor;
-  private final Arena arena = Arena.ofShared();
-  private final MemorySegment memory;
+  private final int protection;
+  private final Memory memory;
+  private boolean closed;
 
   /** It closes the descriptor in the end, or at once if it fails. */
   public SharedMemory(Descriptor descriptor, long mappedBytes, boolean writable)
       throws IOException {
     this.descriptor = descriptor;
-    int protection = writable ? PROT_READ | PROT_WRITE : PROT_READ;
+    protection = writable ? PROT_READ | PROT_WRITE : PROT_READ;
     long address = Linux.MMAP.call(0, mappedBytes, protection, MAP_SHARED, descriptor.number(), 0);
     if (address == -1) {
       descriptor.close();
       throw new IOException(
           "cannot map %d bytes; check ulimit -v and vm.max_map_count".formatted(mappedBytes));
     }
-    MemorySegment mapped = MemorySegment.ofAddress(address).reinterpret(mappedBytes, arena, null);
-    memory = writable ? mapped : mapped.asReadOnly();
+    memory = Memory.at(address, mappedBytes, writable);
   }
 
-  public MemorySegment memory() {
+  public Memory memory() {
     return memory;
   }
 
@@ -62,10 +62,24 @@ public final class SharedMemory implements AutoCloseable {
     }
   }
 
+  /**
+   * Lets go of the file at once. A thread that is still reading finds zeroes in its place, which
+   * count as damage, and the addresses are given up when no thread can reach them.
+   */
   @Override
   public void close() {
-    arena.close();
-    Linux.MUNMAP.call(memory.address(), memory.byteSize(), 0, 0);
-    descriptor.close();
+    if (!closed) {
+      closed = true;
+      long address = memory.address();
+      long bytes = memory.byteSize();
+      Linux.MMAP.call(address, bytes, protection, MAP_PRIVATE_FIXED_ANONYMOUS_NORESERVE, -1, 0);
+      Unmapper.CLEANER.register(memory, () -> Linux.MUNMAP.call(address, bytes, 0, 0));
+      descriptor.close();
+    }
+  }
+
+  /** Its thread starts with the first close. */
+  private static final class Unmapper {
+    static final Cleaner CLEANER = Cleaner.create(Daemons.named("fenceline-unmap"));
   }
 }

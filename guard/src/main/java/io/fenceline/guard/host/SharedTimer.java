@@ -29,7 +29,7 @@ public final class SharedTimer implements AutoCloseable {
   }
 
   void setTo(long bootNanos) {
-    setting.bytes.putLong(VALUE, bootNanos / SECOND).putLong(VALUE + 8, bootNanos % SECOND);
+    setting.putTimespec(VALUE, bootNanos);
     Linux.TIMERFD_SETTIME.call(descriptor.number(), TFD_TIMER_ABSTIME, setting.address(), 0);
   }
 

@@ -1,7 +1,6 @@
 package io.fenceline.guard.host;
 
 import java.io.UncheckedIOException;
-import java.lang.foreign.MemorySegment;
 import java.util.function.LongConsumer;
 
 /**
@@ -17,14 +16,14 @@ final class ShownCount {
   /** Between two wake-ups, of which there are four a second: about 1% of a core at most. */
   private static final int MOST_SYSTEM_CALLS = 4_096;
 
-  private final MemorySegment memory;
+  private final Memory memory;
   private final long id;
   private final LongConsumer lengthen;
   private volatile long count;
   private volatile boolean busy;
   private int callsLeft = MOST_SYSTEM_CALLS;
 
-  ShownCount(MemorySegment memory, long id, LongConsumer lengthen) {
+  ShownCount(Memory memory, long id, LongConsumer lengthen) {
     this.memory = memory;
     this.id = id;
     this.lengthen = lengthen;
@@ -70,7 +69,7 @@ final class ShownCount {
     long next = count + 1;
     long before = Words.encode(count, SlotLayout.SHOWN, id);
     long after = Words.encode(next, SlotLayout.SHOWN, id);
-    if (!(boolean) Words.LONG.compareAndSet(memory, SlotLayout.SHOWN, before, after)) {
+    if (!memory.compareAndSetLong(SlotLayout.SHOWN, before, after)) {
       spoil();
     }
     count = next;

@@ -2,8 +2,6 @@ package io.fenceline.guard.host;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.List;
 
@@ -64,18 +62,18 @@ public final class SlotLayout {
     return 1024 + 24L * index;
   }
 
-  static void writeTexts(MemorySegment memory, List<String> texts) {
+  static void writeTexts(Memory memory, List<String> texts) {
     byte[] all = new byte[TEXT_COUNT * TEXT_BYTES];
     for (int i = 0; i < TEXT_COUNT; i++) {
       byte[] text = texts.get(i).getBytes(UTF_8);
       all[i * TEXT_BYTES] = (byte) text.length;
       System.arraycopy(text, 0, all, i * TEXT_BYTES + 1, text.length);
     }
-    MemorySegment.copy(MemorySegment.ofArray(all), 0, memory, TEXTS, all.length);
+    memory.setBytes(TEXTS, all);
   }
 
-  static byte[] rawTexts(MemorySegment memory) {
-    return memory.asSlice(TEXTS, TEXT_COUNT * TEXT_BYTES).toArray(ValueLayout.JAVA_BYTE);
+  static byte[] rawTexts(Memory memory) {
+    return memory.getBytes(TEXTS, TEXT_COUNT * TEXT_BYTES);
   }
 
   static String text(byte[] raw, int index) {

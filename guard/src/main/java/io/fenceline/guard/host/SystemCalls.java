@@ -1,11 +1,7 @@
 package io.fenceline.guard.host;
 
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that sinks make on sockets and processes, in plain Java types. */
@@ -29,10 +25,9 @@ public final class SystemCalls {
 
   /** The read end and the write end of a new pipe, which no child inherits. */
   public static int[] pipe() throws IOException {
-    try (Arena scratch = Arena.ofConfined()) {
-      MemorySegment ends = scratch.allocate(8, 4);
+    try (Scratch ends = new Scratch(8)) {
       Descriptor.from(Linux.PIPE2.call(ends.address(), Descriptor.O_CLOEXEC, 0, 0), "make a pipe");
-      return ends.toArray(ValueLayout.JAVA_INT);
+      return new int[] {ends.bytes.getInt(0), ends.bytes.getInt(4)};
     }
   }
 
@@ -48,10 +43,9 @@ public final class SystemCalls {
 
   /** The bytes that a socket has not sent or has had no acknowledgement of, or -1. */
   public static int sendQueue(int socket) {
-    try (Arena scratch = Arena.ofConfined()) {
-      MemorySegment count = scratch.allocate(4, 4);
+    try (Scratch count = new Scratch(4)) {
       boolean done = Linux.IOCTL.call(socket, SIOCOUTQ, count.address(), 0) == 0;
-      return done ? count.get(ValueLayout.JAVA_INT, 0) : -1;
+      return done ? count.bytes.getInt(0) : -1;
     }
   }
 
@@ -61,9 +55,9 @@ public final class SystemCalls {
   }
 
   public static boolean setOption(int socket, int level, int name, byte[] value) {
-    try (Arena scratch = Arena.ofConfined()) {
-      long at = scratch.allocateFrom(ValueLayout.JAVA_BYTE, value).address();
-      return Linux.SETSOCKOPT.call(socket, level, name, at, value.length, 0) == 0;
+    try (Scratch copy = new Scratch(value.length)) {
+      copy.bytes.put(0, value);
+      return Linux.SETSOCKOPT.call(socket, level, name, copy.address(), value.length, 0) == 0;
     }
   }
 
@@ -75,9 +69,8 @@ public final class SystemCalls {
 
   /** Connects to {@code AF_UNSPEC}, which makes TCP drop its queues and send a reset. */
   public static boolean disconnect(int socket) {
-    try (Arena scratch = Arena.ofConfined()) {
-      long unspecified = scratch.allocate(SOCKADDR_BYTES, 8).address();
-      return Linux.CONNECT.call(socket, unspecified, SOCKADDR_BYTES, 0) == 0;
+    try (Scratch unspecified = new Scratch(SOCKADDR_BYTES)) {
+      return Linux.CONNECT.call(socket, unspecified.address(), SOCKADDR_BYTES, 0) == 0;
     }
   }
 
@@ -90,13 +83,10 @@ public final class SystemCalls {
   }
 
   private static @Nullable ByteBuffer filled(int bytes, Filler filler) {
-    try (Arena scratch = Arena.ofConfined()) {
-      MemorySegment value = scratch.allocate(bytes, 8);
-      MemorySegment length = scratch.allocateFrom(ValueLayout.JAVA_INT, bytes);
-      if (filler.call(value.address(), length.address()) != 0) {
-        return null;
-      }
-      return ByteBuffer.wrap(value.toArray(ValueLayout.JAVA_BYTE)).order(ByteOrder.nativeOrder());
+    try (Scratch value = new Scratch(bytes);
+        Scratch length = new Scratch(4)) {
+      length.bytes.putInt(0, bytes);
+      return filler.call(value.address(), length.address()) == 0 ? value.bytes : null;
     }
   }
 }

@@ -2,12 +2,10 @@ package io.fenceline.guard.host;
 
 import static io.fenceline.guard.host.TableLayout.appCell;
 import static io.fenceline.guard.host.TableLayout.offset;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.base.TicketTags;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -37,13 +35,13 @@ public final class Table {
   static final List<State> STATES = List.of(State.values());
   private static final int SCREEN_BATCH = 256;
 
-  private final MemorySegment memory;
+  private final Memory memory;
   private final long generation;
 
   /** They never change, so they are read once. Two threads may both do that. */
   private @Nullable TicketTags tags;
 
-  public Table(MemorySegment memory) throws IOException {
+  public Table(Memory memory) throws IOException {
     TableLayout.FORMAT.check(memory);
     this.memory = memory;
     generation = Words.get(memory, TableLayout.GENERATION);
@@ -200,7 +198,7 @@ public final class Table {
       stored[i] = grant < grants ? grant : -1;
     }
     for (int i = 0; i < count; i++) {
-      stored[i] = stored[i] < 0 ? 0 : memory.get(JAVA_INT, offset(stored[i]));
+      stored[i] = stored[i] < 0 ? 0 : memory.getInt(offset(stored[i]));
     }
     long cluster = cluster();
     int highest = highestEpoch();
@@ -224,7 +222,7 @@ public final class Table {
 
   /** An old value will do for screening, since it can only leave a revoked ticket in. */
   private int plainEpoch(int cell) {
-    return Words.decodeCell(memory.get(JAVA_INT, offset(cell)), offset(cell), generation);
+    return Words.decodeCell(memory.getInt(offset(cell)), offset(cell), generation);
   }
 
   private static long sum(int grantEpoch, int appEpoch, int highest) {
@@ -234,7 +232,7 @@ public final class Table {
 
   int epoch(int cell) {
     long offset = offset(cell);
-    return Words.decodeCell((int) Words.INT.getVolatile(memory, offset), offset, generation);
+    return Words.decodeCell(memory.getIntVolatile(offset), offset, generation);
   }
 
   long word(long offset, long max) {

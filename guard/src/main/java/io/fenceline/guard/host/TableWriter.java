@@ -2,11 +2,9 @@ package io.fenceline.guard.host;
 
 import static io.fenceline.guard.host.TableLayout.appCell;
 import static io.fenceline.guard.host.TableLayout.offset;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import io.fenceline.base.TicketTags;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 
 /**
@@ -23,7 +21,7 @@ public final class TableWriter {
   public static final int BATCH = 256;
 
   private final int[] loaded = new int[BATCH];
-  private final MemorySegment memory;
+  private final Memory memory;
   private final Storage storage;
   private final Table table;
   private final long salt;
@@ -48,7 +46,7 @@ public final class TableWriter {
   /** Until a pass ends: the last agent may have died between raising a cell and noting the sum. */
   private boolean sumMayBeLow = true;
 
-  private TableWriter(MemorySegment memory, Storage storage) throws IOException {
+  private TableWriter(Memory memory, Storage storage) throws IOException {
     this.memory = memory;
     this.storage = storage;
     table = new Table(memory);
@@ -88,7 +86,7 @@ public final class TableWriter {
   }
 
   /** Starts an empty generation in zeroed memory. */
-  public static TableWriter create(MemorySegment memory, Storage storage, long generation)
+  public static TableWriter create(Memory memory, Storage storage, long generation)
       throws IOException {
     storage.allocate(0, TableLayout.HEADER_BYTES);
     Words.put(memory, TableLayout.GENERATION, generation);
@@ -115,7 +113,7 @@ public final class TableWriter {
   }
 
   /** Takes over from an earlier agent, as the generation's next incarnation. */
-  public static TableWriter adopt(MemorySegment memory, Storage storage) throws IOException {
+  public static TableWriter adopt(Memory memory, Storage storage) throws IOException {
     return new TableWriter(memory, storage);
   }
 
@@ -215,7 +213,7 @@ public final class TableWriter {
     long first = offset(firstCell);
     storage.allocate(first, 4L * count);
     for (long at = first; at < first + 4L * count; at += 4) {
-      memory.set(JAVA_INT, at, Words.encodeCell(0, at, salt));
+      memory.setInt(at, Words.encodeCell(0, at, salt));
     }
   }
 
@@ -243,7 +241,7 @@ public final class TableWriter {
         throw damage("cell " + cells[i]);
       }
       int raised = Math.max(old, epoch);
-      memory.set(JAVA_INT, offset, Words.encodeCell(raised, offset, salt));
+      memory.setInt(offset, Words.encodeCell(raised, offset, salt));
       rise += raised - old;
       riseScrubbed += cells[i] < nextToScrub ? raised - old : 0;
     }
@@ -254,7 +252,7 @@ public final class TableWriter {
   /** In a loop of its own, so that the cache misses overlap. */
   private void load(int[] cells, int count) {
     for (int i = 0; i < count; i++) {
-      loaded[i] = memory.get(JAVA_INT, offset(cells[i]));
+      loaded[i] = memory.getInt(offset(cells[i]));
     }
   }
 

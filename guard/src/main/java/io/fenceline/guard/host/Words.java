@@ -1,8 +1,5 @@
 package io.fenceline.guard.host;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.lang.invoke.VarHandle;
 
 /**
  * Numbers in shared memory that show their own damage.
@@ -13,9 +10,6 @@ import java.lang.invoke.VarHandle;
  * reader rejects whatever is above the largest value that the field can have.
  */
 final class Words {
-  static final VarHandle LONG = ValueLayout.JAVA_LONG.varHandle().withInvokeExactBehavior();
-  static final VarHandle INT = ValueLayout.JAVA_INT.varHandle().withInvokeExactBehavior();
-
   static final long DAMAGED = -1;
   static final long MAX_VALUE = (1L << 48) - 1;
 
@@ -25,13 +19,13 @@ final class Words {
   private Words() {}
 
   /** Returns {@link #DAMAGED} unless the word holds a value from 0 to {@code max}. */
-  static long read(MemorySegment memory, long offset, long salt, long max) {
-    return decode((long) LONG.getVolatile(memory, offset), offset, salt, max);
+  static long read(Memory memory, long offset, long salt, long max) {
+    return decode(memory.getLongVolatile(offset), offset, salt, max);
   }
 
   /** Everything written before is visible to whoever reads this. */
-  static void write(MemorySegment memory, long offset, long salt, long value) {
-    LONG.setRelease(memory, offset, encode(value, offset, salt));
+  static void write(Memory memory, long offset, long salt, long value) {
+    memory.setLongRelease(offset, encode(value, offset, salt));
   }
 
   static long encode(long value, long offset, long salt) {
@@ -66,16 +60,11 @@ final class Words {
     return (mixed ^ (mixed >>> 32) ^ a) * GATHER;
   }
 
-  static long get(MemorySegment memory, long offset) {
-    return (long) LONG.getVolatile(memory, offset);
+  static long get(Memory memory, long offset) {
+    return memory.getLongVolatile(offset);
   }
 
-  static void put(MemorySegment memory, long offset, long value) {
-    LONG.setRelease(memory, offset, value);
-  }
-
-  static void putTimespec(MemorySegment memory, long offset, long nanos) {
-    put(memory, offset, nanos / 1_000_000_000L);
-    put(memory, offset + 8, nanos % 1_000_000_000L);
+  static void put(Memory memory, long offset, long value) {
+    memory.setLongRelease(offset, value);
   }
 }

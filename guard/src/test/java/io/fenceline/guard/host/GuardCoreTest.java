@@ -1,5 +1,6 @@
 package io.fenceline.guard.host;
 
+import java.lang.ref.Reference;
 import static io.fenceline.guard.host.MemoryHost.GRANTS;
 import static io.fenceline.guard.host.MemoryHost.MILLIS;
 import static io.fenceline.guard.host.MemoryHost.UNARMED;
@@ -14,9 +15,6 @@ import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -166,11 +164,11 @@ class GuardCoreTest {
 
   @Test
   void kernelTimerAllowsForAtLeastTheMemoryThatIsResident() {
-    try (Arena arena = Arena.ofConfined();
-        KernelTimer timer = new KernelTimer(host)) {
-      arena.allocate(1 << 27).fill((byte) 1);
+    Memory resident = Memory.allocate(1 << 27);
+    try (KernelTimer timer = new KernelTimer(host)) {
       assertThat(timer.exitNanos()).isBetween(100 * MILLIS / 8, 1_000 * MILLIS);
     }
+    Reference.reachabilityFence(resident);
   }
 
   @Test
@@ -236,7 +234,7 @@ class GuardCoreTest {
         .isThrownBy(() -> begin(direct, new Ticket(5, 1, 0, 0)))
         .withMessageContaining("cluster");
 
-    host.tableMemory.set(ValueLayout.JAVA_INT, TableLayout.offset(7), 0);
+    host.tableMemory.setInt(TableLayout.offset(7), 0);
     assertRefused("lease expired: the host's shared memory is damaged", ticket(7, 0));
     assertThat(host.slot.suspect()).hasValue(7);
     assertRefused("revoked", ticket(7, 0), ticket(1, 0));
@@ -245,10 +243,10 @@ class GuardCoreTest {
   @Test
   void olderCopyOfTheTableIsRefusedOnceTheGuardHasSeenTheNewer() throws Exception {
     host.lease(3_000);
-    long[] before = host.tableMemory.toArray(ValueLayout.JAVA_LONG);
+    byte[] before = host.tableMemory.toArray();
     host.revoke(1);
     guard.wake();
-    host.tableMemory.copyFrom(MemorySegment.ofArray(before));
+    host.tableMemory.setBytes(0, before);
     assertRefused("lease expired", ticket(1, 0));
   }
 

@@ -4,8 +4,6 @@ import io.fenceline.base.Clock;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.GuardOptions;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,8 +19,8 @@ final class MemoryHost implements Clock, KillTimer {
   static final long UNARMED = -1;
   static final TableWriter.Storage ANY_SIZE = (_, _) -> {};
 
-  final MemorySegment tableMemory = Arena.ofAuto().allocate(TableLayout.bytesFor(2 * GRANTS), 8);
-  final MemorySegment slotMemory = Arena.ofAuto().allocate(SlotLayout.MAPPED_BYTES, 8);
+  final Memory tableMemory = Memory.allocate(TableLayout.bytesFor(2 * GRANTS));
+  final Memory slotMemory = Memory.allocate(SlotLayout.MAPPED_BYTES);
   final AtomicLong slotLength = new AtomicLong();
   final TableWriter writer = TableWriter.create(tableMemory, ANY_SIZE, 0x1234_5678_9abcL);
   final Table table = writer.table();

@@ -3,15 +3,12 @@ package io.fenceline.guard.host;
 import static io.fenceline.guard.host.MemoryHost.ANY_SIZE;
 import static io.fenceline.guard.host.MemoryHost.GRANTS;
 import static io.fenceline.guard.host.MemoryHost.ticket;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.host.Table.Standing;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -23,7 +20,7 @@ import org.junit.jupiter.api.Test;
 
 class TableTest {
   private final MemoryHost host;
-  private final MemorySegment memory;
+  private final Memory memory;
   private final SplittableRandom random = new SplittableRandom(1);
 
   TableTest() throws IOException {
@@ -33,11 +30,11 @@ class TableTest {
   }
 
   private int stored(int cell) {
-    return memory.get(JAVA_INT, TableLayout.offset(cell));
+    return memory.getInt(TableLayout.offset(cell));
   }
 
   private void store(int cell, int value) {
-    memory.set(JAVA_INT, TableLayout.offset(cell), value);
+    memory.setInt(TableLayout.offset(cell), value);
   }
 
   private void assertEveryCellShows(IntUnaryOperator damagedValueOf) {
@@ -167,9 +164,9 @@ class TableTest {
   void adoptionKeepsThePositionsOwnDigestAfterACrashMidway() throws IOException {
     long position = host.writer.position();
     long digest = host.writer.digest();
-    long published = memory.get(JAVA_LONG, TableLayout.POSITION);
+    long published = memory.getLongVolatile(TableLayout.POSITION);
     host.revoke(1);
-    memory.set(JAVA_LONG, TableLayout.POSITION, published);
+    memory.setLongRelease(TableLayout.POSITION, published);
 
     TableWriter next = TableWriter.adopt(memory, ANY_SIZE);
     assertThat(List.of(next.position(), next.digest())).containsExactly(position, digest);
@@ -179,13 +176,13 @@ class TableTest {
   @Test
   void tableWithAnyHeaderFieldDamagedIsNotAdopted() {
     for (long offset = 0; offset <= TableLayout.SUM_OF_CELLS; offset += 8) {
-      long sound = memory.get(JAVA_LONG, offset);
+      long sound = memory.getLongVolatile(offset);
       if (sound != 0) {
-        memory.set(JAVA_LONG, offset, sound ^ 4);
+        memory.setLongRelease(offset, sound ^ 4);
         assertThatThrownBy(() -> TableWriter.adopt(memory, ANY_SIZE))
             .as("at %d", offset)
             .isInstanceOf(DamagedFileException.class);
-        memory.set(JAVA_LONG, offset, sound);
+        memory.setLongRelease(offset, sound);
       }
     }
   }

@@ -1,0 +1,93 @@
+package io.fenceline.base;
+
+import com.kenai.jffi.CallContext;
+import com.kenai.jffi.CallingConvention;
+import com.kenai.jffi.HeapInvocationBuffer;
+import com.kenai.jffi.Invoker;
+import com.kenai.jffi.Library;
+import com.kenai.jffi.MemoryIO;
+import com.kenai.jffi.ObjectParameterInfo;
+import com.kenai.jffi.ObjectParameterStrategy;
+import com.kenai.jffi.ObjectParameterType;
+import com.kenai.jffi.Type;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** The only class that knows how native code is called. It is not for applications. */
+public final class Libc {
+  private static final Invoker INVOKER = Invoker.getInstance();
+  private static final long SYSCALL = Library.getDefault().getSymbolAddress("syscall");
+  private static final long CLOCK_GETTIME = Library.getDefault().getSymbolAddress("clock_gettime");
+  private static final CallContext TWO = takingLongs(2);
+  private static final CallContext SIX = takingLongs(6);
+  private static final CallContext SEVEN = takingLongs(7);
+  private static final Longs LONGS = new Longs();
+  private static final ObjectParameterInfo SECOND_IS_FILLED =
+      ObjectParameterInfo.create(1, ObjectParameterInfo.OUT);
+
+  private Libc() {}
+
+  private static CallContext takingLongs(int count) {
+    Type[] parameters = new Type[count];
+    Arrays.fill(parameters, Type.SINT64);
+    return CallContext.getCallContext(Type.SINT64, parameters, CallingConvention.DEFAULT, false);
+  }
+
+  /** Returns -1 on failure. */
+  public static long syscall(long number, long a, long b, long c, long d) {
+    return INVOKER.invokeN6(SIX, SYSCALL, number, a, b, c, d, 0);
+  }
+
+  /** The same, and slower. */
+  public static long syscall(long number, long a, long b, long c, long d, long e, long f) {
+    HeapInvocationBuffer arguments = new HeapInvocationBuffer(SEVEN);
+    for (long argument : new long[] {number, a, b, c, d, e, f}) {
+      arguments.putLong(argument);
+    }
+    return INVOKER.invokeLong(SEVEN, SYSCALL, arguments);
+  }
+
+  /** Reads a clock without entering the kernel. Returns -1 if there is no such clock. */
+  static long clockNanos(int clock) {
+    long[] timespec = new long[2];
+    long status =
+        INVOKER.invokeN2(TWO, CLOCK_GETTIME, clock, 0, 1, timespec, LONGS, SECOND_IS_FILLED);
+    return (int) status == 0 ? timespec[0] * 1_000_000_000L + timespec[1] : -1;
+  }
+
+  /** A view of memory that the caller keeps mapped. */
+  public static ByteBuffer bufferAt(long address, int bytes) {
+    return MemoryIO.getInstance().newDirectByteBuffer(address, bytes);
+  }
+
+  public static long addressOf(ByteBuffer direct) {
+    return MemoryIO.getInstance().getDirectBufferAddress(direct);
+  }
+
+  /** Passes a whole {@code long[]} as a pointer. */
+  private static final class Longs extends ObjectParameterStrategy<long[]> {
+    Longs() {
+      super(HEAP, ObjectParameterType.create(ObjectParameterType.ARRAY, ObjectParameterType.LONG));
+    }
+
+    @Override
+    public long address(long[] array) {
+      return 0;
+    }
+
+    @Override
+    public Object object(long[] array) {
+      return array;
+    }
+
+    @Override
+    public int offset(long[] array) {
+      return 0;
+    }
+
+    @Override
+    public int length(long[] array) {
+      return array.length;
+    }
+  }
+}

@@ -8,6 +8,9 @@
   </parent>
   <artifactId>fenceline-base</artifactId>
   <description>Tickets, clocks and lease arithmetic.</description>
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>com.github.jnr</groupId>

@@ -8,6 +8,9 @@
   </parent>
   <artifactId>fenceline-client-core</artifactId>
   <description>The code of the Java client, for the other modules. Applications take fenceline-client.</description>
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.fenceline</groupId>

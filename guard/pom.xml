@@ -8,6 +8,9 @@
   </parent>
   <artifactId>fenceline-guard</artifactId>
   <description>The library that a component runs its effects under.</description>
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.fenceline</groupId>

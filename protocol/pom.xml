@@ -8,6 +8,9 @@
   </parent>
   <artifactId>fenceline-protocol</artifactId>
   <description>Wire and log formats, framing and TLS.</description>
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.fenceline</groupId>

@@ -8,6 +8,9 @@
   </parent>
   <artifactId>fenceline-receipt</artifactId>
   <description>Receipts, their proofs and the offline verifier.</description>
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

@@ -9,6 +9,9 @@
   </parent>
   <artifactId>fenceline-data</artifactId>
   <description>Data that carries its tickets, shared by the integrations.</description>
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.fenceline</groupId>

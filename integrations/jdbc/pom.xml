@@ -9,6 +9,10 @@
   </parent>
   <artifactId>fenceline-jdbc</artifactId>
   <description>A guarded PostgreSQL data source, and tables with tickets on every row.</description>
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.fenceline</groupId>

@@ -65,7 +65,7 @@ public final class FreePorts {
         CLAIMS.addAll(claims);
         return true;
       }
-    } catch (BindException _) {
+    } catch (BindException unused) {
       // Another search has it.
     } catch (IOException e) {
       throw new UncheckedIOException("cannot claim the ports from " + first, e);
@@ -75,9 +75,9 @@ public final class FreePorts {
   }
 
   public static boolean isFree(int port) {
-    try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+    try (ServerSocket unused = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
       return true;
-    } catch (BindException _) {
+    } catch (BindException unused) {
       return false;
     } catch (IOException e) {
       throw new UncheckedIOException("cannot try port " + port, e);

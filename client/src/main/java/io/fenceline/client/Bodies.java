@@ -51,7 +51,7 @@ final class Bodies {
   private static <T> byte[] list(String name, List<T> items, Writer<T> fields) {
     return object(
         items,
-        (out, _) -> {
+        (out, unused) -> {
           out.writeArrayFieldStart(name);
           for (T item : items) {
             out.writeStartObject();

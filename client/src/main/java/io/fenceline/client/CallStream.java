@@ -63,7 +63,7 @@ final class CallStream {
     request
         .compose(HttpClientRequest::response)
         .compose(this::listen)
-        .onComplete(_ -> end(new IOException("the node ended the call stream")), this::end);
+        .onComplete(unused -> end(new IOException("the node ended the call stream")), this::end);
   }
 
   boolean hasEnded() {
@@ -92,7 +92,7 @@ final class CallStream {
   private Future<Void> listen(HttpClientResponse response) {
     response.exceptionHandler(this::end);
     if (response.statusCode() != 200) {
-      return Replies.read(response, _ -> {});
+      return Replies.read(response, unused -> {});
     }
     return response.handler(this::read).end();
   }

@@ -105,7 +105,7 @@ public final class ConfigFile {
       throw new IllegalArgumentException(
           "it has format version " + number("version") + ", and this build reads only " + VERSION);
     }
-    root.forEachEntry((key, _) -> {
+    root.forEachEntry((key, unused) -> {
       if (!key.equals("version") && !keys.contains(key)) {
         throw new IllegalArgumentException(
             "unknown key '" + key + "'; the keys are " + String.join(", ", keys));

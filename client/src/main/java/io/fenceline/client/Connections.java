@@ -52,24 +52,24 @@ final class Connections {
     long room = (long) FULL * (1 + spares.size()) - streams;
     if (room < HALF_FULL && !dialling) {
       dialling = true;
-      dial.get().onSuccess(this::adopt).onComplete(_ -> dialling = false);
-    } else if (room > 2L * FULL - HALF_FULL / 2 && spares.getLast().activeStreams() == 0) {
-      var _ = spares.removeLast().close();
+      dial.get().onSuccess(this::adopt).onComplete(unused -> dialling = false);
+    } else if (room > 2L * FULL - HALF_FULL / 2 && spares.get(spares.size() - 1).activeStreams() == 0) {
+      var unused = spares.remove(spares.size() - 1).close();
     }
   }
 
   void close() {
     closed = true;
-    var _ = first.close();
+    var unused = first.close();
     List.copyOf(spares).forEach(HttpClientConnection::close);
   }
 
   private void adopt(HttpClientConnection spare) {
     if (closed) {
-      var _ = spare.close();
+      var unused = spare.close();
     } else {
       spares.add(spare);
-      spare.closeHandler(_ -> spares.remove(spare));
+      spare.closeHandler(unused -> spares.remove(spare));
     }
   }
 }

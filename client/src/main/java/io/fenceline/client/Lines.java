@@ -40,7 +40,7 @@ public final class Lines {
     public long number() {
       try {
         return Long.parseLong(word());
-      } catch (NumberFormatException _) {
+      } catch (NumberFormatException unused) {
         // Its message would quote the line, which may name a patient.
         throw new IllegalArgumentException("a line must start with its call's number");
       }
@@ -108,7 +108,7 @@ public final class Lines {
     /** The JSON may bring the line feed with it. */
     public void write(long call, String words, byte[] json) {
       if (gathered.size() == 0) {
-        loop.runOnContext(_ -> flush());
+        loop.runOnContext(unused -> flush());
       }
       gathered.writeBytes((call + " " + words + " ").getBytes(ISO_8859_1));
       gathered.writeBytes(json);

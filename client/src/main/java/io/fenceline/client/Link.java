@@ -143,7 +143,7 @@ final class Link {
       return openStream().send(exchange, begun, reader);
     }
     return request(requireNonNull(connections).pick(), exchange)
-        .andThen(_ -> begun.run())
+        .andThen(unused -> begun.run())
         .compose(response -> Replies.read(response, reader));
   }
 
@@ -173,7 +173,7 @@ final class Link {
             .putHeader("authorization", authorization);
     exchange.headers().forEach(options::putHeader);
     // Failures reach the reply's future; with no handler they would be logged as well.
-    return on.request(options).map(request -> request.exceptionHandler(_ -> {}));
+    return on.request(options).map(request -> request.exceptionHandler(unused -> {}));
   }
 
   private HttpClientResponse heard(HttpClientResponse response) {
@@ -198,7 +198,7 @@ final class Link {
         .compose(http::connect)
         .andThen((opened, failure) -> {
           if (failure == null) {
-            opened.exceptionHandler(_ -> {});
+            opened.exceptionHandler(unused -> {});
             Flushes.consolidate(opened);
           }
         });
@@ -213,8 +213,8 @@ final class Link {
               Connections opened = new Connections(first, this::connect);
               connections = opened;
               silentNanos = 0;
-              first.closeHandler(_ -> drop(opened, "it closed the connection"));
-              first.goAwayHandler(_ -> drop(opened, "it is closing"));
+              first.closeHandler(unused -> drop(opened, "it closed the connection"));
+              first.goAwayHandler(unused -> drop(opened, "it is closing"));
               probe(opened, System.nanoTime());
             },
             cause -> {

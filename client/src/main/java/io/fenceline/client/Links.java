@@ -37,11 +37,10 @@ final class Links {
   }
 
   @Nullable Link pick(Route route) {
-    return switch (route) {
-      case Route.Healthy _ -> best;
-      case Route.Any _ -> best != null ? best : answering(_ -> true);
-      case Route.Only(String node) -> answering(link -> link.is(node));
-    };
+    if (route instanceof Route.Only only) {
+      return answering(link -> link.is(only.node()));
+    }
+    return best == null && route instanceof Route.Any ? answering(link -> true) : best;
   }
 
   /** Whether a call should leave this link: it is unwell or deposed, and there is a better one. */

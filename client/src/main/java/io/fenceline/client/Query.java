@@ -10,7 +10,7 @@ record Query<T>(
     implements Call {
 
   Query(Exchange exchange, Function<byte[], T> reader) {
-    this(exchange, reader, _ -> true, new CompletableFuture<>());
+    this(exchange, reader, unused -> true, new CompletableFuture<>());
   }
 
   Query<T> until(Predicate<T> enough) {

@@ -72,14 +72,14 @@ final class Transport implements AutoCloseable {
           .toCompletionStage()
           .toCompletableFuture()
           .completeOnTimeout(null, 300, MILLISECONDS)
-          .exceptionally(_ -> null)
+          .exceptionally(unused -> null)
           .join();
     }
   }
 
   private Context newLoop() {
     CompletableFuture<Context> loop = new CompletableFuture<>();
-    var _ = vertx.deployVerticle(context -> Future.succeededFuture(loop.complete(context)));
+    var unused = vertx.deployVerticle(context -> Future.succeededFuture(loop.complete(context)));
     return loop.join();
   }
 

@@ -72,7 +72,7 @@ public final class Wire {
   public static void prepareToEncode(Class<?>... types) {
     Stream.of(types)
         .forEach(type -> {
-          var _ = JSON.writerFor(type);
+          var unused = JSON.writerFor(type);
         });
   }
 

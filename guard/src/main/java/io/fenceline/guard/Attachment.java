@@ -1,5 +1,6 @@
 package io.fenceline.guard;
 
+import io.fenceline.guard.host.Daemons;
 import io.fenceline.guard.host.Bell;
 import io.fenceline.guard.host.DamagedFileException;
 import io.fenceline.guard.host.GuardCore;
@@ -17,7 +18,7 @@ import java.util.concurrent.Executors;
 final class Attachment implements AutoCloseable {
   /** Has no thread until there is something to abort. */
   private static final Executor HOOKS =
-      Executors.newCachedThreadPool(Thread.ofPlatform().name("fenceline-abort").daemon().factory());
+      Executors.newCachedThreadPool(Daemons.named("fenceline-abort"));
 
   final Table table;
   final Bell bell;

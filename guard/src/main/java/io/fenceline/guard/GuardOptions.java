@@ -33,7 +33,7 @@ public record GuardOptions(
     Texts.check("the component's name", name);
     Texts.check("the component's kind", kind);
     Texts.check("the component's owner", owner);
-    if (!abortLead.isPositive() || abortLead.toMillis() > 2_500) {
+    if (abortLead.isNegative() || abortLead.isZero() || abortLead.toMillis() > 2_500) {
       throw new IllegalArgumentException(
           "an abort lead of " + abortLead.toMillis() + " ms is outside 1 to 2500 ms");
     }

@@ -80,7 +80,7 @@ final class HostGuard implements Guard {
       awaitNextAgent(options);
       // New grants ring no bell, since that would wake every guard for each of them.
       long before = System.nanoTime();
-      LockSupport.parkNanos(Math.clamp(waited / 4, MIN_POLL_NANOS, MAX_POLL_NANOS));
+      LockSupport.parkNanos(Math.min(Math.max(waited / 4, MIN_POLL_NANOS), MAX_POLL_NANOS));
       waited += System.nanoTime() - before;
       if (Thread.currentThread().isInterrupted()) {
         break;

@@ -50,8 +50,8 @@ record Lodging(
       return new Lodging(directory, table, slot, id, handout.vault(), lockNotice(directory));
     } catch (IOException e) {
       try (handout;
-          var _ = table;
-          var _ = slot) {
+          var unused = table;
+          var ignored = slot) {
         throw e;
       }
     }

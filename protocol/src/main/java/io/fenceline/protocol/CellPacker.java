@@ -29,7 +29,7 @@ public final class CellPacker {
     CellRun pack() {
       long meanGap = ((long) cells[count - 1] - cells[0] + 1 - count) / count;
       int lowBits = 63 - Long.numberOfLeadingZeros(meanGap | 1);
-      byte[] lows = new byte[Math.toIntExact(Math.ceilDiv((long) count * lowBits, 8))];
+      byte[] lows = new byte[Math.toIntExact(((long) count * lowBits + 7) / 8)];
       BitSet highs = new BitSet(3 * count);
       long next = cells[0];
       long pending = 0;

@@ -15,7 +15,7 @@ public final class Latest {
     return CacheBuilder.newBuilder()
         .concurrencyLevel(1)
         .maximumWeight(mostBytes)
-        .<K, V>weigher((_, value) -> ENTRY_BYTES + bytes.applyAsInt(value))
+        .<K, V>weigher((unused, value) -> ENTRY_BYTES + bytes.applyAsInt(value))
         .build()
         .asMap();
   }

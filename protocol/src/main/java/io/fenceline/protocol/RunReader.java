@@ -31,7 +31,7 @@ public final class RunReader {
     count = ones.cardinality();
     if (count == 0
         || lowBits >>> 5 != 0
-        || run.getLows().size() != Math.ceilDiv((long) count * lowBits, 8)) {
+        || run.getLows().size() != ((long) count * lowBits + 7) / 8) {
       throw new IllegalArgumentException("packed cells whose parts differ in length");
     }
     highs = ones.toLongArray();

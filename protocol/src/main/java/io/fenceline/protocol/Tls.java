@@ -62,7 +62,7 @@ public final class Tls {
       var session = channel.pipeline().get(SslHandler.class).engine().getSession();
       var certificate = (X509Certificate) session.getPeerCertificates()[0];
       return IDENTITIES.computeIfAbsent(
-          ByteString.copyFrom(certificate.getEncoded()), _ -> Identity.of(certificate));
+          ByteString.copyFrom(certificate.getEncoded()), unused -> Identity.of(certificate));
     } catch (SSLPeerUnverifiedException | CertificateEncodingException e) {
       throw new IllegalStateException(channel.remoteAddress() + " has shown no certificate", e);
     }

@@ -78,11 +78,11 @@ class PackedCellsTest {
 
   @Test
   void aRunKnowsItsRangeBeforeItIsRead() {
-    RunReader run = RunReader.of(of(SAMPLE)).getFirst();
+    RunReader run = RunReader.of(of(SAMPLE)).get(0);
     assertThat(List.of(run.isWithin(-2, 22), run.isWithin(-1, 22), run.isWithin(-2, 21)))
         .containsExactly(true, false, false);
     CellRun overflowing = SAMPLE.toBuilder().setStart(Integer.MAX_VALUE - 22).build();
-    assertThat(RunReader.of(of(overflowing)).getFirst().isWithin(0, Integer.MAX_VALUE)).isFalse();
+    assertThat(RunReader.of(of(overflowing)).get(0).isWithin(0, Integer.MAX_VALUE)).isFalse();
   }
 
   private static PackedCells pack(SortedMap<Integer, Integer> cells) {

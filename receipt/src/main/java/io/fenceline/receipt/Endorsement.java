@@ -14,7 +14,7 @@ final class Endorsement {
 
   static VerifierKey subject(Note note) {
     List<String> lines = note.text().lines().toList();
-    if (lines.size() != 2 || !lines.getFirst().equals(HEADING)) {
+    if (lines.size() != 2 || !lines.get(0).equals(HEADING)) {
       throw new IllegalArgumentException("the endorsement is not of the form \"" + HEADING + "\"");
     }
     return VerifierKey.parse(lines.get(1));

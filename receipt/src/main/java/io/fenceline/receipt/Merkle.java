@@ -1,5 +1,6 @@
 package io.fenceline.receipt;
 
+import java.util.Collections;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -67,8 +68,8 @@ public final class Merkle {
       return false;
     }
     // The path starts with the old tree's last subtree, unless that is the whole old tree.
-    int start = !spans.isEmpty() && spans.getFirst().to == oldSize ? 1 : 0;
-    byte[] older = start == 1 ? path.getFirst() : oldRoot;
+    int start = !spans.isEmpty() && spans.get(0).to == oldSize ? 1 : 0;
+    byte[] older = start == 1 ? path.get(0) : oldRoot;
     byte[] newer = older;
     for (int i = start; i < path.size(); i++) {
       boolean left = spans.get(i).to < oldSize;
@@ -101,7 +102,8 @@ public final class Merkle {
     if (consistency && from > 0) {
       spans.add(new Span(from, to));
     }
-    return spans.reversed();
+    Collections.reverse(spans);
+    return spans;
   }
 
   private static byte[] range(Subtrees tree, long from, long to) {

@@ -69,7 +69,7 @@ public final class ReceiptHtml {
     }
     for (List<String> row : table.rows()) {
       out.append("<tr>")
-          .append(element(table.header().isEmpty() ? "th" : "td", row.getFirst()))
+          .append(element(table.header().isEmpty() ? "th" : "td", row.get(0)))
           .append(elements("td", row.subList(1, row.size())))
           .append("</tr>\n");
     }

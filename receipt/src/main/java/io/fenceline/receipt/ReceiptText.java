@@ -43,7 +43,7 @@ public final class ReceiptText {
             .filter(row -> !row.isEmpty())
             .toList();
     int[] widths =
-        IntStream.range(0, rows.getFirst().size())
+        IntStream.range(0, rows.get(0).size())
             .map(column -> rows.stream().mapToInt(row -> row.get(column).length()).max().orElse(0))
             .toArray();
     out.append('\n').append(table.title()).append('\n');
@@ -52,7 +52,7 @@ public final class ReceiptText {
         String cell = row.get(column);
         out.append("  ")
             .append(cell)
-            .repeat(' ', column == widths.length - 1 ? 0 : widths[column] - cell.length());
+            .append(" ".repeat(column == widths.length - 1 ? 0 : widths[column] - cell.length()));
       }
       out.append('\n');
     }

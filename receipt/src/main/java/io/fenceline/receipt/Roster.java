@@ -85,7 +85,7 @@ public final class Roster {
           sums.merge(
               member.table(),
               new ExpiredHost(member.host(), member.table(), 1),
-              (sum, _) -> new ExpiredHost(sum.host(), sum.table(), sum.components() + 1)));
+              (sum, unused) -> new ExpiredHost(sum.host(), sum.table(), sum.components() + 1)));
       known = List.copyOf(sums.values());
       tables = known;
     }

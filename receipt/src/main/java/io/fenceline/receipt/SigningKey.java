@@ -46,12 +46,12 @@ public final class SigningKey {
       throw new IllegalArgumentException("not a private key: expected two lines");
     }
     VerifierKey publicKey = VerifierKey.parse(lines.get(1));
-    if (!lines.getFirst().startsWith(prefix(publicKey))) {
+    if (!lines.get(0).startsWith(prefix(publicKey))) {
       throw new IllegalArgumentException("not a private key: expected " + prefix(publicKey));
     }
     SigningKey key =
         new SigningKey(
-            VerifierKey.untag(lines.getFirst().substring(prefix(publicKey).length())), publicKey);
+            VerifierKey.untag(lines.get(0).substring(prefix(publicKey).length())), publicKey);
     if (!publicKey.verifies(new byte[0], key.sign(new byte[0]))) {
       throw new IllegalArgumentException(
           "the private key is damaged: it does not fit its public key");

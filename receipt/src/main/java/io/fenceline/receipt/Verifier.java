@@ -43,7 +43,7 @@ public final class Verifier {
       }
       withdrawn.add(VerifierKey.parse(line.substring(WITHDRAWN.length())).toString());
     }
-    return new Verifier(VerifierKey.parse(lines.getFirst()), withdrawn);
+    return new Verifier(VerifierKey.parse(lines.get(0)), withdrawn);
   }
 
   /** Returns the receipt if every part of the file is proven. */

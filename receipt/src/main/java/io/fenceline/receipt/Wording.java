@@ -177,8 +177,8 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
     }
     Stream.of(
             listed(r).map(Component::cause),
-            r.expiredHosts().stream().map(_ -> Cause.LEASE_EXPIRED),
-            Stream.of(Cause.BLOCKED_AT_HOST).filter(_ -> r.hasRollCall()),
+            r.expiredHosts().stream().map(unused -> Cause.LEASE_EXPIRED),
+            Stream.of(Cause.BLOCKED_AT_HOST).filter(unused -> r.hasRollCall()),
             Stream.ofNullable(call).flatMap(c -> c.silent().stream()).map(Component::cause))
         .flatMap(causes -> causes)
         .filter(Objects::nonNull)

@@ -66,7 +66,7 @@ final class Forgeries {
         case 1 -> bytes[at] = original[random.nextInt(original.length)];
         case 2 -> bytes[at] ^= (byte) (1 << random.nextInt(7));
         default -> {
-          int resume = Math.clamp(at + random.nextLong(-30, 30), 0, bytes.length);
+          int resume = (int) Math.min(Math.max(at + random.nextLong(-30, 30), 0), bytes.length);
           bytes =
               ByteBuffer.allocate(at + bytes.length - resume)
                   .put(bytes, 0, at)

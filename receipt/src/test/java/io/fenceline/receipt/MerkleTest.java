@@ -134,7 +134,7 @@ class MerkleTest {
     for (int i = 0; i < path.size(); i++) {
       all.add(path.subList(0, i));
       all.add(new ArrayList<>(path));
-      all.getLast().set(i, new byte[32]);
+      all.get(all.size() - 1).set(i, new byte[32]);
     }
     return all;
   }

@@ -31,8 +31,8 @@ class SecondVerifierTest {
   void itHonoursTheKeyFile() throws Exception {
     List<byte[]> example = List.of(Example.JSON.getBytes(UTF_8));
     VerifierKey signer = Endorsement.subject(Note.parse(Example.receipt().proof().endorsement()));
-    assertThat(run(Example.KEY + "withdrawn " + signer, example).getFirst()).contains("withdrawn");
-    assertThat(run(SigningKey.generate("example").publicKey().toString(), example).getFirst())
+    assertThat(run(Example.KEY + "withdrawn " + signer, example).get(0)).contains("withdrawn");
+    assertThat(run(SigningKey.generate("example").publicKey().toString(), example).get(0))
         .contains("not signed by the right key");
   }
 

@@ -211,7 +211,7 @@ class ReportsTest extends OnMemoryHost {
   void damagedEntryIsNotTakenForAFreeOne() throws Exception {
     Component component = enrolled();
     component.begin(1);
-    component.slotMemory.asSlice(1024).fill((byte) 0);
+    component.slotMemory.setBytes(1024, new byte[(int) SlotLayout.MAPPED_BYTES - 1024]);
     long revoke = log.revoke(1);
     run(4_000);
     assertThat(component.outcome(revoke)).isEqualTo(PENDING);

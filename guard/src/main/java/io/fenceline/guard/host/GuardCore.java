@@ -272,7 +272,7 @@ public final class GuardCore {
   }
 
   private void remove(OpenEffect effect) {
-    OpenEffect last = open.removeLast();
+    OpenEffect last = open.remove(open.size() - 1);
     if (effect.index < open.size()) {
       last.index = effect.index;
       open.set(effect.index, last);

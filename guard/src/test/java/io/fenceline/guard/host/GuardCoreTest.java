@@ -278,7 +278,7 @@ class GuardCoreTest {
   @Test
   void defaultAbortInterruptsOnlyUntilThePermitCloses() throws Exception {
     host.lease(3_000);
-    try (Permit _ = begin(EffectOptions.DEFAULT, ticket(1, 0))) {
+    try (Permit unused = begin(EffectOptions.DEFAULT, ticket(1, 0))) {
       host.revoke(TableLayout.appCell(0));
       guard.wake();
       assertThat(Thread.currentThread().isInterrupted())

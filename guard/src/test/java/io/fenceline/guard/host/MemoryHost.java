@@ -17,7 +17,7 @@ final class MemoryHost implements Clock, KillTimer {
   static final long CLUSTER = 77;
   static final int GRANTS = 4_096;
   static final long UNARMED = -1;
-  static final TableWriter.Storage ANY_SIZE = (_, _) -> {};
+  static final TableWriter.Storage ANY_SIZE = (unused, ignored) -> {};
 
   final Memory tableMemory = Memory.allocate(TableLayout.bytesFor(2 * GRANTS));
   final Memory slotMemory = Memory.allocate(SlotLayout.MAPPED_BYTES);

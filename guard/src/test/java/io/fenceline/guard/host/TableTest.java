@@ -82,8 +82,8 @@ class TableTest {
 
   @Test
   void zeroedFilledAndMisplacedCellsShow() {
-    assertEveryCellShows(_ -> 0);
-    assertEveryCellShows(_ -> -1);
+    assertEveryCellShows(unused -> 0);
+    assertEveryCellShows(unused -> -1);
     for (int shift : new int[] {1, 2, 128, 1024}) {
       assertEveryCellShows(grant -> stored((grant + shift) % GRANTS));
     }

@@ -1,5 +1,7 @@
 package io.fenceline.base;
 
+import static java.util.Objects.requireNonNull;
+
 import com.kenai.jffi.CallContext;
 import com.kenai.jffi.CallingConvention;
 import com.kenai.jffi.HeapInvocationBuffer;
@@ -10,8 +12,12 @@ import com.kenai.jffi.ObjectParameterInfo;
 import com.kenai.jffi.ObjectParameterStrategy;
 import com.kenai.jffi.ObjectParameterType;
 import com.kenai.jffi.Type;
+import java.io.IOException;
+import java.net.JarURLConnection;
+import java.net.URL;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 
 /** The only class that knows how native code is called. It is not for applications. */
 public final class Libc {
@@ -62,6 +68,14 @@ public final class Libc {
 
   public static long addressOf(ByteBuffer direct) {
     return MemoryIO.getInstance().getDirectBufferAddress(direct);
+  }
+
+  /** The binding's jars, for starting another JVM that needs this class. */
+  public static List<URL> jars() throws IOException {
+    URL stub = requireNonNull(Invoker.class.getResource("/jni/x86_64-Linux/libjffi-1.2.so"));
+    return List.of(
+        Invoker.class.getProtectionDomain().getCodeSource().getLocation(),
+        ((JarURLConnection) stub.openConnection()).getJarFileURL());
   }
 
   /** Passes a whole {@code long[]} as a pointer. */

@@ -1,6 +1,5 @@
 package io.fenceline.base;
 
-
 import java.time.Instant;
 
 /** The kernel's clocks. {@code System.nanoTime} will not do for leases: it misses suspend. */

@@ -53,7 +53,8 @@ final class Connections {
     if (room < HALF_FULL && !dialling) {
       dialling = true;
       dial.get().onSuccess(this::adopt).onComplete(unused -> dialling = false);
-    } else if (room > 2L * FULL - HALF_FULL / 2 && spares.get(spares.size() - 1).activeStreams() == 0) {
+    } else if (room > 2L * FULL - HALF_FULL / 2
+        && spares.get(spares.size() - 1).activeStreams() == 0) {
       var unused = spares.remove(spares.size() - 1).close();
     }
   }

@@ -1,7 +1,7 @@
 package io.fenceline.guard;
 
-import io.fenceline.guard.host.Daemons;
 import io.fenceline.guard.host.Bell;
+import io.fenceline.guard.host.Daemons;
 import io.fenceline.guard.host.DamagedFileException;
 import io.fenceline.guard.host.GuardCore;
 import io.fenceline.guard.host.GuardSlot;

@@ -19,7 +19,9 @@ public record EffectOptions(
   public static final EffectOptions DEFAULT = direct(Duration.ofMillis(100));
 
   public EffectOptions {
-    if (budget.isNegative() || budget.isZero() || budget.toMillis() >= LeaseTerms.MAX_LEASE_MILLIS) {
+    if (budget.isNegative()
+        || budget.isZero()
+        || budget.toMillis() >= LeaseTerms.MAX_LEASE_MILLIS) {
       throw new IllegalArgumentException(
           "a budget of %d ms must be above zero and below the lease; for a long effect, give the time of one chunk"
               .formatted(budget.toMillis()));

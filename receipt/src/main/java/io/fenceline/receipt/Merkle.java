@@ -1,9 +1,9 @@
 package io.fenceline.receipt;
 
-import java.util.Collections;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 
 /** The Merkle tree of RFC 9162, section 2.1, with SHA-256. */

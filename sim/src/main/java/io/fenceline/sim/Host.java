@@ -1,7 +1,7 @@
 package io.fenceline.sim;
 
-import io.fenceline.guard.host.Memory;
 import io.fenceline.guard.host.AgentSlot;
+import io.fenceline.guard.host.Memory;
 import io.fenceline.guard.host.SlotLayout;
 import io.fenceline.guard.host.TableLayout;
 import io.fenceline.protocol.pb.ToAgent;
@@ -100,7 +100,6 @@ final class Host {
     agent.program.pause(nanos);
     living().forEach(worker -> worker.program.pause(nanos));
   }
-
 
   @Override
   public String toString() {

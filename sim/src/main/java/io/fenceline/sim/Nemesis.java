@@ -1,10 +1,10 @@
 package io.fenceline.sim;
 
-import io.fenceline.guard.host.Memory;
 import static io.fenceline.sim.Timeline.MILLIS;
 import static io.fenceline.sim.Timeline.SECONDS;
 
 import io.fenceline.base.LeaseTerms;
+import io.fenceline.guard.host.Memory;
 import io.fenceline.guard.host.TableLayout;
 import io.fenceline.protocol.pb.ToAgent;
 import java.util.List;

@@ -3,12 +3,14 @@ package io.fenceline.agent.watchdog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.base.Clock;
+import io.fenceline.base.Libc;
 import io.fenceline.guard.host.LocalSocket;
 import io.fenceline.guard.host.Poll;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.URISyntaxException;
+import java.net.URL;
 import java.nio.file.FileSystemNotFoundException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -90,10 +92,13 @@ public final class WatchdogStarter implements AutoCloseable {
 
   private List<String> command() throws IOException {
     List<String> classPath = new ArrayList<>();
+    List<URL> jars = new ArrayList<>(Libc.jars());
     for (Class<?> part : List.of(SocketWatchdog.class, LocalSocket.class, Clock.class)) {
+      jars.add(part.getProtectionDomain().getCodeSource().getLocation());
+    }
+    for (URL jar : jars) {
       try {
-        classPath.add(
-            Path.of(part.getProtectionDomain().getCodeSource().getLocation().toURI()).toString());
+        classPath.add(Path.of(jar.toURI()).toString());
       } catch (URISyntaxException | IllegalArgumentException | FileSystemNotFoundException e) {
         throw new IOException("the agent's jars must be files, and not inside another jar", e);
       }

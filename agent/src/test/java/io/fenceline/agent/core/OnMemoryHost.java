@@ -1,6 +1,5 @@
 package io.fenceline.agent.core;
 
-import io.fenceline.guard.host.Memory;
 import static io.fenceline.agent.core.Times.MILLIS;
 
 import io.fenceline.agent.FakeLog;
@@ -15,6 +14,7 @@ import io.fenceline.guard.host.AgentSlot;
 import io.fenceline.guard.host.GuardCore;
 import io.fenceline.guard.host.GuardSlot;
 import io.fenceline.guard.host.KillTimer;
+import io.fenceline.guard.host.Memory;
 import io.fenceline.guard.host.SlotLayout;
 import io.fenceline.guard.host.TableLayout;
 import io.fenceline.guard.host.TableWriter;

@@ -1,6 +1,5 @@
 package io.fenceline.agent.core;
 
-import io.fenceline.guard.host.Memory;
 import static io.fenceline.agent.FakeLog.Outcome.ACKNOWLEDGED;
 import static io.fenceline.agent.FakeLog.Outcome.BARRED;
 import static io.fenceline.agent.FakeLog.Outcome.BLOCKED_AT_HOST;

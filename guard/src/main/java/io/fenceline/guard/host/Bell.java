@@ -1,6 +1,5 @@
 package io.fenceline.guard.host;
 
-
 /** The futex in a mapped slot, on which that guard's background thread sleeps. */
 public final class Bell {
   private static final int FUTEX_WAKE = 1;

@@ -53,7 +53,8 @@ public final class Descriptor implements AutoCloseable {
   /** Each opening has locks of its own. */
   public static Descriptor open(Path path, Access access) throws IOException {
     try (Scratch name = Scratch.of(path.toString())) {
-      long result = Linux.OPENAT.call(AT_FDCWD, name.address(), access.flags | O_CLOEXEC | O_NONBLOCK, 0);
+      long result =
+          Linux.OPENAT.call(AT_FDCWD, name.address(), access.flags | O_CLOEXEC | O_NONBLOCK, 0);
       if (result < 0 && Files.notExists(path)) {
         throw new NoSuchFileException(path.toString());
       }
@@ -65,7 +66,8 @@ public final class Descriptor implements AutoCloseable {
   public static Descriptor anonymous(String label) throws IOException {
     try (Scratch name = Scratch.of(label)) {
       Descriptor memory =
-          from(Linux.MEMFD_CREATE.call(name.address(), MFD_CLOEXEC_SEALABLE, 0, 0), "make " + label);
+          from(
+              Linux.MEMFD_CREATE.call(name.address(), MFD_CLOEXEC_SEALABLE, 0, 0), "make " + label);
       Linux.FCNTL.call(memory.number, F_ADD_SEALS, F_SEAL_SEAL_SHRINK, 0);
       Files.setAttribute(memory.path(), "unix:mode", 0600);
       return memory;

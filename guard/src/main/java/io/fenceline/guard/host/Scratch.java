@@ -1,8 +1,8 @@
 package io.fenceline.guard.host;
 
-import io.fenceline.base.Libc;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fenceline.base.Libc;
 import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;

@@ -1,8 +1,8 @@
 package io.fenceline.guard.host;
 
-import java.lang.ref.Cleaner;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.ref.Cleaner;
 
 /**
  * A mapped table or slot. The mapping is longer than what is allocated, which is how it grows under

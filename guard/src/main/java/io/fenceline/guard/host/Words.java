@@ -1,6 +1,5 @@
 package io.fenceline.guard.host;
 
-
 /**
  * Numbers in shared memory that show their own damage.
  *

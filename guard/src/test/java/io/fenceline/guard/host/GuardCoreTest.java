@@ -1,6 +1,5 @@
 package io.fenceline.guard.host;
 
-import java.lang.ref.Reference;
 import static io.fenceline.guard.host.MemoryHost.GRANTS;
 import static io.fenceline.guard.host.MemoryHost.MILLIS;
 import static io.fenceline.guard.host.MemoryHost.UNARMED;
@@ -15,6 +14,7 @@ import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import java.io.IOException;
+import java.lang.ref.Reference;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;

@@ -10,6 +10,7 @@
   <artifactId>fenceline-spring-boot-starter</artifactId>
   <description>Guards the transactions, listeners, sends, caches and responses of a Spring Boot 3.5 or 4 application.</description>
   <properties>
+    <maven.compiler.release>17</maven.compiler.release>
     <!-- Spring binds properties to a record by the names of its parameters. -->
     <maven.compiler.parameters>true</maven.compiler.parameters>
   </properties>

@@ -11,6 +11,7 @@ import java.nio.ByteOrder;
  * Memory outside the heap, in the host's byte order. It may be longer than a buffer can be. Every
  * access keeps this object reachable, since a mapping is given up once it is not.
  */
+@SuppressWarnings("ReachabilityFenceUsage") // An access that throws has touched nothing.
 public final class Memory {
   private static final VarHandle LONG =
       MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.nativeOrder());

@@ -9,6 +9,10 @@
   </parent>
   <artifactId>fenceline-export</artifactId>
   <description>Guarded exports to files and over HTTP.</description>
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.fenceline</groupId>

@@ -92,7 +92,7 @@ public final class FencelineClient implements AutoCloseable {
             Revocation.open(idempotencyKey),
             accepted -> rangeWait(accepted.first(), accepted.last()),
             (accepted, reply) ->
-                Optional.of(accepted).filter(_ -> reply.as(Completion.class).complete()));
+                Optional.of(accepted).filter(unused -> reply.as(Completion.class).complete()));
     transport.bulk.submit(call, Route.HEALTHY);
     return call.revocation();
   }
@@ -295,7 +295,7 @@ public final class FencelineClient implements AutoCloseable {
 
   private CompletableFuture<Void> act(Exchange exchange, Route route) {
     return send(transport.quick, new Query<>(exchange, Function.identity()), route)
-        .thenAccept(_ -> {});
+        .thenAccept(unused -> {});
   }
 
   private <T> CompletableFuture<T> quick(Query<T> query) {

@@ -99,7 +99,7 @@ final class Lane {
     this.loop = loop;
     this.patience = profile.patience();
     this.sizing = sizing;
-    Runnable changed = () -> loop.runOnContext(_ -> review());
+    Runnable changed = () -> loop.runOnContext(unused -> review());
     this.links =
         new Links(
             profile.nodes().stream()
@@ -109,7 +109,7 @@ final class Lane {
   }
 
   void warmUp() {
-    loop.runOnContext(_ -> startTicking());
+    loop.runOnContext(unused -> startTicking());
   }
 
   void submit(Call call, Route route) {
@@ -124,7 +124,7 @@ final class Lane {
       close();
       return;
     }
-    loop.runOnContext(_ -> {
+    loop.runOnContext(unused -> {
       startTicking();
       enqueue(entry);
       pump();
@@ -174,7 +174,7 @@ final class Lane {
     wasStranding = stranding;
     pump();
     tickNanos = nowNanos + MILLISECONDS.toNanos(TICK_MILLIS);
-    loop.owner().setTimer(TICK_MILLIS, _ -> tick());
+    loop.owner().setTimer(TICK_MILLIS, unused -> tick());
   }
 
   private void sweep(long nowNanos) {
@@ -235,7 +235,7 @@ final class Lane {
   /** Revokes go first, and then the oldest call, however often it has been moved. */
   private void enqueue(Open entry) {
     entry.current = null;
-    queues.computeIfAbsent(entry.route, _ -> new PriorityQueue<>(Lane::inTurn)).add(entry);
+    queues.computeIfAbsent(entry.route, unused -> new PriorityQueue<>(Lane::inTurn)).add(entry);
   }
 
   private static int inTurn(Open one, Open other) {
@@ -274,7 +274,7 @@ final class Lane {
       loop.owner()
           .setTimer(
               1,
-              _ -> {
+              unused -> {
                 pumpDue = false;
                 pump();
               });
@@ -349,7 +349,7 @@ final class Lane {
     loop.owner()
         .setTimer(
             jittered,
-            _ -> {
+            unused -> {
               retry(entry);
               pumpSoon();
             });

@@ -167,8 +167,9 @@ class GuardCoreTest {
     Memory resident = Memory.allocate(1 << 27);
     try (KernelTimer timer = new KernelTimer(host)) {
       assertThat(timer.exitNanos()).isBetween(100 * MILLIS / 8, 1_000 * MILLIS);
+    } finally {
+      Reference.reachabilityFence(resident);
     }
-    Reference.reachabilityFence(resident);
   }
 
   @Test

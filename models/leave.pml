@@ -13,6 +13,7 @@
  * fails: -DLOOK_BEFORE_RECALL
  * fails: -DCHECK_BEFORE_SLOT
  * fails: -DUNKNOWN_OUTCOME_CLOSES
+ * fails: -DCLOSE_BEFORE_NESTED
  * fails: -DRENEWAL_ENDS_RECALL
  * fails: -DLEASE_BEFORE_ENROLMENT
  * fails: -DLATE_LEAVE_COUNTS
@@ -22,7 +23,7 @@
 byte serial = 1, recalled;
 
 /* The slot. */
-bool entry;
+byte entry; /* how many are in use */
 byte answered = 1;
 
 /* The log. */
@@ -41,16 +42,27 @@ active proctype Worker() {
      granted = answered;
 #ifdef CHECK_BEFORE_SLOT
      allowed = granted > recalled;
-     entry = true;
+     entry++;
 #else
-     entry = true;
+     entry++;
      allowed = granted > recalled;
 #endif
+     if
+     :: allowed -> /* it begins another inside this one, whatever the table says, and goes on in that */
+#ifdef CLOSE_BEFORE_NESTED
+        entry--;
+        entry++
+#else
+        entry++;
+        entry--
+#endif
+     :: true
+     fi;
 #ifdef UNKNOWN_OUTCOME_CLOSES
-     if :: entry = false :: true fi;
+     if :: entry = 0 :: true fi;
 #endif
      assert(!allowed || member); /* the effect lands, as late as it likes */
-     entry = false
+     entry = 0
   :: break
   od
 }

@@ -146,6 +146,25 @@ class HostIT extends OnLiveHost {
   }
 
   @Test
+  void anEffectThatIsOpenAsTheAgentStopsMayBeginOthersInsideIt() throws Exception {
+    Guard guard = host.guard("g");
+    int component = log.component("g");
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      try (Permit _ = guard.begin(log.ticket(1), EffectOptions.DEFAULT)) {
+        threads.execute(host.agent()::close);
+        Callable<Boolean> othersMayStart = () -> guard.awaitLease(Duration.ZERO);
+        await()
+            .pollInterval(Duration.ofMillis(5))
+            .until(() -> !threads.submit(othersMayStart).get());
+        guard.requireLease();
+        guard.run(log.ticket(2), _ -> {});
+        assertThat(threads.submit(othersMayStart).get()).isFalse();
+      }
+    }
+    assertThat(log.outcome(component, log.revoke(1))).isEqualTo(Outcome.LEASE_EXPIRED);
+  }
+
+  @Test
   void jobsAreRefusedOnceNoAgentHasComeWithinTheLease() throws Exception {
     Guard guard = host.guard("g");
     host.agent().close();

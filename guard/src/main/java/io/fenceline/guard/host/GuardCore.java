@@ -140,7 +140,7 @@ public final class GuardCore {
     // This first look only spares the agent a stale ticket and the kernel a call.
     boolean current = allCurrent(tickets);
     requireRoom(options);
-    if (!current || lease.isRecalled(table)) {
+    if (!current || isHeldUp(null)) {
       return null;
     }
     OpenEffect effect = new OpenEffect(this, tickets, options);
@@ -175,7 +175,7 @@ public final class GuardCore {
 
   /** The check that counts. The tickets are showing, and the timer is armed if it is needed. */
   private boolean confirm(OpenEffect effect, EffectOptions options) throws Refused {
-    if (!allCurrent(effect.tickets) || lease.isRecalled(table)) {
+    if (!allCurrent(effect.tickets) || isHeldUp(effect)) {
       return false;
     }
     long now = requireRoom(options);
@@ -188,12 +188,25 @@ public final class GuardCore {
 
   /** Whether such an effect would be started now under a current ticket. */
   public synchronized boolean hasRoom(EffectOptions options) {
-    return leaseCovers(options) && !lease.isRecalled(table);
+    return leaseCovers(options) && !isHeldUp(null);
   }
 
   /** Whether only a recall holds such an effect up, so that the next agent is worth waiting for. */
   public synchronized boolean awaitsNextAgent(EffectOptions options) {
-    return leaseCovers(options) && lease.isRecalled(table);
+    return leaseCovers(options) && isHeldUp(null);
+  }
+
+  /**
+   * Whether a recall keeps this thread from starting an effect. One that is inside another effect
+   * may go on: the agent is waiting for that, and so will not see the slot empty in between.
+   */
+  private boolean isHeldUp(@Nullable OpenEffect starting) {
+    if (!lease.isRecalled(table)) {
+      return false;
+    }
+    long now = clock.bootNanos();
+    return open.stream()
+        .noneMatch(effect -> !effect.equals(starting) && effect.isThisThreadsAt(now));
   }
 
   private boolean leaseCovers(EffectOptions options) {

@@ -183,6 +183,11 @@ public final class OpenEffect extends NestedPermit {
     }
   }
 
+  /** Whether the calling thread began it, and it may still act. */
+  boolean isThisThreadsAt(long nowNanos) {
+    return !closed && nowNanos < deadlineNanos && beginner.equals(Thread.currentThread());
+  }
+
   boolean needsTimer() {
     return direct && !closed;
   }

@@ -44,8 +44,7 @@ final class GuardedCommit {
   private static final Duration LIMIT = Duration.ofMillis(WINDOW_MILLIS + FINISH_MILLIS);
 
   /** A commit that has been sent cannot be called back, so an abort does nothing. */
-  private static final EffectOptions OPTIONS =
-      EffectOptions.receiverEnforced(LIMIT).withAbort(() -> {});
+  static final EffectOptions OPTIONS = EffectOptions.receiverEnforced(LIMIT).withAbort(() -> {});
 
   /**
    * Deferred triggers and constraints would run, and wait, inside the commit. So would the flush to
@@ -78,7 +77,7 @@ final class GuardedCommit {
           + " set_config('client_min_messages', 'warning', true)";
 
   /** The errors of a commit that missed its window: the timer, the clock, and the lock's limit. */
-  private static final Set<String> LATE =
+  static final Set<String> LATE =
       Set.of(SqlStates.TOO_LATE, PSQLState.INVALID_PARAMETER_VALUE.getState(), "55P03");
 
   /**
@@ -133,13 +132,13 @@ final class GuardedCommit {
     requireUsable(driver);
     Window first = opened == null ? openWindow() : opened;
     long openedMillis = first.openedMillis;
-    for (long since = System.nanoTime(); !isLeasedByServersClock(openedMillis); ) {
+    for (long since = System.nanoTime(); !isLeasedByServersClock(clock, openedMillis); ) {
       requirePossible(guard, tickets);
       ReceiverClock.requirePatience(since);
       LockSupport.parkNanos(ReceiverClock.RETRY.toNanos());
       openedMillis = openWindow().openedMillis;
     }
-    String message = COMMIT_AND_FLUSH.formatted(openedMillis + WINDOW_MILLIS, first.durability);
+    String message = message(openedMillis, first.durability);
     try (Statement statement = driver.createStatement();
         Permit permit = guard.begin(tickets, OPTIONS)) {
       try {
@@ -154,7 +153,11 @@ final class GuardedCommit {
     }
   }
 
-  private boolean isLeasedByServersClock(long openedMillis) {
+  static String message(long openedMillis, String durability) {
+    return COMMIT_AND_FLUSH.formatted(openedMillis + WINDOW_MILLIS, durability);
+  }
+
+  static boolean isLeasedByServersClock(ReceiverClock clock, long openedMillis) {
     clock.observe(openedMillis);
     return clock.covers(openedMillis + LIMIT.toMillis());
   }

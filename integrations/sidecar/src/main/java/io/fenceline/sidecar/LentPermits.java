@@ -40,9 +40,13 @@ final class LentPermits implements AutoCloseable {
    * @return a name for it that cannot be guessed
    */
   String lend(List<Ticket> tickets, Duration limit) throws Refused {
-    Permit permit = guard.begin(tickets, EffectOptions.selfReported(limit).withAbort(() -> {}));
+    return lend(guard.begin(tickets, EffectOptions.selfReported(limit).withAbort(() -> {})));
+  }
+
+  /** Lends a permit whose deadline is fixed. */
+  String lend(Permit permit) {
     String id = add(new Loan(permit, null));
-    Daemons.schedule(() -> giveUp(id), limit.toNanos());
+    Daemons.schedule(() -> giveUp(id), permit.remaining().toNanos());
     return id;
   }
 

@@ -5,16 +5,24 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.fenceline.base.Ticket;
+import io.fenceline.data.Ticketed;
 import io.fenceline.export.ExportServer;
 import io.fenceline.export.HttpExport;
 import io.fenceline.export.Request;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
+import io.fenceline.jdbc.RemoteCommit;
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * The guard's calls that mean something across a process boundary. A caller may freeze after any
@@ -24,6 +32,9 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
   private static final ObjectMapper JSON =
       new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
   private static final String PERMITS = "/v1/permits";
+  private static final Pattern FILE_CALL =
+      Pattern.compile("(POST|DELETE) /v1/files/([^/]+)(/finish)?");
+  private static final int MAX_SERVERS = 1_024;
   private static final String LIMIT = "receiver_limit_millis";
 
   /** A longer limit would seldom fit in what is left of a lease. */
@@ -31,11 +42,13 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
 
   private final Guard guard;
   private final LentPermits permits;
-
+  private final FileExports files;
+  private final Map<String, RemoteCommit> servers = new ConcurrentHashMap<>();
   private final boolean takesWord;
 
   /** With {@code takesWord}, it also lends permits whose deadline it cannot hold itself. */
-  LocalApi(Guard guard, boolean takesWord) {
+  LocalApi(Guard guard, boolean takesWord, FileExports files) {
+    this.files = files;
     this.takesWord = takesWord;
     this.guard = guard;
     permits = new LentPermits(guard);
@@ -50,6 +63,12 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
       response.fail(400, "invalid", "the body is not JSON: " + e.getOriginalMessage());
     } catch (IllegalArgumentException e) {
       response.fail(400, "invalid", String.valueOf(e.getMessage()));
+    } catch (NoSuchElementException e) {
+      response.fail(404, "not-found", String.valueOf(e.getMessage()));
+    } catch (FileAlreadyExistsException e) {
+      response.fail(409, "exists", e.getFile() + " exists");
+    } catch (IOException e) {
+      response.fail(500, "io", e.toString());
     } catch (IllegalStateException e) {
       response.fail(429, "overloaded", String.valueOf(e.getMessage()));
     }
@@ -65,6 +84,7 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
     String call = request.method() + " " + request.path();
     String check = "GET " + PERMITS + "/";
     String giveBack = "DELETE " + PERMITS + "/";
+    Matcher file = FILE_CALL.matcher(call);
     if (call.equals("GET /v1/ready")) {
       if (!guard.awaitLease(Duration.ZERO)) {
         throw Refused.leaseExpired("no lease");
@@ -84,9 +104,66 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
     } else if (call.startsWith(giveBack)) {
       permits.takeBack(call.substring(giveBack.length()));
       response.status(204);
+    } else if (call.equals("GET /v1/postgres")) {
+      reply(response, Map.of("open_window", RemoteCommit.OPEN_WINDOW, "late", RemoteCommit.LATE));
+    } else if (call.equals("POST /v1/postgres/commits")) {
+      reply(response, permitCommit(JSON.readTree(request.body())));
+    } else if (call.equals("POST /v1/files")) {
+      String id = files.create(text(JSON.readTree(request.body()), "name"));
+      reply(response.status(201), Map.of("file", id));
+    } else if (file.matches()) {
+      useFile(file.group(2), file.group(3) != null, request, response);
     } else {
       response.fail(404, "not-found", "version 1 of the local API has no " + call);
     }
+  }
+
+  private Map<String, ?> permitCommit(JsonNode body) throws Refused, InterruptedException {
+    if (!body.path("opened_millis").isIntegralNumber()) {
+      throw new IllegalArgumentException("'opened_millis' must be the server's time");
+    }
+    if (servers.size() >= MAX_SERVERS) {
+      servers.clear();
+    }
+    RemoteCommit.Permitted commit =
+        servers
+            .computeIfAbsent(text(body, "server"), server -> new RemoteCommit(guard))
+            .begin(
+                tickets(body),
+                text(body, "durability"),
+                body.path("opened_millis").longValue(),
+                body.path("attempt").intValue());
+    return commit == null
+        ? Map.of("again", true)
+        : Map.of("permit", permits.lend(commit.permit()), "sql", commit.sql());
+  }
+
+  private void useFile(String id, boolean finish, Request request, HttpExport response)
+      throws Refused, IOException {
+    if (request.method().equals("DELETE")) {
+      files.discard(id);
+      response.status(204);
+    } else if (finish) {
+      reply(response, Map.of("left_out", files.finish(id)));
+    } else {
+      JsonNode given = JSON.readTree(request.body()).path("records");
+      if (!given.isArray()) {
+        throw new IllegalArgumentException("'records' must be an array");
+      }
+      List<Ticketed<byte[]>> records = new ArrayList<>();
+      for (JsonNode record : given) {
+        records.add(Ticketed.of(tickets(record), Base64.getDecoder().decode(text(record, "data"))));
+      }
+      files.write(id, records);
+      response.status(204);
+    }
+  }
+
+  private static String text(JsonNode body, String name) {
+    if (!body.path(name).isTextual()) {
+      throw new IllegalArgumentException("'" + name + "' must be a string");
+    }
+    return body.path(name).textValue();
   }
 
   private String lend(Request request) throws Refused, IOException {

@@ -72,9 +72,15 @@ public final class SidecarCommand implements Callable<Integer> {
   @Option(
       names = "--pid-permits-only",
       description =
-          "Lend only permits that are held over the caller's process. Receipts then say"
-              + " kernel-timer, and not self-reported.")
+          "Lend no permit on the caller's word alone. Receipts then say kernel-timer, and not"
+              + " self-reported.")
   boolean pidPermitsOnly;
+
+  @Option(
+      names = "--export-dir",
+      paramLabel = "DIR",
+      description = "Where the local API may write file exports.")
+  @Nullable Path exportDirectory;
 
   static final class Proxy {
     @Option(
@@ -140,7 +146,7 @@ public final class SidecarCommand implements Callable<Integer> {
     var options = GuardOptions.of(directory, name, kind, owner).withEnforcement(enforcement);
     var closed = new CountDownLatch(1);
     try (Guard guard = Guard.open(options);
-        var api = new LocalApi(guard, takesWord);
+        var api = new LocalApi(guard, takesWord, new FileExports(guard, exportDirectory));
         var relay =
             proxy == null ? null : new GuardingProxy(guard, proxy.servicePort, proxy.searches);
         var apiServer = apiPort == null ? null : ExportServer.onLoopback(guard, apiPort, api);

@@ -155,6 +155,23 @@ class SidecarIT {
   }
 
   @Test
+  void aSidecarThatTakesACallersWordSaysSoInReceipts() {
+    cluster.grant("ida", "labs");
+    assertThat(cluster.revoke("ida", "labs").components())
+        .filteredOn(component -> component.name().equals("node-records"))
+        .map(Component::enforcement)
+        .containsExactly("self-reported");
+  }
+
+  @Test
+  void aPermitIsHeldOverNoProcessButTheCallers() throws Exception {
+    String request =
+        "{\"tickets\":[\"%s\"],\"pid\":%d}"
+            .formatted(cluster.grant("jo", "labs"), service.process().pid());
+    assertAnswer(apiPort, "POST", "/v1/permits", request, 400, "must be the calling process");
+  }
+
+  @Test
   void aPermitThatIsGivenBackHoldsNothing() throws Exception {
     String request = permitRequest(cluster.grant("fay", "labs"));
     long askedNanos = System.nanoTime();

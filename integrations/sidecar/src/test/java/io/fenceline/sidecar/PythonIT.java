@@ -1,0 +1,216 @@
+package io.fenceline.sidecar;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.base.FreePorts;
+import io.fenceline.base.Ticket;
+import io.fenceline.receipt.Receipt;
+import io.fenceline.testkit.Child;
+import io.fenceline.testkit.TestCluster;
+import io.fenceline.testkit.TestPostgres;
+import io.fenceline.testkit.Wire;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The Python package, through a real sidecar to files, readers and PostgreSQL. */
+class PythonIT {
+  private static final Path PACKAGE = Path.of(System.getProperty("fenceline.home"), "python");
+
+  @TempDir static Path directory;
+  private static TestCluster cluster;
+  private static TestPostgres postgres;
+  private static Child sidecar;
+  private static Path host;
+  private static Path exports;
+  private static String database;
+  private static int apiPort;
+  private static int servicePort;
+  private static int proxyPort;
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = new TestCluster(directory, 1);
+    host = cluster.addHost("host").directory();
+    exports = Files.createDirectory(directory.resolve("exports"));
+    postgres = new TestPostgres();
+    postgres.execute(
+        """
+        CREATE ROLE worker LOGIN;
+        CREATE TABLE landed (number int);
+        CREATE TABLE results (id int, tickets text[] NOT NULL);
+        GRANT SELECT, INSERT ON landed, results TO worker
+        """);
+    postgres.protect("worker", "results");
+    database = "host=127.0.0.1 dbname=postgres user=worker port=" + postgres.port();
+    apiPort = FreePorts.one();
+    servicePort = FreePorts.one();
+    proxyPort = FreePorts.one();
+    sidecar =
+        startSidecar("python", apiPort, "--service-port=" + servicePort, "--port=" + proxyPort);
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    sidecar.close();
+    postgres.close();
+    cluster.close();
+  }
+
+  @Test
+  void aWorkerFrozenAtAnyLineOfAFileWriteLandsNothingLate(@TempDir Path files) throws Exception {
+    String output = freezeAndRevoke("file", apiPort, files, () -> bytesIn(files), () -> {});
+    assertThat(output).as("those that held a permit were killed").containsPattern("killed [1-9]");
+  }
+
+  @Test
+  void norIfTheSidecarFreezesToo(@TempDir Path files) throws Exception {
+    int port = FreePorts.one();
+    try (Child own = startSidecar("frozen", port)) {
+      String output =
+          freezeAndRevoke("file", port, files, () -> bytesIn(files), () -> own.signal("STOP"));
+      assertThat(output).containsPattern("killed [1-9]");
+    }
+  }
+
+  @Test
+  void aWorkerFrozenAtAnyLineOfAnExportLandsNothingLateAndLives() throws Exception {
+    assertThat(freezeAndRevoke("export", apiPort, exports, () -> bytesIn(exports), () -> {}))
+        .contains("killed 0");
+  }
+
+  @Test
+  void aWorkerFrozenAtAnyLineOfACommitLandsNothingLateAndLives() throws Exception {
+    Callable<Long> rows = () -> postgres.number("SELECT count(*) FROM landed");
+    assertThat(freezeAndRevoke("commit", apiPort, database, rows, () -> {})).contains("killed 0");
+  }
+
+  @Test
+  void aCommitThatTheNetworkHoldsUpDoesNotLandAfterTheReceipt() throws Exception {
+    try (var wire = new Wire(postgres.port())) {
+      wire.holdAfter("lock_timeout");
+      String through = database + " sslmode=disable port=" + wire.port();
+      try (Child worker =
+          python(List.of(), "commit.py", apiPort, through, cluster.grant("held", "wire"))) {
+        worker.await("the commit", wire::isHolding);
+        cluster.revoke("held", "wire");
+        wire.heal();
+        worker.process().waitFor();
+        assertThat(worker.output()).containsPattern("CommitMissed|OutcomeUnknown");
+      }
+    }
+    assertThat(postgres.number("SELECT count(*) FROM landed WHERE number = -100")).isZero();
+  }
+
+  @Test
+  void anHttpExportIsCheckedAfterAFrozenServiceAnswers() throws Exception {
+    Ticket ann = cluster.grant("ann", "http");
+    Ticket bob = cluster.grant("bob", "http");
+    try (Child service = python(List.of(), "service.py", servicePort);
+        var client = HttpClient.newHttpClient()) {
+      service.awaitOutput("listening");
+      var text = HttpResponse.BodyHandlers.ofString();
+      assertThat(client.send(get(ann + "?whole"), text).body()).isEqualTo("whole");
+
+      service.signal("STOP");
+      var bulk = client.sendAsync(get(ann + "/" + bob), text);
+      var whole = client.sendAsync(get(ann + "?whole"), text);
+      cluster.revoke("ann", "http");
+      service.signal("CONT");
+      assertThat(bulk.get().body()).isEqualTo("1\n{\"fenceline_left_out\":1}\n");
+      assertThat(whole.get().statusCode()).isEqualTo(403);
+    }
+  }
+
+  @Test
+  void theCallsDoAsDocumented() throws Exception {
+    var environment =
+        List.of(
+            "LIVE=" + cluster.grant("live", "calls"),
+            "DEAD=" + cluster.grant("dead", "calls"),
+            "EXPORTS=" + exports,
+            "DATABASE=" + database,
+            "API_PORT=" + apiPort,
+            "UNUSED_PORT=" + FreePorts.one());
+    assertThat(cluster.revoke("dead", "calls").components())
+        .filteredOn(component -> component.name().equals("python"))
+        .singleElement()
+        .satisfies(component -> assertThat(component.enforcement()).startsWith("kernel-timer"));
+    try (Child tests = python(environment, "calls.py")) {
+      tests.finish();
+    }
+  }
+
+  private interface Fault {
+    void apply() throws Exception;
+  }
+
+  /** Returns what the workers' parent printed. */
+  private static String freezeAndRevoke(
+      String kind, int port, Object place, Callable<Long> landed, Fault fault) throws Exception {
+    String scope = kind + port;
+    Object[] arguments = {
+      kind, port, place, cluster.grant("warm", scope), cluster.grant("late", scope)
+    };
+    long before = landed.call();
+    try (Child workers = python(List.of(), "frozen.py", arguments)) {
+      workers.awaitOutput("frozen ");
+      fault.apply();
+      Receipt receipt = cluster.revoke("late", scope);
+      long atReceipt = landed.call();
+      workers.process().getOutputStream().close();
+      workers.finish();
+
+      assertThat(atReceipt).as("what landed in time").isGreaterThan(before);
+      assertThat(landed.call()).as("after the workers woke").isEqualTo(atReceipt);
+      assertThat(receipt.lastStale()).isBefore(receipt.accepted().latest().plusSeconds(5));
+      System.out.println(kind + ": " + workers.output());
+      assertThat(workers.output()).containsPattern("frozen \\d\\d");
+      return workers.output();
+    }
+  }
+
+  private static long bytesIn(Path files) throws Exception {
+    try (Stream<Path> all = Files.list(files)) {
+      return all.mapToLong(file -> file.toFile().length()).sum();
+    }
+  }
+
+  private static HttpRequest get(String target) {
+    return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + proxyPort + "/" + target))
+        .build();
+  }
+
+  /** Debian's Python, which has Debian's psycopg. */
+  private static Child python(List<String> environment, String script, Object... arguments)
+      throws Exception {
+    List<String> command = new ArrayList<>(List.of("env", "PYTHONPATH=" + PACKAGE));
+    command.addAll(environment);
+    command.addAll(
+        List.of("/usr/bin/python3", "-B", "" + PACKAGE.resolve("tests").resolve(script)));
+    Stream.of(arguments).map(Object::toString).forEach(command::add);
+    return Child.start(directory.resolve(script + ".log"), command);
+  }
+
+  private static Child startSidecar(String name, int port, String... options) throws Exception {
+    List<String> arguments = new ArrayList<>(List.of(options));
+    arguments.addAll(List.of("--host-dir=" + host, "--name=" + name, "--owner=tests"));
+    arguments.addAll(
+        List.of("--api-port=" + port, "--pid-permits-only", "--export-dir=" + exports));
+    Path log = directory.resolve(name + ".log");
+    Child child = Child.java(log, SidecarCommand.class.getName(), arguments.toArray());
+    child.awaitOutput("holds a lease");
+    return child;
+  }
+}

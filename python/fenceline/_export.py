@@ -1,0 +1,66 @@
+"""Files that the sidecar writes."""
+
+import base64
+from collections.abc import Iterable
+from contextlib import suppress
+from types import TracebackType
+
+from ._api import MAX_REQUEST_BYTES, Api, Error, listed
+
+_PIECE_BYTES = 512 << 10
+
+# What a ticket and a record take in a request, beside the data.
+_OVERHEAD_BYTES = 40
+
+
+class FileExport:
+    """A file that appears when its `with` block ends, without the records revoked by then.
+
+    After an exception nothing is kept. One thread writes to it.
+    """
+
+    left_out: int
+    """Once the block has ended: how many records were revoked."""
+
+    def __init__(self, api: Api, name: str) -> None:
+        self._api = api
+        self._path = "/v1/files/" + api.call("POST", "/v1/files", {"name": name})["file"]
+        self._records: list[object] = []
+        self._bytes = 0
+        self._intact = True
+
+    def write(self, data: bytes, tickets: Iterable[str]) -> None:
+        """Adds a record. One of over 512 KiB counts once for each piece of that size."""
+        own = listed(tickets)
+        for start in range(0, len(data), _PIECE_BYTES):
+            text = base64.b64encode(data[start:start + _PIECE_BYTES]).decode()
+            size = len(text) + _OVERHEAD_BYTES * (len(own) + 2)
+            if self._bytes + size > MAX_REQUEST_BYTES:
+                self._send()
+            self._records.append({"tickets": own, "data": text})
+            self._bytes += size
+
+    def __enter__(self) -> "FileExport":
+        return self
+
+    def __exit__(
+        self,
+        kind: type[BaseException] | None,
+        failure: BaseException | None,
+        traceback: TracebackType | None,
+    ) -> None:
+        try:
+            if failure is None:
+                self._send()
+                finish = self._path + "/finish"
+                self.left_out = self._api.call("POST", finish, lost=Error)["left_out"]
+        finally:
+            with suppress(Error):
+                self._api.call("DELETE", self._path)
+
+    def _send(self) -> None:
+        if not self._intact:
+            raise Error("an earlier write to this export failed; start it again")
+        self._intact = False
+        self._api.call("POST", self._path, {"records": self._records})
+        self._records, self._bytes, self._intact = [], 0, True

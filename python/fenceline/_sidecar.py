@@ -1,0 +1,67 @@
+"""The package's entry point."""
+
+import os
+import stat
+import time
+from collections.abc import Iterable
+from typing import IO, Any
+
+from ._api import Api, LeaseExpired, listed
+from ._export import FileExport
+
+_TICKETS_A_CALL = 10_000
+
+# Short enough to be over long before the sidecar would have to kill this process.
+_BYTES_A_PERMIT = 4 << 20
+
+
+class Sidecar:
+    """A sidecar's local API. Threads and forked children may share one."""
+
+    def __init__(self, port: int) -> None:
+        self._api = Api(port)
+
+    def await_lease(self, seconds: float) -> bool:
+        """Waits until the sidecar is up and has a lease. That permits nothing."""
+        end = time.monotonic() + seconds
+        while True:
+            try:
+                self._api.call("GET", "/v1/ready")
+                return True
+            except LeaseExpired:
+                if time.monotonic() >= end:
+                    return False
+                time.sleep(0.05)
+
+    def find_revoked(self, tickets: Iterable[str]) -> set[str]:
+        """The tickets that are known to be revoked. The others are permitted nothing."""
+        distinct = list(set(tickets))
+        revoked: set[str] = set()
+        for start in range(0, len(distinct), _TICKETS_A_CALL):
+            part = distinct[start:start + _TICKETS_A_CALL]
+            answer = self._api.call("POST", "/v1/find-revoked", {"tickets": part})
+            revoked.update(part[index] for index in answer["revoked"])
+        return revoked
+
+    def write(self, file: IO[Any], data: bytes, tickets: Iterable[str]) -> None:
+        """Writes to an open local file, past its buffer.
+
+        If this process freezes in the call and a ticket is revoked, it is killed. Data of over
+        4 MiB goes in pieces, and a refusal leaves the earlier ones in the file.
+        """
+        request = {"tickets": listed(tickets), "pid": os.getpid()}
+        descriptor = file.fileno()
+        if not stat.S_ISREG(os.fstat(descriptor).st_mode):
+            raise ValueError("not a regular file: a pipe or socket would pass the data on later")
+        file.flush()
+        rest = memoryview(data)
+        while rest:
+            permit = self._api.call("POST", "/v1/permits", request)["permit"]
+            try:
+                rest = rest[os.write(descriptor, rest[:_BYTES_A_PERMIT]):]
+            finally:
+                self._api.give_back(permit)
+
+    def export(self, name: str) -> FileExport:
+        """Starts a new file in the sidecar's `--export-dir`. Use it in a `with` statement."""
+        return FileExport(self._api, name)

@@ -1,0 +1,132 @@
+"""Transactions on psycopg 3 whose commit the server refuses if it comes late."""
+
+import itertools
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from typing import Any
+
+import psycopg
+from psycopg.pq import TransactionStatus
+from psycopg.rows import dict_row, tuple_row
+
+from ._api import Error, Revoked, listed
+from ._sidecar import Sidecar
+
+Parameters = Sequence[Any] | Mapping[str, Any] | None
+
+
+class CommitMissed(Error):
+    """The commit came too late, and was rolled back: try again."""
+
+
+class OutcomeUnknown(Error):
+    """The commit was not confirmed as durable, and may have happened."""
+
+
+class Database:
+    """A psycopg connection, with no transaction open between calls."""
+
+    def __init__(self, sidecar: Sidecar, connection: psycopg.Connection[Any]) -> None:
+        self._sidecar = sidecar
+        self._api = sidecar._api
+        self._connection = connection
+        self._tickets: list[str] = []
+
+    @contextmanager
+    def transaction(self, tickets: Iterable[str]) -> Iterator[None]:
+        """Commits what the block does on the connection if the tickets are still current then."""
+        own = listed(tickets)
+        self._require_idle()
+        # Rows that are rolled back still reach the heap and the WAL.
+        self._api.call("GET", "/v1/ready")
+        if self._sidecar.find_revoked(own):
+            raise Revoked("the grant has been revoked")
+        protocol = self._api.call("GET", "/v1/postgres")
+        # Inside this, psycopg refuses a commit of the caller's own.
+        with self._connection.transaction():
+            self._tickets = own
+            try:
+                yield
+            finally:
+                self._tickets = []
+            if self._connection.info.transaction_status == TransactionStatus.IDLE:
+                raise Error("the block ended the transaction itself, which nothing checked")
+            self._commit(own, protocol)
+
+    def write(self, table: str, statement: str, parameters: Parameters = None) -> int:
+        """Changes a protected table inside `transaction`, and returns the number of rows."""
+        if not self._tickets:
+            raise Error("write to a protected table inside Database.transaction")
+        with self._admitted(table):
+            return self._connection.execute(statement, parameters).rowcount
+
+    def select(self, table: str, query: str, parameters: Parameters = None) -> list[dict[str, Any]]:
+        """The rows of a protected table that are not revoked. Select their `tickets` too."""
+        self._require_idle()
+        self._api.call("GET", "/v1/ready")
+        with self._connection.transaction(force_rollback=True), self._admitted(table):
+            cursor = self._connection.cursor(row_factory=dict_row).execute(query, parameters)
+            if [column.name for column in cursor.description or []].count("tickets") != 1:
+                raise ValueError(f"a query of {table} must select its tickets column, once")
+            rows = cursor.fetchall()
+        self._api.call("GET", "/v1/ready")
+        revoked = self._sidecar.find_revoked(t for row in rows for t in listed(row["tickets"]))
+        return [row for row in rows if revoked.isdisjoint(row["tickets"])]
+
+    def _require_idle(self) -> None:
+        if self._connection.info.transaction_status != TransactionStatus.IDLE:
+            raise Error("the connection is closed, or has a transaction open already")
+
+    @contextmanager
+    def _admitted(self, table: str) -> Iterator[None]:
+        admit = "SELECT fenceline_guard.admit(VARIADIC %s::text[]::regclass[])"
+        self._connection.execute(admit, [[table]])
+        try:
+            yield
+        finally:
+            if self._connection.info.transaction_status == TransactionStatus.INTRANS:
+                self._connection.execute(admit, [[]])
+
+    def _commit(self, tickets: list[str], protocol: dict[str, Any]) -> None:
+        server = f"{self._connection.info.host}:{self._connection.info.port}"
+        for attempt in itertools.count():
+            durability, _, _, opened = self._send(protocol["open_window"])
+            window = {"server": server, "durability": durability, "opened_millis": opened}
+            request = {"tickets": tickets, "attempt": attempt, **window}
+            answer = self._api.call("POST", "/v1/postgres/commits", request)
+            if "permit" in answer:
+                break
+        # With any other failure the commit may still land, so the permit is left to run out.
+        try:
+            self._send_commit(answer["sql"])
+        except psycopg.errors.SerializationFailure:
+            self._api.give_back(answer["permit"])
+            raise
+        except psycopg.Error as failure:
+            if failure.sqlstate not in protocol["late"]:
+                raise OutcomeUnknown("the commit may or may not have happened") from failure
+            self._api.give_back(answer["permit"])
+            raise CommitMissed("the commit missed its window, and was rolled back") from failure
+        self._api.give_back(answer["permit"])
+
+    def _send_commit(self, sql: str) -> None:
+        sources: list[str | None] = []
+
+        def note(notice: psycopg.errors.Diagnostic) -> None:
+            sources.append(notice.source_function)
+
+        self._connection.add_notice_handler(note)
+        try:
+            self._send(sql)
+        finally:
+            self._connection.remove_notice_handler(note)
+        # A wait for a standby that someone cancels ends with a mere warning.
+        if "SyncRepWaitForLSN" in sources:
+            raise OutcomeUnknown("the commit may not have reached the standby")
+
+    def _send(self, sql: str) -> tuple[Any, ...]:
+        """Sends one simple-protocol message, and returns the row of its last result."""
+        cursor = self._connection.cursor(row_factory=tuple_row).execute(sql, prepare=False)
+        while cursor.nextset():
+            pass
+        return cursor.fetchall()[0]

@@ -38,7 +38,7 @@ class MembershipIT extends OnSite {
   }
 
   @Test
-  void aFullRestartWaitsForALostMemberUntilAnEmptyOneStandsIn() throws Exception {
+  void aPowerCutWaitsForALostMemberUntilAnEmptyOneStandsIn() throws Exception {
     site.addHost("h1");
     Guard guard = site.guard("h1");
     Ticket kept = grant("ada");
@@ -48,6 +48,7 @@ class MembershipIT extends OnSite {
     site.stop(List.of("n2"));
     Receipt receipt = client.revoke(Targets.patient("bob")).await();
     site.kill(List.of("n1", "n3"));
+    site.loseMemory(FOUNDERS);
     Files.move(site.data("n3"), site.file("lost"));
 
     site.launch(List.of("n1", "n2"));

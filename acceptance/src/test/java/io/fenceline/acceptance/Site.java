@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.fenceline.api.ServerConfig;
 import io.fenceline.base.FreePorts;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Profile;
@@ -12,6 +13,7 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
 import io.fenceline.testkit.Child;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -185,6 +187,13 @@ final class Site {
 
   void kill(List<String> names) {
     names.forEach(name -> process(name).close());
+  }
+
+  /** What a reboot or a power cut does to nodes that are not running. */
+  void loseMemory(List<String> nodes) throws IOException {
+    for (String node : nodes) {
+      Files.deleteIfExists(ServerConfig.read(file(nodeFile(node))).restartMark());
+    }
   }
 
   /** An administrator's client of these nodes alone. */

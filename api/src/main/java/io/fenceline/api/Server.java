@@ -46,7 +46,7 @@ public final class Server implements AutoCloseable {
     }
     Restore.checkKeys(config);
     RaftOptions.Builder raft =
-        RaftOptions.builder(config.data().resolve("raft"), config.members(), keys.credential())
+        RaftOptions.builder(config.raft(), config.members(), keys.credential())
             .bindAddress(config.peerListen())
             .routes(config.routes())
             .joining(config.joining())

@@ -3,7 +3,9 @@ package io.fenceline.api;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.client.ConfigFile;
 import io.fenceline.protocol.Addresses;
+import io.fenceline.protocol.Credential;
 import io.fenceline.protocol.Identity;
+import io.fenceline.raft.RaftLog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -112,6 +114,16 @@ public record ServerConfig(
   /** The part of {@link #data} that a backup is restored into. */
   public Path state() {
     return data.resolve("state");
+  }
+
+  /** The part of {@link #data} that holds the replicated log. */
+  public Path raft() {
+    return data.resolve("raft");
+  }
+
+  /** The file in memory that a reboot takes from the node. */
+  public Path restartMark() throws IOException {
+    return RaftLog.restartMark(Credential.load(keys));
   }
 
   public ServerConfig withRoutes(Map<String, String> routes) {

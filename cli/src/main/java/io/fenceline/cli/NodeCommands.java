@@ -16,12 +16,13 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "node",
-    description = "Adds, removes and compacts log nodes.",
+    description = "Adds, removes, compacts and trusts log nodes.",
     subcommands = {
       NodeCommands.Issue.class,
       NodeCommands.Add.class,
       NodeCommands.Remove.class,
-      NodeCommands.Compact.class
+      NodeCommands.Compact.class,
+      TrustCommand.class
     })
 final class NodeCommands {
   private NodeCommands() {}

@@ -18,6 +18,8 @@ import java.util.regex.Pattern;
  *
  * <pre>
  * lock
+ * run          names this run, for a {@link TrustRequest}
+ * stopped      the {@link RestartMark} of an orderly stop, until the next start
  * repairing    there from when damage was found until the node has caught up
  * damaged-N/   data that was set aside; never read or deleted
  * data/        format, vote, entries/, snapshots/
@@ -39,6 +41,10 @@ final class DataDirectory implements AutoCloseable {
       throw new IOException(root + " is in use by another log node");
     }
     repairing = Files.exists(repairMarker());
+  }
+
+  Path stopMark() {
+    return root.resolve("stopped");
   }
 
   Path vote() {

@@ -1,7 +1,5 @@
 package io.fenceline.raft;
 
-import static java.util.stream.Collectors.toUnmodifiableSet;
-
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.StateMachine;
@@ -15,7 +13,6 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -170,10 +167,7 @@ final class Engine {
   Membership membership() {
     var _ = heldIndex(); // Takes the locks under which the library changes the members.
     ConfigurationEntry latest = storage.log().latestConfiguration();
-    recentMembership =
-        latest.isEmpty()
-            ? self.configured()
-            : new Membership(members(latest.getConf()), members(latest.getOldConf()));
+    recentMembership = latest.isEmpty() ? self.configured() : Membership.of(latest);
     return recentMembership;
   }
 
@@ -232,9 +226,5 @@ final class Engine {
     } catch (IllegalStateException stopped) {
       return syncedIndex();
     }
-  }
-
-  private static Set<Member> members(Configuration configuration) {
-    return configuration.listPeers().stream().map(Member::of).collect(toUnmodifiableSet());
   }
 }

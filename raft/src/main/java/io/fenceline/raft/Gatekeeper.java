@@ -1,147 +1,222 @@
 package io.fenceline.raft;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.toUnmodifiableSet;
 
-import com.google.protobuf.ByteString;
-import io.fenceline.raft.pb.Kind;
-import io.fenceline.raft.pb.SurveyAnswer;
+import io.fenceline.raft.pb.SurveyRequest;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Surveys the other nodes until the {@link Gate} can open, and answers their surveys. */
+/**
+ * Surveys the other nodes until the {@link Gate} can open, and answers their surveys. It has no
+ * thread, socket or timer, so that a seeded test can run it.
+ */
 final class Gatekeeper {
+  static final int PERIOD_MILLIS = 5;
+
   private static final Logger LOG = LoggerFactory.getLogger(Gatekeeper.class);
   private static final int ANSWER_TIMEOUT_MILLIS = 500;
   private static final int PAUSE_MILLIS = 20;
-  private static final int POLL_MILLIS = 5;
-  private static final int POLLS_PER_ROUND = 50;
-  private static final int ROUNDS_PER_WARNING = 500;
+  private static final int PAUSE_WHILE_CATCHING_UP_MILLIS = 250;
+  private static final int WARNING_MILLIS = 10_000;
+
+  /** The node that a gatekeeper runs on. */
+  interface Node {
+    long term();
+
+    boolean isLeading();
+
+    /** With all that the node may have promised, or committed as leader. */
+    LogEnd logEnd();
+
+    LogEnd syncedLogEnd();
+
+    Membership membership();
+
+    boolean isRepairing();
+
+    /** From its {@link Patience}. */
+    int extraMillis();
+
+    /** Replies once, from any thread, with nothing if there was no answer in time. */
+    void ask(
+        Member other,
+        SurveyRequest request,
+        long timeoutMillis,
+        Consumer<Optional<Standing>> reply);
+
+    void raiseTerm(long term);
+
+    void repaired() throws IOException;
+
+    /** Whether an operator has asked to start without the absent members. It must be answered. */
+    boolean takeTrustRequest() throws IOException;
+
+    /** An empty refusal agrees. */
+    void answerTrustRequest(String refusal) throws IOException;
+  }
+
+  private record Arrival(Member from, Optional<Standing> answer) {}
 
   private final Self self;
   private final Gate gate;
-  private final Engine engine;
-  private final Peers peers;
-  private final Patience patience;
-  private final DataDirectory directory;
+  private final RestartMark mark;
+  private final Node node;
+  private final LongSupplier millis;
+  private volatile Set<Long> trusted = Set.of();
 
-  /** The latest round's answers. Only the thread in {@link #openGate} uses them. */
+  /** Only the thread that calls {@link #step} uses the rest. */
+  private Queue<Arrival> arrivals = new ConcurrentLinkedQueue<>();
+
   private Map<Member, Standing> answers = Map.of();
+  private Map<Member, Standing> earlier = Map.of();
+  private Survey.@Nullable Floor floor;
+  private boolean asking;
+  private int unanswered;
+  private long dueMillis;
+  private long warnedMillis;
 
-  Gatekeeper(
-      Self self,
-      Gate gate,
-      Engine engine,
-      Peers peers,
-      DataDirectory directory,
-      Patience patience) {
-    this.patience = patience;
+  Gatekeeper(Self self, Gate gate, RestartMark mark, Node node, LongSupplier millis) {
     this.self = self;
     this.gate = gate;
-    this.engine = engine;
-    this.peers = peers;
-    this.directory = directory;
+    this.mark = mark;
+    this.node = node;
+    this.millis = millis;
+    dueMillis = millis.getAsLong();
+    warnedMillis = dueMillis;
   }
 
-  Standing standing() {
+  Standing answer(String from, SurveyRequest request) {
+    mark.surveyed(from, request);
+    return standing();
+  }
+
+  /** One thread calls this every period, until the gate is open. */
+  void step() throws IOException {
+    long nowMillis = millis.getAsLong();
+    if (!asking && nowMillis >= dueMillis) {
+      startRound(nowMillis);
+    }
+    if (asking) {
+      continueRound(nowMillis);
+    }
+    if (floor != null && node.syncedLogEnd().reaches(floor.last())) {
+      node.repaired();
+      mark.open(node.membership());
+      gate.open(floor.term());
+      LOG.info("{}: the start gate is open, in term {}", self.name(), node.term());
+    } else if (floor != null) {
+      gate.learn(floor, task());
+    } else if (nowMillis - warnedMillis >= WARNING_MILLIS) {
+      warnedMillis = nowMillis;
+      LOG.warn("{}: {}", self.name(), gate.trouble());
+    }
+  }
+
+  private Standing standing() {
     boolean learned = gate.isLearned();
-    long termBefore = engine.term();
-    boolean leading = engine.isLeading();
-    LogEnd last = engine.logEnd();
-    Membership membership = engine.membership();
-    long term = engine.term();
+    long termBefore = node.term();
+    boolean leading = node.isLeading();
+    LogEnd last = node.logEnd();
+    Membership membership = node.membership();
+    long term = node.term();
     return new Standing(
         self.incarnation(),
         term,
         last,
         learned,
         leading && term == termBefore && last.term() == term,
-        directory.isRepairing(),
-        membership);
+        node.isRepairing(),
+        membership,
+        mark.proof(),
+        trusted);
   }
 
-  /** Blocks until the gate is open. */
-  void openGate() throws IOException, InterruptedException {
-    Survey.Floor floor = awaitFloor();
-    engine.raiseTerm(floor.term());
-    gate.learn(floor, task());
-    for (long polls = 1; !engine.syncedLogEnd().reaches(floor.last()); polls++) {
-      Thread.sleep(POLL_MILLIS);
-      // Any floor is enough by itself. A lower one helps if the first came from a node now gone.
-      if (polls % POLLS_PER_ROUND == 0
-          && nextRound() instanceof Survey.Floor next
-          && !next.last().reaches(floor.last())) {
-        floor = new Survey.Floor(floor.term(), next.last());
-      }
-      gate.learn(floor, task());
-    }
-    directory.repaired();
-    gate.open(floor.term());
-    LOG.info("{}: the start gate is open, in term {}", self.name(), engine.term());
-  }
-
-  private String task() {
-    return self.isNewcomer(engine.logEnd()) ? "waiting to be added" : "catching up";
-  }
-
-  private Survey.Floor awaitFloor() throws InterruptedException {
-    for (long round = 1; ; round++) {
-      switch (nextRound()) {
-        case Survey.Floor floor when self.isNewcomer(floor.last()) ->
-            gate.stayShut("waiting for a cluster to join");
-        case Survey.Floor floor -> {
-          return floor;
-        }
-        case Survey.Waiting waiting -> gate.stayShut(waiting.reason());
-      }
-      if (round % ROUNDS_PER_WARNING == 0) {
-        LOG.warn("{}: {}", self.name(), gate.trouble());
-      }
-    }
-  }
-
-  /** Asks everyone who may be a member, and stops listening as soon as the answers are enough. */
-  private Survey.Outcome nextRound() throws InterruptedException {
-    Thread.sleep(PAUSE_MILLIS);
-    Map<Member, Standing> earlier = answers;
+  /** Asks everyone who may be a member. */
+  private void startRound(long nowMillis) {
+    earlier = answers;
     answers = new HashMap<>(Map.of(self.member(), standing()));
     Set<Member> others = new HashSet<>(self.configured().all());
     earlier.values().forEach(answer -> others.addAll(answer.membership().all()));
     others.remove(self.member());
+    long timeoutMillis = (long) ANSWER_TIMEOUT_MILLIS + node.extraMillis();
+    Queue<Arrival> round = new ConcurrentLinkedQueue<>();
+    arrivals = round;
+    asking = true;
+    unanswered = others.size();
+    dueMillis = nowMillis + 2 * timeoutMillis;
+    for (Member other : others) {
+      node.ask(other, mark.request(), timeoutMillis, got -> round.add(new Arrival(other, got)));
+    }
+  }
 
-    BlockingQueue<Map<Member, Standing>> arrivals = new LinkedBlockingQueue<>();
-    others.forEach(other -> ask(other, arrivals));
-    Survey.Outcome outcome = Survey.decide(self.member(), answers, earlier);
-    for (int left = others.size(); left > 0; left--) {
-      Map<Member, Standing> arrival = arrivals.poll(2 * answerMillis(), MILLISECONDS);
-      answers.putAll(arrival == null ? Map.of() : arrival);
-      outcome = Survey.decide(self.member(), answers, earlier);
-      if (outcome instanceof Survey.Floor) {
-        break;
+  /** A round ends as soon as its answers are enough. */
+  private void continueRound(long nowMillis) throws IOException {
+    for (Arrival next = arrivals.poll(); next != null; next = arrivals.poll()) {
+      unanswered--;
+      if (next.answer().isPresent()) {
+        answers.put(next.from(), next.answer().get());
       }
     }
+    Survey.Outcome outcome = Survey.decide(self.member(), answers, earlier);
+    if (outcome instanceof Survey.Waiting && unanswered > 0 && nowMillis < dueMillis) {
+      return;
+    }
+    if (outcome instanceof Survey.Waiting && floor == null && node.takeTrustRequest()) {
+      outcome = trust();
+    }
+    switch (outcome) {
+      case Survey.Floor next when floor != null -> lower(floor, next);
+      case Survey.Floor next when self.isNewcomer(next.last()) ->
+          gate.stayShut("waiting for a cluster to join");
+      case Survey.Floor next -> learn(next);
+      case Survey.Waiting waiting when floor == null -> gate.stayShut(waiting.reason());
+      case Survey.Waiting _ -> {}
+    }
+    asking = false;
+    dueMillis = nowMillis + (floor == null ? PAUSE_MILLIS : PAUSE_WHILE_CATCHING_UP_MILLIS);
+  }
+
+  /** The operator's word covers the runs that answer now, and they learn of it from this one. */
+  private Survey.Outcome trust() throws IOException {
+    Survey.Outcome outcome = Survey.fromRunning(answers, earlier);
+    if (outcome instanceof Survey.Floor) {
+      trusted = answers.values().stream().map(Standing::incarnation).collect(toUnmodifiableSet());
+      LOG.warn("{}: an operator has started the log from {}", self.name(), answers.keySet());
+    }
+    node.answerTrustRequest(outcome instanceof Survey.Waiting waiting ? waiting.reason() : "");
     return outcome;
   }
 
-  private long answerMillis() {
-    return (long) ANSWER_TIMEOUT_MILLIS + patience.extraMillis();
+  private void learn(Survey.Floor first) {
+    node.raiseTerm(first.term());
+    adopt(first);
   }
 
-  private void ask(Member other, BlockingQueue<Map<Member, Standing>> arrivals) {
-    peers
-        .link(other, Peers.Lane.CONTROL)
-        .call(
-            Kind.KIND_SURVEY,
-            ByteString.EMPTY,
-            answerMillis(),
-            Reply.of(
-                body -> arrivals.add(Map.of(other, Standing.of(SurveyAnswer.parseFrom(body)))),
-                failure -> arrivals.add(Map.of())));
+  /** Any floor is enough by itself. A lower one helps if the first came from a node now gone. */
+  private void lower(Survey.Floor old, Survey.Floor next) {
+    if (!next.last().reaches(old.last())) {
+      adopt(new Survey.Floor(old.term(), next.last(), false));
+    }
+  }
+
+  private void adopt(Survey.Floor next) {
+    floor = next;
+    mark.learn(next, node.term(), node.syncedLogEnd(), node.membership());
+    gate.learn(next, task());
+  }
+
+  private String task() {
+    return self.isNewcomer(node.syncedLogEnd()) ? "waiting to be added" : "catching up";
   }
 }

@@ -13,6 +13,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.fenceline.raft.PeerServer.Call;
 import io.fenceline.raft.pb.EntryId;
+import io.fenceline.raft.pb.SurveyRequest;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +56,10 @@ record Inbound(
       }
       case KIND_MESSAGE -> replica.received(call.from(), body.toByteArray());
       case KIND_PULSE -> call.answer(pulses.own());
-      case KIND_SURVEY -> offload(call, later -> gatekeeper.standing().toAnswer());
+      case KIND_SURVEY ->
+          offload(
+              call,
+              later -> gatekeeper.answer(call.from(), SurveyRequest.parseFrom(body)).toAnswer());
       case KIND_VOTE -> vote(call, RequestVoteRequest.parseFrom(body));
       case KIND_TIMEOUT_NOW -> {
         TimeoutNowRequest request = TimeoutNowRequest.parseFrom(body);

@@ -5,6 +5,7 @@ import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.conf.ConfigurationManager;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.error.LogEntryCorruptedException;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class LogStore implements LogStorage, AutoCloseable {
   private final EntryDb db;
   private final DiskWatch disk;
+  private final RestartMark mark;
   private final List<LogEntry> configurations = new ArrayList<>();
 
   /** The library's disk thread writes these. It will ask for no entry before {@code first}. */
@@ -36,6 +39,11 @@ final class LogStore implements LogStorage, AutoCloseable {
 
   private volatile LogEnd stored = LogEnd.EMPTY;
 
+  private record Configured(LogId id, Membership members) {}
+
+  /** Saves the disk thread reading the members anew for each write. */
+  private Configured configured = new Configured(new LogId(), Membership.of(Map.of()));
+
   /** The library keeps this up to date, with the latest snapshot and each change of members. */
   private volatile ConfigurationManager members = new ConfigurationManager();
 
@@ -44,7 +52,8 @@ final class LogStore implements LogStorage, AutoCloseable {
 
   private long deletedBefore = 1;
 
-  LogStore(Path directory, boolean mayBeNew, DiskWatch disk) throws IOException {
+  LogStore(Path directory, boolean mayBeNew, DiskWatch disk, RestartMark mark) throws IOException {
+    this.mark = mark;
     this.db = new EntryDb(directory, mayBeNew);
     this.disk = disk;
     try {
@@ -139,13 +148,22 @@ final class LogStore implements LogStorage, AutoCloseable {
 
   @Override
   public int appendEntries(List<LogEntry> entries) {
-    if (entries.isEmpty() || !disk.sync(() -> db.put(entries))) {
+    if (entries.isEmpty() || !disk.sync(() -> put(entries))) {
       return 0;
     }
     newest = entries.getLast();
     stored = LogEnd.of(entries.getLast().getId());
     last = entries.getLast().getId().getIndex();
     return entries.size();
+  }
+
+  private void put(List<LogEntry> entries) throws IOException {
+    db.put(entries);
+    ConfigurationEntry latest = latestConfiguration();
+    if (!latest.getId().equals(configured.id())) {
+      configured = new Configured(latest.getId().copy(), Membership.of(latest));
+    }
+    mark.synced(LogEnd.of(entries.getLast().getId()), configured.members());
   }
 
   @Override

@@ -2,6 +2,9 @@ package io.fenceline.raft;
 
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -22,6 +25,19 @@ record Membership(Set<Member> current, Set<Member> old) {
         Set.of());
   }
 
+  static Membership parse(List<String> current, List<String> old) {
+    return new Membership(parse(current), parse(old));
+  }
+
+  /** As {@link #parse} reads them. */
+  static List<String> texts(Set<Member> members) {
+    return members.stream().map(Member::toString).toList();
+  }
+
+  static Membership of(ConfigurationEntry entry) {
+    return new Membership(members(entry.getConf()), members(entry.getOldConf()));
+  }
+
   Set<Member> all() {
     return Stream.concat(current.stream(), old.stream()).collect(toUnmodifiableSet());
   }
@@ -33,6 +49,14 @@ record Membership(Set<Member> current, Set<Member> old) {
   /** Whether they are a majority of either set, as a quorum before or after the change would be. */
   boolean couldBeQuorum(Predicate<Member> in) {
     return isMajority(current, in) || isMajority(old, in);
+  }
+
+  private static Set<Member> parse(List<String> members) {
+    return members.stream().map(Member::parse).collect(toUnmodifiableSet());
+  }
+
+  private static Set<Member> members(Configuration configuration) {
+    return configuration.listPeers().stream().map(Member::of).collect(toUnmodifiableSet());
   }
 
   private static boolean isMajority(Set<Member> members, Predicate<Member> in) {

@@ -9,11 +9,13 @@ import io.fenceline.raft.ClusterTime.Reading;
 import io.fenceline.raft.pb.Kind;
 import io.fenceline.raft.pb.Pulse;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the other members for their clocks and their health, and keeps the latest answers. */
@@ -41,6 +43,7 @@ final class Pulses {
   private final Engine engine;
   private final Peers peers;
   private final Gate gate;
+  private final RestartMark mark;
   private final DiskWatch disk;
   private final Patience patience;
   private final Map<Member, Heard> heard = new ConcurrentHashMap<>();
@@ -56,6 +59,7 @@ final class Pulses {
       Engine engine,
       Peers peers,
       Gate gate,
+      RestartMark mark,
       DiskWatch disk,
       Patience patience) {
     this.patience = patience;
@@ -67,6 +71,7 @@ final class Pulses {
     this.engine = engine;
     this.peers = peers;
     this.gate = gate;
+    this.mark = mark;
     this.disk = disk;
   }
 
@@ -122,6 +127,18 @@ final class Pulses {
     }
   }
 
+  /** How long ago each other member last answered. One that has hung up counts as silent. */
+  Map<String, Long> silentMillis() {
+    Map<String, Long> millis = new HashMap<>();
+    long nowNanos = clock.bootNanos();
+    heard.forEach((member, answer) ->
+        millis.put(
+            member.name(),
+            NANOSECONDS.toMillis(nowNanos - answer.reading().answeredNanos())
+                + (peers.isConnected(member) ? 0 : RestartMark.ANSWERING_MILLIS)));
+    return millis;
+  }
+
   Election.Report ownReport() {
     return new Election.Report(engine.syncedLogEnd(), ownTrouble() == null, isWarming(), 0, 0, 0);
   }
@@ -145,11 +162,17 @@ final class Pulses {
     if (!asking.add(member)) {
       return;
     }
+    Consumer<Long> lineage = mark.expectLineage(member.name());
     long askedNanos = clock.bootNanos();
     Reply reply =
         Reply.of(
             body -> {
-              answered(member, askedNanos, clock.bootNanos(), Pulse.parseFrom(body));
+              long answeredNanos = clock.bootNanos();
+              Pulse pulse = Pulse.parseFrom(body);
+              answered(member, askedNanos, answeredNanos, pulse);
+              if (pulse.getLearned() && pulse.getLineage() != 0) {
+                lineage.accept(pulse.getLineage());
+              }
               asking.remove(member);
             },
             reason -> asking.remove(member));
@@ -181,6 +204,7 @@ final class Pulses {
         .setEarliestMicros(time.earliestMicros())
         .setLatestMicros(time.latestMicros())
         .setLearned(gate.isLearned())
+        .setLineage(mark.lineage())
         .setWarming(isWarming())
         .setSyncedIndex(synced.index())
         .setSyncedTerm(synced.term())

@@ -5,11 +5,14 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
+import io.fenceline.protocol.Credential;
 import io.fenceline.raft.pb.Kind;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -19,6 +22,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +52,7 @@ public final class RaftLog implements ReplicatedLog {
   private final Deque<AutoCloseable> parts;
   private final Gate gate = new Gate();
   private final Patience patience = new Patience();
+  private final MarkFiles marks;
   private final Peers peers;
   private final Engine engine;
   private final Pulses pulses;
@@ -57,6 +63,9 @@ public final class RaftLog implements ReplicatedLog {
   private final Succession succession;
   private final MemberChanges changes;
   private final AtomicBoolean closing = new AtomicBoolean();
+
+  /** Set when an orderly stop begins. */
+  private volatile @Nullable Map<String, Long> silentAtStop;
 
   /**
    * Checks the node's data, loads its latest snapshot into the replica, and starts. The start gate
@@ -79,6 +88,11 @@ public final class RaftLog implements ReplicatedLog {
     }
   }
 
+  /** Where a node keeps its restart mark in memory, whichever directory it is started with. */
+  public static Path restartMark(Credential node) {
+    return Path.of("/dev/shm", "fenceline-mark-" + node.id());
+  }
+
   private RaftLog(RaftOptions options, Replica replica, Halt halt, Deque<AutoCloseable> parts)
       throws IOException {
     this.options = options;
@@ -88,7 +102,11 @@ public final class RaftLog implements ReplicatedLog {
     DiskWatch disk = new DiskWatch(options.beforeSync(), halt::fail);
     DataDirectory directory = new DataDirectory(options.directory());
     parts.push(directory);
-    Storage storage = Storage.open(directory, disk, self);
+    marks = new MarkFiles(restartMark(options.credential()), directory.stopMark(), halt::fail);
+    parts.push(marks);
+    parts.push(this::leaveMark);
+    RestartMark mark = marks.mark();
+    Storage storage = Storage.open(directory, disk, mark, self);
     parts.push(storage.log());
     peers = new Peers(options, patience);
     parts.push(peers);
@@ -97,14 +115,16 @@ public final class RaftLog implements ReplicatedLog {
     SnapshotSender sender = new SnapshotSender(directory.snapshots(), halt::fail);
     proposals = new Proposals(engine.node(), replica);
     CommitNotices commits = new CommitNotices(self.member(), engine, peers, proposals);
-    Gatekeeper gatekeeper = new Gatekeeper(self, gate, engine, peers, directory, patience);
-    pulses = new Pulses(self, options.clock(), engine, peers, gate, disk, patience);
+    LongSupplier millis = () -> NANOSECONDS.toMillis(options.clock().bootNanos());
+    TrustRequest trust = TrustRequest.listen(options.directory(), self.incarnation());
+    Gatekeeper gatekeeper =
+        new Gatekeeper(
+            self, gate, mark, new GateNode(engine, peers, directory, patience, trust), millis);
+    pulses = new Pulses(self, options.clock(), engine, peers, gate, mark, disk, patience);
     driver = new ReplicaDriver(self.member(), replica, storage.snapshots(), commits, halt);
     election =
         new Election(
-            self.member(),
-            new ElectionNode(engine, gate, peers, pulses, patience),
-            () -> NANOSECONDS.toMillis(options.clock().bootNanos()));
+            self.member(), new ElectionNode(engine, gate, peers, pulses, patience), millis);
     compactor = new Compactor(options, engine, driver, sender);
     succession = new Succession(self.member(), engine, pulses);
     changes = new MemberChanges(engine, peers, pulses);
@@ -112,6 +132,7 @@ public final class RaftLog implements ReplicatedLog {
     parts.push(() -> engine.stop().get(10, SECONDS));
     Outbound outbound = new Outbound(self.member(), peers, gate, sender, engine::membership);
     engine.start(driver, outbound, directory.snapshots(), election, patience);
+    mark.check(engine.term(), engine.syncedLogEnd());
 
     Executor workers = pool("raft-worker", MAX_WORKERS, new SynchronousQueue<>());
     // One thread, since a file is checked as its chunks are read, in order.
@@ -143,7 +164,13 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   private void startJobs(Gatekeeper gatekeeper, LogStore store) {
-    halt.spawn("raft-gate", gatekeeper::openGate);
+    halt.spawn(
+        "raft-gate",
+        () -> {
+          for (gatekeeper.step(); !gate.isOpen(); gatekeeper.step()) {
+            Thread.sleep(Gatekeeper.PERIOD_MILLIS);
+          }
+        });
     halt.repeat("raft-pulse", pulses::periodMillis, pulses::askNext);
     halt.repeat("raft-election", Election.PERIOD_MILLIS, election::step);
     halt.repeat("raft-compactor", WATCH_MILLIS, compactor::poll);
@@ -226,12 +253,21 @@ public final class RaftLog implements ReplicatedLog {
   public void close() {
     try {
       if (!closing.getAndSet(true)) {
+        silentAtStop = pulses.silentMillis();
         succession.leaveForGood();
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
     stop(halt, parts);
+  }
+
+  /** Runs once the log has closed, when the node can promise no more. */
+  private void leaveMark() throws IOException {
+    Map<String, Long> silentMillis = silentAtStop;
+    if (silentMillis != null) {
+      marks.leaveOnDisk(silentMillis);
+    }
   }
 
   private void failed(Throwable cause) {

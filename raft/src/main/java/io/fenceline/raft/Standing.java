@@ -1,10 +1,7 @@
 package io.fenceline.raft;
 
-import static java.util.stream.Collectors.toUnmodifiableSet;
-
 import io.fenceline.raft.pb.EntryId;
 import io.fenceline.raft.pb.SurveyAnswer;
-import java.util.List;
 import java.util.Set;
 
 /**
@@ -14,6 +11,7 @@ import java.util.Set;
  * @param learned it has itself learned, since it started, the term that it must respect
  * @param leading it leads in {@code term}
  * @param repairing it found its data damaged and set it aside
+ * @param trusted the incarnations that an operator has told to start without the absent members
  */
 record Standing(
     long incarnation,
@@ -22,7 +20,9 @@ record Standing(
     boolean learned,
     boolean leading,
     boolean repairing,
-    Membership membership) {
+    Membership membership,
+    Proof proof,
+    Set<Long> trusted) {
 
   static Standing of(SurveyAnswer answer) {
     return new Standing(
@@ -32,7 +32,9 @@ record Standing(
         answer.getLearned(),
         answer.getLeading(),
         answer.getRepairing(),
-        new Membership(parse(answer.getMembersList()), parse(answer.getOldMembersList())));
+        Membership.parse(answer.getMembersList(), answer.getOldMembersList()),
+        Proof.of(answer.getProof()),
+        Set.copyOf(answer.getTrustedList()));
   }
 
   SurveyAnswer toAnswer() {
@@ -43,12 +45,10 @@ record Standing(
         .setLearned(learned)
         .setLeading(leading)
         .setRepairing(repairing)
-        .addAllMembers(membership.current().stream().map(Member::toString).toList())
-        .addAllOldMembers(membership.old().stream().map(Member::toString).toList())
+        .addAllMembers(Membership.texts(membership.current()))
+        .addAllOldMembers(Membership.texts(membership.old()))
+        .setProof(proof.toMessage())
+        .addAllTrusted(trusted)
         .build();
-  }
-
-  private static Set<Member> parse(List<String> members) {
-    return members.stream().map(Member::parse).collect(toUnmodifiableSet());
   }
 }

@@ -24,9 +24,10 @@ final class Storage extends DefaultJRaftServiceFactory {
    * Opens the data. Damaged data is set aside, which leaves an empty disk for the start gate to
    * deal with, unless there is no other node to repair it from.
    */
-  static Storage open(DataDirectory directory, DiskWatch disk, Self self) throws IOException {
+  static Storage open(DataDirectory directory, DiskWatch disk, RestartMark mark, Self self)
+      throws IOException {
     try {
-      return new Storage(directory, disk);
+      return new Storage(directory, disk, mark);
     } catch (DamageException e) {
       if (self.configured().current().size() == 1) {
         throw new IOException(
@@ -38,15 +39,15 @@ final class Storage extends DefaultJRaftServiceFactory {
           self.name(),
           e.getMessage(),
           aside);
-      return new Storage(directory, disk);
+      return new Storage(directory, disk, mark);
     }
   }
 
-  private Storage(DataDirectory directory, DiskWatch disk) throws IOException {
+  private Storage(DataDirectory directory, DiskWatch disk, RestartMark mark) throws IOException {
     directory.prepare();
-    vote = new VoteStore(directory.vote(), disk);
+    vote = new VoteStore(directory.vote(), disk, mark);
     long snapshotIndex = verifyLatestSnapshot(directory.snapshots());
-    log = new LogStore(directory.entries(), vote.getTerm() == 0 && snapshotIndex == 0, disk);
+    log = new LogStore(directory.entries(), vote.getTerm() == 0 && snapshotIndex == 0, disk, mark);
     boolean hasEntries = snapshotIndex > 0 || log.getLastLogIndex() > 0;
     if (hasEntries && vote.getTerm() == 0) {
       log.close();

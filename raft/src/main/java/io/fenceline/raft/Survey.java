@@ -3,14 +3,17 @@ package io.fenceline.raft;
 import static java.util.Comparator.comparing;
 
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
- * Decides what a starting node must respect, from the others' answers. Its own disk is not trusted,
- * since an old one looks like any restart. models/gate.pml checks these rules.
+ * Decides what a starting node must respect, from the others' answers. Its own disk is not trusted
+ * without proof, since an old one looks like any restart. models/gate.pml and models/mark.pml check
+ * these rules.
  *
  * <p>They assume that the nodes which have lost synced data and not yet caught up are never a
  * majority.
@@ -20,8 +23,14 @@ final class Survey {
 
   /**
    * Every promise of this node's earlier lives is in a term up to this, and in a log up to this.
+   *
+   * @param byMark that is just what its disk holds, as its mark has proved
    */
-  record Floor(long term, LogEnd last) implements Outcome {}
+  record Floor(long term, LogEnd last, boolean byMark) implements Outcome {
+    Floor(long term, LogEnd last) {
+      this(term, last, false);
+    }
+  }
 
   record Waiting(String reason) implements Outcome {}
 
@@ -32,8 +41,61 @@ final class Survey {
    * @param earlier a round that had ended before that one began
    */
   static Outcome decide(Member self, Map<Member, Standing> answers, Map<Member, Standing> earlier) {
-    long term = answers.values().stream().mapToLong(Standing::term).max().orElseThrow();
-    return fromLeader(self, answers, term).orElseGet(() -> fromAll(answers, earlier, term));
+    Standing own = Objects.requireNonNull(answers.get(self));
+    if (isProven(self, own, answers)) {
+      return new Floor(own.term(), own.last(), true);
+    }
+    if (answers.values().stream().anyMatch(each -> each.trusted().contains(own.incarnation()))) {
+      return fromRunning(answers, earlier);
+    }
+    return fromLeader(self, answers, term(answers)).orElseGet(() -> fromAll(own, answers, earlier));
+  }
+
+  /** On an operator's word, a majority stands for everyone. It may lack an accepted entry. */
+  static Outcome fromRunning(Map<Member, Standing> answers, Map<Member, Standing> earlier) {
+    Membership members = longest(answers).membership();
+    Predicate<Member> running = member -> answeredTwice(member, answers, earlier);
+    return members.isQuorum(running)
+        ? unlessMostAreLost(answers)
+        : new Waiting(
+            "only %s can be reached, which is no majority"
+                .formatted(String.join(", ", names(members, running))));
+  }
+
+  /**
+   * The disk holds all that the mark does, and a quorum knows of no run since the mark's. A later
+   * run would have surveyed one of them. A node that is itself starting may have been replaced
+   * meanwhile, so it counts only if the rest confirm it in turn.
+   */
+  private static boolean isProven(Member self, Standing own, Map<Member, Standing> answers) {
+    Map<Member, Standing> backers = new HashMap<>(answers);
+    backers
+        .entrySet()
+        .removeIf(each ->
+            each.getValue().proof().disk() != Proof.Disk.CURRENT
+                || !(each.getKey().equals(self)
+                    || each.getValue().proof().confirms(self, own.proof())));
+    backers.keySet().retainAll(own.proof().membership().all());
+    List<Member> doubtful;
+    do {
+      doubtful =
+          backers.entrySet().stream()
+              .filter(each -> !each.getValue().learned())
+              .filter(each -> !isConfirmed(each.getKey(), each.getValue(), backers))
+              .map(Map.Entry::getKey)
+              .toList();
+    } while (backers.keySet().removeAll(doubtful));
+    return backers.containsKey(self) && own.proof().membership().isQuorum(backers::containsKey);
+  }
+
+  private static boolean isConfirmed(Member member, Standing its, Map<Member, Standing> by) {
+    List<String> holders = its.proof().holders();
+    long held = by.keySet().stream().filter(each -> holders.contains(each.name())).count();
+    return held >= its.proof().holdersNeeded()
+        && by.entrySet().stream()
+            .allMatch(each ->
+                each.getKey().equals(member)
+                    || each.getValue().proof().confirms(member, its.proof()));
   }
 
   /**
@@ -60,13 +122,29 @@ final class Survey {
    * acknowledgements was among them.
    */
   private static Outcome fromAll(
-      Map<Member, Standing> answers, Map<Member, Standing> earlier, long term) {
-    Standing longest = Collections.max(answers.values(), comparing(Standing::last));
-    Membership members = longest.membership();
-    List<String> silent = names(members, member -> !answeredTwice(member, answers, earlier));
-    if (!silent.isEmpty()) {
-      return new Waiting("waiting to hear from " + String.join(", ", silent));
+      Standing own, Map<Member, Standing> answers, Map<Member, Standing> earlier) {
+    Membership members = longest(answers).membership();
+    Predicate<Member> running = member -> answeredTwice(member, answers, earlier);
+    List<String> silent = names(members, running.negate());
+    if (silent.isEmpty()) {
+      return unlessMostAreLost(answers);
     }
+    String waiting = "waiting to hear from " + String.join(", ", silent);
+    if (!members.isQuorum(running) || longest(answers).last().equals(LogEnd.EMPTY)) {
+      return new Waiting(waiting);
+    }
+    String why =
+        switch (own.proof().disk()) {
+          case OLD -> "its disk lacks entries that it had confirmed";
+          case UNKNOWN -> "nothing shows that its disk is the one that it stopped with";
+          case CURRENT -> "too few nodes can confirm that its disk is the one that it stopped with";
+        };
+    return new Waiting("%s (see 'fenceline node trust'), so it is %s".formatted(why, waiting));
+  }
+
+  private static Outcome unlessMostAreLost(Map<Member, Standing> answers) {
+    Standing longest = longest(answers);
+    Membership members = longest.membership();
     // Each term adds at most one entry until some entry has been on a majority.
     boolean founded = longest.last().index() > longest.last().term();
     Predicate<Member> lost =
@@ -80,7 +158,15 @@ final class Survey {
           "%s have lost their data, and they are a majority: accepted revokes may be gone, so the log will not start by itself"
               .formatted(String.join(", ", names(members, lost))));
     }
-    return new Floor(term, longest.last());
+    return new Floor(term(answers), longest.last());
+  }
+
+  private static long term(Map<Member, Standing> answers) {
+    return answers.values().stream().mapToLong(Standing::term).max().orElseThrow();
+  }
+
+  private static Standing longest(Map<Member, Standing> answers) {
+    return Collections.max(answers.values(), comparing(Standing::last));
   }
 
   private static boolean answeredTwice(

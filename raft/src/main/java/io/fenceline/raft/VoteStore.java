@@ -18,11 +18,13 @@ import java.util.concurrent.ConcurrentHashMap;
 final class VoteStore implements RaftMetaStorage {
   private final Path file;
   private final DiskWatch disk;
+  private final RestartMark mark;
   private volatile long term;
   private PeerId votedFor = PeerId.emptyPeer();
   private final Map<PeerId, Long> lastVotes = new ConcurrentHashMap<>();
 
-  VoteStore(Path file, DiskWatch disk) throws IOException {
+  VoteStore(Path file, DiskWatch disk, RestartMark mark) throws IOException {
+    this.mark = mark;
     this.file = file;
     this.disk = disk;
     if (Files.exists(file)) {
@@ -42,7 +44,10 @@ final class VoteStore implements RaftMetaStorage {
     votedFor = candidate;
     lastVotes.put(candidate, newTerm);
     byte[] line = (newTerm + " " + candidate + "\n").getBytes(UTF_8);
-    return disk.sync(() -> Durable.replace(file, Durable.seal(line)));
+    return disk.sync(() -> {
+      Durable.replace(file, Durable.seal(line));
+      mark.synced(newTerm);
+    });
   }
 
   /** The last term, since this node started, in which it voted for that member, or 0. */

@@ -24,15 +24,15 @@ class SurveyTest {
   private final Map<Member, Standing> answers = new HashMap<>(Map.of(SELF, shut(1, SHORT)));
 
   private static Standing shut(long incarnation, LogEnd last) {
-    return new Standing(incarnation, 7, last, false, false, false, FIVE);
+    return new Standing(incarnation, 7, last, false, false, false, FIVE, Proof.NONE, Set.of());
   }
 
   private static Standing follower(long term) {
-    return new Standing(1, term, SHORT, true, false, false, FIVE);
+    return new Standing(1, term, SHORT, true, false, false, FIVE, Proof.NONE, Set.of());
   }
 
   private static Standing leader(Membership membership) {
-    return new Standing(1, 7, LONG, true, true, false, membership);
+    return new Standing(1, 7, LONG, true, true, false, membership, Proof.NONE, Set.of());
   }
 
   private Survey.Outcome decide() {
@@ -77,7 +77,9 @@ class SurveyTest {
     answers.put(N.get(4), shut(2, LONG));
 
     assertThat(Survey.decide(SELF, answers, first))
-        .isEqualTo(new Survey.Waiting("waiting to hear from n4"));
+        .isEqualTo(
+            new Survey.Waiting(
+                "nothing shows that its disk is the one that it stopped with (see 'fenceline node trust'), so it is waiting to hear from n4"));
     assertThat(Survey.decide(SELF, answers, Map.copyOf(answers)))
         .isEqualTo(new Survey.Floor(7, LONG));
   }

@@ -9,6 +9,7 @@ import io.fenceline.protocol.Authority;
 import io.fenceline.protocol.Credential;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -169,6 +170,9 @@ final class TestCluster implements AutoCloseable {
     for (Wire wire : wires.values()) {
       wire.close();
     }
+    for (Node node : nodes) {
+      node.loseMemory();
+    }
   }
 
   final class Node {
@@ -257,6 +261,15 @@ final class TestCluster implements AutoCloseable {
       start();
       awaitOpen();
       return copy;
+    }
+
+    Path memoryFile() {
+      return RaftLog.restartMark(credential);
+    }
+
+    /** What a reboot or a power cut does to a stopped node. */
+    void loseMemory() throws IOException {
+      Files.deleteIfExists(memoryFile());
     }
 
     void wipeDisk() throws IOException {

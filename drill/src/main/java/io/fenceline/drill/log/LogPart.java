@@ -26,6 +26,7 @@ import io.fenceline.drill.workload.Fault.Action;
 import io.fenceline.drill.workload.Names;
 import io.fenceline.drill.workload.Strike;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -48,6 +49,8 @@ public final class LogPart implements Part {
   private final Supervised node;
   private final Disk disk;
   private final FencelineClient client;
+  private final Path restartMark;
+  private boolean rebooting;
 
   public LogPart(Stage stage, DriverLink link, int index) throws IOException {
     this.stage = stage;
@@ -63,12 +66,14 @@ public final class LogPart implements Part {
     skews = skewed ? SkewFile.open(skewFile) : null;
     Path configFile = home.resolve("node.json");
     Files.deleteIfExists(configFile);
-    config(home.resolve("data")).write(configFile);
+    ServerConfig config = config(home.resolve("data"));
+    config.write(configFile);
+    restartMark = config.restartMark();
     ProcessBuilder command =
         Jvm.of(nodeOptions(), LogNodeMain.class, stage.output("node.log"))
             .with(site.tuning().logJvm())
             .command(configFile, skewFile);
-    node = new Supervised(stage, "the log node", () -> command, ending -> {});
+    node = new Supervised(stage, "the log node", () -> command, ending -> ended());
     disk = new Disk(home.resolve("data"), node);
     client = site.secrets().client(List.of(site.log(index, Port.API)), PATIENCE);
   }
@@ -93,10 +98,22 @@ public final class LogPart implements Part {
 
   @Override
   public void tearDown() {
+    rebooting = true;
     node.kill(Ending.STOPPED);
     node.awaitEnd();
     client.close();
     routes.close();
+  }
+
+  private void ended() {
+    if (rebooting) {
+      rebooting = false;
+      try {
+        Files.deleteIfExists(restartMark);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
   }
 
   /** A node that is down misses its turn. One that is slow goes on after the client has left. */
@@ -114,6 +131,7 @@ public final class LogPart implements Part {
 
   /** Returns what lifts it. */
   private Runnable apply(Strike strike, List<Integer> victims) {
+    rebooting |= strike.fault().losesMemory();
     return switch (strike.fault().action()) {
       case SPLIT, DELAY -> routes.network().impose(strike, victims);
       case PAUSE -> node.pause();

@@ -139,10 +139,10 @@ final class WorkloadReader {
   private static Fault fault(Fields fields, double lastS) {
     double atS = fields.number("at_s", 0, lastS);
     Action action = fields.choice("kind", List.of(Action.values()));
+    Target target = fields.choice("target", targets(action));
     boolean counted = fields.has("count");
     fields.require(!counted || !fields.has("share"), "share", "cannot be given beside count");
     fields.require(!fields.has("until_s") || fields.has("every_s"), "until_s", "needs every_s");
-    Target target = fields.choice("target", targets(action));
     boolean inTurn =
         fields.has("order") && fields.choice("order", List.of(Order.values())) == Order.IN_TURN;
     fields.require(
@@ -168,7 +168,16 @@ final class WorkloadReader {
         action == Action.SPLIT && fields.has("one_way")
             ? fields.choice("one_way", List.of(Direction.IN, Direction.OUT))
             : Direction.BOTH,
-        amount(fields, action));
+        amount(fields, action),
+        action.endsProcess()
+            && target.isLog()
+            && fields.has("memory")
+            && fields.choice("memory", List.of(Memory.values())) == Memory.LOST);
+  }
+
+  private enum Memory {
+    KEPT,
+    LOST
   }
 
   static List<Target> targets(Action action) {

@@ -1,0 +1,70 @@
+package io.fenceline.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.client.Targets;
+import io.fenceline.receipt.Receipt;
+import io.fenceline.testkit.Wait;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** One node of three is gone for good, so the log stops whenever another does. */
+class LostMinorityIT extends OnSite {
+  private static final List<String> N1 = List.of("n1");
+  private static final List<String> N2 = List.of("n2");
+  private static final List<String> BOTH = List.of("n1", "n2");
+
+  private final List<Receipt> receipts = new ArrayList<>();
+
+  @Test
+  void onlyAPowerCutNeedsAnOperator() throws Exception {
+    site.awaitHealthy(FOUNDERS);
+    site.kill(List.of("n3"));
+    revoke();
+
+    site.kill(N1);
+    startAndRevoke(N1);
+
+    site.stop(N2);
+    site.loseMemory(N2);
+    startAndRevoke(N2);
+
+    site.kill(BOTH);
+    startAndRevoke(BOTH);
+
+    site.kill(BOTH);
+    site.loseMemory(BOTH);
+    site.launch(BOTH);
+    Wait.until(
+        "the status to name the command",
+        Site.PATIENCE,
+        () -> client.status().get().toString().contains("fenceline node trust"));
+    assertThat(site.run(1, "status")).contains("nothing shows that its disk", "hear from n3");
+    String trust = "node trust --config " + Site.nodeFile("n1");
+    assertThat(site.run(1, trust)).contains("is lost", "--accept-risk");
+    assertThat(client.status().get().leader()).isNull();
+
+    site.ok(trust + " --accept-risk");
+    site.awaitHealthy(BOTH);
+    revoke();
+    assertServed(receipts, BOTH);
+  }
+
+  private void startAndRevoke(List<String> nodes) throws Exception {
+    site.startNodes(nodes);
+    revoke();
+    Wait.until(
+        "both nodes to be well",
+        Site.PATIENCE,
+        () ->
+            client.status().get().nodes().stream()
+                    .filter(node -> node.reachable() && node.trouble() == null)
+                    .count()
+                == 2);
+  }
+
+  private void revoke() {
+    receipts.add(client.revoke(Targets.patient("p" + receipts.size())).await());
+  }
+}

@@ -1,0 +1,124 @@
+package io.fenceline.raft;
+
+import static io.fenceline.raft.TestCluster.await;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.raft.TestCluster.Node;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real nodes restart while a minority is lost. */
+class RestartMarkTest {
+  private static final Duration A_WHILE = Duration.ofSeconds(1);
+
+  @TempDir Path root;
+
+  @Test
+  void aStopMarkStartsANodeOnceAndItsCopyNeverStartsItBesideTheLostPair() throws Exception {
+    try (TestCluster cluster = settled(5)) {
+      Node node = cluster.nodes.getFirst();
+      List<Node> three = cluster.nodes.subList(0, 3);
+      List<Node> pair = cluster.nodes.subList(3, 5);
+      pair.forEach(lost -> three.forEach(other -> cluster.cut(lost, other)));
+      List<String> accepted = new ArrayList<>(cluster.commitAmong(three, 10));
+      await().until(() -> pair.stream().noneMatch(lost -> node.viewOf(lost).reachable()));
+      node.stop();
+      node.loseMemory();
+      Path copy = root.resolve("copy");
+      FileUtils.copyDirectory(node.directory.toFile(), copy.toFile());
+      node.start();
+      accepted.addAll(cluster.commitAmong(three, 10));
+
+      node.stop();
+      node.loseMemory();
+      node.replaceDisk(copy);
+      three.subList(1, 3).forEach(other -> cluster.cut(node, other));
+      pair.forEach(lost -> cluster.mend(node, lost));
+      node.start();
+      await().until(() -> node.trouble().contains("too few nodes can confirm"));
+      await().during(A_WHILE).until(() -> node.trouble().endsWith("waiting to hear from n2, n3"));
+
+      cluster.heal();
+      accepted.addAll(cluster.commit(1));
+      cluster.assertAgree(cluster.nodes, accepted);
+    }
+  }
+
+  @Test
+  void aDiskThatLacksWhatTheMarkInMemoryHoldsIsNamedAsOld() throws Exception {
+    try (TestCluster cluster = settled(3)) {
+      Node node = cluster.nodes.getFirst();
+      Path copy = node.copyDisk();
+      cluster.nodes.getLast().stop();
+      cluster.commit(10);
+      node.stop();
+      node.replaceDisk(copy);
+      node.start();
+
+      await().until(() -> node.trouble().contains("its disk lacks entries"));
+    }
+  }
+
+  @Test
+  void afterAPowerCutTheLogWaitsForAnOperatorWhoNeedsAMajority() throws Exception {
+    try (TestCluster cluster = settled(3)) {
+      Node first = cluster.nodes.get(0);
+      Node second = cluster.nodes.get(1);
+      cluster.nodes.getLast().stop();
+      List<String> accepted = new ArrayList<>(cluster.commit(10));
+      for (Node node : List.of(first, second)) {
+        node.stop();
+        node.loseMemory();
+        Files.delete(node.directory.resolve("stopped"));
+      }
+      first.start();
+      await().until(() -> first.trouble().endsWith("waiting to hear from n2, n3"));
+      assertThatThrownBy(() -> TrustRequest.send(first.directory))
+          .hasMessage("only n1 can be reached, which is no majority");
+
+      second.start();
+      await().until(() -> first.trouble().contains("nothing shows that its disk"));
+      await().during(A_WHILE).until(() -> !first.leads() && !second.leads());
+      TrustRequest.send(first.directory);
+
+      accepted.addAll(cluster.commit(1));
+      cluster.assertAgree(cluster.running(), accepted);
+    }
+  }
+
+  @Test
+  void aMarkThatIsDamagedCountsAsNone() throws Exception {
+    try (TestCluster cluster = settled(3)) {
+      Node node = cluster.nodes.getFirst();
+      cluster.nodes.getLast().stop();
+      node.stop();
+      for (Path mark : List.of(node.memoryFile(), node.directory.resolve("stopped"))) {
+        byte[] bytes = Files.readAllBytes(mark);
+        bytes[10] ^= 1;
+        Files.write(mark, bytes);
+      }
+      node.start();
+
+      await().until(() -> node.trouble().contains("nothing shows that its disk"));
+    }
+  }
+
+  /** Each node has seen that the others have passed their gates, with entries in their logs. */
+  private TestCluster settled(int size) throws Exception {
+    TestCluster cluster = new TestCluster(root, size, 0).start();
+    cluster.assertAgree(cluster.nodes, cluster.commit(10));
+    for (Node node : cluster.nodes) {
+      await()
+          .until(() ->
+              node.log.nodes().stream()
+                  .allMatch(view -> view.reachable() && view.trouble() == null));
+    }
+    return cluster;
+  }
+}

@@ -16,6 +16,7 @@ import io.fenceline.raft.pb.EntryId;
 import io.fenceline.raft.pb.SurveyRequest;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +27,7 @@ import org.slf4j.LoggerFactory;
  */
 record Inbound(
     RaftServerService raft,
+    Supplier<Membership> membership,
     Gate gate,
     Gatekeeper gatekeeper,
     Pulses pulses,
@@ -108,10 +110,17 @@ record Inbound(
     if (admit(call, request.getServerId(), gate.admits(request))) {
       offload(
           call,
-          later ->
-              request.getPreVote()
-                  ? raft.handlePreVoteRequest(request)
-                  : raft.handleRequestVoteRequest(request));
+          later -> {
+            if (request.getPreVote()) {
+              return raft.handlePreVoteRequest(request);
+            }
+            // The start gate asks the members, so it could miss a leader that none of them knows.
+            if (!membership.get().all().contains(Member.parse(request.getServerId()))) {
+              call.refuse(call.from() + " is not a member here");
+              return null;
+            }
+            return raft.handleRequestVoteRequest(request);
+          });
     }
   }
 

@@ -140,6 +140,7 @@ public final class RaftLog implements ReplicatedLog {
     Inbound inbound =
         new Inbound(
             engine.node(),
+            engine::membership,
             gate,
             gatekeeper,
             pulses,

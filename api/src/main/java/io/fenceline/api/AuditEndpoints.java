@@ -14,7 +14,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 
 /** Search, the registry and the proofs. Each answer reflects all that was committed before. */
-record AuditEndpoints(Receipts receipts, NodeKeys keys, Executor workers) {
+record AuditEndpoints(Receipts receipts, NodeKeys keys, Cosigning cosigning, Executor workers) {
   private static final List<String> SEARCH_FIELDS =
       List.of("patient", "app", "scope", "from", "until", "after", "limit");
 
@@ -67,7 +67,11 @@ record AuditEndpoints(Receipts receipts, NodeKeys keys, Executor workers) {
   }
 
   private Future<Reply> checkpoint(Call call) {
-    return read(call, history -> history.checkpoint(keys.signer()));
+    return receipts
+        .upToDate(call)
+        .compose(_ -> call.offload(workers, () -> receipts.history().checkpoint(keys.signer())))
+        .compose(own -> cosigning.byMajority(call, own))
+        .map(Reply::json);
   }
 
   private Future<Reply> consistency(Call call) {

@@ -14,6 +14,7 @@ import io.fenceline.protocol.Authority;
 import io.fenceline.protocol.Credential;
 import io.fenceline.protocol.Identity;
 import io.fenceline.receipt.SigningKey;
+import io.fenceline.receipt.VerifierKey;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -66,7 +67,7 @@ public record ClusterFiles(Path directory) {
         founders.stream().map(node -> files.configOf(node, members, false, lease)).toList();
     files.writeSecrets();
     for (ServerConfig config : configs) {
-      files.writeNode(config);
+      files.writeNode(config, majorityOf(configs));
     }
     files.writeAdminToken();
     files.writeProfile(founders.stream().map(Node::api).toList());
@@ -163,7 +164,8 @@ public record ClusterFiles(Path directory) {
     others.forEach(other -> members.putAll(other.members()));
     members.put(node.name(), node.peer());
     ServerConfig config = configOf(node, members, true, others.getFirst().lease());
-    writeNode(config);
+    // An even number of nodes is most often a replacement that is under way, so it rounds down.
+    writeNode(config, majorityOf(others));
     writeProfile(Stream.concat(profile().nodes().stream(), Stream.of(node.api())).toList());
     return config;
   }
@@ -172,9 +174,23 @@ public record ClusterFiles(Path directory) {
    * Gives every node's directory a new signing key, for its next start. Old receipts still verify.
    */
   public void rotateSigners() throws IOException {
-    for (ServerConfig config : configs()) {
-      writeReceiptKeys(config.keys());
+    List<ServerConfig> configs = configs();
+    for (ServerConfig config : configs) {
+      writeReceiptKeys(config, majorityOf(configs));
     }
+  }
+
+  /** The public half of each node's signing key, by node. */
+  public Map<String, VerifierKey> signingKeys() throws IOException {
+    Map<String, VerifierKey> keys = new LinkedHashMap<>();
+    for (ServerConfig config : configs()) {
+      keys.put(config.name(), NodeKeys.read(config.keys()).signer().publicKey());
+    }
+    return keys;
+  }
+
+  private static int majorityOf(List<ServerConfig> nodes) {
+    return nodes.size() / 2 + 1;
   }
 
   /**
@@ -199,7 +215,7 @@ public record ClusterFiles(Path directory) {
     Map<String, String> members = new LinkedHashMap<>();
     configs.forEach(config -> members.put(config.name(), config.peerAddress()));
     for (ServerConfig config : configs) {
-      writeNode(config.asFounder(members));
+      writeNode(config.asFounder(members), majorityOf(configs));
     }
     writeAdminToken();
     return replaced;
@@ -255,7 +271,7 @@ public record ClusterFiles(Path directory) {
     writeSecret(directory.resolve(ADMIN_TOKEN_FILE), admin.text() + "\n");
   }
 
-  private void writeNode(ServerConfig config) throws IOException {
+  private void writeNode(ServerConfig config, int quorum) throws IOException {
     String apiHost = Addresses.parse(config.apiListen()).getHostString();
     List<String> hosts = List.of(Wire.SERVER_NAME, apiHost, "localhost", "127.0.0.1", "::1");
     Credential credential = authority().issueNode(config.name(), hosts);
@@ -264,13 +280,15 @@ public record ClusterFiles(Path directory) {
     writeSecret(
         config.keys().resolve(NodeKeys.TOKEN_KEY_FILE),
         Files.readString(secret(NodeKeys.TOKEN_KEY_FILE)));
-    writeReceiptKeys(config.keys());
+    writeReceiptKeys(config, quorum);
     config.write(configFile(config.name()));
   }
 
-  private void writeReceiptKeys(Path keys) throws IOException {
+  private void writeReceiptKeys(ServerConfig config, int quorum) throws IOException {
+    Path keys = config.keys();
     SigningKey key = NodeKeys.parse(secret("receipt.key"), SigningKey::parse);
-    writeSecret(keys.resolve(NodeKeys.SIGNER_FILE), key.newSigner().secretText());
+    writeSecret(
+        keys.resolve(NodeKeys.SIGNER_FILE), key.newSigner(config.name(), quorum).secretText());
     writeSecret(keys.resolve(NodeKeys.PUBLIC_KEY_FILE), Files.readString(publicKeyFile()));
   }
 

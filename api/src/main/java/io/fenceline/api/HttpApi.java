@@ -61,14 +61,15 @@ final class HttpApi implements AutoCloseable {
     Submitter log = new Submitter(service);
     Receipts receipts = new Receipts(log, history, pool("receipts", 2));
     Executor queries = pool("queries", 2);
+    Cosigning cosigning = new Cosigning(service, keys);
     List<Endpoint> plain =
         Stream.of(
                 new RevokeEndpoints(log, receipts, pool("revoke-batches", 2), meters).all(),
                 new MonitorEndpoints(node, service, meters, pool("monitor", 1)).all(),
                 new GrantEndpoints(log, pool("grant-batches", Math.clamp(CORES / 2, 1, 4))).all(),
-                new ReceiptEndpoints(receipts, keys.signer(), queries).all(),
-                new RollCallEndpoints(receipts, keys.signer(), queries).all(),
-                new AuditEndpoints(receipts, keys, queries).all(),
+                new ReceiptEndpoints(receipts, cosigning, queries).all(),
+                new RollCallEndpoints(receipts, cosigning, queries).all(),
+                new AuditEndpoints(receipts, keys, cosigning, queries).all(),
                 new AdminEndpoints(log, receipts).all(),
                 StaticFiles.all())
             .flatMap(List::stream)

@@ -5,12 +5,12 @@ import static io.fenceline.client.Problem.Kind.FORBIDDEN;
 import io.fenceline.client.Completion;
 import io.fenceline.client.Summary;
 import io.fenceline.client.Wire;
+import io.fenceline.receipt.Proof;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.ReceiptHtml;
 import io.fenceline.receipt.ReceiptJson;
 import io.fenceline.receipt.ReceiptText;
 import io.fenceline.receipt.RollCall;
-import io.fenceline.receipt.Signer;
 import io.vertx.core.Future;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param workers for the forms that list every component, and for summaries
  */
-record ReceiptEndpoints(Receipts receipts, Signer signer, Executor workers) {
+record ReceiptEndpoints(Receipts receipts, Cosigning cosigning, Executor workers) {
   List<Endpoint> all() {
     Set<Role> roles = Set.of(Role.AUDIT, Role.REVOKE);
     return List.of(
@@ -60,14 +60,28 @@ record ReceiptEndpoints(Receipts receipts, Signer signer, Executor workers) {
         .compose(receipt ->
             format.equals("compact")
                 ? Future.succeededFuture(Reply.json(receipt.with(null, null)))
-                : call.offload(workers, () -> render(receipt, format)));
+                : call.offload(workers, () -> inFull(receipt))
+                    .compose(full ->
+                        format.equals("full") ? proven(call, full) : Future.succeededFuture(full))
+                    .compose(full -> call.offload(workers, () -> render(full, format))));
   }
 
-  private Reply render(Receipt receipt, String format) {
-    Receipt full =
-        receipt.isComplete()
-            ? receipts.history().full(receipt.id(), signer).orElseThrow()
-            : receipt;
+  private Receipt inFull(Receipt receipt) {
+    return receipt.isComplete()
+        ? receipts.history().full(receipt.id(), cosigning.signer()).orElseThrow()
+        : receipt;
+  }
+
+  private Future<Receipt> proven(Call call, Receipt full) {
+    Proof proof = full.proof();
+    return proof == null
+        ? Future.succeededFuture(full)
+        : cosigning
+            .byMajority(call, proof.signed())
+            .map(signed -> full.with(full.components(), proof.with(signed)));
+  }
+
+  private Reply render(Receipt full, String format) {
     return switch (format) {
       case "text" -> Reply.of(Reply.TEXT, ReceiptText.render(full, rollCall(full)));
       case "html" -> Reply.of(Reply.HTML, ReceiptHtml.render(full, rollCall(full)));
@@ -77,7 +91,7 @@ record ReceiptEndpoints(Receipts receipts, Signer signer, Executor workers) {
 
   private @Nullable RollCall rollCall(Receipt receipt) {
     return receipt.hasRollCall()
-        ? receipts.history().rollCall(receipt.id(), signer).orElse(null)
+        ? receipts.history().rollCall(receipt.id(), cosigning.signer()).orElse(null)
         : null;
   }
 

@@ -4,7 +4,7 @@ import static io.fenceline.client.Problem.Kind.NOT_FOUND;
 import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
 
 import io.fenceline.receipt.ReceiptJson;
-import io.fenceline.receipt.Signer;
+import io.fenceline.receipt.RollCall;
 import io.vertx.core.Future;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** A receipt's roll call, for those who may read the receipt. */
-record RollCallEndpoints(Receipts receipts, Signer signer, Executor workers) {
+record RollCallEndpoints(Receipts receipts, Cosigning cosigning, Executor workers) {
   /** One normally comes within a second of the revoke, so every request waits for it. */
   private static final int WAIT_MILLIS = 2_000;
 
@@ -38,15 +38,16 @@ record RollCallEndpoints(Receipts receipts, Signer signer, Executor workers) {
           }
           call.become(Traffic.QUERY);
           return call.offload(workers, () -> read(call.token(), id));
-        });
+        })
+        .compose(own -> cosigning.byMajority(call, own.proof().signed()).map(own::with))
+        .map(signed -> Reply.json(200, ReceiptJson.write(signed)));
   }
 
-  private Reply read(Token reader, long id) {
+  private RollCall read(Token reader, long id) {
     ReceiptEndpoints.checkReader(reader, receipts.read(id));
     return receipts
         .history()
-        .rollCall(id, signer)
-        .map(call -> Reply.json(200, ReceiptJson.write(call)))
+        .rollCall(id, cosigning.signer())
         .orElseThrow(() ->
             NOT_FOUND.because(
                 "receipt %d has no roll call: it is from before an upgrade or a restore"

@@ -10,9 +10,13 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A running log node with its API. */
 public final class Server implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+
   private final LogNode node;
   private final HttpApi api;
   private final Thread rehearsal;
@@ -45,6 +49,9 @@ public final class Server implements AutoCloseable {
               .formatted(config.keys(), keys.credential().name(), config.name()));
     }
     Restore.checkKeys(config);
+    if (keys.signer().isFromBeforeQuorums()) {
+      LOG.warn("this node's signing key makes a proof by itself; run 'fenceline key rotate'");
+    }
     RaftOptions.Builder raft =
         RaftOptions.builder(config.raft(), config.members(), keys.credential())
             .bindAddress(config.peerListen())
@@ -61,6 +68,7 @@ public final class Server implements AutoCloseable {
                 raft,
                 config.agentListen(),
                 config.lease(),
+                keys.signer(),
                 meters,
                 stopped::completeExceptionally));
     try {

@@ -392,7 +392,7 @@ paths:
                 required: [checkpoint, endorsement]
                 properties:
                   checkpoint: { type: string }
-                  endorsement: { type: string, description: The cluster key's word for the key that signed. }
+                  endorsement: { type: string, description: The cluster key's word for each key that signed. }
         default: { $ref: "#/components/responses/Problem" }
   /v1/consistency:
     get:

@@ -6,6 +6,7 @@ import io.fenceline.protocol.pb.ClusterStatus;
 import io.fenceline.protocol.pb.Progress;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.RevokeGroup;
+import io.fenceline.receipt.Checkpoint;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +71,11 @@ final class HeldService implements Service {
   @Override
   public CompletableFuture<Progress> progress(long position) {
     return noLeader();
+  }
+
+  @Override
+  public List<CompletableFuture<Checkpoint.Signed>> askPeersToSign(Checkpoint checkpoint) {
+    return List.of();
   }
 
   @Override

@@ -32,12 +32,14 @@ final class CheckpointCommand extends ClientAction {
   Path file = Path.of("");
 
   @Mixin final KeyOption key = new KeyOption();
+  @Mixin final WitnessOption witnesses = new WitnessOption();
 
   @Override
   Exit run() throws IOException, VerificationException {
     Verifier verifier = key.verifier(directory);
     try (FencelineClient client = connect()) {
-      Checkpoint.Signed signed = await(client.checkpoint());
+      Checkpoint.Signed signed =
+          WitnessOption.fresh(() -> witnesses.cosign(client, await(client.checkpoint())));
       Checkpoint now = verifier.verify(signed);
       Long keptSize = Files.exists(file) ? checkGrowth(client, verifier, signed, now.size()) : null;
       keep(signed);

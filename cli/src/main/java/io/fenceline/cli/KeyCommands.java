@@ -1,7 +1,8 @@
 package io.fenceline.cli;
 
+import com.google.common.collect.Maps;
 import io.fenceline.api.ClusterFiles;
-import io.fenceline.api.ServerConfig;
+import io.fenceline.receipt.VerifierKey;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -10,10 +11,27 @@ import picocli.CommandLine.Mixin;
 
 @Command(
     name = "key",
-    description = "Rotates the keys that sign receipts.",
-    subcommands = KeyCommands.Rotate.class)
+    description = "Lists and rotates the keys that sign receipts.",
+    subcommands = {KeyCommands.Listing.class, KeyCommands.Rotate.class})
 final class KeyCommands {
   private KeyCommands() {}
+
+  @Command(
+      name = "list",
+      description = "Shows each log node's signing key, for an outside witness.")
+  static final class Listing extends Action {
+    @Mixin final DirectoryOption directory = new DirectoryOption();
+
+    @Override
+    Exit run() throws IOException {
+      Map<String, String> keys =
+          Maps.transformValues(directory.open().signingKeys(), String::valueOf);
+      Table table = new Table("NODE", "KEY");
+      keys.forEach(table::add);
+      print(keys, table::toString);
+      return Exit.DONE;
+    }
+  }
 
   @Command(
       name = "rotate",
@@ -24,16 +42,20 @@ final class KeyCommands {
     @Override
     Exit run() throws IOException {
       ClusterFiles files = directory.open();
+      Map<String, VerifierKey> former = files.signingKeys();
       files.rotateSigners();
-      List<String> nodes = files.configs().stream().map(ServerConfig::name).toList();
+      List<String> nodes = List.copyOf(former.keySet());
+      List<String> lines = former.values().stream().map(key -> "withdrawn " + key).toList();
       print(
-          Map.of("rotated", nodes),
+          Map.of("rotated", nodes, "to_withdraw", lines),
           () ->
               """
-              Made new signing keys for %s. The public key stays the same.
+              Made new signing keys for %s, of which a majority must sign. The public key stays the same.
               Copy each %s/nodes/NAME/keys to its machine, and restart the nodes one at a time.
+              Auditors who add these lines to the public key file no longer accept the former keys:
+              %s
               """
-                  .formatted(String.join(", ", nodes), directory.path));
+                  .formatted(String.join(", ", nodes), directory.path, String.join("\n", lines)));
       return Exit.DONE;
     }
   }

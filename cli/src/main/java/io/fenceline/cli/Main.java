@@ -38,6 +38,7 @@ public final class Main {
           ReceiptCommands.class,
           VerifyCommand.class,
           CheckpointCommand.class,
+          WitnessCommand.class,
           InitCommand.class,
           LogCommand.class,
           AgentCommand.class,

@@ -50,6 +50,7 @@ final class NodeCommands {
               1. Copy %s to its machine, and there: fenceline log --config %2$s/node.json
               2. Then: fenceline node add %2$s
               3. Add %3$s to "logs" in each agent.json, and %4$s to "nodes" in each client.json.
+              4. If this changes the cluster's size for good: fenceline key rotate
               """
                   .formatted(config.getParent(), node.name(), node.agent(), node.api()));
       return Exit.DONE;

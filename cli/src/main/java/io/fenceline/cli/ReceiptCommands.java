@@ -6,8 +6,10 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.Search;
+import io.fenceline.receipt.Proof;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.ReceiptHtml;
+import io.fenceline.receipt.ReceiptJson;
 import io.fenceline.receipt.ReceiptText;
 import io.fenceline.receipt.RollCall;
 import io.fenceline.receipt.Target;
@@ -107,8 +109,27 @@ final class ReceiptCommands {
         description = "A new file. Default: receipt-ID.json, or receipt-ID.html.")
     @Nullable Path out;
 
+    @Mixin final WitnessOption witnesses = new WitnessOption();
+
+    private byte[] cosignedReceipt(FencelineClient client) {
+      Receipt full = await(client.fullReceipt(id));
+      Proof proof = Objects.requireNonNull(full.proof(), "a complete receipt has a proof");
+      Proof cosigned = proof.with(witnesses.cosign(client, proof.signed()));
+      return ReceiptJson.write(full.with(full.components(), cosigned));
+    }
+
+    private byte @Nullable [] cosignedRollCall(FencelineClient client, Receipt receipt) {
+      RollCall call = rollCall(receipt, client::rollCall);
+      return call == null
+          ? null
+          : ReceiptJson.write(call.with(witnesses.cosign(client, call.proof().signed())));
+    }
+
     @Override
     void run(FencelineClient client) throws IOException {
+      if (html && !witnesses.urls.isEmpty()) {
+        throw new IllegalArgumentException("a page holds no proof for a witness to cosign");
+      }
       Receipt receipt = await(client.completeReceipt(id));
       Path file = out == null ? Path.of("receipt-" + id + (html ? ".html" : ".json")) : out;
       Map<String, String> saved = new LinkedHashMap<>(Map.of("file", file.toString()));
@@ -117,8 +138,8 @@ final class ReceiptCommands {
         Files.writeString(
             file, ReceiptHtml.render(await(client.fullReceipt(id)), call), CREATE_NEW);
       } else {
-        byte[] call = rollCall(receipt, client::rollCallFile);
-        Files.write(file, await(client.receiptFile(id)), CREATE_NEW);
+        byte[] call = WitnessOption.fresh(() -> cosignedRollCall(client, receipt));
+        Files.write(file, WitnessOption.fresh(() -> cosignedReceipt(client)), CREATE_NEW);
         if (call != null) {
           saved.put("roll_call", Files.write(RollCallFiles.beside(file), call).toString());
         }

@@ -1,5 +1,7 @@
 package io.fenceline.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fenceline.receipt.Printable;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.ReceiptJson;
@@ -30,7 +32,8 @@ final class VerifyCommand extends Action {
       boolean verified,
       @Nullable String reason,
       @Nullable Receipt receipt,
-      @Nullable RollCall rollCall) {}
+      @Nullable RollCall rollCall,
+      @Nullable String signedBy) {}
 
   @Parameters(paramLabel = "FILE", arity = "1..*", description = "From 'fenceline receipt export'.")
   List<Path> files = List.of();
@@ -58,9 +61,10 @@ final class VerifyCommand extends Action {
       reading = RollCallFiles.beside(file);
       RollCall call =
           Files.exists(reading) ? verifier.verifyRollCall(read(reading), receipt) : null;
-      return new Verdict(file.toString(), true, null, receipt.with(null, null), call);
+      String signedBy = verifier.signatures(requireNonNull(receipt.proof()).signed()).describe();
+      return new Verdict(file.toString(), true, null, receipt.with(null, null), call, signedBy);
     } catch (VerificationException e) {
-      return new Verdict(reading.toString(), false, e.getMessage(), null, null);
+      return new Verdict(reading.toString(), false, e.getMessage(), null, null, null);
     }
   }
 
@@ -76,12 +80,13 @@ final class VerifyCommand extends Action {
       return Printable.of("NOT VERIFIED " + verdict.file() + ": " + verdict.reason());
     }
     String line =
-        "VERIFIED %s: receipt %d, with the outcome of each of its %,d components, is signed by the cluster.%s"
+        "VERIFIED %s: receipt %d, with the outcome of each of its %,d components, is signed by the cluster.%s Signers: %s."
             .formatted(
                 Printable.of(verdict.file()),
                 receipt.id(),
                 receipt.counts().total(),
-                verdict.rollCall() == null ? "" : " So is its roll call.");
+                verdict.rollCall() == null ? "" : " So is its roll call.",
+                verdict.signedBy());
     return files.size() == 1 ? ReceiptText.render(receipt, verdict.rollCall()) + "\n" + line : line;
   }
 }

@@ -246,6 +246,11 @@ public final class History implements AutoCloseable {
     return read(reading -> new Receipts(reading).checkpoint(signer));
   }
 
+  /** The log as it was at this size, or empty if it has not reached it. */
+  public Optional<Checkpoint> checkpointAt(long size) {
+    return read(reading -> new Receipts(reading).checkpointAt(size));
+  }
+
   /**
    * Proves that the log of size {@code to} extends that of size {@code from}.
    *

@@ -92,12 +92,19 @@ final class Receipts {
     if (head.eras().isEmpty()) {
       throw new HistoryException("this node has no history yet");
     }
-    Checkpoint checkpoint =
-        new Checkpoint(
-            "fenceline/" + head.eras().getLast().founding().cluster(),
-            head.tree().size(),
-            base64(head.tree().root()));
+    Checkpoint checkpoint = checkpoint(head.tree().size(), head.tree().root());
     return new Checkpoint.Signed(signer.sign(checkpoint), signer.endorsement());
+  }
+
+  Optional<Checkpoint> checkpointAt(long size) {
+    return size < 1 || size > reading.head.tree().size()
+        ? Optional.empty()
+        : Optional.of(checkpoint(size, Merkle.root(reading.subtrees(), size)));
+  }
+
+  private Checkpoint checkpoint(long size, byte[] root) {
+    String cluster = reading.head.eras().getLast().founding().cluster();
+    return new Checkpoint(Checkpoint.ORIGIN_PREFIX + cluster, size, base64(root));
   }
 
   ConsistencyProof consistency(long from, long to) {

@@ -217,7 +217,7 @@ class HistoryTest extends Nodes {
     for (List<Event> events : Lists.partition(busy.events, 40)) {
       history.append(events);
       history.held(events.getLast().getNumber()).join();
-      kept.add(history.checkpoint(Script.CLUSTER_KEY.newSigner()));
+      kept.add(history.checkpoint(Script.CLUSTER_KEY.newSigner("n1", 1)));
     }
     long size = Script.VERIFIER.verify(kept.getLast()).size();
     for (Checkpoint.Signed old : kept) {

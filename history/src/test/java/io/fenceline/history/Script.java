@@ -43,7 +43,7 @@ import java.util.stream.Stream;
 final class Script {
   static final long START_MICROS = 1_800_000_000_000_000L;
   static final SigningKey CLUSTER_KEY = SigningKey.generate("test");
-  static final Signer SIGNER = CLUSTER_KEY.newSigner();
+  static final Signer SIGNER = CLUSTER_KEY.newSigner("n1", 1);
   static final Verifier VERIFIER = new Verifier(CLUSTER_KEY.publicKey());
 
   record Fact(long id, Target target, long acceptedMicros, List<Member> members) {}

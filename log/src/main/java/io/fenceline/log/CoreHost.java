@@ -16,6 +16,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
   /** The log loads its snapshot before it can be handed over, so the core is made later. */
   private final CompletableFuture<Core.Setting> setting = new CompletableFuture<>();
 
+  private volatile BiConsumer<String, PeerMessage> onSigning = (_, _) -> {};
   private @Nullable Core core;
   private CompletableFuture<?> applying = CompletableFuture.completedFuture(null);
 
@@ -50,7 +52,9 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
     return thread;
   }
 
-  void start(Core.Setting ready) {
+  /** Messages about signatures go to {@code signing}, and never wait for the core. */
+  void start(Core.Setting ready, BiConsumer<String, PeerMessage> signing) {
+    onSigning = signing;
     setting.complete(ready);
   }
 
@@ -137,7 +141,9 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
     try {
       PeerMessage message = PeerMessage.parseFrom(bytes);
       Ledger.checkVersion("the message", message.getVersion());
-      if (setting.isDone()) {
+      if (message.hasSignRequest() || message.hasSignReply()) {
+        onSigning.accept(node, message);
+      } else if (setting.isDone()) {
         offer(running -> running.received(node, message));
       }
     } catch (InvalidProtocolBufferException | IllegalStateException e) {

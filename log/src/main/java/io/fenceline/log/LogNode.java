@@ -20,6 +20,7 @@ import io.fenceline.protocol.pb.Request;
 import io.fenceline.raft.RaftLog;
 import io.fenceline.raft.RaftOptions;
 import io.fenceline.raft.ReplicatedLog;
+import io.fenceline.receipt.Checkpoint;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -55,6 +56,7 @@ public final class LogNode implements Service, AutoCloseable {
   private final CoreHost host;
   private final ReplicatedLog log;
   private final AgentServer agents;
+  private final PeerSignatures signatures;
   private final Closer parts;
   private final Gauges gauges = new Gauges();
   private final HeapGoal heap = new HeapGoal();
@@ -96,6 +98,8 @@ public final class LogNode implements Service, AutoCloseable {
     parts.register(host::close);
     log = RaftLog.start(raft, host);
     parts.register(log::close);
+    signatures = new PeerSignatures(name, log, state.history(), options.signer());
+    parts.register(signatures::close);
     agents =
         new AgentServer(options.agentAddress(), raft.credential(), this::withdrawn, host, meters);
     parts.register(agents::close);
@@ -113,7 +117,8 @@ public final class LogNode implements Service, AutoCloseable {
             options.terms(),
             meters,
             host.thread(),
-            entry -> CompletableFuture.supplyAsync(() -> state.readAhead(entry))));
+            entry -> CompletableFuture.supplyAsync(() -> state.readAhead(entry))),
+        signatures::received);
   }
 
   public History history() {
@@ -168,6 +173,11 @@ public final class LogNode implements Service, AutoCloseable {
   @Override
   public CompletableFuture<Void> catchUp() {
     return barrier.pass(() -> host.thread().execute(() -> {}));
+  }
+
+  @Override
+  public List<CompletableFuture<Checkpoint.Signed>> askPeersToSign(Checkpoint checkpoint) {
+    return signatures.ask(checkpoint);
   }
 
   @Override

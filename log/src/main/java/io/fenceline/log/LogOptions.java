@@ -2,6 +2,7 @@ package io.fenceline.log;
 
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.raft.RaftOptions;
+import io.fenceline.receipt.Signer;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
 import java.util.function.Consumer;
@@ -14,6 +15,7 @@ import java.util.function.Consumer;
  * @param raft the node sets its {@code withdrawn} and {@code onFatal}
  * @param agentAddress where to listen for agents, as {@code host:port}
  * @param terms used only if this node founds the cluster
+ * @param signer for the checkpoints that other nodes ask it to sign
  * @param onFatal told, once, why the node has stopped. The owner should then close it.
  */
 public record LogOptions(
@@ -21,5 +23,6 @@ public record LogOptions(
     RaftOptions.Builder raft,
     String agentAddress,
     LeaseTerms terms,
+    Signer signer,
     MeterRegistry meters,
     Consumer<Throwable> onFatal) {}

@@ -4,7 +4,9 @@ import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.ClusterStatus;
 import io.fenceline.protocol.pb.Progress;
 import io.fenceline.protocol.pb.Request;
+import io.fenceline.receipt.Checkpoint;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -28,6 +30,9 @@ public interface Service {
 
   /** Who still holds a revoke's receipt open. Fails if no leader answers. */
   CompletableFuture<Progress> progress(long position);
+
+  /** One answer for each other member, which fails unless it signs within 2 s. None is checked. */
+  List<CompletableFuture<Checkpoint.Signed>> askPeersToSign(Checkpoint checkpoint);
 
   /** The replicated settings as this node has them now. */
   Map<String, String> settings();

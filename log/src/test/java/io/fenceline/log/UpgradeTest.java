@@ -146,7 +146,7 @@ class UpgradeTest extends OnOneNode {
     Verifier then = Verifier.parse(Files.readString(old.resolve("cluster.pub")));
     Receipt kept = then.verify(Files.readAllBytes(old.resolve("receipt-" + id + ".json")));
     SigningKey key = SigningKey.generate("now");
-    Signer signer = key.newSigner();
+    Signer signer = key.newSigner("n1", 1);
     byte[] file = ReceiptJson.write(state.history().full(id, signer).orElseThrow());
     Verifier now = new Verifier(key.publicKey());
 

@@ -8,8 +8,8 @@ import java.util.List;
  * Ties a receipt to the cluster's key. Binary values are in base64.
  *
  * @param salt hides this revoke's leaf from whoever holds only its hash
- * @param checkpoint a C2SP checkpoint, signed by a signing key
- * @param endorsement a note in which the cluster's key vouches for that signing key
+ * @param checkpoint a C2SP checkpoint, signed by a majority of the log nodes
+ * @param endorsement notes in which the cluster's key vouches for their signing keys
  */
 @Json
 public record Proof(
@@ -36,5 +36,15 @@ public record Proof(
     requireNonNull(sealLeaf, "seal_leaf is missing");
     requireNonNull(checkpoint, "checkpoint is missing");
     requireNonNull(endorsement, "endorsement is missing");
+  }
+
+  public Checkpoint.Signed signed() {
+    return new Checkpoint.Signed(checkpoint, endorsement);
+  }
+
+  /** With more signatures on the same checkpoint. */
+  public Proof with(Checkpoint.Signed signed) {
+    return new Proof(
+        salt, seal, revokeLeaf, registryLeaf, sealLeaf, signed.checkpoint(), signed.endorsement());
   }
 }

@@ -52,6 +52,10 @@ public record RollCall(
       requireNonNull(checkpoint, "checkpoint is missing");
       requireNonNull(endorsement, "endorsement is missing");
     }
+
+    public Checkpoint.Signed signed() {
+      return new Checkpoint.Signed(checkpoint, endorsement);
+    }
   }
 
   public RollCall {
@@ -81,5 +85,11 @@ public record RollCall(
         summary.expiredHosts(),
         statement,
         proof);
+  }
+
+  /** With more signatures on the same checkpoint. */
+  public RollCall with(Checkpoint.Signed signed) {
+    Proof more = new Proof(proof.leaf(), signed.checkpoint(), signed.endorsement());
+    return new RollCall(format, cluster, id, counts, silent, silentHosts, statement, more);
   }
 }

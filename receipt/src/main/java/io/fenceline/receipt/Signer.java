@@ -4,10 +4,12 @@ package io.fenceline.receipt;
 public final class Signer {
   private final SigningKey key;
   private final String endorsement;
+  private final Endorsement terms;
 
   Signer(SigningKey key, String endorsement) {
     this.key = key;
     this.endorsement = endorsement;
+    this.terms = Endorsement.read(Note.parse(endorsement));
   }
 
   /** Reads what {@link #secretText} wrote, or throws {@link IllegalArgumentException}. */
@@ -17,7 +19,10 @@ public final class Signer {
       throw new IllegalArgumentException("not a signing key: it has no endorsement");
     }
     SigningKey key = SigningKey.parse(parts[0]);
-    if (!Endorsement.subject(Note.parse(parts[1])).toString().equals(key.publicKey().toString())) {
+    if (!Endorsement.read(Note.parse(parts[1]))
+        .key()
+        .toString()
+        .equals(key.publicKey().toString())) {
       throw new IllegalArgumentException("the signing key comes with another key's endorsement");
     }
     return new Signer(key, parts[1]);
@@ -34,6 +39,16 @@ public final class Signer {
 
   public String endorsement() {
     return endorsement;
+  }
+
+  /** How many log nodes must sign with it. */
+  public int quorum() {
+    return terms.quorum();
+  }
+
+  /** Whether 0.1.0 made it. Such a key makes a proof by itself. */
+  public boolean isFromBeforeQuorums() {
+    return terms.node().isEmpty();
   }
 
   /** The checkpoint as a C2SP signed note. */

@@ -51,7 +51,9 @@ public final class SigningKey {
     }
     SigningKey key =
         new SigningKey(
-            VerifierKey.untag(lines.get(0).substring(prefix(publicKey).length())), publicKey);
+            VerifierKey.untag(
+                lines.get(0).substring(prefix(publicKey).length()), VerifierKey.ED25519),
+            publicKey);
     if (!publicKey.verifies(new byte[0], key.sign(new byte[0]))) {
       throw new IllegalArgumentException(
           "the private key is damaged: it does not fit its public key");
@@ -61,17 +63,21 @@ public final class SigningKey {
 
   /** The private key and then the public key, a line each. Keep it secret. */
   public String secretText() {
-    return prefix(publicKey) + VerifierKey.tag(seed) + "\n" + publicKey + "\n";
+    return prefix(publicKey) + VerifierKey.tag(seed, VerifierKey.ED25519) + "\n" + publicKey + "\n";
   }
 
   public VerifierKey publicKey() {
     return publicKey;
   }
 
-  /** Makes and endorses a new signing key. To rotate, give the log nodes another one. */
-  public Signer newSigner() {
+  /**
+   * Makes and endorses a new signing key for one log node. To rotate, give the node another one.
+   *
+   * @param quorum how many nodes must sign a checkpoint, from 1 to 99
+   */
+  public Signer newSigner(String node, int quorum) {
     SigningKey key = generate(publicKey.name());
-    return new Signer(key, Endorsement.sign(key.publicKey, this));
+    return new Signer(key, new Endorsement(key.publicKey, node, quorum).sign(this));
   }
 
   byte[] sign(byte[] message) {

@@ -3,7 +3,6 @@ package io.fenceline.receipt;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,37 +12,41 @@ import java.util.stream.Stream;
 
 /** Checks receipts and checkpoints offline, with a cluster's public key alone. Thread-safe. */
 public final class Verifier {
-  private static final String WITHDRAWN = "withdrawn ";
-
-  private final VerifierKey clusterKey;
-  private final Set<String> withdrawn;
+  private final Trust trust;
 
   public Verifier(VerifierKey clusterKey) {
-    this(clusterKey, Set.of());
+    this(new Trust(clusterKey, Set.of(), List.of()));
   }
 
-  private Verifier(VerifierKey clusterKey, Set<String> withdrawn) {
-    this.clusterKey = clusterKey;
-    this.withdrawn = withdrawn;
+  private Verifier(Trust trust) {
+    this.trust = trust;
   }
 
   /**
    * Reads a public key file: the cluster's key, and then a line {@code withdrawn KEY} for each
-   * signing key that is no longer to be trusted.
+   * signing key that is no longer to be trusted, and {@code witness KEY} for each witness that must
+   * have cosigned.
    *
    * @throws IllegalArgumentException if it is not one
    */
   public static Verifier parse(String keyFile) {
-    List<String> lines = List.of(keyFile.strip().split("\\s*\n\\s*", -1));
-    Set<String> withdrawn = new HashSet<>();
-    for (String line : lines.subList(1, lines.size())) {
-      if (!line.startsWith(WITHDRAWN)) {
-        throw new IllegalArgumentException(
-            "not a public key file: after the key, each line is \"withdrawn KEY\"");
-      }
-      withdrawn.add(VerifierKey.parse(line.substring(WITHDRAWN.length())).toString());
-    }
-    return new Verifier(VerifierKey.parse(lines.get(0)), withdrawn);
+    return new Verifier(Trust.parse(keyFile));
+  }
+
+  /** A verifier that also requires this witness's cosignature. */
+  public Verifier requiring(VerifierKey witness) {
+    List<VerifierKey> witnesses =
+        Stream.concat(trust.witnesses().stream(), Stream.of(witness)).toList();
+    return new Verifier(new Trust(trust.clusterKey(), trust.withdrawn(), witnesses));
+  }
+
+  Trust trust() {
+    return trust;
+  }
+
+  /** Says who has signed, whether or not they are enough for a proof. */
+  public Signatures signatures(Checkpoint.Signed signed) throws VerificationException {
+    return checked(() -> trust.signatures(signed));
   }
 
   /** Returns the receipt if every part of the file is proven. */
@@ -68,7 +71,7 @@ public final class Verifier {
       RollCall claimed = ReceiptJson.readRollCall(given);
       RollCall.Statement call = claimed.statement();
       RollCall.Proof proof = claimed.proof();
-      Checkpoint log = open(new Checkpoint.Signed(proof.checkpoint(), proof.endorsement()));
+      Checkpoint log = openExactly(proof.signed());
       requireLeaf(log, proof.leaf(), Leaves.rollCall(call), "the roll call as stated");
       require(
           claimed.id() == receipt.id()
@@ -82,7 +85,7 @@ public final class Verifier {
     });
   }
 
-  /** Returns the checkpoint if a key that the cluster's key endorses has signed it. */
+  /** Returns the checkpoint if a quorum of the log's nodes, and every witness, has signed it. */
   public Checkpoint verify(Checkpoint.Signed signed) throws VerificationException {
     return checked(() -> open(signed));
   }
@@ -113,17 +116,11 @@ public final class Verifier {
       throw new IllegalArgumentException(
           "it has no proof or no components: only the full form of a complete receipt can be verified");
     }
-    Checkpoint log = open(new Checkpoint.Signed(proof.checkpoint(), proof.endorsement()));
+    Checkpoint log = openExactly(proof.signed());
     Revoke revoke = claimed.revoke();
     Roster roster = roster(components);
     Seal seal = proof.seal();
     byte[] salt = Encodings.fromBase64(proof.salt(), Leaves.SALT_BYTES, "the salt");
-    // A receipt is handed to people, so nobody may add a line to it. A kept checkpoint may be
-    // cosigned.
-    require(
-        Stream.of(proof.checkpoint(), proof.endorsement())
-            .allMatch(note -> Note.parse(note).signatures().size() == 1),
-        "a signature was added to the receipt");
     requireLeaf(log, proof.revokeLeaf(), Leaves.revoke(revoke, salt), "the revoke as stated");
     requireLeaf(
         log,
@@ -142,20 +139,18 @@ public final class Verifier {
   }
 
   private Checkpoint open(Checkpoint.Signed signed) {
-    Note endorsement = Note.parse(signed.endorsement());
-    require(
-        endorsement.isSignedBy(clusterKey),
-        "the signing key is not endorsed by the cluster key "
-            + clusterKey.name()
-            + "+"
-            + clusterKey.id());
-    VerifierKey signer = Endorsement.subject(endorsement);
-    require(
-        !withdrawn.contains(signer.toString()),
-        "the signing key " + signer.id() + " has been withdrawn: fetch the receipt again");
-    Note checkpoint = Note.parse(signed.checkpoint());
-    require(checkpoint.isSignedBy(signer), "the checkpoint's signature does not hold");
-    return Checkpoint.parse(checkpoint.text());
+    return trust.open(signed).checkpoint();
+  }
+
+  /** A receipt is handed to people, so nobody may add a line to it but a witness's. */
+  private Checkpoint openExactly(Checkpoint.Signed signed) {
+    Signatures found = trust.open(signed);
+    long lines =
+        Note.parse(signed.checkpoint()).signatures().stream()
+            .filter(line -> !line.isCosignature())
+            .count();
+    require(lines == found.nodes().size(), "a signature was added to the receipt");
+    return found.checkpoint();
   }
 
   private static void requireLeaf(Checkpoint log, Proof.Inclusion at, byte[] leaf, String what) {

@@ -15,30 +15,51 @@ import java.util.regex.Pattern;
 /** An Ed25519 public key with a name, written as a C2SP verifier key: {@code name+id+key}. */
 public final class VerifierKey {
   static final byte ED25519 = 1;
+  private static final byte ED25519_COSIGNATURE = 4;
   static final int KEY_BYTES = 32;
 
   private static final Pattern NAME = Pattern.compile("[\\x21-\\x7e&&[^+]]{1,128}");
   private static final byte[] X509_PREFIX = HexFormat.of().parseHex("302a300506032b6570032100");
 
   private final String name;
+  private final byte type;
   private final byte[] key;
 
   VerifierKey(String name, byte[] key) {
+    this(name, ED25519, key);
+  }
+
+  private VerifierKey(String name, byte type, byte[] key) {
     if (!NAME.matcher(name).matches()) {
       throw new IllegalArgumentException(
           "a key's name is 1 to 128 ASCII characters, with no space and no plus sign");
     }
     this.name = name;
+    this.type = type;
     this.key = key;
   }
 
   /** Reads what {@link #toString} wrote, or throws {@link IllegalArgumentException}. */
   public static VerifierKey parse(String text) {
+    return parse(text, ED25519);
+  }
+
+  /** The same for a witness's key, whose type says that it makes cosignatures. */
+  public static VerifierKey parseWitness(String text) {
+    return parse(text, ED25519_COSIGNATURE);
+  }
+
+  /** This key as a witness publishes it. */
+  public VerifierKey asWitness() {
+    return new VerifierKey(name, ED25519_COSIGNATURE, key);
+  }
+
+  private static VerifierKey parse(String text, byte type) {
     String[] parts = text.strip().split("\\+", 3);
     if (parts.length != 3 || parts[0].equals("PRIVATE")) {
       throw new IllegalArgumentException("not a public key: expected name+id+key");
     }
-    VerifierKey parsed = new VerifierKey(parts[0], untag(parts[2]));
+    VerifierKey parsed = new VerifierKey(parts[0], type, untag(parts[2], type));
     if (!parsed.id().equals(parts[1])) {
       throw new IllegalArgumentException("the public key is damaged: its id does not match");
     }
@@ -53,7 +74,7 @@ public final class VerifierKey {
   public String id() {
     MessageDigest sha = Sha256.start();
     sha.update((name + "\n").getBytes(UTF_8));
-    sha.update(ED25519);
+    sha.update(type);
     return HexFormat.of().formatHex(sha.digest(key), 0, 4);
   }
 
@@ -71,20 +92,22 @@ public final class VerifierKey {
     }
   }
 
-  static String tag(byte[] key) {
-    return Encodings.base64(ByteBuffer.allocate(1 + KEY_BYTES).put(ED25519).put(key).array());
+  static String tag(byte[] key, byte type) {
+    return Encodings.base64(ByteBuffer.allocate(1 + KEY_BYTES).put(type).put(key).array());
   }
 
-  static byte[] untag(String text) {
+  static byte[] untag(String text, byte type) {
     byte[] tagged = Encodings.fromBase64(text, 1 + KEY_BYTES, "the key");
-    if (tagged[0] != ED25519) {
-      throw new IllegalArgumentException("the key is not an Ed25519 key");
+    if (tagged[0] != type) {
+      throw new IllegalArgumentException(
+          "the key is not an Ed25519 key"
+              + (type == ED25519 ? " that signs notes" : " of a witness"));
     }
     return Arrays.copyOfRange(tagged, 1, tagged.length);
   }
 
   @Override
   public String toString() {
-    return name + "+" + id() + "+" + tag(key);
+    return name + "+" + id() + "+" + tag(key, type);
   }
 }

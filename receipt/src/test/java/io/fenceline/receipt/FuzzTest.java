@@ -42,7 +42,7 @@ class FuzzTest {
   @Test
   void mangledKeysAreRefusedOrAreTheSameKeys() {
     SigningKey cluster = SigningKey.generate("fuzz");
-    Signer signer = cluster.newSigner();
+    Signer signer = cluster.newSigner("n1", 1);
     fuzz(Example.KEY, text -> assertThat(VerifierKey.parse(text)).hasToString(Example.KEY.strip()));
     fuzz(Example.KEY + "withdrawn " + signer.publicKey(), Verifier::parse);
     fuzz(

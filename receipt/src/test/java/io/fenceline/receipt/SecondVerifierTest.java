@@ -30,7 +30,8 @@ class SecondVerifierTest {
   @Test
   void itHonoursTheKeyFile() throws Exception {
     List<byte[]> example = List.of(Example.JSON.getBytes(UTF_8));
-    VerifierKey signer = Endorsement.subject(Note.parse(Example.receipt().proof().endorsement()));
+    VerifierKey signer =
+        Endorsement.read(Note.parse(Example.receipt().proof().endorsement())).key();
     assertThat(run(Example.KEY + "withdrawn " + signer, example).get(0)).contains("withdrawn");
     assertThat(run(SigningKey.generate("example").publicKey().toString(), example).get(0))
         .contains("not signed by the right key");
@@ -53,6 +54,10 @@ class SecondVerifierTest {
   }
 
   private List<String> run(String key, List<byte[]> receipts) throws Exception {
+    return run(temp, key, receipts);
+  }
+
+  static List<String> run(Path temp, String key, List<byte[]> receipts) throws Exception {
     Files.writeString(temp.resolve("key"), key);
     List<String> command =
         new ArrayList<>(

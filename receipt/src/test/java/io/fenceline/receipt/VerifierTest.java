@@ -78,16 +78,16 @@ class VerifierTest {
   void aSealOfOtherRevokesFromTheSameLogProvesNothing() throws Exception {
     SigningKey cluster = SigningKey.generate("test");
     Verifier verifier = new Verifier(cluster.publicKey());
-    assertThat(verifier.verify(signed(cluster.newSigner(), 2)).id()).isEqualTo(2);
-    assertThatThrownBy(() -> verifier.verify(signed(cluster.newSigner(), 3)))
+    assertThat(verifier.verify(signed(cluster.newSigner("n1", 1), 2)).id()).isEqualTo(2);
+    assertThatThrownBy(() -> verifier.verify(signed(cluster.newSigner("n1", 1), 3)))
         .hasMessageContaining("for other revokes");
   }
 
   @Test
   void receiptsOutliveARotationUnlessTheirKeyIsWithdrawn() throws Exception {
     SigningKey cluster = SigningKey.parse(SigningKey.generate("test").secretText());
-    Signer old = Signer.parse(cluster.newSigner().secretText());
-    Signer fresh = cluster.newSigner();
+    Signer old = Signer.parse(cluster.newSigner("n1", 1).secretText());
+    Signer fresh = cluster.newSigner("n1", 1);
     Verifier trusting = new Verifier(cluster.publicKey());
     Verifier wary = Verifier.parse(cluster.publicKey() + "\nwithdrawn " + old.publicKey() + "\n");
 
@@ -100,9 +100,10 @@ class VerifierTest {
   @Test
   void aSigningKeyCannotEndorseAnother() {
     SigningKey cluster = SigningKey.generate("test");
-    SigningKey stolen = SigningKey.parse(cluster.newSigner().secretText().split("\n\n", 2)[0]);
+    SigningKey stolen =
+        SigningKey.parse(cluster.newSigner("n1", 1).secretText().split("\n\n", 2)[0]);
     assertThatThrownBy(
-            () -> new Verifier(cluster.publicKey()).verify(signed(stolen.newSigner(), 2)))
+            () -> new Verifier(cluster.publicKey()).verify(signed(stolen.newSigner("n1", 1), 2)))
         .hasMessageContaining("not endorsed");
   }
 

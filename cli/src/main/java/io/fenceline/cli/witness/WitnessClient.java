@@ -1,0 +1,103 @@
+package io.fenceline.cli.witness;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fenceline.receipt.Checkpoint;
+import io.fenceline.receipt.Witness;
+import io.fenceline.receipt.Witness.Answer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.function.LongFunction;
+
+/** Asks one C2SP witness for cosignatures. */
+public record WitnessClient(URI prefix) {
+  private static final Duration PATIENCE = Duration.ofSeconds(15);
+
+  /** Others may move the witness on between a question and the next. */
+  private static final int ATTEMPTS = 10;
+
+  /** The witness has cosigned a longer history. A newer checkpoint may do. */
+  public static final class Ahead extends IllegalStateException {
+    private static final long serialVersionUID = 1;
+
+    Ahead(String message) {
+      super(message);
+    }
+  }
+
+  public WitnessClient {
+    if (!List.of("http", "https").contains(String.valueOf(prefix.getScheme()))) {
+      throw new IllegalArgumentException("a witness's URL starts with http:// or https://");
+    }
+  }
+
+  /**
+   * Returns the checkpoint with the witness's cosignature added.
+   *
+   * @param proofFrom the consistency proof from a smaller size to the checkpoint's
+   * @throws IllegalStateException if the witness refuses
+   */
+  public Checkpoint.Signed cosign(Checkpoint.Signed signed, LongFunction<List<String>> proofFrom) {
+    long size = signed.unverified().size();
+    long known = 0;
+    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+        List<String> proof = known == 0 ? List.of() : proofFrom.apply(known);
+        Answer answer = post(http, Witness.request(known, proof, signed.checkpoint()), signed);
+        if (answer.status() == Witness.OK) {
+          return signed.withCosignatures(answer.body());
+        }
+        if (answer.status() != Witness.CONFLICT || !answer.body().matches("[0-9]{1,18}\n")) {
+          throw refusal(answer);
+        }
+        known = Long.parseLong(answer.body().strip());
+        if (known > size) {
+          throw new Ahead(
+              "history has SHRUNK: the witness %s has seen %,d entries, and the cluster shows %,d"
+                  .formatted(prefix, known, size));
+        }
+      }
+    }
+    throw new IllegalStateException("the witness " + prefix + " keeps moving on; try again");
+  }
+
+  private IllegalStateException refusal(Answer answer) {
+    String reason = answer.body().lines().findFirst().orElse("");
+    return new IllegalStateException(
+        answer.status() == Witness.INCONSISTENT
+            ? "history has FORKED from what the witness %s saw: %s".formatted(prefix, reason)
+            : "the witness %s refuses with %d: %s".formatted(prefix, answer.status(), reason));
+  }
+
+  private Answer post(HttpClient http, String body, Checkpoint.Signed signed) {
+    String endorsement = Base64.getEncoder().encodeToString(signed.endorsement().getBytes(UTF_8));
+    HttpRequest request =
+        HttpRequest.newBuilder(
+                URI.create(prefix.toString().replaceAll("/+$", "") + WitnessServer.PATH))
+            .timeout(PATIENCE)
+            .header(Witness.ENDORSEMENT_HEADER, endorsement)
+            .POST(HttpRequest.BodyPublishers.ofString(body))
+            .build();
+    try {
+      HttpResponse<String> response =
+          http.send(
+              request,
+              HttpResponse.BodyHandlers.limiting(
+                  HttpResponse.BodyHandlers.ofString(UTF_8), WitnessServer.MAX_BODY_BYTES));
+      return new Answer(response.statusCode(), response.body());
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          new IOException("no answer from the witness " + prefix + ": " + e, e));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("interrupted", e);
+    }
+  }
+}

@@ -46,7 +46,9 @@ public final class Component {
         });
     String name = args[1] + "-" + Long.toHexString(System.nanoTime());
     var sink = new InetSocketAddress(args[2], Integer.parseInt(args[3]));
-    Guard guard = Guard.open(GuardOptions.of(Path.of(args[0]), name, "audit", "audit"));
+    // An abort would otherwise close the socket to the sink, and no effect would test the deadline.
+    var options = GuardOptions.of(Path.of(args[0]), name, "audit", "audit").withoutInterception();
+    Guard guard = Guard.open(options);
     for (int i = 0; i < THREADS; i++) {
       Component worker = new Component(guard, connect(sink));
       new Thread(() -> worker.work(name)).start();

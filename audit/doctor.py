@@ -8,6 +8,7 @@ from pathlib import Path
 from judge.effects import host_of, seen_complete
 from judge.receipts import outcomes
 from judge.record import Json, Record, key_of, read
+from judge.roll_calls import answers
 from judge.verdict import violations
 
 Doctoring = Callable[[Record], object]
@@ -142,12 +143,12 @@ def delayed_grant_that_wins(record: Record) -> None:
 
 @breaks("refusals")
 def refusal_without_a_reason(record: Record) -> None:
-    pick(record, "refusal")["reason"] = "null"
+    record.refusals[0]["reason"] = "null"
 
 
 @breaks("refusals")
 def current_ticket_called_revoked(record: Record) -> None:
-    pick(record, "refusal", lambda each: each["reason"] == "REVOKED")["at"] = record.start["at"]
+    next(each for each in record.refusals if each["reason"] == "REVOKED")["at"] = record.start["at"]
 
 
 @breaks("recovers")
@@ -200,7 +201,7 @@ def complete_with_one_pending(record: Record) -> None:
 
 
 @breaks("outcomes")
-def acknowledgement_by_the_dead(record: Record) -> None:
+def acknowledgement_by_the_dead_in_a_roll_call(record: Record) -> None:
     death = {"is": "ended", "by": pick(record, "effect")["by"], "at": record.start["at"]}
     record.events["ended"].insert(0, death)
 
@@ -209,15 +210,159 @@ def acknowledgement_by_the_dead(record: Record) -> None:
 def work_after_an_exit(record: Record) -> None:
     complete, fulls = seen_complete(record), {full["id"] for full in record.events["full"]}
     ids = complete.keys() - fulls
-    receipt = pick(record, "receipt", lambda r: r["id"] in ids and r["counts"]["acknowledged"])
-    registry = pick(record, "registry", lambda each: each["version"] == receipt["registry_version"])
-    said = outcomes(receipt, registry["components"])
-    member = next(m for m in registry["components"] if said[m["number"]] == "acknowledged")
+    receipt = pick(record, "receipt", lambda r: r["id"] in ids and r["counts"].get("blocked"))
+    members = record.members(receipt["id"])
+    said = outcomes(receipt, members)
+    member = next(m for m in members if said[m["number"]] == "blocked_at_host")
     receipt["fenced"][str(member["number"])] = "exited"
-    receipt["counts"]["acknowledged"] -= 1
-    receipt["counts"]["fenced"] += 1
+    receipt["counts"]["blocked"] -= 1
     late = {"by": member["name"], "at": complete[receipt["id"]] + 1, "direct": True}
     record.events["effect"].append(pick(record, "effect") | late)
+
+
+@breaks("accounted")
+def acknowledgement_by_one_that_was_not_asked(record: Record) -> None:
+    counts = pick(record, "receipt", lambda each: each["counts"].get("blocked"))["counts"]
+    counts["acknowledged"] = counts.pop("blocked")
+    counts["fenced"] -= counts["acknowledged"]
+
+
+@breaks("accounted")
+def new_receipt_in_the_old_format(record: Record) -> None:
+    pick(record, "receipt")["format"] = 1
+
+
+@breaks("recovers")
+def roll_call_that_never_comes(record: Record) -> None:
+    record.events["roll-call"].remove(pick(record, "roll-call", lambda c: c["counts"]["confirmed"]))
+
+
+@breaks("stable")
+def roll_call_that_changed(record: Record) -> None:
+    pick(record, "called")["statement"]["silent_tables"].append(99)
+
+
+@breaks("accounted")
+def roll_call_that_counts_one_more(record: Record) -> None:
+    pick(record, "roll-call")["counts"]["confirmed"] += 1
+
+
+@breaks("accounted")
+def roll_call_that_lists_one_who_confirmed(record: Record) -> None:
+    call = pick(record, "called", lambda each: each["counts"]["confirmed"])
+    call["silent"].append({"number": confirmer(record, call)["number"], "cause": "barred"})
+
+
+@breaks("outcomes")
+def work_after_an_exit_in_a_roll_call(record: Record) -> None:
+    call = pick(record, "roll-call", lambda each: each["counts"]["confirmed"])
+    member, statement = confirmer(record, call), call["statement"]
+    statement["silent"].append({"component": member["number"], "after": 0, "cause": "exited"})
+    at = record.local(statement["at"]["latest"]) + 101_000
+    record.events["effect"].append(
+        pick(record, "effect") | {"by": member["name"], "at": at, "direct": True}
+    )
+
+
+def confirmer(record: Record, call: Json) -> Json:
+    members = record.members(call["id"])
+    said = answers(call["statement"], call["id"], members)
+    return next(member for member in members if said[member["number"]] == "acknowledged")
+
+
+@breaks("times")
+def roll_call_from_before_its_revoke(record: Record) -> None:
+    pick(record, "roll-call")["statement"]["at"]["latest"] = "2020-01-01T00:00:00.000000Z"
+
+
+@breaks("ended")
+def live_grant_that_was_not_counted(record: Record) -> None:
+    receipt = pick(record, "receipt", lambda each: each["ended"])
+    receipt["ended"] = 0
+    agree_with_receipts(record)
+
+
+@breaks("ended")
+def dead_grant_that_was_counted(record: Record) -> None:
+    receipt = pick(record, "receipt", lambda each: "scope" in each["target"] and each["ended"])
+    receipt["ended"] += 1
+    agree_with_receipts(record)
+
+
+def agree_with_receipts(record: Record) -> None:
+    """Leaves only the grants to show that a count is false."""
+    for call in record.events["revoke"]:
+        if call["status"] == 200:
+            ended = [record.receipts[i]["ended"] for i in range(call["first"], call["last"] + 1)]
+            call["ended"] = sum(ended)
+            call["ended_nothing"] = [index for index, count in enumerate(ended) if not count]
+
+
+@breaks("ended")
+def reply_that_hides_a_miss(record: Record) -> None:
+    pick(record, "revoke", lambda call: call.get("ended_nothing"))["ended_nothing"].pop()
+
+
+@breaks("ended")
+def repeat_that_hides_a_new_grant(record: Record) -> None:
+    for call in record.events["revoke"]:
+        call["live_again"] = []
+
+
+@breaks("ended")
+def new_grant_that_nobody_made(record: Record) -> None:
+    granted = {call["asked"]["patient"] for call in record.events["grant"]}
+    pick(
+        record,
+        "revoke",
+        lambda call: (
+            call.get("repeated") and call["targets"][0].get("patient", "p0") not in granted
+        ),
+    )["live_again"] = [0]
+
+
+@breaks("stopped")
+def scope_that_a_pair_revoke_missed(record: Record) -> None:
+    complete = seen_complete(record)
+    for ticket, (key, epoch) in record.tickets.items():
+        for i in complete.keys() & record.covering(key)[epoch : epoch + 1]:
+            if is_pair(record.receipts[i]):
+                late = {"ticket": ticket, "at": complete[i] + 1}
+                return record.events["effect"].append(pick(record, "effect") | late)
+
+
+@breaks("epochs")
+def grant_that_forgot_a_pair_revoke(record: Record) -> None:
+    def after_a_pair(receipt: Json) -> bool:
+        earlier = record.covering(key_of(receipt["target"]))[: receipt["epoch"]]
+        return "scope" in receipt["target"] and any(is_pair(record.receipts[i]) for i in earlier)
+
+    pick(record, "receipt", after_a_pair)["epoch"] -= 1
+
+
+def is_pair(receipt: Json) -> bool:
+    return bool(receipt["target"].keys() == {"patient", "app"})
+
+
+@breaks("once")
+def group_whose_revokes_share_an_id(record: Record) -> None:
+    call = pick(
+        record, "revoke", lambda c: "grouped" in c and c["key"].endswith(".0") and "first" in c
+    )
+    call["first"] = call["last"] = call["first"] + 1
+
+
+@breaks("forgeries")
+def forged_ticket_that_works(record: Record) -> None:
+    ticket = pick(record, "forged")["ticket"]
+    record.events["effect"].append(pick(record, "effect") | {"ticket": ticket})
+
+
+@breaks("forgeries")
+def forged_ticket_that_blocks_its_queue(record: Record) -> None:
+    for refusal in record.events["refusal"]:
+        if record.forged.get(refusal["ticket"]) == 2:
+            refusal["reason"] = "LEASE_EXPIRED"
 
 
 @breaks("proofs")

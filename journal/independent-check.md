@@ -208,3 +208,12 @@ A fleet of 4,000, or of more than 64 hosts, in which followers feed the agents a
 agents, or a table of more than ten pages; membership changes, restores, the archive, the Java client and the integrations under faults. A power loss on these machines drops
 unsynced writes, but tears no block. A refusal for an expired lease is never held against the product, except that all
 hosts must work again at the end, and those that sweep by their time limit.
+
+## Following scans and roll calls
+Once hosts answered for their components, "a dead process acknowledges" had nothing to catch in a receipt: a dead component is rightly
+blocked at its host. The check moved to the roll call, which is now the only place that claims an answer, and a receipt that calls anyone
+acknowledged is itself a finding. The recorder reads every roll call from every node at the end, and one in twenty as it is made.
+
+A revoke's count of ended grants is held between two numbers: the epochs that it ended for which a ticket was seen, and those
+plus the grants whose answer was lost. Without faults they are equal. The load had one scope, under which a revoke of a patient and an app
+could not be told from a revoke of one grant, so it now has two. Three jobs in a hundred carry a ticket whose stamp was raised.

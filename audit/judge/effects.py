@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from itertools import accumulate
 
-from .record import NEVER, WALL_SLACK_US, Json, Key, Record, Violation
+from .record import NEVER, REASONS, WALL_SLACK_US, Json, Key, Record, Violation
 
 PROMISED_US = 5_000_000
 
@@ -66,6 +66,20 @@ def refusals_true(record: Record) -> Iterator[Violation]:
             yield Violation("refusals", f"{refusal} has no stated reason")
         elif refusal["reason"] == "REVOKED" and sent.of(refusal["ticket"]) > refusal["at"]:
             yield Violation("refusals", f"{refusal} calls a current ticket revoked")
+
+
+def forgeries_fail(record: Record) -> Iterator[Violation]:
+    """A ticket that the log never issued does nothing, and does not block its queue for ever."""
+    for effect in record.events["effect"]:
+        if effect["ticket"] in record.forged:
+            yield Violation("forgeries", f"{effect} ran under a ticket that was never issued")
+    reasons: dict[int, set[str]] = defaultdict(set)
+    for refusal in record.events["refusal"]:
+        if refusal["ticket"] in record.forged:
+            reasons[record.forged[refusal["ticket"]]].add(refusal["reason"])
+    for raised, given in reasons.items():
+        if "REVOKED" not in given or given - set(REASONS.values()):
+            yield Violation("forgeries", f"tickets raised by {raised} were refused as {given}")
 
 
 def recovers(record: Record) -> Iterator[Violation]:

@@ -49,28 +49,32 @@ def outcomes(receipt: Json, members: list[Json]) -> dict[int, str]:
     expired = {host["table"] for host in receipt["expired_hosts"]}
     return {
         member["number"]: receipt["fenced"].get(str(member["number"]))
-        or ("lease_expired" if member["table"] in expired else "acknowledged")
+        or ("lease_expired" if member["table"] in expired else "blocked_at_host")
         for member in members
     }
 
 
 def accounted(record: Record) -> Iterator[Violation]:
-    registries = {each["version"]: each["components"] for each in record.events["registry"]}
+    """A host answers without asking its components, so a receipt may call none acknowledged."""
     fulls = {full["id"]: full["components"] for full in record.events["full"]}
-    witness = Witness(record)
+    witness, complete = Witness(record), seen_complete(record)
     for i, receipt in record.receipts.items():
-        members = registries[receipt["registry_version"]]
+        members = record.members(i)
         said = outcomes(receipt, members)
-        acknowledged = list(said.values()).count("acknowledged")
-        counts = {"total": len(said), "acknowledged": acknowledged, "pending": 0}
+        counts = {"total": len(said), "acknowledged": 0, "fenced": len(said), "pending": 0}
+        counts["blocked"] = list(said.values()).count("blocked_at_host")
         if receipt["state"] != "complete":
             yield Violation("recovers", f"receipt {i} never completed")
-        elif receipt["counts"] != counts | {"fenced": len(said) - acknowledged}:
+        elif {"blocked": 0} | receipt["counts"] != counts:
             yield Violation("accounted", f"receipt {i} has the counts {receipt['counts']}")
+        elif receipt["format"] != 2:
+            yield Violation("accounted", f"receipt {i} says more than its format can")
         elif i in fulls and said != {c["number"]: c.get("cause", c["outcome"]) for c in fulls[i]}:
             yield Violation("accounted", f"receipt {i} differs in its full form")
         elif i in record.sent:
-            yield from witness.contradict(i, [(m["name"], said[m["number"]]) for m in members])
+            named = [(member["name"], said[member["number"]]) for member in members]
+            yield from witness.contradict(i, named, complete.get(i, NEVER))
+            yield from witness.miss(i, {member["name"] for member in members})
 
 
 class Witness:
@@ -78,7 +82,6 @@ class Witness:
 
     def __init__(self, record: Record) -> None:
         self._record = record
-        self._complete = seen_complete(record)
         self._ended = {end["by"]: end["at"] for end in reversed(record.events["ended"])}
         self._work: dict[str, list[int]] = defaultdict(list)
         for effect in record.effects:
@@ -90,15 +93,19 @@ class Witness:
             for at in times:
                 self._by_second[at // 1_000_000].add(name)
 
-    def contradict(self, i: int, said: list[tuple[str, str]]) -> Iterator[Violation]:
-        sent, accepted = self._record.sent[i], self._record.accepted[i]
+    def contradict(self, i: int, said: list[tuple[str, str]], by: int) -> Iterator[Violation]:
+        """Holds what was said of each component for a revoke, at `by` or earlier, to its life."""
+        sent = self._record.sent[i]
         for name, outcome in said:
             if outcome == "acknowledged" and self._ended.get(name, NEVER) < sent - NEAR_US // 10:
                 yield Violation("outcomes", f"{name} acknowledged {i} after its death")
-            elif outcome == "exited" and self._worked(name, self._complete.get(i, NEVER), NEVER):
-                yield Violation("outcomes", f"{name} worked after receipt {i} said it had exited")
+            elif outcome in ("exited", "released") and self._worked(name, by, NEVER):
+                yield Violation("outcomes", f"{name} worked after it had {outcome} for revoke {i}")
+
+    def miss(self, i: int, listed: set[str]) -> Iterator[Violation]:
+        sent, accepted = self._record.sent[i], self._record.accepted[i]
         if accepted - sent < NEAR_US:
-            for name in self._by_second[sent // 1_000_000] - {name for name, _ in said}:
+            for name in self._by_second[sent // 1_000_000] - listed:
                 before = self._worked(name, sent - NEAR_US, sent)
                 if before and self._worked(name, accepted, accepted + NEAR_US):
                     yield Violation("accounted", f"{name} is missing from receipt {i}")

@@ -41,13 +41,14 @@ class Record:
             if not self.events[kind]:
                 raise ValueError(f"the record is incomplete: it has no '{kind}' line")
         self.start = self.events["start"][0]
-        if self.start["format"] != 3:
-            raise ValueError(f"the record has format {self.start['format']}, and not 3")
+        if self.start["format"] != 4:
+            raise ValueError(f"the record has format {self.start['format']}, and not 4")
         self._check_time_base()
         self.receipts = {receipt["id"]: receipt for receipt in self.events["receipt"]}
         self._ids: dict[Key, list[int]] = defaultdict(list)
         for receipt_id, receipt in sorted(self.receipts.items()):
             self._ids[key_of(receipt["target"])].append(receipt_id)
+        self._registries = {each["version"]: each["components"] for each in self.events["registry"]}
         self._covering: dict[Key, list[int]] = {}
         self.attempts: dict[str, list[Json]] = defaultdict(list)
         for attempt in self.events["revoke"]:
@@ -67,8 +68,9 @@ class Record:
         for cohort in self.cohorts.values():
             for asked, ticket in zip(cohort["asked"], cohort["tickets"]):
                 self.tickets[ticket] = key_of(asked), asked["epoch"]
-        self.effects = list(self.events["effect"])
-        self.refusals = list(self.events["refusal"])
+        self.forged = {each["ticket"]: each["raised"] for each in self.events["forged"]}
+        self.effects = [e for e in self.events["effect"] if e["ticket"] not in self.forged]
+        self.refusals = [e for e in self.events["refusal"] if e["ticket"] not in self.forged]
         self._spell_out_sweeps()
 
     def _spell_out_sweeps(self) -> None:
@@ -99,11 +101,20 @@ class Record:
                     self.accepted[i] = min(self.accepted.get(i, NEVER), answer["got"])
 
     def covering(self, key: Key) -> list[int]:
-        """The revokes that cover a target, in order. The one at index e ends its epoch e."""
+        """The revokes that cover a grant, in order. The one at index e ends its epoch e.
+
+        A wider target's epoch counts only the revokes of that very target.
+        """
         if key not in self._covering:
-            wider = {key, (key[0], "", ""), ("", key[1], "")}
+            patient, app, scope = key
+            wider = {key, (patient, app, ""), (patient, "", ""), ("", app, "")} if scope else {key}
             self._covering[key] = sorted(i for each in wider for i in self._ids.get(each, []))
         return self._covering[key]
+
+    def members(self, receipt_id: int) -> list[Json]:
+        """The components of a receipt's registry version."""
+        version = self.receipts.get(receipt_id, {}).get("registry_version")
+        return list(self._registries.get(version, []))
 
     def local(self, time: str) -> int:
         """A receipt's time on the recorder's monotonic clock."""

@@ -4,7 +4,7 @@ from collections import Counter
 from itertools import pairwise
 from statistics import median
 
-from . import effects, epochs, receipts, returns
+from . import effects, ended, epochs, receipts, returns, roll_calls
 from .record import Json, Record, Violation
 
 CHECKS = (
@@ -12,7 +12,11 @@ CHECKS = (
     epochs.counted,
     epochs.linearizable,
     epochs.granted,
+    ended.in_receipts,
+    ended.in_replies,
+    ended.live_again,
     effects.in_time,
+    effects.forgeries_fail,
     effects.refusals_true,
     effects.recovers,
     receipts.stable,
@@ -20,6 +24,9 @@ CHECKS = (
     receipts.last_stale_follows,
     receipts.accounted,
     receipts.proved,
+    roll_calls.called_once,
+    roll_calls.counted,
+    roll_calls.truthful,
     returns.granted,
     returns.swept,
 )
@@ -38,29 +45,36 @@ def coverage(record: Record) -> Json:
         for time in (receipt["accepted"] for receipt in events["receipt"])
     ]
     answers = sorted(record.accepted.values())
-    return {
-        "revokes": len(record.receipts),
-        "revokes a second": round(len(answers) * 1e6 / max(1, answers[-1] - answers[0])),
-        "calls by status": {
-            kind: Counter(call["status"] for call in events[kind])
-            for kind in ("revoke", "grant", "lookup")
-        },
-        "revoke calls on streams": sum(call["streamed"] for call in events["revoke"]),
-        "replayed revokes": sum(bool(call.get("repeated")) for call in events["revoke"]),
-        "gaps in acceptance over 1 s, as start and length": [
-            (round((a - record.start["at"]) / 1e6), round((b - a) / 1e6, 1))
-            for a, b in pairwise(answers)
-            if b - a > 1e6
-        ],
-        "terms": events["status"][0]["term"],
-        "receipts seen complete by a caller": len(effects.seen_complete(record)),
-        "receipts by cause": causes,
-        "receipts verified": events["verified"][0]["files"],
-        "checkpoints": len(events["growth"]),
-        "processes": len({effect["by"] for effect in events["effect"]}),
-        "effects": len(events["effect"]),
-        "effects after acceptance": sum(len(each) for each in ages.values()),
-        "latest of those, ms": {host: max(each) // 1000 for host, each in sorted(ages.items())},
-        "width of 'accepted', median and most, ms": [median(widths), max(widths)],
-        "refusals": Counter(refusal["reason"] for refusal in events["refusal"]),
-    } | returns.coverage(record)
+    return (
+        {
+            "revokes": len(record.receipts),
+            "revokes a second": round(len(answers) * 1e6 / max(1, answers[-1] - answers[0])),
+            "calls by status": {
+                kind: Counter(call["status"] for call in events[kind])
+                for kind in ("revoke", "grant", "lookup")
+            },
+            "revoke calls on streams": sum(call["streamed"] for call in events["revoke"]),
+            "of those, in groups": sum("grouped" in call for call in events["revoke"]),
+            "grants ended": sum(receipt.get("ended", 0) for receipt in events["receipt"]),
+            "forged tickets": len(record.forged),
+            "replayed revokes": sum(bool(call.get("repeated")) for call in events["revoke"]),
+            "gaps in acceptance over 1 s, as start and length": [
+                (round((a - record.start["at"]) / 1e6), round((b - a) / 1e6, 1))
+                for a, b in pairwise(answers)
+                if b - a > 1e6
+            ],
+            "terms": events["status"][0]["term"],
+            "receipts seen complete by a caller": len(effects.seen_complete(record)),
+            "receipts by cause": causes,
+            "receipts verified": events["verified"][0]["files"],
+            "checkpoints": len(events["growth"]),
+            "processes": len({effect["by"] for effect in events["effect"]}),
+            "effects": len(events["effect"]),
+            "effects after acceptance": sum(len(each) for each in ages.values()),
+            "latest of those, ms": {host: max(each) // 1000 for host, each in sorted(ages.items())},
+            "width of 'accepted', median and most, ms": [median(widths), max(widths)],
+            "refusals": Counter(refusal["reason"] for refusal in events["refusal"]),
+        }
+        | returns.coverage(record)
+        | roll_calls.coverage(record)
+    )

@@ -78,12 +78,14 @@ class Api:
             return 0, {"detail": str(failure)}
 
 
-def insist(api: Api, node: str | None, path: str, body: Json | None = None) -> Json:
-    """With no node, each attempt goes to any."""
+def insist(
+    api: Api, node: str | None, path: str, body: Json | None = None, also: int = 200
+) -> Json:
+    """Asks until the status is 200 or `also`. With no node, each attempt goes to any."""
     deadline = time.monotonic() + PATIENCE_S
     while True:
         status, reply = api.call(node or random.choice(api.nodes), path, body, 35)
-        if status == 200:
+        if status in (200, also):
             return reply
         if time.monotonic() > deadline:
             raise TimeoutError(f"{node} answers {path} with {status}: {reply}")

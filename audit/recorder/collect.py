@@ -9,7 +9,7 @@ from functools import partial
 from pathlib import Path
 
 from .api import Api, insist
-from .tape import Json, Tape, digest, receipt_digests
+from .tape import Json, Tape, digest, now_us, receipt_digests, without_proof
 
 SAMPLE = 300
 
@@ -22,10 +22,22 @@ def all_receipts(api: Api, node: str) -> Iterator[Json]:
         after = page.get("next")
 
 
+def all_roll_calls(api: Api, node: str, last: int) -> Iterator[Json]:
+    """One for each statement. A revoke that has none leaves a gap, for the judge to find."""
+    receipt_id = 1
+    while receipt_id <= last:
+        call = insist(api, node, f"/v1/roll-calls/{receipt_id}", also=404)
+        if "statement" in call:
+            yield without_proof(call)
+            receipt_id = max(receipt_id, call["statement"]["last"])
+        receipt_id += 1
+
+
 def node_digest(profile: Path, last: int, node: str) -> str:
     api = Api(profile)
     insist(api, node, f"/v1/receipts/{last}?wait=20s")
-    return digest([receipt_digests(receipt) for receipt in all_receipts(api, node)])
+    receipts = [receipt_digests(receipt) for receipt in all_receipts(api, node)]
+    return digest([receipts, list(all_roll_calls(api, node, last))])
 
 
 def collect(profile: Path, launcher: Path, out: Path) -> None:
@@ -39,6 +51,8 @@ def collect(profile: Path, launcher: Path, out: Path) -> None:
     with ProcessPoolExecutor() as pool:
         digests = pool.map(partial(node_digest, profile, last), api.nodes)
         fenced = _copy_history(api, node, tape)
+        for call in all_roll_calls(api, node, last):
+            tape.write("roll-call", **call)
         for other, value in zip(api.nodes, digests):
             tape.write("copy", node=other, digest=value)
     _prove_checkpoints(api, out, tape)
@@ -49,11 +63,11 @@ def collect(profile: Path, launcher: Path, out: Path) -> None:
 
 
 def _copy_history(api: Api, node: str, tape: Tape) -> list[int]:
-    """Returns the ids of the receipts that fence someone."""
+    """Returns the ids of the receipts that fence someone who was not merely blocked."""
     versions, fenced = set(), []
     for receipt in all_receipts(api, node):
         versions.add(receipt["registry_version"])
-        if receipt["counts"]["fenced"]:
+        if receipt["fenced"] or receipt["expired_hosts"]:
             fenced.append(receipt["id"])
         causes = {str(each["number"]): each["cause"] for each in receipt["fenced"]}
         tape.write("receipt", **receipt | receipt_digests(receipt) | {"fenced": causes})
@@ -82,9 +96,20 @@ def _verify(api: Api, ids: list[int], launcher: Path, key: Path, out: Path, tape
         full = insist(api, node, f"/v1/receipts/{receipt_id}?format=full")
         (folder / f"{receipt_id}.json").write_text(json.dumps(full))
         tape.write("full", components=full["components"], **receipt_digests(full))
-    forged = out / "forged.json"
+        _, call = api.call(node, f"/v1/roll-calls/{receipt_id}")
+        if "statement" in call:
+            (folder / f"{receipt_id}.roll-call").write_text(json.dumps(call))
+            tape.write("called", got=now_us(), **without_proof(call))
+    forged, beside = out / "forged.json", out / "beside.json"
     forged.write_text(json.dumps(full | {"epoch": full["epoch"] + 1}))
-    for genuine, files in ((True, sorted(folder.iterdir())), (False, [forged])):
+    beside.write_text(json.dumps(full))
+    earlier = call["statement"] | {"at": full["requested"]}
+    beside.with_suffix(".roll-call").write_text(json.dumps(call | {"statement": earlier}))
+    for genuine, files in (
+        (True, sorted(folder.glob("*.json"))),
+        (False, [forged]),
+        (False, [beside]),
+    ):
         command = [str(word) for word in (launcher, "verify", "--key", key, *files)]
         result = subprocess.run(command, capture_output=True, check=False)
         tape.write("verified", genuine=genuine, files=len(files), exit=result.returncode)

@@ -11,13 +11,18 @@ from pathlib import Path
 
 from .api import Api, NoAnswer, insist
 from .stream import Streams
-from .tape import Json, Tape, now_us, receipt_digests
+from .tape import Json, Tape, now_us, receipt_digests, without_proof
 
 PATIENTS = 3000
 APPS = 5
 THREADS = 250
 WAITERS = 30
 STREAMED_SHARE = 0.5
+SCOPES = ("labs", "labs", "labs", "labs", "vitals")
+# This many single revokes also go as one line, every so many turns.
+GROUP = 6
+GROUP_EVERY = 25
+ROLL_CALL_SHARE = 0.05
 # A batch this large takes other paths through the log than a small one.
 BULK_TARGETS = 5_000
 BULK_EVERY = 20_000
@@ -57,6 +62,9 @@ class Load:
                 if turn % 2 == 0:
                     other = (self._grant, self._look_up, self._grant)[turn % 3]
                     calls.append(pool.submit(other, self._any_grant()))
+                if turn % GROUP_EVERY == 0:
+                    group = {f"{self.name}/{turn}.{i}": self._targets()[0] for i in range(GROUP)}
+                    calls.append(pool.submit(self._revoke_group, group))
                 if turn % BULK_EVERY == bulk_turn:
                     targets = [self._any_grant() for _ in range(BULK_TARGETS)]
                     calls.append(pool.submit(self.revoke, f"{self.name}/bulk{turn}", targets))
@@ -68,7 +76,8 @@ class Load:
     def _any_grant(self) -> Json:
         """A seventh of all calls name the first patient."""
         patient = int(PATIENTS * self._rng.random() ** 4)
-        return {"patient": f"p{patient}", "app": f"a{self._rng.randrange(APPS)}", "scope": "labs"}
+        app, scope = self._rng.randrange(APPS), self._rng.choice(SCOPES)
+        return {"patient": f"p{patient}", "app": f"a{app}", "scope": scope}
 
     def _targets(self) -> list[Json]:
         grant, draw = self._any_grant(), self._rng.random()
@@ -78,16 +87,20 @@ class Load:
             return [{"patient": grant["patient"]}]
         if draw < 0.04:
             return [grant, self._any_grant(), {"patient": self._any_grant()["patient"]}]
+        if draw < 0.09:
+            return [{"patient": grant["patient"], "app": grant["app"]}]
         return [grant]
 
     def revoke(self, key: str, targets: list[Json]) -> None:
-        """Repeats the request until it is accepted, and now and then once more."""
+        """Repeats the request until it is accepted, and now and then again after a new grant."""
         repeat = self._rng.random() < 0.03
         while now_us() < self._give_up_us:
             if not self._attempt(key, targets):
                 time.sleep(0.1)
             elif repeat:
                 repeat = False
+                if len(targets) == 1 and "scope" in targets[0] and self._rng.random() < 0.5:
+                    self._grant(targets[0])
             else:
                 return
 
@@ -103,13 +116,40 @@ class Load:
         with suppress(NoAnswer):
             for status, reply in replies:
                 if not event["status"]:
-                    event |= (reply if status == 200 else {}) | {"got": now_us(), "status": status}
+                    event |= _outcome(status, reply)
                 elif status == 200:
                     complete = self._saw(reply) if single else self._saw_range(reply)
         self._tape.write("revoke", node=node, streamed=streamed, **event)
         if event["status"] == 200 and not complete:
             self._await(event["first"])
+        if event["status"] == 200 and self._rng.random() < ROLL_CALL_SHARE:
+            self._read_roll_call(event["first"])
         return bool(event["status"] == 200)
+
+    def _revoke_group(self, group: dict[str, Json]) -> None:
+        """Any that this does not get accepted goes on alone, as does one repeat."""
+        node, sent = self._api.any_node(self._rng), now_us()
+        body = {"revokes": [target | {"key": key} for key, target in group.items()]}
+        outcomes: list[Json] = [{"status": 0}] * len(group)
+        with suppress(NoAnswer), self._streams.call(node, "revokes", body, 2) as next_answer:
+            status, reply = next_answer()
+            outcomes = [
+                _outcome(200, each["accepted"])
+                if "accepted" in each
+                else _outcome(each["problem"]["status"], {})
+                for each in (
+                    reply["revokes"] if status == 200 else [{"problem": reply}] * len(group)
+                )
+            ]
+            while True:
+                for run in next_answer()[1].get("runs", []):
+                    for own in [{}, *run["alike"]]:
+                        self._saw(run["receipt"] | own)
+        for index, ((key, target), outcome) in enumerate(zip(group.items(), outcomes, strict=True)):
+            where = {"node": node, "streamed": True, "grouped": True}
+            self._tape.write("revoke", key=key, targets=[target], sent=sent, **where, **outcome)
+            if outcome["status"] != 200 or index == 0:
+                self.revoke(key, [target])
 
     def _revoke_by_request(self, node: str, key: str, targets: list[Json]) -> Answers:
         """Gives a refusal, or the acceptance and then the outcome."""
@@ -139,6 +179,14 @@ class Load:
                 self._saw(reply)
             elif status == 404:
                 self._tape.write("missing", id=receipt_id, node=node, got=now_us())
+
+    def _read_roll_call(self, receipt_id: int) -> None:
+        if self._waiters.acquire(blocking=False):
+            node = self._api.any_node(self._rng)
+            status, reply = self._api.call(node, f"/v1/roll-calls/{receipt_id}")
+            self._waiters.release()
+            if status == 200:
+                self._tape.write("called", got=now_us(), **without_proof(reply))
 
     def _saw(self, receipt: Json) -> bool:
         self._tape.write("seen", got=now_us(), **receipt_digests(receipt))
@@ -179,6 +227,15 @@ class Load:
         status, reply = self._api.call(self._api.any_node(self._rng), "/v1/checkpoint")
         if status == 200:
             self._tape.write("checkpoint", note=reply["checkpoint"])
+
+
+def _outcome(status: int, reply: Json) -> Json:
+    """A revoke's first answer, with the targets that it names as their places in the request."""
+    outcome: Json = {"got": now_us(), "status": status}
+    if status == 200:
+        lists = ("ended_nothing", "live_again")
+        outcome |= reply | {name: [each["index"] for each in reply[name]] for name in lists}
+    return outcome
 
 
 def idle_grant(number: int) -> Json:

@@ -15,6 +15,7 @@ import random
 from collections.abc import Callable
 from queue import SimpleQueue
 
+from . import forge
 from .sweeps import Order, Slice, Sweeps
 from .tape import Tape, now_us
 
@@ -30,6 +31,7 @@ JOBS = (
     ("abandon", 500, 40),
 )
 SLOWEST_RATE = 0.9
+FORGED_SHARE = 0.03
 
 
 class Sink:
@@ -57,11 +59,16 @@ class Sink:
             self._tape.write(kind, **fields)
 
     async def next_job(self) -> tuple[str, str, int]:
-        """Mostly a fresh ticket, and sometimes one of any age, as from an old queue."""
+        """Mostly a fresh ticket, and sometimes one of any age, as from an old queue, or forged."""
         while not self._tickets:
             await asyncio.sleep(0.1)
         reach = self._rng.choice((20, 20, 20, 1000, 3000, len(self._tickets)))
         ticket = self._tickets[-1 - self._rng.randrange(min(reach, len(self._tickets)))]
+        if self._rng.random() < FORGED_SHARE:
+            by = self._rng.choice((1, 2))
+            ticket = forge.raised(ticket, by)
+            self.record("forged", ticket=ticket, raised=by)
+            return "polite", ticket, 0
         kind, millis, _ = self._rng.choices(JOBS, [weight for _, _, weight in JOBS])[0]
         return kind, ticket, millis
 

@@ -12,7 +12,7 @@ from .api import Api, NoAnswer
 from .tape import Json
 
 PATH = "/v1/calls?wait=60ms"
-# A reply's status and content, or None if the stream has ended.
+# A reply's status and content, or None if the call or the stream has ended.
 Replies = queue.SimpleQueue[tuple[int, Json] | None]
 
 
@@ -39,7 +39,7 @@ class Streams:
             except queue.Empty:
                 reply = None
             if reply is None:
-                raise NoAnswer("the stream ended, or is silent")
+                raise NoAnswer("the call is over, or its stream is silent")
             return reply
 
         with self._api.occupying(node):
@@ -56,10 +56,6 @@ class Stream:
     def __init__(self, api: Api, node: str) -> None:
         self._open: dict[int, Replies] = {}
         self._chunks: asyncio.Queue[bytes] = asyncio.Queue()
-        self._last_fenced: dict[int, Json] = {}
-        self._fenced: dict[int, list[Json]] = {}
-        self._last_expired: list[Json] = []
-        self._expired: dict[int, list[Json]] = {}
         self.talking = asyncio.create_task(self._talk(api, node))
 
     def send(self, number: int, call: str, replies: Replies) -> None:
@@ -69,8 +65,7 @@ class Stream:
 
     async def _talk(self, api: Api, node: str) -> None:
         host, port = node.rsplit(":", 1)
-        headers = {"Host": node, "Transfer-Encoding": "chunked", "Fenceline-Lines": "expired"}
-        headers |= api.authorization
+        headers = {"Host": node, "Transfer-Encoding": "chunked"} | api.authorization
         head = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
         try:
             reader, writer = await asyncio.open_connection(host, int(port), ssl=api.tls)
@@ -101,19 +96,11 @@ class Stream:
                 self._received(int(number), kind.decode(), json.loads(content))
 
     def _received(self, number: int, kind: str, content: Json) -> None:
-        if kind == "fenced":
-            for dropped in content["dropped"]:
-                del self._last_fenced[dropped]
-            self._last_fenced |= {each["number"]: each for each in content["put"]}
-            self._fenced[number] = [each for _, each in sorted(self._last_fenced.items())]
-        elif kind == "expired":
-            self._last_expired = content.get("hosts", self._last_expired)
-            self._expired[number] = self._last_expired
-        elif kind == "accepted":
+        if number == 0:
+            raise EOFError(f"the node ended the stream: {content}")
+        if kind in ("accepted", "receipts"):
             self._open[number].put((200, content))
         elif kind in ("done", "problem"):
-            if number in self._fenced:
-                content["fenced"] = self._fenced.pop(number)
-            if number in self._expired:
-                content["expired_hosts"] = self._expired.pop(number)
-            self._open.pop(number).put((200 if kind == "done" else content["status"], content))
+            replies = self._open.pop(number)
+            replies.put((200 if kind == "done" else content["status"], content))
+            replies.put(None)

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 Json = dict[str, Any]
-FORMAT = 3
+FORMAT = 4
 
 
 def now_us() -> int:
@@ -32,14 +32,20 @@ def digest(value: object) -> str:
 
 
 def receipt_digests(receipt: Json) -> Json:
-    """What may never change once accepted, and once complete. Only a full receipt has the rest."""
-    fixed = ("id", "target", "epoch", "known", "requested", "accepted", "registry_version")
-    compact = {key: value for key, value in receipt.items() if key not in ("components", "proof")}
+    """What may never change once accepted, and once complete. Only some replies have the rest."""
+    fixed = ("id", "target", "epoch", "known", "ended", "requested", "accepted", "registry_version")
+    extras = ("components", "proof", "repeated", "live_again")
+    compact = {key: value for key, value in receipt.items() if key not in extras}
     return {
         "id": receipt["id"],
         "fixed": digest([receipt[key] for key in fixed]),
         "whole": digest(compact) if receipt["state"] == "complete" else None,
     }
+
+
+def without_proof(roll_call: Json) -> Json:
+    """The proof is against the newest checkpoint, so it alone may change."""
+    return {key: value for key, value in roll_call.items() if key != "proof"}
 
 
 class Tape:

@@ -1,9 +1,11 @@
 package io.fenceline.api;
 
+import io.fenceline.client.Wire;
 import static io.fenceline.api.RequestReader.Shape.GRANT;
 import static io.fenceline.api.RequestReader.Shape.GRANT_WITH_EPOCH;
 import static io.fenceline.api.RequestReader.Shape.PATIENT;
 import static io.fenceline.client.Problem.Kind.EPOCH_MISMATCH;
+import static io.fenceline.client.Problem.Kind.INVALID;
 
 import com.google.common.collect.Lists;
 import io.fenceline.base.Texts;
@@ -44,18 +46,22 @@ record GrantEndpoints(Submitter log, Executor workers) {
 
   private Future<Reply> grant(Call call) {
     return call.body()
-        .compose(
-            body -> log.submit(call, grants(List.of(RequestReader.one(body, GRANT_WITH_EPOCH)))))
-        .map(answer -> {
-          GrantState state = state(answer, 0);
-          if (state.ticket() == null) {
-            throw EPOCH_MISMATCH.atEpoch(
-                state.epoch(),
-                "the grant is in epoch %d; name that epoch only if consent was given after the last revoke"
-                    .formatted(state.epoch()));
-          }
-          return Reply.json(state);
-        });
+        .map(body -> RequestReader.one(body, GRANT_WITH_EPOCH))
+        .compose(item ->
+            log.submit(call, grants(List.of(item))).map(answer -> issued(item, state(answer, 0))));
+  }
+
+  private static Reply issued(GrantItem item, GrantState state) {
+    if (state.ticket() != null) {
+      return Reply.json(state);
+    }
+    if (state.epoch() == item.getEpoch() && item.getEndsMicros() != 0) {
+      throw INVALID.because("the grant's end has passed by the cluster's time");
+    }
+    throw EPOCH_MISMATCH.atEpoch(
+        state.epoch(),
+        "the grant is in epoch %d; name that epoch only if consent was given after the last revoke"
+            .formatted(state.epoch()));
   }
 
   private Future<Reply> grantBatch(Call call) {
@@ -96,7 +102,7 @@ record GrantEndpoints(Submitter log, Executor workers) {
         answer.getListedList().stream()
             .map(g ->
                 new ListedGrant(
-                    new Target(name, g.getApp(), g.getScope()), g.getEpoch(), g.getLive()))
+                    new Target(name, g.getApp(), g.getScope()), g.getEpoch(), g.getLive(), Wire.end(g.getEndsMicros())))
             .toList();
     return Reply.json(Map.of("grants", grants));
   }
@@ -132,6 +138,6 @@ record GrantEndpoints(Submitter log, Executor workers) {
 
   private static GrantState state(Answer answer, int index) {
     var state = answer.getGrants(index);
-    return new GrantState(state.getEpoch(), state.getTicket().isEmpty() ? null : state.getTicket());
+    return new GrantState(state.getEpoch(), state.getTicket().isEmpty() ? null : state.getTicket(), Wire.end(state.getEndsMicros()));
   }
 }

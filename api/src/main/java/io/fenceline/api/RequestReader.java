@@ -41,7 +41,7 @@ final class RequestReader {
   private static final List<String> PATIENT_FIELDS = List.of("patient", "app");
   private static final List<String> TARGET_FIELDS = List.of("patient", "app", "scope");
   private static final List<String> KEYED_FIELDS = List.of("key", "patient", "app", "scope");
-  private static final List<String> GRANT_FIELDS = List.of("patient", "app", "scope", "epoch");
+  private static final List<String> GRANT_FIELDS = List.of("patient", "app", "scope", "epoch", "ends", "extends");
 
   /** What an item of a request may be. */
   enum Shape {
@@ -175,7 +175,7 @@ final class RequestReader {
   private GrantItem item(Shape shape, List<String> names) throws IOException {
     expect(parser.currentToken(), START_OBJECT, "an item must be an object");
     Target.Builder target = Target.newBuilder();
-    int epoch = 0;
+    GrantItem.Builder item = GrantItem.newBuilder();
     int seen = 0;
     for (String name; (name = parser.nextFieldName()) != null; ) {
       int place = names.indexOf(name);
@@ -191,11 +191,13 @@ final class RequestReader {
         case "app" -> target.setApp(text(name));
         case "scope" -> target.setScope(text(name));
         case "key" -> key = text(name);
-        default -> epoch = epoch();
+        case "ends" -> item.setEndsMicros(micros(name));
+        case "extends" -> item.setExtendsMicros(micros(name));
+        default -> item.setEpoch(epoch());
       }
     }
     checkShape(target, shape);
-    return GrantItem.newBuilder().setTarget(target).setEpoch(epoch).build();
+    return item.setTarget(target).build();
   }
 
   private void checkShape(Target.Builder target, Shape shape) {
@@ -254,6 +256,14 @@ final class RequestReader {
       i += Character.charCount(point);
     }
     return true;
+  }
+
+  private long micros(String name) throws IOException {
+    try {
+      return Wire.endMicros(text(name));
+    } catch (IllegalArgumentException e) {
+      throw invalid("'" + name + "' " + e.getMessage());
+    }
   }
 
   private int epoch() throws IOException {

@@ -140,7 +140,7 @@ paths:
     post:
       operationId: grant
       summary: Grant, or grant again after a revoke
-      description: If the grant is in another epoch, the 409 problem has the current `epoch`.
+      description: If the grant is in another epoch, the 409 problem has the current `epoch`. An end that has passed gives 400.
       security: [token: [grant]]
       requestBody:
         required: true
@@ -213,6 +213,7 @@ paths:
                         target: { $ref: "#/components/schemas/Grant" }
                         epoch: { type: integer }
                         live: { type: boolean }
+                        ends: { type: string, format: date-time }
         default: { $ref: "#/components/responses/Problem" }
   /v1/lookups:
     post:
@@ -689,19 +690,28 @@ components:
         scope: { $ref: "#/components/schemas/Scope" }
         epoch:
           { type: integer, minimum: 0, default: 0, description: The epoch that the grant is expected to be in. }
+        ends:
+          description: When the log is to revoke it. For a grant that is live, it counts only if it is earlier.
+          type: string
+          format: date-time
+        extends:
+          description: The live grant's present end. If that is right and has not passed, `ends`, or its absence, replaces it.
+          type: string
+          format: date-time
     GrantState:
       type: object
       required: [epoch]
       properties:
         epoch: { type: integer, description: How many revokes have covered it. }
         ticket: { type: string, description: Absent unless it is granted in this epoch. }
+        ends: { type: string, format: date-time, description: When the log will revoke it. }
     Granted:
       type: object
       required: [granted, conflicts, tickets]
       properties:
         granted: { type: integer }
         conflicts:
-          description: The items that named another epoch than the current one, counted from 0.
+          description: The items that named another epoch than the current one, or whose end has passed, counted from 0.
           type: array
           items:
             type: object

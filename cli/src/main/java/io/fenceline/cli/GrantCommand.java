@@ -1,5 +1,7 @@
 package io.fenceline.cli;
 
+import org.jspecify.annotations.Nullable;
+import java.time.Instant;
 import io.fenceline.cli.bulk.BulkFile;
 import io.fenceline.cli.bulk.BulkGrant;
 import io.fenceline.cli.bulk.Reach;
@@ -26,21 +28,42 @@ final class GrantCommand extends TargetAction {
       description = "To grant again after a revoke, the epoch that the revoke left.")
   int epoch;
 
+  @Option(
+      names = "--ends",
+      paramLabel = "TIME",
+      order = 11,
+      description = "When the log is to revoke it, such as 2027-01-31T09:00:00Z.")
+  @Nullable Instant ends;
+
+  @Option(
+      names = "--extends",
+      paramLabel = "TIME",
+      order = 12,
+      description = "To move a live grant's end later, or remove it: its present end.")
+  @Nullable Instant extended;
+
   @Override
   Exit runOne() throws IOException {
     if (file.dryRun) {
       throw new IllegalArgumentException("--dry-run needs --file");
     }
-    Grant grant = new Grant(targetOptions.target(), epoch);
+    Grant grant = new Grant(targetOptions.target(), epoch, ends, extended);
     try (FencelineClient client = connect()) {
-      String ticket = FencelineClient.await(client.grant(grant));
-      print(new GrantState(epoch, ticket), () -> ticket);
+      GrantState state = FencelineClient.await(client.grantState(grant));
+      print(state, () -> String.valueOf(state.ticket()));
+      if (state.ends() != null && (ends == null || state.ends().plusMillis(1).isBefore(ends))) {
+        note("It still ends at %s. To change that, add --extends %<s".formatted(state.ends()));
+        return Exit.LOOK_AGAIN;
+      }
       return Exit.DONE;
     }
   }
 
   @Override
   Exit runFile(Path path) throws IOException {
+    if (ends != null || extended != null) {
+      throw new IllegalArgumentException("a file gives its ends in the column 'ends'");
+    }
     BulkFile rows = check(path, true, Reach.GRANTS);
     try (FencelineClient client = connect();
         Tally tally = tally(path, rows)) {

@@ -48,7 +48,8 @@ final class GrantsCommand extends ClientAction {
     Table table = new Table("APP", "SCOPE", "EPOCH", "STATE");
     for (ListedGrant grant : grants) {
       Target target = grant.target();
-      table.add(target.app(), target.scope(), grant.epoch(), grant.live() ? "live" : "revoked");
+      String live = grant.ends() == null ? "live" : "live until " + grant.ends();
+      table.add(target.app(), target.scope(), grant.epoch(), grant.live() ? live : "revoked");
     }
     return table.toString();
   }

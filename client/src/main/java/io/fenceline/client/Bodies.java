@@ -1,5 +1,6 @@
 package io.fenceline.client;
 
+import java.util.Objects;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
@@ -79,6 +80,8 @@ final class Bodies {
     if (grant.epoch() != 0) {
       out.writeNumberField("epoch", grant.epoch());
     }
+    text(out, "ends", Objects.toString(grant.ends(), ""));
+    text(out, "extends", Objects.toString(grant.extended(), ""));
   }
 
   private static void search(JsonGenerator out, Search search) throws IOException {

@@ -1,5 +1,6 @@
 package io.fenceline.client;
 
+import java.util.Objects;
 import static io.fenceline.client.Exchange.WAIT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -115,9 +116,13 @@ public final class FencelineClient implements AutoCloseable {
    * Problem.Kind#EPOCH_MISMATCH} and the problem has the current one.
    */
   public CompletableFuture<String> grant(Grant grant) {
-    record Issued(String ticket) {}
-    return quick(query(Exchange.post("/v1/grants", Bodies.of(grant)).asLine("grant"), Issued.class))
-        .thenApply(Issued::ticket);
+    return grantState(grant).thenApply(state -> Objects.requireNonNull(state.ticket()));
+  }
+
+  /** As {@link #grant}, with the end that the grant then has. */
+  public CompletableFuture<GrantState> grantState(Grant grant) {
+    return quick(
+        query(Exchange.post("/v1/grants", Bodies.of(grant)).asLine("grant"), GrantState.class));
   }
 
   /** Grants up to {@link Wire#MAX_BATCH} items. A bulk load is quicker without the tickets. */

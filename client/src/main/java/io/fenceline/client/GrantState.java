@@ -1,5 +1,7 @@
 package io.fenceline.client;
 
+import java.time.Instant;
+import io.fenceline.receipt.Time;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,5 +9,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param epoch how many revokes have covered it; name this epoch to grant it again
  * @param ticket null unless it is granted in this epoch
+ * @param ends when the log will revoke it, if it is granted and has an end
  */
-public record GrantState(int epoch, @Nullable String ticket) {}
+public record GrantState(int epoch, @Nullable String ticket, @Time @Nullable Instant ends) {
+  public GrantState(int epoch, @Nullable String ticket) {
+    this(epoch, ticket, null);
+  }
+}

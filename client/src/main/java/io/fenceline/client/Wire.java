@@ -1,5 +1,10 @@
 package io.fenceline.client;
 
+import org.jspecify.annotations.Nullable;
+import java.time.temporal.ChronoUnit;
+import java.time.format.DateTimeParseException;
+import java.time.OffsetDateTime;
+import java.time.Instant;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -58,6 +63,29 @@ public final class Wire {
           .build();
 
   private Wire() {}
+
+  /**
+   * Reads a grant's end, as microseconds since 1970.
+   *
+   * @throws IllegalArgumentException with what it must be, and without the text
+   */
+  public static long endMicros(String text) {
+    String rule = "must be a time with a zone from 1971 to 9999, such as 2027-01-31T09:00:00Z";
+    try {
+      OffsetDateTime time = OffsetDateTime.parse(text);
+      if (time.getYear() < 1971 || time.getYear() > 9999) {
+        throw new IllegalArgumentException(rule);
+      }
+      return time.toEpochSecond() * 1_000_000 + time.getNano() / 1_000;
+    } catch (DateTimeParseException e) {
+      throw new IllegalArgumentException(rule, e);
+    }
+  }
+
+  /** The time that {@link #endMicros} stands for, or null for 0. */
+  public static @Nullable Instant end(long micros) {
+    return micros == 0 ? null : Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
+  }
 
   public static boolean isIdempotencyKey(String text) {
     for (int i = 0; i < text.length(); i++) {

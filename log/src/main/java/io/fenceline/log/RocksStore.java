@@ -1,5 +1,8 @@
 package io.fenceline.log;
 
+import org.rocksdb.ReadOptions;
+import org.rocksdb.Slice;
+import java.util.ArrayList;
 import io.fenceline.log.ledger.Store;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -79,6 +82,22 @@ final class RocksStore implements Store, AutoCloseable {
     } catch (RocksDBException e) {
       throw failed("read", e);
     }
+  }
+
+  @Override
+  public List<Put> range(byte[] from, byte[] to, int most) {
+    List<Put> found = new ArrayList<>();
+    try (Slice end = new Slice(to);
+        ReadOptions bounded = new ReadOptions().setIterateUpperBound(end);
+        RocksIterator rows = db.newIterator(bounded)) {
+      for (rows.seek(from); rows.isValid() && found.size() < most; rows.next()) {
+        found.add(new Put(rows.key(), rows.value()));
+      }
+      rows.status();
+    } catch (RocksDBException e) {
+      throw failed("read", e);
+    }
+    return found;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.fenceline.log;
 
+import java.util.TreeMap;
+import java.util.Arrays;
 import io.fenceline.log.ledger.Store;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -65,6 +67,19 @@ final class WriteBehind implements Store, AutoCloseable {
   public void scan(byte family, BiConsumer<byte[], byte[]> visitor) {
     written.join();
     store.scan(family, visitor);
+  }
+
+  @Override
+  public List<Put> range(byte[] from, byte[] to, int most) {
+    // The map comes first, as a row leaves it only after the store has it.
+    Map<byte[], Put> found = new TreeMap<>(Arrays::compareUnsigned);
+    for (Put put : unwritten.values()) {
+      if (Arrays.compareUnsigned(put.key(), from) >= 0 && Arrays.compareUnsigned(put.key(), to) < 0) {
+        found.put(put.key(), put);
+      }
+    }
+    store.range(from, to, most).forEach(put -> found.putIfAbsent(put.key(), put));
+    return found.values().stream().limit(most).toList();
   }
 
   @Override

@@ -23,7 +23,7 @@ import java.util.Locale;
 @JacksonAnnotationsInside
 @JsonSerialize(using = Time.Writer.class)
 @JsonDeserialize(using = Time.Reader.class)
-@interface Time {
+public @interface Time {
   final class Writer extends JsonSerializer<Instant> {
     private static final DateTimeFormatter FORMAT =
         new java.time.format.DateTimeFormatterBuilder().appendInstant(6).toFormatter(Locale.ROOT);

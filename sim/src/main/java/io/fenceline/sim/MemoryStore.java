@@ -29,6 +29,14 @@ final class MemoryStore implements Store {
   }
 
   @Override
+  public List<Put> range(byte[] from, byte[] to, int most) {
+    return rows.subMap(from, to).entrySet().stream()
+        .limit(most)
+        .map(row -> new Put(row.getKey(), row.getValue()))
+        .toList();
+  }
+
+  @Override
   public void write(List<Change> changes) {
     for (Change change : changes) {
       switch (change) {

@@ -1,5 +1,6 @@
 package io.fenceline.cli.bulk;
 
+import java.time.Instant;
 import com.google.common.collect.Lists;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
@@ -25,20 +26,22 @@ public record BulkGrant(FencelineClient client, BulkFile file, Tally tally) {
   }
 
   private CompletableFuture<List<Result>> grant(List<Row> rows) {
-    List<Grant> grants = Lists.transform(rows, row -> new Grant(row.target(), row.epoch()));
+    List<Grant> grants = Lists.transform(rows, row -> new Grant(row.target(), row.epoch()).until(row.ends()));
     return client
         .grantBatch(grants, tally.reportsEachRow())
-        .thenApply(granted -> results(granted, rows.size()));
+        .thenApply(granted -> results(granted, rows));
   }
 
-  private static List<Result> results(Granted granted, int rows) {
-    List<Result> results = new ArrayList<>(rows);
-    for (int i = 0; i < rows; i++) {
+  private static List<Result> results(Granted granted, List<Row> rows) {
+    List<Result> results = new ArrayList<>(rows.size());
+    for (int i = 0; i < rows.size(); i++) {
       String ticket = granted.tickets().isEmpty() ? "" : granted.tickets().get(i);
       results.add(new Result(Fate.GRANTED, Objects.toString(ticket)));
     }
     for (var conflict : granted.conflicts()) {
-      results.set(conflict.index(), new Result(Fate.OTHER_EPOCH, conflict.epoch()));
+      Row row = rows.get(conflict.index());
+      boolean over = row.ends() != null && row.epoch() == conflict.epoch();
+      results.set(conflict.index(), new Result(over ? Fate.END_PASSED : Fate.OTHER_EPOCH, conflict.epoch()));
     }
     return results;
   }
@@ -62,7 +65,9 @@ public record BulkGrant(FencelineClient client, BulkFile file, Tally tally) {
     for (int i = 0; i < rows.size(); i++) {
       int epoch = states.get(i).epoch();
       Row row = rows.get(i);
-      tally.add(row, epoch == row.epoch() ? Fate.WOULD_GRANT : Fate.OTHER_EPOCH, epoch);
+      boolean over = row.ends() != null && row.ends().isBefore(Instant.now());
+      Fate inEpoch = over ? Fate.END_PASSED : Fate.WOULD_GRANT;
+      tally.add(row, epoch == row.epoch() ? inEpoch : Fate.OTHER_EPOCH, epoch);
     }
   }
 }

@@ -9,7 +9,8 @@ enum Column {
   PATIENT,
   APP,
   SCOPE,
-  EPOCH;
+  EPOCH,
+  ENDS;
 
   private static final CharMatcher LETTERS_AND_DIGITS =
       CharMatcher.forPredicate(Character::isLetterOrDigit);
@@ -21,6 +22,7 @@ enum Column {
       case "app", "appid", "application", "applicationid" -> Optional.of(APP);
       case "scope", "scopeid" -> Optional.of(SCOPE);
       case "epoch" -> Optional.of(EPOCH);
+      case "ends", "end", "enddate", "expires", "expiry", "expirydate" -> Optional.of(ENDS);
       default -> Optional.empty();
     };
   }

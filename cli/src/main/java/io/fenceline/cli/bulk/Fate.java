@@ -8,6 +8,7 @@ public enum Fate {
   GRANTED("granted", false),
   WOULD_GRANT("would be granted", false),
   OTHER_EPOCH("in another epoch, so not granted", true),
+  END_PASSED("past their end, so not granted", true),
   REVOKED("revoked", false),
   GRANTED_AGAIN("revoked before the run was interrupted, and GRANTED AGAIN since", true),
   WOULD_REVOKE("granted now, and would be revoked", false),
@@ -29,6 +30,7 @@ public enum Fate {
     return switch (this) {
       case OTHER_EPOCH ->
           "not granted, as it is in epoch " + detail + "; name that only if consent was given anew";
+      case END_PASSED -> "not granted, as its end has passed";
       case UNKNOWN -> "matches no known grant; check the spelling, and any leading zeros";
       case NOT_GRANTED_NOW -> "ends no live grant, as an earlier revoke or row has covered it";
       case GRANTED_AGAIN ->

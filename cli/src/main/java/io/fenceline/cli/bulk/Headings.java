@@ -33,7 +33,7 @@ public final class Headings {
       Column column = Column.named(sides[0]).orElse(null);
       if (column == null || sides.length < 2 || sides[1].isBlank()) {
         throw new IllegalArgumentException(
-            "--column takes patient, app, scope or epoch and a heading, as in"
+            "--column takes patient, app, scope, epoch or ends and a heading, as in"
                 + " --column 'patient=Patient MRN'");
       }
       if (isMapped(column)) {

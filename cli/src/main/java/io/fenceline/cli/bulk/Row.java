@@ -1,5 +1,7 @@
 package io.fenceline.cli.bulk;
 
+import org.jspecify.annotations.Nullable;
+import java.time.Instant;
 import io.fenceline.receipt.Target;
 
 /**
@@ -7,5 +9,10 @@ import io.fenceline.receipt.Target;
  *
  * @param line where it starts, from 1
  * @param epoch the epoch that a grant expects; 0 if the row names none
+ * @param ends when a grant is to be revoked, if ever
  */
-record Row(long line, Target target, int epoch) {}
+record Row(long line, Target target, int epoch, @Nullable Instant ends) {
+  Row(long line, Target target, int epoch) {
+    this(line, target, epoch, null);
+  }
+}

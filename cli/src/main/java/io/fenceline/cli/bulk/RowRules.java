@@ -1,5 +1,9 @@
 package io.fenceline.cli.bulk;
 
+import com.google.common.collect.Sets;
+import io.fenceline.client.Wire;
+import org.jspecify.annotations.Nullable;
+import java.time.Instant;
 import static java.util.stream.Collectors.joining;
 
 import io.fenceline.log.Limits;
@@ -39,6 +43,10 @@ public record RowRules(boolean granting, Reach reach, Headings headings) {
    * @param unknown the headings that were not understood
    */
   void requireParts(Set<Column> present, List<String> unknown) {
+    if (reach != Reach.GRANTS && present.contains(Column.ENDS)) {
+      throw new IllegalArgumentException(
+          "a revoke acts at once, and cannot have an end; set that column aside with --ignore");
+    }
     if (reach != Reach.GRANTS && !unknown.isEmpty()) {
       throw new IllegalArgumentException(
           ("not understood: %s. With --whole %s a row revokes %s, which may be more than such a"
@@ -77,7 +85,7 @@ public record RowRules(boolean granting, Reach reach, Headings headings) {
         throw new IllegalArgumentException("the " + column + " is missing");
       }
     }
-    requireParts(filled, unknown);
+    requireParts(Sets.union(filled, Sets.intersection(cells.keySet(), Set.of(Column.ENDS))), unknown);
     filled.removeAll(reach.columns);
     if (!filled.isEmpty()) {
       throw new IllegalArgumentException(
@@ -86,7 +94,7 @@ public record RowRules(boolean granting, Reach reach, Headings headings) {
     }
     var target = io.fenceline.protocol.pb.Target.newBuilder();
     Limits.check(target.setPatient(patient).setApp(app).setScope(scope).build(), !granting);
-    return new Row(line, new Target(patient, app, scope), granting ? epoch(cells) : 0);
+    return new Row(line, new Target(patient, app, scope), granting ? epoch(cells) : 0, ends(cells));
   }
 
   private static String text(Map<Column, String> cells, Column column) {
@@ -101,6 +109,15 @@ public record RowRules(boolean granting, Reach reach, Headings headings) {
               .formatted(column, Printable.of(value)));
     }
     return value;
+  }
+
+  private @Nullable Instant ends(Map<Column, String> cells) {
+    String value = text(cells, Column.ENDS);
+    try {
+      return granting && !value.isEmpty() ? Wire.end(Wire.endMicros(value)) : null;
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException("the end " + e.getMessage(), e);
+    }
   }
 
   private static int epoch(Map<Column, String> cells) {

@@ -250,7 +250,7 @@ public final class Core {
       rosterChanged(TableKey.of(entry.getRegistry()), nowNanos);
     } else if (evicted != null) {
       rosterChanged(TableKey.of(evicted), nowNanos);
-    } else if (entry.hasRequest()) {
+    } else if (entry.hasRequest() || entry.hasExpiry()) {
       agents.feeder().ledgerChanged();
       if (ledger.position() > positionBefore) {
         stages.applied(positionBefore + 1, nowNanos);

@@ -76,6 +76,7 @@ final class Leader {
   private final Fleet fleet;
   private final Sealer sealer;
   private final RollCaller rollCaller;
+  private final Expirer expirer;
   private final Stages stages;
   private final Intake intake;
   private final Scale scale;
@@ -106,6 +107,7 @@ final class Leader {
     this.fleet = fleet;
     this.sealer = new Sealer(ledger, fleet);
     this.rollCaller = new RollCaller(ledger, fleet, nowNanos);
+    this.expirer = new Expirer(ledger, time, this::propose);
     this.stages = stages;
     this.intake = new Intake(this::admit, this::refuse, fleet::keepsUp, nowNanos);
     this.scale = new Scale(ledger.loads(), intake);
@@ -202,7 +204,9 @@ final class Leader {
     if (nowNanos - lastRenewalsNanos >= RENEWAL_SPACING_NANOS) {
       lastRenewalsNanos = nowNanos;
       samplePosition(nowNanos);
-      proposeRenewals();
+      if (expirer.step()) {
+        proposeRenewals();
+      }
     }
     if (nowNanos - lastEvictionNanos >= EVICTION_SPACING_NANOS) {
       lastEvictionNanos = nowNanos;

@@ -26,9 +26,11 @@ final class Grants {
   private final HeadRow.Builder head;
   private final Apps apps;
   private final Loads loads;
+  private final EndDates ends;
   private long grantedAgain;
 
-  Grants(Rows rows, Epochs epochs, Loads loads) {
+  Grants(Rows rows, Epochs epochs, Loads loads, EndDates ends) {
+    this.ends = ends;
     this.rows = rows;
     this.epochs = epochs;
     this.head = epochs.head();
@@ -66,6 +68,7 @@ final class Grants {
                 .setScope(named.getScope())
                 .setEpoch(epochs.of(patient, named, epochs.find(patient, named)))
                 .setLive(epochs.isLive(grant))
+                .setEndsMicros(epochs.isLive(grant) ? grant.getEndsMicros() : 0)
                 .build());
       }
     }
@@ -73,16 +76,16 @@ final class Grants {
   }
 
   /** Returns each item's state if {@code answered}, and otherwise nothing. */
-  List<GrantState> grant(List<GrantItem> items, boolean answered) throws Rejected {
+  List<GrantState> grant(List<GrantItem> items, long nowMicros, boolean answered) throws Rejected {
     List<Target> targets = items.stream().map(GrantItem::getTarget).toList();
     Patients patients = new Patients(rows, targets);
     checkRoom(patients, targets);
     List<GrantState> states = new ArrayList<>();
     for (int i = 0; i < items.size(); i++) {
-      boolean granted = grant(patients.of(i), targets.get(i), items.get(i).getEpoch());
+      boolean granted = grant(patients.of(i), items.get(i), nowMicros);
       if (answered) {
         GrantState state = state(patients.of(i), targets.get(i));
-        states.add(granted ? state : state.toBuilder().clearTicket().build());
+        states.add(granted ? state : state.toBuilder().clearTicket().clearEndsMicros().build());
       }
     }
     patients.distinct().stream().filter(Patient::hasGrown).forEach(loads::record);
@@ -90,21 +93,30 @@ final class Grants {
     return states;
   }
 
-  /** False, with nothing changed, if the grant is in another epoch, or has had its last. */
-  private boolean grant(Patient patient, Target target, int expectedEpoch) {
+  /**
+   * False, with nothing changed, if the grant is in another epoch, or has had its last. False too
+   * if the item's end has passed, which then ends a live grant.
+   */
+  private boolean grant(Patient patient, GrantItem item, long nowMicros) {
+    Target target = item.getTarget();
+    int expectedEpoch = item.getEpoch();
     List<Integer> places = epochs.find(patient, target);
     if (epochs.of(patient, target, places) != expectedEpoch
         || expectedEpoch - head.getEpochFloor() >= Stamps.MOST_REVOKES) {
       return false;
     }
-    if (places.isEmpty()) {
-      makeLive(patient, add(patient, target), expectedEpoch);
-    } else if (live(patient, places) == null) {
-      places.removeIf(place -> epochs.of(patient.get(place)) != expectedEpoch);
-      makeLive(patient, places.getFirst(), expectedEpoch);
-      grantedAgain++;
+    boolean inTime = !EndDates.hasPassed(item.getEndsMicros(), nowMicros);
+    Integer place = live(patient, places);
+    if (place != null) {
+      ends.set(patient, place, item, false, nowMicros);
+    } else if (inTime) {
+      grantedAgain += places.isEmpty() ? 0 : 1;
+      places.removeIf(other -> epochs.of(patient.get(other)) != expectedEpoch);
+      place = places.isEmpty() ? add(patient, target) : places.getFirst();
+      makeLive(patient, place, expectedEpoch);
+      ends.set(patient, place, item, true, nowMicros);
     }
-    return true;
+    return inTime;
   }
 
   private int add(Patient patient, Target target) {
@@ -127,8 +139,10 @@ final class Grants {
   private GrantState state(Patient patient, Target target) {
     List<Integer> places = epochs.find(patient, target);
     GrantState.Builder state = GrantState.newBuilder().setEpoch(epochs.of(patient, target, places));
-    GrantRow grant = live(patient, places);
-    if (grant != null) {
+    Integer place = live(patient, places);
+    if (place != null) {
+      GrantRow grant = patient.get(place);
+      state.setEndsMicros(grant.getEndsMicros());
       int stamp = epochs.cells().get(grant.getNumber()) + apps.revokes(grant.getApp());
       state.setTicket(
           epochs.stamps().tags().issue(grant.getNumber(), grant.getApp(), stamp).toString());
@@ -136,10 +150,10 @@ final class Grants {
     return state.build();
   }
 
-  private @Nullable GrantRow live(Patient patient, List<Integer> places) {
+  private @Nullable Integer live(Patient patient, List<Integer> places) {
     for (int place : places) {
       if (epochs.isLive(patient.get(place))) {
-        return patient.get(place);
+        return place;
       }
     }
     return null;

@@ -1,5 +1,7 @@
 package io.fenceline.log.ledger;
 
+import io.fenceline.protocol.pb.Expiry;
+import io.fenceline.protocol.pb.Ending;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -45,6 +47,9 @@ import org.jspecify.annotations.Nullable;
 public final class Ledger {
   public static final String WITHDRAWN = "withdrawn/";
 
+  /** Who revokes a grant at its end. No token can have this name. */
+  private static final String END_DATE = "(end date)";
+
   /** Of the log's entries and the messages between log nodes. Entries of version 1 still apply. */
   public static final int FORMAT_VERSION = 2;
 
@@ -84,6 +89,7 @@ public final class Ledger {
   private final Apps apps;
   private final Loads loads;
   private final Epochs epochs;
+  private final EndDates ends;
   private final Grants grants;
   private final Revokes revokes;
   private final Version1Requests version1;
@@ -122,7 +128,8 @@ public final class Ledger {
     apps = new Apps(rows, stamps);
     loads = new Loads(rows);
     epochs = new Epochs(head, apps, cells, new EarlyRevokes(rows), stamps);
-    grants = new Grants(rows, epochs, loads);
+    ends = new EndDates(rows, epochs);
+    grants = new Grants(rows, epochs, loads, ends);
     revokes = new Revokes(rows, epochs, recent);
     version1 = new Version1Requests(rows, epochs, recent);
     keys = new IdempotencyKeys(rows, head, retention.idempotencyKeys());
@@ -183,6 +190,7 @@ public final class Ledger {
       case FOUND -> found(entry.getFound());
       case REQUEST -> request(entry.getRequest(), ahead, answer, answered);
       case REGISTRY -> registry.apply(entry.getRegistry());
+      case EXPIRY -> expire(entry.getExpiry());
       case SEALS -> seal(entry.getSeals());
       case ROLL_CALL -> rollCall(entry.getRollCall());
       case EVICT_TABLE -> {
@@ -234,6 +242,10 @@ public final class Ledger {
   /** What hosts check tickets with. Only once {@link #founded}. */
   public Optional<TicketKey> ticketKey() {
     return isUpgraded() ? Optional.of(stamps.key()) : Optional.empty();
+  }
+
+  public EndDates endDates() {
+    return ends;
   }
 
   public Loads loads() {
@@ -344,7 +356,7 @@ public final class Ledger {
     }
     try {
       switch (request.getKindCase()) {
-        case GRANT -> grant(request.getGrant().getItemsList(), answer, answered);
+        case GRANT -> grant(request.getGrant().getItemsList(), ordered.getOrdered(), answer, answered);
         case REVOKE -> revoke(request.getRevoke(), ahead, ordered.getOrdered(), answer, answered);
         case GROUP -> revoke(request.getGroup(), ahead, ordered.getOrdered(), answer);
         case LOOKUP, PREVIEW, LIST -> {
@@ -373,10 +385,10 @@ public final class Ledger {
     }
   }
 
-  private void grant(List<GrantItem> items, Answer.Builder answer, boolean answered)
+  private void grant(List<GrantItem> items, Moment ordered, Answer.Builder answer, boolean answered)
       throws Rejected {
     if (isUpgraded()) {
-      answer.addAllGrants(grants.grant(items, answered));
+      answer.addAllGrants(grants.grant(items, ordered.getEarliestMicros(), answered));
     } else {
       version1.grant(items);
     }
@@ -440,6 +452,24 @@ public final class Ledger {
                     .setAccepted(accepted)
                     .setRegistryVersion(registry.version())
                     .addAllItems(items)));
+  }
+
+  /** The receipts give the end dates as the time of the request. */
+  private void expire(Expiry expiry) {
+    List<Ending> endings = expiry.getEndingsList();
+    RevokeRequest.Builder request = RevokeRequest.newBuilder().setRequester(END_DATE);
+    request
+        .addAllTargets(ends.settle(endings))
+        .getRequestedBuilder()
+        .setEarliestMicros(endings.getFirst().getEndsMicros())
+        .setLatestMicros(endings.getLast().getEndsMicros());
+    try {
+      if (request.getTargetsCount() > 0) {
+        revoke(request.build(), ReadAhead.NONE, expiry.getOrdered(), Answer.newBuilder(), false);
+      }
+    } catch (Rejected e) {
+      throw new IllegalStateException("only a revoke with a key can be rejected", e);
+    }
   }
 
   private void set(SettingRequest setting) throws Rejected {

@@ -136,6 +136,13 @@ final class Patient {
     changed = true;
   }
 
+  void endAt(int place, long micros) {
+    if (grants.get(place).getEndsMicros() != micros) {
+      grants.set(place, grants.get(place).toBuilder().setEndsMicros(micros).build());
+      changed = true;
+    }
+  }
+
   /** Adds a grant that has not been granted yet, and returns its place. */
   int add(int app, String scope, int number, int base) {
     append(

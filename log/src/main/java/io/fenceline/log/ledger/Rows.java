@@ -25,6 +25,7 @@ final class Rows {
   static final byte PATIENT = 'p';
   static final byte SETTING = 's';
   static final byte TABLE = 't';
+  static final byte END_DATE = 'x';
 
   private final Store store;
   private final List<Store.Change> changes = new ArrayList<>();
@@ -65,6 +66,10 @@ final class Rows {
         family,
         (key, row) ->
             visitor.accept(new String(key, 1, key.length - 1, UTF_8), parse(parser, row)));
+  }
+
+  List<byte[]> range(byte[] from, byte[] to, int most) {
+    return store.range(from, to, most).stream().map(Store.Put::value).toList();
   }
 
   void put(byte[] key, MessageLite row) {

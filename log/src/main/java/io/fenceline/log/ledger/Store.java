@@ -25,6 +25,12 @@ public interface Store {
   /** Visits every key that starts with this byte, and its value, in key order. */
   void scan(byte family, BiConsumer<byte[], byte[]> visitor);
 
+  /**
+   * The first rows from {@code from} up to but not including {@code to}, in key order. It waits for
+   * no write, so it may show rows that were deleted a moment ago.
+   */
+  List<Put> range(byte[] from, byte[] to, int most);
+
   /** Makes all the changes, in order, as one. */
   void write(List<Change> changes);
 }

@@ -1,0 +1,87 @@
+package io.fenceline.log.core;
+
+import io.fenceline.log.ledger.EndDates;
+import io.fenceline.log.ledger.Ledger;
+import io.fenceline.log.ledger.Loads;
+import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.Ending;
+import io.fenceline.protocol.pb.Expiry;
+import io.fenceline.protocol.pb.LogEntry;
+import io.fenceline.protocol.pb.Moment;
+import io.fenceline.protocol.pb.Request;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Revokes grants as their ends come, one entry at a time. An end has come once the cluster's time
+ * is surely past it: a revoke cannot be taken back, so one wrong clock must not bring it early.
+ */
+final class Expirer {
+  /** A single revoke waits behind no more than this. */
+  private static final int MOST_IN_AN_ENTRY = 1_000;
+
+  /** Ends can come without a gap, so renewals wait only for those that are older than this. */
+  private static final long OVERDUE_MICROS = TimeUnit.MILLISECONDS.toMicros(500);
+
+  private final EndDates ends;
+  private final Loads loads;
+  private final Supplier<Moment> time;
+  private final BiConsumer<LogEntry.Builder, Consumer<@Nullable Answer>> propose;
+  private @Nullable Ending firstProposed;
+
+  Expirer(
+      Ledger ledger,
+      Supplier<Moment> time,
+      BiConsumer<LogEntry.Builder, Consumer<@Nullable Answer>> propose) {
+    this.ends = ledger.endDates();
+    this.loads = ledger.loads();
+    this.time = time;
+    this.propose = propose;
+  }
+
+  /** Proposes what is due, and returns whether leases may be renewed after it. */
+  boolean step() {
+    if (firstProposed == null && ends.nextMicros() == Long.MAX_VALUE) {
+      return true;
+    }
+    Moment now = time.get();
+    long nowMicros = now.getEarliestMicros();
+    if (firstProposed == null && ends.nextMicros() <= nowMicros) {
+      proposeDue(now);
+    }
+    long proposed = firstProposed == null ? Long.MAX_VALUE : firstProposed.getEndsMicros();
+    return Math.min(proposed, ends.nextMicros()) > nowMicros - OVERDUE_MICROS;
+  }
+
+  private void proposeDue(Moment now) {
+    List<Ending> due = ends.take(now.getEarliestMicros(), MOST_IN_AN_ENTRY);
+    if (due.isEmpty()) {
+      return;
+    }
+    while (due.size() > 1 && isTooHeavy(due)) {
+      ends.giveBack(due.get(due.size() / 2));
+      due = due.subList(0, due.size() / 2);
+    }
+    Ending first = due.getFirst();
+    firstProposed = first;
+    propose.accept(
+        LogEntry.newBuilder().setExpiry(Expiry.newBuilder().addAllEndings(due).setOrdered(now)),
+        answer -> {
+          firstProposed = null;
+          if (answer == null) {
+            ends.giveBack(first);
+          }
+        });
+  }
+
+  private boolean isTooHeavy(List<Ending> due) {
+    Request.Builder asRevoke = Request.newBuilder();
+    due.forEach(ending -> asRevoke.getRevokeBuilder().addTargets(ending.getTarget()));
+    return Loads.excess(loads.of(asRevoke.build(), Map.of())) != null;
+  }
+}

@@ -1,0 +1,149 @@
+package io.fenceline.log;
+
+import static io.fenceline.protocol.pb.LogEntry.KindCase.RENEWALS;
+import static io.fenceline.protocol.pb.LogEntry.KindCase.EXPIRY;
+import io.fenceline.protocol.pb.LogEntry;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.protocol.pb.Event;
+import io.fenceline.protocol.pb.FromAgent;
+import io.fenceline.protocol.pb.GrantItem;
+import io.fenceline.protocol.pb.GrantRequest;
+import io.fenceline.protocol.pb.GrantState;
+import io.fenceline.protocol.pb.Join;
+import io.fenceline.protocol.pb.Lease;
+import io.fenceline.protocol.pb.Renew;
+import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.Revoked;
+import io.fenceline.protocol.pb.RevokedItem;
+import io.fenceline.protocol.pb.Target;
+import io.fenceline.protocol.pb.ToAgent;
+import io.fenceline.raft.Replica;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Times are in milliseconds on the node's clock, which starts at 0. */
+class EndDatesTest extends OnOneNode {
+  @Test
+  void aGrantIsRevokedAtItsEndAndNotBefore() {
+    assertThat(grant(item(LABS, 0, 500)).getEndsMicros()).isEqualTo(500_000);
+    node.grant(NOTES, 0);
+    passUntil(499);
+    assertThat(revoked()).isEmpty();
+    passUntil(511);
+    Revoked revoke = events().getFirst();
+    assertThat(revoke.getRequester()).isEqualTo("(end date)");
+    assertThat(revoke.getRequested().getLatestMicros()).isEqualTo(500_000);
+    assertThat(revoke.getItems(0).getEnded()).isOne();
+    passUntil(2_000);
+    assertThat(revoked()).containsExactly(LABS);
+    assertThat(node.sealOf(1)).isPresent();
+    assertThat(node.grant(LABS, 0).getTicket()).as("a delayed copy of the grant").isEmpty();
+  }
+
+  @Test
+  void anEndBelongsToItsEpoch() {
+    grant(item(LABS, 0, 500));
+    grant(item(OTHER, 0, 500));
+    node.revoke(LABS, OTHER);
+    assertThat(node.grant(LABS, 1).getEndsMicros()).isZero();
+    grant(item(OTHER, 1, 500));
+    passUntil(1_000);
+    assertThat(revoked()).containsExactly(LABS, OTHER, OTHER);
+  }
+
+  @Test
+  void anEndMovesLaterOnlyIfItIsNamed() {
+    node.grant(LABS, 0);
+    String ticket = grant(item(LABS, 0, 900)).getTicket();
+    assertThat(grant(item(LABS, 0, 500)).getEndsMicros()).isEqualTo(500_000);
+    assertThat(grant(item(LABS, 0, 0)).getEndsMicros()).isEqualTo(500_000);
+    assertThat(grant(item(LABS, 0, 2_000).setExtendsMicros(900_000)).getEndsMicros())
+        .isEqualTo(500_000);
+    GrantState extended = grant(item(LABS, 0, 2_000).setExtendsMicros(500_000));
+    assertThat(extended.getTicket()).isEqualTo(ticket);
+    grant(item(OTHER, 0, 500));
+    grant(item(OTHER, 0, 0).setExtendsMicros(500_000));
+    passUntil(1_999);
+    assertThat(revoked()).isEmpty();
+    passUntil(2_011);
+    assertThat(revoked()).containsExactly(LABS);
+  }
+
+  @Test
+  void anEndThatHasPassedGrantsNothingAndEndsWhatIsLive() {
+    passUntil(100);
+    assertThat(grant(item(LABS, 0, 50)).getTicket()).isEmpty();
+    assertThat(node.ledger.grantCount()).isZero();
+    node.grant(LABS, 0);
+    assertThat(grant(item(LABS, 0, 50)).getTicket()).isEmpty();
+    node.pass(11);
+    assertThat(revoked()).containsExactly(LABS);
+  }
+
+  @Test
+  void afterAnOutageNoLeaseComesBeforeAnOverdueRevoke() {
+    int grants = 4_500;
+    var request = GrantRequest.newBuilder();
+    IntStream.range(0, grants)
+        .forEach(i -> request.addItems(item(OneNode.target("p" + i, "a", "s"), 0, 1_000 + i % 7)));
+    node.ask(Request.newBuilder().setGrant(request).build());
+    OneNode.Agent agent = node.connect("host", 1, 1);
+    agent.say(FromAgent.newBuilder().setJoin(Join.getDefaultInstance()));
+    node.core.following();
+    passUntil(2_000);
+    assertThat(revoked()).isEmpty();
+
+    node.elect();
+    agent.say(FromAgent.newBuilder().setRenew(Renew.newBuilder().setRequest(1)));
+    node.pass(100);
+    assertThat(node.entries)
+        .map(entry -> LogEntry.parseFrom(entry.data().duplicate()).getKindCase())
+        .filteredOn(kind -> kind == EXPIRY || kind == RENEWALS)
+        .containsExactly(EXPIRY, EXPIRY, EXPIRY, EXPIRY, EXPIRY, RENEWALS);
+    assertThat(revoked()).hasSize(grants).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void endsSurviveASnapshot() throws IOException {
+    grant(item(LABS, 0, 100));
+    grant(item(OTHER, 0, 500));
+    passUntil(200);
+    Path copy = directory.resolve("copy");
+    node.checkpoint(copy);
+    OneNode restarted = new OneNode(copy);
+    restarted.entries.addAll(node.entries.stream().map(old -> new Replica.Entry(old.index(), old.data(), null)).toList());
+    node.close();
+    node = restarted;
+    node.elect();
+    passUntil(1_000);
+    assertThat(revoked()).containsExactly(OTHER);
+  }
+
+  private static GrantItem.Builder item(Target target, int epoch, long endsMillis) {
+    return GrantItem.newBuilder().setTarget(target).setEpoch(epoch).setEndsMicros(endsMillis * 1_000);
+  }
+
+  private GrantState grant(GrantItem.Builder item) {
+    var request = Request.newBuilder().setGrant(GrantRequest.newBuilder().addItems(item));
+    return node.ask(request.build()).getGrants(0);
+  }
+
+  private void passUntil(long millis) {
+    node.pass((int) (millis - node.wallMicros() / 1_000));
+  }
+
+  private List<Revoked> events() {
+    return node.events.stream().filter(Event::hasRevoked).map(Event::getRevoked).toList();
+  }
+
+  private List<Target> revoked() {
+    return events().stream()
+        .flatMap(revoke -> revoke.getItemsList().stream())
+        .map(RevokedItem::getTarget)
+        .toList();
+  }
+}

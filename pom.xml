@@ -33,6 +33,7 @@
     <module>integrations/jdbc</module>
     <module>integrations/kafka</module>
     <module>integrations/export</module>
+    <module>integrations/fhir</module>
     <module>integrations/sidecar</module>
     <module>integrations/spring/starter</module>
     <module>integrations/spring/boot3</module>

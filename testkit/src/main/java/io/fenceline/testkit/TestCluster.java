@@ -1,5 +1,6 @@
 package io.fenceline.testkit;
 
+import io.fenceline.client.Profile;
 import io.fenceline.api.ClusterFiles;
 import io.fenceline.api.Server;
 import io.fenceline.api.ServerConfig;
@@ -103,6 +104,11 @@ public final class TestCluster implements AutoCloseable {
 
   public List<ServerConfig> nodes() throws IOException {
     return files.configs();
+  }
+
+  /** What {@link #client} was opened with. */
+  public Profile profile() throws IOException {
+    return files.profile();
   }
 
   /** A client with every role. */

@@ -1,0 +1,189 @@
+package io.fenceline.fhir;
+
+import static io.fenceline.client.FencelineClient.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import ca.uhn.fhir.context.FhirContext;
+import ca.uhn.fhir.rest.server.RestfulServer;
+import ca.uhn.fhir.rest.server.provider.HashMapResourceProvider;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Grant;
+import io.fenceline.client.GrantState;
+import io.fenceline.client.Profile;
+import io.fenceline.client.Targets;
+import io.fenceline.receipt.Target;
+import io.fenceline.testkit.DocExamples;
+import io.fenceline.testkit.TestCluster;
+import io.fenceline.testkit.Wire;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.UUID;
+import org.apache.catalina.startup.Tomcat;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.springframework.transaction.support.TransactionSynchronization;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
+
+/** Each test writes one patient's Consent to a HAPI FHIR server, over HTTP. */
+class HapiServerIT {
+  private static final FhirContext R4 = FhirContext.forR4Cached();
+  private static final HttpClient HTTP = HttpClient.newHttpClient();
+  private static final String CONDITION = "/provision/class/0/code='Condition'";
+
+  private static TestCluster cluster;
+  private static Wire wire;
+  private static FencelineClient client;
+  private static Tomcat tomcat;
+
+  private final String patient = "p" + UUID.randomUUID();
+  private final Target observations = Targets.grant(patient, "diary", "patient/Observation.read");
+
+  @BeforeAll
+  static void start(@TempDir Path directory) throws Exception {
+    cluster = new TestCluster(directory, 1);
+    Profile profile = cluster.profile();
+    wire = new Wire(Integer.parseInt(profile.nodes().get(0).replaceAll(".*:", "")));
+    client = FencelineClient.open(profile.withNodes(List.of("127.0.0.1:" + wire.port())).withPatience(Duration.ofSeconds(5)));
+    RestfulServer server = new RestfulServer(R4);
+    server.registerProvider(new HashMapResourceProvider<>(R4, org.hl7.fhir.r4.model.Consent.class));
+    server.registerInterceptor(new ConsentInterceptor(client));
+    tomcat = new Tomcat();
+    tomcat.setBaseDir(directory.toString());
+    tomcat.getConnector().setProperty("address", "127.0.0.1");
+    tomcat.getConnector().setPort(0);
+    Tomcat.addServlet(tomcat.addContext("", null), "fhir", server).addMapping("/*");
+    tomcat.start();
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    tomcat.stop();
+    client.close();
+    wire.close();
+    cluster.close();
+  }
+
+  @Test
+  void theManualShowsThisCode() throws Exception {
+    Path self = Path.of("src/test/java/io/fenceline/fhir/HapiServerIT.java");
+    assertThat(DocExamples.missingFrom(self, Samples.MANUAL)).isEmpty();
+  }
+
+  @Test
+  void aConsentGrantsUntilItIsWithdrawnAndOnlyANewOneGrantsAgain() throws Exception {
+    put(201);
+    assertThat(state(observations).ticket()).isNotNull();
+    put(200, "/status='inactive'");
+    assertThat(state(observations)).isEqualTo(new GrantState(1, null));
+    assertThat(put(422)).contains("Consent.dateTime");
+    assertThat(state(observations).ticket()).isNull();
+
+    Thread.sleep(100);
+    put(200, "/dateTime='" + Instant.now() + "'");
+    assertThat(state(observations).ticket()).isNotNull();
+    send(request().DELETE(), 204);
+    assertThat(state(observations)).isEqualTo(new GrantState(2, null));
+  }
+
+  @Test
+  void anUpdateMovesTheEndAndRevokesWhatItLeavesOut() throws Exception {
+    put(201);
+    String ticket = state(observations).ticket();
+    for (String end : List.of("2035-01-01T00:00:00Z", "2050-01-01T00:00:00Z")) {
+      put(200, "/provision/period/end='" + end + "'");
+      assertThat(state(observations)).isEqualTo(new GrantState(0, ticket, Instant.parse(end)));
+    }
+    put(200, CONDITION);
+    assertThat(state(observations).ticket()).isNull();
+    assertThat(state(Targets.grant(patient, "diary", "patient/Condition.read")).ticket()).isNotNull();
+  }
+
+  @Test
+  void savingItAgainDoesNotUndoARevokeFromElsewhere() throws Exception {
+    put(201);
+    cluster.client().revoke(Targets.patientAndApp(patient, "diary")).await();
+    put(200, "/language='en'");
+    assertThat(state(observations).ticket()).isNull();
+  }
+
+  @Test
+  void aDenialEndsTheAppsGrantsOfAnyOriginAndNoOthers() throws Exception {
+    Grant diary = Grant.of(patient, "diary", "labs");
+    Grant coach = Grant.of(patient, "coach", "labs");
+    await(cluster.client().grantBatch(List.of(diary, coach), false));
+    assertThat(put(422, "/provision/type='deny'", "/provision/period")).contains("provision.class");
+    put(201, "/provision/type='deny'", "/provision/period", "/provision/class");
+    assertThat(state(diary.target()).ticket()).isNull();
+    assertThat(state(coach.target()).ticket()).isNotNull();
+  }
+
+  @Test
+  void aConditionThatAGrantLacksIsRefusedButAWithdrawalIsNot() throws Exception {
+    String purpose = "/provision/purpose=[{'code':'ETREAT'}]";
+    put(201);
+    put(200, purpose, "/status='inactive'");
+    assertThat(state(observations).ticket()).isNull();
+    assertThat(put(422, purpose, CONDITION)).contains("Consent.provision.purpose");
+    assertThat(await(client.grantsOf(Targets.patient(patient)))).noneMatch(grant -> grant.live());
+  }
+
+  @Test
+  void aWithdrawalThatTheLogDidNotTakeFails() throws Exception {
+    put(201);
+    wire.hold();
+    try {
+      put(503, "/status='inactive'");
+    } finally {
+      wire.heal();
+    }
+  }
+
+  @Test
+  void aGrantWaitsForItsTransactionsCommit() {
+    var resource = R4.newJsonParser().parseResource(consent().toString());
+    TransactionSynchronizationManager.initSynchronization();
+    try {
+      new ConsentInterceptor(client).created(resource);
+      assertThat(state(observations).ticket()).isNull();
+      TransactionSynchronizationManager.getSynchronizations().forEach(TransactionSynchronization::afterCommit);
+      assertThat(state(observations).ticket()).isNotNull();
+    } finally {
+      TransactionSynchronizationManager.clear();
+    }
+  }
+
+  private ObjectNode consent(String... changes) {
+    ObjectNode consent = Samples.consent(changes).put("id", patient);
+    consent.putObject("patient").put("reference", "Patient/" + patient);
+    return consent;
+  }
+
+  private String put(int status, String... changes) throws Exception {
+    return send(request().PUT(HttpRequest.BodyPublishers.ofString(consent(changes).toString())), status);
+  }
+
+  private HttpRequest.Builder request() {
+    int port = tomcat.getConnector().getLocalPort();
+    return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/Consent/" + patient))
+        .header("Content-Type", "application/fhir+json");
+  }
+
+  private static String send(HttpRequest.Builder request, int status) throws Exception {
+    var response = HTTP.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(status);
+    return response.body();
+  }
+
+  private static GrantState state(Target grant) {
+    return await(cluster.client().lookUp(grant));
+  }
+}

@@ -35,6 +35,8 @@ public final class Main {
           GrantCommand.class,
           GrantsCommand.class,
           RevokeCommand.class,
+          ConsentCommand.class,
+          BackfillCommand.class,
           ReceiptCommands.class,
           VerifyCommand.class,
           CheckpointCommand.class,

@@ -11,11 +11,11 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Sends in halves what the log refuses as too large. It weighs a batch by more than its rows. */
-final class Halves {
+public final class Halves {
   private Halves() {}
 
   /** Calls with the items, or with parts of them in turn, and joins the results in order. */
-  static <T, R> CompletableFuture<List<R>> call(
+  public static <T, R> CompletableFuture<List<R>> call(
       List<T> items, Function<List<T>, CompletableFuture<List<R>>> call) {
     return call.apply(items)
         .exceptionallyCompose(failure ->

@@ -1,0 +1,102 @@
+package io.fenceline.dist;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.fenceline.testkit.DocExamples;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ConsentIT {
+  private static Shell shell;
+  private static String manuals;
+
+  @BeforeAll
+  static void up(@TempDir Path directory) throws Exception {
+    shell = Shell.in(directory);
+    shell.ok("up --port 0");
+    manuals = DocExamples.blocks(Shell.HOME.resolve("docs/fhir.md"), "json").getFirst();
+  }
+
+  @AfterAll
+  static void down() throws Exception {
+    shell.ok("down --delete");
+  }
+
+  @Test
+  void theManualsConsentGrantsWhatItSays() throws Exception {
+    Files.writeString(shell.file("one.json"), "\uFEFF" + manuals, StandardCharsets.UTF_16LE);
+    assertThat(shell.ok("consent one.json --dry-run").out()).contains("would make 1 grants");
+    assertThat(live("123")).isEmpty();
+    shell.ok("consent one.json --zone UTC");
+    assertThat(shell.ok("grants --patient 123").out())
+        .contains("diary", "patient/Observation.read", "live until 2041-01-01T00:00:00Z");
+
+    String later = "{\"resourceType\":\"Bundle\",\"entry\":[{\"resource\":%s}]}";
+    assertThat(run(4, "", later.formatted(manuals.replace("2040", "2045"))).err())
+        .contains("entry 1: the grant keeps its earlier end");
+    assertThat(shell.ok("consent run.ndjson --extend --json").json().get("grants").asInt()).isOne();
+  }
+
+  @Test
+  void anExportWithHistoryCanBeRunAgainAndAnOldOneRevivesNothing() throws Exception {
+    String active = permit("ann");
+    String superseded = active.replace("active", "inactive");
+    String conditions = superseded.replace("Observation", "Condition");
+    assertThat(run(0, " --json", active, superseded, conditions).out()).contains("\"grants\":1,\"revokes\":1");
+    assertThat(run(0, " --json", superseded, conditions, active).out()).contains("\"grants\":0,\"revokes\":0");
+    assertThat(live("ann")).containsExactly("diary");
+
+    run(0, "", superseded);
+    assertThat(run(4, "", active).err()).contains("line 1: Consent.dateTime must be");
+    assertThat(live("ann")).isEmpty();
+    run(0, "", active.replace("2026-03-01T09:00:00Z", Instant.now().toString()));
+    assertThat(live("ann")).containsExactly("diary");
+  }
+
+  @Test
+  void aDenialSparesOnlyWhatWasPermittedAfterIt() throws Exception {
+    shell.ok("grant --patient bob --app old --scope labs");
+    String denial = permit("bob").replaceFirst("\"provision\":.*", "\"provision\":{\"type\":\"deny\"}}");
+    String earlier = permit("bob").replace("diary", "coach").replace("2026-03", "2026-02");
+    assertThat(run(4, "", earlier, permit("bob").replace("2026-03", "2026-04"), denial).err())
+        .contains("line 1: another Consent that is not older denies it");
+    assertThat(live("bob")).containsExactly("diary");
+    run(0, "", denial);
+    assertThat(live("bob")).isEmpty();
+  }
+
+  @Test
+  void aRefusedConsentIsNamedAndABrokenFileSendsNothing() throws Exception {
+    String limited = permit("cy").replace("diary", "coach").replace("\"class\"", "\"purpose\"");
+    assertThat(run(2, "", permit("cy"), limited.substring(0, 50)).err()).contains("nothing was sent");
+    assertThat(live("cy")).isEmpty();
+    assertThat(run(4, "", permit("cy"), "", limited).err())
+        .contains("line 3: Consent.provision.purpose is not supported");
+    assertThat(live("cy")).containsExactly("diary");
+  }
+
+  private static String permit(String patient) {
+    return manuals.replace("\n", "").replace("Patient/123", "Patient/" + patient);
+  }
+
+  private static Shell.Result run(int status, String options, String... lines) throws Exception {
+    Files.write(shell.file("run.ndjson"), List.of(lines));
+    return shell.fenceline("consent run.ndjson" + options).expect(status);
+  }
+
+  private static List<String> live(String patient) throws Exception {
+    JsonNode grants = shell.ok("grants --json --patient " + patient).json().get("grants");
+    return grants.valueStream()
+        .filter(grant -> grant.get("live").asBoolean())
+        .map(grant -> grant.at("/target/app").asText())
+        .toList();
+  }
+}

@@ -9,6 +9,9 @@
   </parent>
   <artifactId>fenceline-fhir</artifactId>
   <description>Grants and revokes from FHIR R4 Consent resources, and from a HAPI FHIR server's writes.</description>
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
   <dependencies>
     <dependency>
       <!-- The application brings it, as fenceline-client. -->

@@ -1,6 +1,5 @@
 package io.fenceline.api;
 
-import io.fenceline.client.Wire;
 import static io.fenceline.api.RequestReader.Shape.GRANT;
 import static io.fenceline.api.RequestReader.Shape.GRANT_WITH_EPOCH;
 import static io.fenceline.api.RequestReader.Shape.PATIENT;
@@ -12,6 +11,7 @@ import io.fenceline.base.Texts;
 import io.fenceline.client.GrantState;
 import io.fenceline.client.Granted;
 import io.fenceline.client.ListedGrant;
+import io.fenceline.client.Wire;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.GrantRequest;
@@ -102,7 +102,10 @@ record GrantEndpoints(Submitter log, Executor workers) {
         answer.getListedList().stream()
             .map(g ->
                 new ListedGrant(
-                    new Target(name, g.getApp(), g.getScope()), g.getEpoch(), g.getLive(), Wire.end(g.getEndsMicros())))
+                    new Target(name, g.getApp(), g.getScope()),
+                    g.getEpoch(),
+                    g.getLive(),
+                    Wire.end(g.getEndsMicros())))
             .toList();
     return Reply.json(Map.of("grants", grants));
   }
@@ -138,6 +141,9 @@ record GrantEndpoints(Submitter log, Executor workers) {
 
   private static GrantState state(Answer answer, int index) {
     var state = answer.getGrants(index);
-    return new GrantState(state.getEpoch(), state.getTicket().isEmpty() ? null : state.getTicket(), Wire.end(state.getEndsMicros()));
+    return new GrantState(
+        state.getEpoch(),
+        state.getTicket().isEmpty() ? null : state.getTicket(),
+        Wire.end(state.getEndsMicros()));
   }
 }

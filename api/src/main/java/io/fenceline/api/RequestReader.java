@@ -41,7 +41,8 @@ final class RequestReader {
   private static final List<String> PATIENT_FIELDS = List.of("patient", "app");
   private static final List<String> TARGET_FIELDS = List.of("patient", "app", "scope");
   private static final List<String> KEYED_FIELDS = List.of("key", "patient", "app", "scope");
-  private static final List<String> GRANT_FIELDS = List.of("patient", "app", "scope", "epoch", "ends", "extends");
+  private static final List<String> GRANT_FIELDS =
+      List.of("patient", "app", "scope", "epoch", "ends", "extends");
 
   /** What an item of a request may be. */
   enum Shape {

@@ -33,10 +33,16 @@ final class BackfillCommand extends ClientAction {
       paramLabel = "URL",
       required = true,
       order = 1,
-      description = "A JDBC URL with the table's owner as its user. The password comes from ~/.pgpass.")
+      description =
+          "A JDBC URL with the table's owner as its user. The password comes from ~/.pgpass.")
   String url = "";
 
-  @Option(names = "--table", paramLabel = "NAME", required = true, order = 2, description = "As in SQL.")
+  @Option(
+      names = "--table",
+      paramLabel = "NAME",
+      required = true,
+      order = 2,
+      description = "As in SQL.")
   String table = "";
 
   @Option(
@@ -47,28 +53,46 @@ final class BackfillCommand extends ClientAction {
       description = "The column, or an expression, that gives a row's patient.")
   String patientFrom = "";
 
-  @Option(names = "--app", paramLabel = "ID", order = 4, description = "The app that every row came under.")
+  @Option(
+      names = "--app",
+      paramLabel = "ID",
+      order = 4,
+      description = "The app that every row came under.")
   @Nullable String app;
 
-  @Option(names = "--app-from", paramLabel = "SQL", order = 5, description = "Or what gives each row's app.")
+  @Option(
+      names = "--app-from",
+      paramLabel = "SQL",
+      order = 5,
+      description = "Or what gives each row's app.")
   @Nullable String appFrom;
 
-  @Option(names = "--scope", paramLabel = "ID", order = 6, description = "The scope that every row came under.")
+  @Option(
+      names = "--scope",
+      paramLabel = "ID",
+      order = 6,
+      description = "The scope that every row came under.")
   @Nullable String scope;
 
-  @Option(names = "--scope-from", paramLabel = "SQL", order = 7, description = "Or what gives each row's scope.")
+  @Option(
+      names = "--scope-from",
+      paramLabel = "SQL",
+      order = 7,
+      description = "Or what gives each row's scope.")
   @Nullable String scopeFrom;
 
   @Option(
       names = "--granted-again",
       order = 8,
-      description = "Also use grants that were revoked and given again. Only if no row is from before such a revoke.")
+      description =
+          "Also use grants that were revoked and given again. Only if no row is from before such a revoke.")
   boolean grantedAgain;
 
   @Option(
       names = "--finish",
       order = 9,
-      description = "Once every row has tickets, require them and protect the table. Unguarded programs then fail.")
+      description =
+          "Once every row has tickets, require them and protect the table. Unguarded programs then fail.")
   boolean finish;
 
   private long shownNanos = System.nanoTime();
@@ -76,9 +100,11 @@ final class BackfillCommand extends ClientAction {
 
   @Override
   Exit run() throws IOException {
-    var columns = new Backfill.Key(patientFrom, sql("--app", app, appFrom), sql("--scope", scope, scopeFrom));
+    var columns =
+        new Backfill.Key(patientFrom, sql("--app", app, appFrom), sql("--scope", scope, scopeFrom));
     if (!url.startsWith("jdbc:postgresql:")) {
-      throw new IllegalArgumentException("--database takes a URL such as jdbc:postgresql://HOST/NAME?user=OWNER");
+      throw new IllegalArgumentException(
+          "--database takes a URL such as jdbc:postgresql://HOST/NAME?user=OWNER");
     }
     try (FencelineClient client = connect();
         Connection connection = DriverManager.getConnection(url)) {
@@ -97,7 +123,9 @@ final class BackfillCommand extends ClientAction {
 
   private static String sql(String option, @Nullable String value, @Nullable String expression) {
     if (value != null && expression == null) {
-      return "E'" + TargetOptions.part(option, value).replace("\\", "\\\\").replace("'", "''") + "'";
+      return "E'"
+          + TargetOptions.part(option, value).replace("\\", "\\\\").replace("'", "''")
+          + "'";
     }
     if (value != null || expression == null) {
       throw new IllegalArgumentException("give one of %s and %<s-from".formatted(option));
@@ -108,9 +136,12 @@ final class BackfillCommand extends ClientAction {
   /** A grant's later epoch must not bring back rows that an earlier one's revoke has ended. */
   private Map<Backfill.Key, String> tickets(FencelineClient client, List<Backfill.Key> all) {
     List<Backfill.Key> keys = all.stream().filter(BackfillCommand::couldBeGranted).toList();
-    List<Target> targets = keys.stream().map(key -> new Target(key.patient(), key.app(), key.scope())).toList();
+    List<Target> targets =
+        keys.stream().map(key -> new Target(key.patient(), key.app(), key.scope())).toList();
     List<GrantState> states =
-        keys.isEmpty() ? List.of() : FencelineClient.await(Halves.call(targets, client::lookUpBatch));
+        keys.isEmpty()
+            ? List.of()
+            : FencelineClient.await(Halves.call(targets, client::lookUpBatch));
     Map<Backfill.Key, String> tickets = new HashMap<>();
     for (int i = 0; i < keys.size(); i++) {
       GrantState state = states.get(i);
@@ -126,7 +157,8 @@ final class BackfillCommand extends ClientAction {
   private static boolean couldBeGranted(Backfill.Key key) {
     var target = io.fenceline.protocol.pb.Target.newBuilder();
     try {
-      Limits.check(target.setPatient(key.patient()).setApp(key.app()).setScope(key.scope()).build(), false);
+      Limits.check(
+          target.setPatient(key.patient()).setApp(key.app()).setScope(key.scope()).build(), false);
       return true;
     } catch (IllegalArgumentException _) {
       return false;
@@ -136,8 +168,12 @@ final class BackfillCommand extends ClientAction {
   private void show(Backfill.Progress progress) {
     if (System.nanoTime() - shownNanos >= PROGRESS_EVERY_NANOS) {
       shownNanos = System.nanoTime();
-      note("%d%% of the table: %,d rows got tickets, and %,d have none"
-          .formatted(100 * progress.pagesDone() / progress.pages(), progress.ticketed(), progress.left()));
+      note(
+          "%d%% of the table: %,d rows got tickets, and %,d have none"
+              .formatted(
+                  100 * progress.pagesDone() / progress.pages(),
+                  progress.ticketed(),
+                  progress.left()));
     }
   }
 
@@ -147,7 +183,9 @@ final class BackfillCommand extends ClientAction {
       return done
           + "%,d have no live grant: find them with 'tickets IS NULL', grant or delete, and run this again."
               .formatted(result.left)
-          + (passedOverRegrants ? " Some were granted again after a revoke; see --granted-again." : "");
+          + (passedOverRegrants
+              ? " Some were granted again after a revoke; see --granted-again."
+              : "");
     }
     return done
         + (result.finished

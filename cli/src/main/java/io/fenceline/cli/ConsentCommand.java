@@ -41,16 +41,23 @@ final class ConsentCommand extends ClientAction {
 
   record Result(boolean dryRun, long grants, long revokes, long notApplied) {}
 
-  @Parameters(paramLabel = "FILE", arity = "1..*", description = "NDJSON, one resource, or a Bundle.")
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "1..*",
+      description = "NDJSON, one resource, or a Bundle.")
   List<Path> files = List.of();
 
-  @Option(names = "--dry-run", order = 1, description = "Count what would change, and change nothing.")
+  @Option(
+      names = "--dry-run",
+      order = 1,
+      description = "Count what would change, and change nothing.")
   boolean dryRun;
 
   @Option(
       names = "--extend",
       order = 2,
-      description = "Let live grants' ends move later. Only for files newer than every change so far.")
+      description =
+          "Let live grants' ends move later. Only for files newer than every change so far.")
   boolean extend;
 
   @Option(
@@ -81,9 +88,15 @@ final class ConsentCommand extends ClientAction {
     Result result = new Result(dryRun, grants.get(), revokes.get(), notApplied.get());
     print(
         result,
-        () -> "%s %,d grants and %,d revokes.%s".formatted(
-            dryRun ? "It would make" : "Made", result.grants, result.revokes,
-            result.notApplied == 0 ? "" : " NOT APPLIED: %,d, as named above.".formatted(result.notApplied)));
+        () ->
+            "%s %,d grants and %,d revokes.%s"
+                .formatted(
+                    dryRun ? "It would make" : "Made",
+                    result.grants,
+                    result.revokes,
+                    result.notApplied == 0
+                        ? ""
+                        : " NOT APPLIED: %,d, as named above.".formatted(result.notApplied)));
     return result.notApplied == 0 ? Exit.DONE : Exit.LOOK_AGAIN;
   }
 
@@ -136,7 +149,8 @@ final class ConsentCommand extends ClientAction {
       if (!problem.is(Problem.Kind.EPOCH_MISMATCH) && !problem.is(Problem.Kind.INVALID)) {
         throw failure;
       }
-      refuse(placeOf(consents.getFirst()), "a grant of this patient failed: " + failure.getMessage());
+      refuse(
+          placeOf(consents.getFirst()), "a grant of this patient failed: " + failure.getMessage());
     }
   }
 

@@ -21,7 +21,8 @@ record ConsentFile(Path path, ConsentReader reader) {
       JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
 
   /** Passes on each Consent, or why it is refused, with where it stands. */
-  void read(BiConsumer<String, Consent> found, BiConsumer<String, String> refused) throws IOException {
+  void read(BiConsumer<String, Consent> found, BiConsumer<String, String> refused)
+      throws IOException {
     try (JsonParser parser = JSON.createParser(Files.newInputStream(path))) {
       try {
         while (parser.nextToken() != null) {
@@ -37,7 +38,11 @@ record ConsentFile(Path path, ConsentReader reader) {
     }
   }
 
-  private void take(String place, JsonNode resource, BiConsumer<String, Consent> found, BiConsumer<String, String> refused) {
+  private void take(
+      String place,
+      JsonNode resource,
+      BiConsumer<String, Consent> found,
+      BiConsumer<String, String> refused) {
     if (resource.path("resourceType").asText().equals("Bundle")) {
       int number = 0;
       for (JsonNode entry : resource.path("entry")) {

@@ -1,7 +1,5 @@
 package io.fenceline.cli;
 
-import org.jspecify.annotations.Nullable;
-import java.time.Instant;
 import io.fenceline.cli.bulk.BulkFile;
 import io.fenceline.cli.bulk.BulkGrant;
 import io.fenceline.cli.bulk.Reach;
@@ -11,6 +9,8 @@ import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 

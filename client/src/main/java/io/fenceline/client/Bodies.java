@@ -1,6 +1,5 @@
 package io.fenceline.client;
 
-import java.util.Objects;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
@@ -8,6 +7,7 @@ import io.fenceline.receipt.Target;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Objects;
 
 /** Writes request bodies. */
 final class Bodies {

@@ -1,6 +1,5 @@
 package io.fenceline.client;
 
-import java.util.Objects;
 import static io.fenceline.client.Exchange.WAIT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -15,6 +14,7 @@ import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;

@@ -1,8 +1,8 @@
 package io.fenceline.client;
 
-import org.jspecify.annotations.Nullable;
-import java.time.Instant;
 import io.fenceline.receipt.Target;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request to grant.

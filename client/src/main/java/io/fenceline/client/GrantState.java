@@ -1,7 +1,7 @@
 package io.fenceline.client;
 
-import java.time.Instant;
 import io.fenceline.receipt.Time;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The outcome of a batch of grants.
  *
- * @param conflicts the items that named another epoch than the current one, and changed nothing; and those whose end has passed
+ * @param conflicts the items that named another epoch than the current one, and changed nothing;
+ *     and those whose end has passed
  * @param tickets one for each item, and null for a conflict; empty if none were asked for
  */
 public record Granted(int granted, List<Conflict> conflicts, List<@Nullable String> tickets) {

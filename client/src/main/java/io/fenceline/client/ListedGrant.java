@@ -1,9 +1,9 @@
 package io.fenceline.client;
 
-import org.jspecify.annotations.Nullable;
-import java.time.Instant;
-import io.fenceline.receipt.Time;
 import io.fenceline.receipt.Target;
+import io.fenceline.receipt.Time;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Something that has been granted, and perhaps revoked since.

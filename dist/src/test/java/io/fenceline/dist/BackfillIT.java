@@ -34,7 +34,8 @@ class BackfillIT {
     shell = Shell.in(directory);
     shell.ok("up --port 0");
     Stream<String> rows = IntStream.range(0, 1_000).mapToObj(i -> "p" + i + ",lab,labs");
-    Files.write(shell.file("grants.csv"), Stream.concat(Stream.of("patient,app,scope"), rows).toList());
+    Files.write(
+        shell.file("grants.csv"), Stream.concat(Stream.of("patient,app,scope"), rows).toList());
     shell.ok("grant --file grants.csv");
     postgres = new TestPostgres();
     postgres.execute("CREATE ROLE owner LOGIN; GRANT CREATE ON DATABASE postgres TO owner");
@@ -70,15 +71,18 @@ class BackfillIT {
     }
     long before = postgres.number(filled);
     assertThat(before).isBetween(1L, 49_999L);
-    assertThat(shell.ok(command + " --finish --json").json().get("ticketed").asLong()).isEqualTo(50_000 - before);
+    assertThat(shell.ok(command + " --finish --json").json().get("ticketed").asLong())
+        .isEqualTo(50_000 - before);
     shell.ok(command + " --finish");
 
     postgres.protect("owner");
     var database = new PGSimpleDataSource();
     database.setUrl(url);
     try (Connection plain = database.getConnection();
-        Guard guard = Guard.open(GuardOptions.of(shell.file(".fenceline/run/local"), "g", "k", "o"))) {
-      assertThatThrownBy(() -> plain.createStatement().execute("TABLE visits")).hasMessageContaining("not checked");
+        Guard guard =
+            Guard.open(GuardOptions.of(shell.file(".fenceline/run/local"), "g", "k", "o"))) {
+      assertThatThrownBy(() -> plain.createStatement().execute("TABLE visits"))
+          .hasMessageContaining("not checked");
       assertThat(guard.awaitLease(Duration.ofMinutes(1))).isTrue();
       var visits = new GuardedTable<>(guard, database, "visits", Visit.class);
       shell.ok("revoke --patient p7");
@@ -99,19 +103,26 @@ class BackfillIT {
     shell.ok("revoke --patient p901");
     shell.ok("revoke --patient p902");
     shell.ok("grant --patient p902 --app lab --scope labs --epoch 1");
-    assertThat(shell.fenceline(command("notes", "bdoy") + " --scope labs").expect(1).err()).contains("bdoy");
-    assertThat(shell.fenceline(command("notes", "(body->>'who')::int") + " --scope labs").expect(1).err())
+    assertThat(shell.fenceline(command("notes", "bdoy") + " --scope labs").expect(1).err())
+        .contains("bdoy");
+    assertThat(
+            shell
+                .fenceline(command("notes", "(body->>'who')::int") + " --scope labs")
+                .expect(1)
+                .err())
         .doesNotContain("p900");
 
     String command = command("notes", "body->>'who'") + " --scope-from kind --finish";
     assertThat(shell.fenceline(command).expect(4).out())
         .contains("Put tickets on 1 rows", "5 have no live grant", "--granted-again");
-    assertThat(shell.fenceline(command + " --granted-again").expect(4).out()).contains("4 have no live grant");
+    assertThat(shell.fenceline(command + " --granted-again").expect(4).out())
+        .contains("4 have no live grant");
     postgres.execute("DELETE FROM notes WHERE tickets IS NULL");
     assertThat(shell.ok(command).out()).contains("The table is protected");
   }
 
   private static String command(String table, String patient) {
-    return "backfill --database %s --table %s --patient-from %s --app lab".formatted(url, table, patient);
+    return "backfill --database %s --table %s --patient-from %s --app lab"
+        .formatted(url, table, patient);
   }
 }

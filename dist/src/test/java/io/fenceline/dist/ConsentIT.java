@@ -50,8 +50,10 @@ class ConsentIT {
     String active = permit("ann");
     String superseded = active.replace("active", "inactive");
     String conditions = superseded.replace("Observation", "Condition");
-    assertThat(run(0, " --json", active, superseded, conditions).out()).contains("\"grants\":1,\"revokes\":1");
-    assertThat(run(0, " --json", superseded, conditions, active).out()).contains("\"grants\":0,\"revokes\":0");
+    assertThat(run(0, " --json", active, superseded, conditions).out())
+        .contains("\"grants\":1,\"revokes\":1");
+    assertThat(run(0, " --json", superseded, conditions, active).out())
+        .contains("\"grants\":0,\"revokes\":0");
     assertThat(live("ann")).containsExactly("diary");
 
     run(0, "", superseded);
@@ -64,7 +66,8 @@ class ConsentIT {
   @Test
   void aDenialSparesOnlyWhatWasPermittedAfterIt() throws Exception {
     shell.ok("grant --patient bob --app old --scope labs");
-    String denial = permit("bob").replaceFirst("\"provision\":.*", "\"provision\":{\"type\":\"deny\"}}");
+    String denial =
+        permit("bob").replaceFirst("\"provision\":.*", "\"provision\":{\"type\":\"deny\"}}");
     String earlier = permit("bob").replace("diary", "coach").replace("2026-03", "2026-02");
     assertThat(run(4, "", earlier, permit("bob").replace("2026-03", "2026-04"), denial).err())
         .contains("line 1: another Consent that is not older denies it");
@@ -76,7 +79,8 @@ class ConsentIT {
   @Test
   void aRefusedConsentIsNamedAndABrokenFileSendsNothing() throws Exception {
     String limited = permit("cy").replace("diary", "coach").replace("\"class\"", "\"purpose\"");
-    assertThat(run(2, "", permit("cy"), limited.substring(0, 50)).err()).contains("nothing was sent");
+    assertThat(run(2, "", permit("cy"), limited.substring(0, 50)).err())
+        .contains("nothing was sent");
     assertThat(live("cy")).isEmpty();
     assertThat(run(4, "", permit("cy"), "", limited).err())
         .contains("line 3: Consent.provision.purpose is not supported");
@@ -94,7 +98,8 @@ class ConsentIT {
 
   private static List<String> live(String patient) throws Exception {
     JsonNode grants = shell.ok("grants --json --patient " + patient).json().get("grants");
-    return grants.valueStream()
+    return grants
+        .valueStream()
         .filter(grant -> grant.get("live").asBoolean())
         .map(grant -> grant.at("/target/app").asText())
         .toList();

@@ -1,13 +1,13 @@
 package io.fenceline.log;
 
-import java.util.TreeMap;
-import java.util.Arrays;
 import io.fenceline.log.ledger.Store;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -74,7 +74,8 @@ final class WriteBehind implements Store, AutoCloseable {
     // The map comes first, as a row leaves it only after the store has it.
     Map<byte[], Put> found = new TreeMap<>(Arrays::compareUnsigned);
     for (Put put : unwritten.values()) {
-      if (Arrays.compareUnsigned(put.key(), from) >= 0 && Arrays.compareUnsigned(put.key(), to) < 0) {
+      if (Arrays.compareUnsigned(put.key(), from) >= 0
+          && Arrays.compareUnsigned(put.key(), to) < 0) {
         found.put(put.key(), put);
       }
     }

@@ -1,8 +1,7 @@
 package io.fenceline.log;
 
-import static io.fenceline.protocol.pb.LogEntry.KindCase.RENEWALS;
 import static io.fenceline.protocol.pb.LogEntry.KindCase.EXPIRY;
-import io.fenceline.protocol.pb.LogEntry;
+import static io.fenceline.protocol.pb.LogEntry.KindCase.RENEWALS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.protocol.pb.Event;
@@ -11,13 +10,12 @@ import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.GrantRequest;
 import io.fenceline.protocol.pb.GrantState;
 import io.fenceline.protocol.pb.Join;
-import io.fenceline.protocol.pb.Lease;
+import io.fenceline.protocol.pb.LogEntry;
 import io.fenceline.protocol.pb.Renew;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.Revoked;
 import io.fenceline.protocol.pb.RevokedItem;
 import io.fenceline.protocol.pb.Target;
-import io.fenceline.protocol.pb.ToAgent;
 import io.fenceline.raft.Replica;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -115,7 +113,10 @@ class EndDatesTest extends OnOneNode {
     Path copy = directory.resolve("copy");
     node.checkpoint(copy);
     OneNode restarted = new OneNode(copy);
-    restarted.entries.addAll(node.entries.stream().map(old -> new Replica.Entry(old.index(), old.data(), null)).toList());
+    restarted.entries.addAll(
+        node.entries.stream()
+            .map(old -> new Replica.Entry(old.index(), old.data(), null))
+            .toList());
     node.close();
     node = restarted;
     node.elect();
@@ -124,7 +125,10 @@ class EndDatesTest extends OnOneNode {
   }
 
   private static GrantItem.Builder item(Target target, int epoch, long endsMillis) {
-    return GrantItem.newBuilder().setTarget(target).setEpoch(epoch).setEndsMicros(endsMillis * 1_000);
+    return GrantItem.newBuilder()
+        .setTarget(target)
+        .setEpoch(epoch)
+        .setEndsMicros(endsMillis * 1_000);
   }
 
   private GrantState grant(GrantItem.Builder item) {

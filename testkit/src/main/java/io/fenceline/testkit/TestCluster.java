@@ -1,6 +1,5 @@
 package io.fenceline.testkit;
 
-import io.fenceline.client.Profile;
 import io.fenceline.api.ClusterFiles;
 import io.fenceline.api.Server;
 import io.fenceline.api.ServerConfig;
@@ -11,6 +10,7 @@ import io.fenceline.base.Ticket;
 import io.fenceline.client.Address;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
+import io.fenceline.client.Profile;
 import io.fenceline.client.Targets;
 import io.fenceline.protocol.Credential;
 import io.fenceline.receipt.Receipt;

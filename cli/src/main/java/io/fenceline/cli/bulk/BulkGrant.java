@@ -1,12 +1,12 @@
 package io.fenceline.cli.bulk;
 
-import java.time.Instant;
 import com.google.common.collect.Lists;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
 import io.fenceline.client.Granted;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -26,7 +26,8 @@ public record BulkGrant(FencelineClient client, BulkFile file, Tally tally) {
   }
 
   private CompletableFuture<List<Result>> grant(List<Row> rows) {
-    List<Grant> grants = Lists.transform(rows, row -> new Grant(row.target(), row.epoch()).until(row.ends()));
+    List<Grant> grants =
+        Lists.transform(rows, row -> new Grant(row.target(), row.epoch()).until(row.ends()));
     return client
         .grantBatch(grants, tally.reportsEachRow())
         .thenApply(granted -> results(granted, rows));
@@ -41,7 +42,9 @@ public record BulkGrant(FencelineClient client, BulkFile file, Tally tally) {
     for (var conflict : granted.conflicts()) {
       Row row = rows.get(conflict.index());
       boolean over = row.ends() != null && row.epoch() == conflict.epoch();
-      results.set(conflict.index(), new Result(over ? Fate.END_PASSED : Fate.OTHER_EPOCH, conflict.epoch()));
+      results.set(
+          conflict.index(),
+          new Result(over ? Fate.END_PASSED : Fate.OTHER_EPOCH, conflict.epoch()));
     }
     return results;
   }

@@ -1,19 +1,19 @@
 package io.fenceline.cli.bulk;
 
-import com.google.common.collect.Sets;
-import io.fenceline.client.Wire;
-import org.jspecify.annotations.Nullable;
-import java.time.Instant;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.Sets;
+import io.fenceline.client.Wire;
 import io.fenceline.log.Limits;
 import io.fenceline.receipt.Printable;
 import io.fenceline.receipt.Target;
+import java.time.Instant;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What makes a row good.
@@ -85,7 +85,8 @@ public record RowRules(boolean granting, Reach reach, Headings headings) {
         throw new IllegalArgumentException("the " + column + " is missing");
       }
     }
-    requireParts(Sets.union(filled, Sets.intersection(cells.keySet(), Set.of(Column.ENDS))), unknown);
+    requireParts(
+        Sets.union(filled, Sets.intersection(cells.keySet(), Set.of(Column.ENDS))), unknown);
     filled.removeAll(reach.columns);
     if (!filled.isEmpty()) {
       throw new IllegalArgumentException(

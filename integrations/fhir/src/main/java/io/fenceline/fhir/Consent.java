@@ -13,7 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param withdrawn the grants that it once gave, or would have given
  */
 public record Consent(
-    String patient, Span dated, List<Permit> permits, List<Target> withdrawn, List<Denial> denials) {
+    String patient,
+    Span dated,
+    List<Permit> permits,
+    List<Target> withdrawn,
+    List<Denial> denials) {
   /** One that has no bearing on access to records. */
   public static final Consent NONE = new Consent("", Span.ALWAYS, List.of(), List.of(), List.of());
 

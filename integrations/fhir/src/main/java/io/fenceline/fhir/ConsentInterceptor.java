@@ -78,7 +78,8 @@ public final class ConsentInterceptor {
       return;
     }
     boolean changed = !after.permits().equals(read(stored, false).permits());
-    Runnable grant = () -> callLog(() -> new Plan(client, List.of(after.since(after)), changed).grant());
+    Runnable grant =
+        () -> callLog(() -> new Plan(client, List.of(after.since(after)), changed).grant());
     if (!TransactionSynchronizationManager.isSynchronizationActive()) {
       grant.run();
       return;
@@ -122,7 +123,8 @@ public final class ConsentInterceptor {
       calls.run();
     } catch (FencelineException failure) {
       throw new UnclassifiedServerFailureException(
-          503, "Fenceline did not take the change; send the Consent again: " + failure.getMessage());
+          503,
+          "Fenceline did not take the change; send the Consent again: " + failure.getMessage());
     }
   }
 }

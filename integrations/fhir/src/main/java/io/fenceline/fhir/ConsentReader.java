@@ -86,12 +86,15 @@ public final class ConsentReader {
       }
     }
     Span dated = consent.get("dateTime").time(clock.getZone());
-    return new Consent(patient, dated, List.copyOf(permits), List.copyOf(withdrawn), List.copyOf(denials));
+    return new Consent(
+        patient, dated, List.copyOf(permits), List.copyOf(withdrawn), List.copyOf(denials));
   }
 
   private void requireRepresentable(Element consent, Rule rule, boolean inForce, boolean ends) {
     Element source = rule.source();
-    source.get("actor").require(!rule.permits() || !rule.apps().isEmpty(), "must name the recipient");
+    source
+        .get("actor")
+        .require(!rule.permits() || !rule.apps().isEmpty(), "must name the recipient");
     if (!inForce) {
       return;
     }
@@ -100,7 +103,9 @@ public final class ConsentReader {
         .require(
             rule.period().first().isBefore(clock.instant().plusSeconds(CLOCK_SLACK_SECONDS)),
             "has not started, and neither a grant nor a revoke can wait");
-    source.get("period").require(rule.permits() || !ends, "must not end, since a revoke never does");
+    source
+        .get("period")
+        .require(rule.permits() || !ends, "must not end, since a revoke never does");
     for (Element check : consent.get("verification").list()) {
       Element verified = check.get("verified");
       verified.require(!rule.permits() || verified.json().booleanValue(), "must be true");
@@ -127,11 +132,16 @@ public final class ConsentReader {
       rules.add(rule.within(root));
     }
     rules = rules.isEmpty() ? List.of(root) : rules;
-    long pairs = rules.stream().mapToLong(rule -> (long) orAll(rule.apps()).size() * orAll(rule.types()).size()).sum();
+    long pairs =
+        rules.stream()
+            .mapToLong(rule -> (long) orAll(rule.apps()).size() * orAll(rule.types()).size())
+            .sum();
     provision.require(pairs <= MOST_PAIRS, "names over " + MOST_PAIRS + " grants, the limit");
     for (Rule rule : rules) {
       // The specification's examples use a rule without a type to permit, and also to withhold.
-      rule.source().get("type").require(!rule.decision().isEmpty(), "is missing; say permit or deny");
+      rule.source()
+          .get("type")
+          .require(!rule.decision().isEmpty(), "is missing; say permit or deny");
       requireNoneDenies(rule, rules);
     }
     return rules;

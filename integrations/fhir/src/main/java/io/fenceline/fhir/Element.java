@@ -53,9 +53,11 @@ record Element(String path, JsonNode json) {
     for (Map.Entry<String, JsonNode> part : json.properties()) {
       String name = part.getKey();
       // FHIR puts a value's extensions beside it, under its name with an underscore.
-      String annotated = name.startsWith("_") && json.has(name.substring(1)) ? name.substring(1) : name;
+      String annotated =
+          name.startsWith("_") && json.has(name.substring(1)) ? name.substring(1) : name;
       if (!known.contains(annotated) && !name.equals("id") && !name.equals("extension")) {
-        throw get(name.matches("\\w{1,32}") ? name : "(an unknown part)").refusal("is not supported");
+        throw get(name.matches("\\w{1,32}") ? name : "(an unknown part)")
+            .refusal("is not supported");
       }
     }
     return this;

@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * The revokes and grants that bring the log in line with some Consents. Making one changes nothing.
  * The client's token needs the roles grant, revoke and audit.
  *
- * <p>A Consent has no epoch, and may be an old copy. So a grant that was revoked is given again only
- * by one whose {@code dateTime} is after that revoke.
+ * <p>A Consent has no epoch, and may be an old copy. So a grant that was revoked is given again
+ * only by one whose {@code dateTime} is after that revoke.
  */
 public final class Plan {
   /** Something that a Consent asks for and will not get. The reason quotes no identifier. */
@@ -119,7 +119,8 @@ public final class Plan {
     } else if (isEarlier(state.ends(), grant.ends()) && mayExtend) {
       grants.add(grant.extending(state.ends()));
     } else if (isEarlier(state.ends(), grant.ends())) {
-      unmet.add(new Unmet(longest.consent, target, "the grant keeps its earlier end, " + state.ends()));
+      unmet.add(
+          new Unmet(longest.consent, target, "the grant keeps its earlier end, " + state.ends()));
     }
   }
 
@@ -131,7 +132,8 @@ public final class Plan {
       return true;
     }
     if (state.ticket() == null) {
-      String why = "Consent.dateTime must be past, and after the grant's last revoke, to give it again";
+      String why =
+          "Consent.dateTime must be past, and after the grant's last revoke, to give it again";
       unmet.add(new Unmet(asker.consent, target, why));
     }
     return false;
@@ -154,7 +156,8 @@ public final class Plan {
         live.add(listed.target());
       }
     }
-    boolean spares = wanted.keySet().stream().anyMatch(kept -> isWanted(kept) && covers(whole, kept));
+    boolean spares =
+        wanted.keySet().stream().anyMatch(kept -> isWanted(kept) && covers(whole, kept));
     if (denial.type().isEmpty() && !spares) {
       if (!live.isEmpty() || !wasRevokedSince(whole, consent.dated().first())) {
         revokes.add(whole);
@@ -165,7 +168,8 @@ public final class Plan {
       if (denial.covers(grant)) {
         revokes.add(grant);
       } else {
-        String why = "Consent.provision.class is denied, but a live grant gives more than that type";
+        String why =
+            "Consent.provision.class is denied, but a live grant gives more than that type";
         unmet.add(new Unmet(consent, grant, why + "; deny the app, or revoke that grant"));
       }
     }

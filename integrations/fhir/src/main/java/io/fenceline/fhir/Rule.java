@@ -28,7 +28,8 @@ record Rule(Element source, String decision, List<String> apps, List<String> typ
     provision
         .get("action")
         .require(
-            actions.isEmpty() || actions.stream().anyMatch(one -> one.codes(ACTIONS).contains("access")),
+            actions.isEmpty()
+                || actions.stream().anyMatch(one -> one.codes(ACTIONS).contains("access")),
             "must include access, since a grant does not tell one use from another");
     Element period = provision.get("period").withOnly(Set.of("start", "end"));
     return new Rule(

@@ -17,7 +17,8 @@ class ConsentReaderTest {
       "/policyRule={'coding':[{'system':'http://terminology.hl7.org/CodeSystem/v3-ActCode','code':'OPTOUT'}]}";
 
   private final ConsentReader reader =
-      new ConsentReader(Clock.fixed(Instant.parse("2027-01-01T00:00:00Z"), ZoneId.of("Asia/Tokyo")));
+      new ConsentReader(
+          Clock.fixed(Instant.parse("2027-01-01T00:00:00Z"), ZoneId.of("Asia/Tokyo")));
 
   @ParameterizedTest
   @CsvSource({
@@ -35,7 +36,12 @@ class ConsentReaderTest {
   @ParameterizedTest
   @CsvSource(
       quoteCharacter = '"',
-      value = {"/status='inactive'", "/status='rejected'", "/status='entered-in-error'", "/provision/period/end='2026'"})
+      value = {
+        "/status='inactive'",
+        "/status='rejected'",
+        "/status='entered-in-error'",
+        "/provision/period/end='2026'"
+      })
   void aPermitThatIsOverWithdrawsOnlyItsOwnGrants(String change) {
     Consent consent = read(change);
     assertThat(consent.permits()).isEmpty();
@@ -46,7 +52,8 @@ class ConsentReaderTest {
   @Test
   void aDraftOrAnotherKindOfConsentDoesNothing() {
     assertThat(read("/status='proposed'")).isEqualTo(Consent.NONE);
-    assertThat(read("/scope/coding/0/code='adr'", "/provision/purpose=[{}]")).isEqualTo(Consent.NONE);
+    assertThat(read("/scope/coding/0/code='adr'", "/provision/purpose=[{}]"))
+        .isEqualTo(Consent.NONE);
   }
 
   @Test

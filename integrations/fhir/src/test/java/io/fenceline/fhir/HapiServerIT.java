@@ -52,7 +52,11 @@ class HapiServerIT {
     cluster = new TestCluster(directory, 1);
     Profile profile = cluster.profile();
     wire = new Wire(Integer.parseInt(profile.nodes().get(0).replaceAll(".*:", "")));
-    client = FencelineClient.open(profile.withNodes(List.of("127.0.0.1:" + wire.port())).withPatience(Duration.ofSeconds(5)));
+    client =
+        FencelineClient.open(
+            profile
+                .withNodes(List.of("127.0.0.1:" + wire.port()))
+                .withPatience(Duration.ofSeconds(5)));
     RestfulServer server = new RestfulServer(R4);
     server.registerProvider(new HashMapResourceProvider<>(R4, org.hl7.fhir.r4.model.Consent.class));
     server.registerInterceptor(new ConsentInterceptor(client));
@@ -104,7 +108,8 @@ class HapiServerIT {
     }
     put(200, CONDITION);
     assertThat(state(observations).ticket()).isNull();
-    assertThat(state(Targets.grant(patient, "diary", "patient/Condition.read")).ticket()).isNotNull();
+    assertThat(state(Targets.grant(patient, "diary", "patient/Condition.read")).ticket())
+        .isNotNull();
   }
 
   @Test
@@ -154,7 +159,8 @@ class HapiServerIT {
     try {
       new ConsentInterceptor(client).created(resource);
       assertThat(state(observations).ticket()).isNull();
-      TransactionSynchronizationManager.getSynchronizations().forEach(TransactionSynchronization::afterCommit);
+      TransactionSynchronizationManager.getSynchronizations()
+          .forEach(TransactionSynchronization::afterCommit);
       assertThat(state(observations).ticket()).isNotNull();
     } finally {
       TransactionSynchronizationManager.clear();
@@ -168,7 +174,8 @@ class HapiServerIT {
   }
 
   private String put(int status, String... changes) throws Exception {
-    return send(request().PUT(HttpRequest.BodyPublishers.ofString(consent(changes).toString())), status);
+    return send(
+        request().PUT(HttpRequest.BodyPublishers.ofString(consent(changes).toString())), status);
   }
 
   private HttpRequest.Builder request() {

@@ -15,8 +15,8 @@ import java.util.function.Function;
 import org.postgresql.util.PSQLState;
 
 /**
- * Puts tickets on the rows that a table already holds, in short transactions. A row is done once its
- * tickets are not null, so a run that was cut short needs no record of its own.
+ * Puts tickets on the rows that a table already holds, in short transactions. A row is done once
+ * its tickets are not null, so a run that was cut short needs no record of its own.
  */
 public final class Backfill {
   /** A page holds 291 rows at most, so these are within one request to the log. */
@@ -32,7 +32,9 @@ public final class Backfill {
         AND (oid = ?::regclass OR oid IN (SELECT relid FROM pg_partition_tree(?::regclass)))
       """;
 
-  /** A grant's three parts, or the SQL expressions that give them for a row. Null reads as empty. */
+  /**
+   * A grant's three parts, or the SQL expressions that give them for a row. Null reads as empty.
+   */
   public record Key(String patient, String app, String scope) {}
 
   /**
@@ -57,7 +59,8 @@ public final class Backfill {
    *
    * @param tickets gives the tickets of those of the grants that have one
    */
-  public Progress fill(Key columns, Function<List<Key>, Map<Key, String>> tickets, Consumer<Progress> watcher)
+  public Progress fill(
+      Key columns, Function<List<Key>, Map<Key, String>> tickets, Consumer<Progress> watcher)
       throws SQLException {
     String column = ticketsColumn();
     if (column.equals("text[] true")) {
@@ -97,13 +100,20 @@ public final class Backfill {
       connection.commit();
     } catch (SQLException failure) {
       throw PSQLState.NOT_NULL_VIOLATION.getState().equals(failure.getSQLState())
-          ? Schema.refusal(table, "rows without tickets are still being added; stop their writers, and run this again")
+          ? Schema.refusal(
+              table,
+              "rows without tickets are still being added; stop their writers, and run this again")
           : failure;
     }
   }
 
   private Progress fillPages(
-      String part, long from, long to, Key columns, Function<List<Key>, Map<Key, String>> tickets, Progress before)
+      String part,
+      long from,
+      long to,
+      Key columns,
+      Function<List<Key>, Map<Key, String>> tickets,
+      Progress before)
       throws SQLException {
     String pages = "ctid >= '(%d,0)' AND ctid < '(%d,0)' AND tickets IS NULL".formatted(from, to);
     Map<Key, List<String>> places = new LinkedHashMap<>();
@@ -123,7 +133,10 @@ public final class Backfill {
     int ticketed = rows == 0 ? 0 : store(part, places, tickets.apply(List.copyOf(places.keySet())));
     connection.commit();
     return new Progress(
-        before.pages, before.pagesDone + to - from, before.ticketed + ticketed, before.left + rows - ticketed);
+        before.pages,
+        before.pagesDone + to - from,
+        before.ticketed + ticketed,
+        before.left + rows - ticketed);
   }
 
   private int store(String part, Map<Key, List<String>> places, Map<Key, String> tickets)

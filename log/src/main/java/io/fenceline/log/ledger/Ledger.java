@@ -1,14 +1,14 @@
 package io.fenceline.log.ledger;
 
-import io.fenceline.protocol.pb.Expiry;
-import io.fenceline.protocol.pb.Ending;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.log.Limits;
 import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.Ending;
 import io.fenceline.protocol.pb.Event;
+import io.fenceline.protocol.pb.Expiry;
 import io.fenceline.protocol.pb.Founded;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.HeadRow;
@@ -356,7 +356,8 @@ public final class Ledger {
     }
     try {
       switch (request.getKindCase()) {
-        case GRANT -> grant(request.getGrant().getItemsList(), ordered.getOrdered(), answer, answered);
+        case GRANT ->
+            grant(request.getGrant().getItemsList(), ordered.getOrdered(), answer, answered);
         case REVOKE -> revoke(request.getRevoke(), ahead, ordered.getOrdered(), answer, answered);
         case GROUP -> revoke(request.getGroup(), ahead, ordered.getOrdered(), answer);
         case LOOKUP, PREVIEW, LIST -> {

@@ -13,6 +13,7 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
 import java.io.UncheckedIOException;
 import java.time.Clock;
+import java.time.ZoneId;
 import java.util.List;
 import org.hl7.fhir.instance.model.api.IBaseResource;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,7 @@ public final class ConsentInterceptor {
   private static final ObjectMapper JSON = new ObjectMapper();
 
   private final FencelineClient client;
-  private final ConsentReader reader = new ConsentReader(Clock.systemDefaultZone());
+  private final ConsentReader reader = new ConsentReader(Clock.system(ZoneId.systemDefault()));
 
   /** The client's token needs the roles grant, revoke and audit. */
   public ConsentInterceptor(FencelineClient client) {

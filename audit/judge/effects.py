@@ -21,7 +21,7 @@ class Earliest:
         key, epoch = self._record.tickets[ticket]
         if key not in self._from_epoch:
             times = [self._times.get(i, NEVER) for i in reversed(self._record.covering(key))]
-            self._from_epoch[key] = list(accumulate(times, min))[::-1]
+            self._from_epoch[key] = list(accumulate(times, lambda a, b: min(a, b)))[::-1]
         return self._from_epoch[key][epoch] if epoch < len(self._from_epoch[key]) else NEVER
 
 

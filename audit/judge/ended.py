@@ -62,7 +62,7 @@ def live_again(record: Record) -> Iterator[Violation]:
 
 def _ender(record: Record, grant: Json) -> int:
     ids, epoch = record.covering(key_of(grant["asked"])), grant["asked"]["epoch"]
-    return ids[epoch] if epoch < len(ids) else NEVER
+    return int(ids[epoch]) if epoch < len(ids) else NEVER
 
 
 def _surely_live(record: Record, grant: Json, call: Json) -> bool:

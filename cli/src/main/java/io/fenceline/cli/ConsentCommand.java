@@ -67,7 +67,7 @@ final class ConsentCommand extends ClientAction {
       description = "The time zone of dates without a time. Default: this machine's.")
   ZoneId zone = ZoneId.systemDefault();
 
-  private final Map<Consent, String> places = new IdentityHashMap<>();
+  private final IdentityHashMap<Consent, String> places = new IdentityHashMap<>();
   private final AtomicLong patientsDone = new AtomicLong();
   private final AtomicLong grants = new AtomicLong();
   private final AtomicLong revokes = new AtomicLong();

@@ -35,6 +35,7 @@
     <module>integrations/export</module>
     <module>integrations/fhir</module>
     <module>integrations/sidecar</module>
+    <module>integrations/keycloak</module>
     <module>integrations/spring/starter</module>
     <module>integrations/spring/boot3</module>
     <module>integrations/spring/boot4</module>
@@ -60,6 +61,7 @@
     <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/generated-(test-)?sources/.* -XepOpt:NullAway:AnnotatedPackages=io.fenceline -XepOpt:NullAway:UnannotatedSubPackages=io.fenceline.protocol.pb,io.fenceline.drill.pb</errorprone>
     <jffi.version>1.4.7</jffi.version>
     <kafka.version>4.4.0</kafka.version>
+    <keycloak.version>26.7.3</keycloak.version>
     <postgresql.version>42.7.15</postgresql.version>
     <!-- The oldest that the starter supports, which it is compiled against. -->
     <spring-boot3.version>3.5.16</spring-boot3.version>

@@ -1,0 +1,66 @@
+package io.fenceline.keycloak;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.client.FencelineClient;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.keycloak.Config;
+import org.keycloak.models.KeycloakSession;
+import org.keycloak.models.KeycloakSessionFactory;
+import org.keycloak.models.UserProvider;
+import org.keycloak.models.jpa.JpaUserProviderFactory;
+import org.keycloak.models.utils.PostMigrationEvent;
+
+/** Takes the place of Keycloak's own user store. It keeps that one's id, by which SCIM finds it. */
+public final class ConsentProviderFactory extends JpaUserProviderFactory {
+  private @Nullable FencelineClient client;
+  private @Nullable Outbox outbox;
+
+  @Override
+  public void init(Config.Scope config) {
+    String profile = config.get("fenceline-profile");
+    if (profile == null) {
+      throw new IllegalStateException(
+          "set spi-user--jpa--fenceline-profile to a Fenceline client profile with the roles grant and revoke");
+    }
+    try {
+      client = FencelineClient.open(Path.of(profile));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot open Fenceline's client profile " + profile, e);
+    }
+  }
+
+  @Override
+  public void postInit(KeycloakSessionFactory sessions) {
+    Outbox waiting = new Outbox(sessions, requireNonNull(client));
+    outbox = waiting;
+    sessions.register(event -> {
+      if (event instanceof PostMigrationEvent) {
+        waiting.start();
+      }
+    });
+  }
+
+  @Override
+  public UserProvider create(KeycloakSession session) {
+    return new ConsentProvider(session, new Grants(session, requireNonNull(client)));
+  }
+
+  @Override
+  public int order() {
+    return super.order() + 1;
+  }
+
+  @Override
+  public void close() {
+    if (outbox != null) {
+      outbox.close();
+    }
+    if (client != null) {
+      client.close();
+    }
+  }
+}

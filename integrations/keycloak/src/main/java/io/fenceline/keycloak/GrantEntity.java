@@ -1,0 +1,70 @@
+package io.fenceline.keycloak;
+
+import io.fenceline.client.Targets;
+import io.fenceline.receipt.Target;
+import jakarta.persistence.Column;
+import jakarta.persistence.Entity;
+import jakarta.persistence.Id;
+import jakarta.persistence.Table;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.keycloak.models.ClientModel;
+import org.keycloak.models.ClientScopeModel;
+
+/**
+ * The ticket for one scope of a consent. Once withdrawn, it is a revoke that Fenceline is still
+ * owed, and its id is that revoke's idempotency key.
+ */
+@Entity
+@Table(name = "FENCELINE_GRANT")
+public class GrantEntity {
+  @Id
+  @Column(name = "ID")
+  String id = UUID.randomUUID().toString();
+
+  @Column(name = "REALM_ID")
+  String realmId = "";
+
+  @Column(name = "USER_ID")
+  String userId = "";
+
+  @Column(name = "CLIENT_ID")
+  String clientId = "";
+
+  @Column(name = "SCOPE_ID")
+  @Nullable String scopeId;
+
+  @Column(name = "PATIENT")
+  String patient = "";
+
+  @Column(name = "APP")
+  String app = "";
+
+  /** Null for the withdrawal of a whole consent. */
+  @Column(name = "SCOPE_NAME")
+  @Nullable String scope;
+
+  @Column(name = "TICKET")
+  @Nullable String ticket;
+
+  @Column(name = "WITHDRAWN")
+  boolean withdrawn;
+
+  protected GrantEntity() {}
+
+  GrantEntity(String userId, String patient, ClientModel client, @Nullable ClientScopeModel scope) {
+    realmId = client.getRealm().getId();
+    this.userId = userId;
+    clientId = client.getId();
+    this.patient = patient;
+    app = client.getClientId();
+    if (scope != null) {
+      scopeId = scope.getId();
+      this.scope = scope.getName();
+    }
+  }
+
+  Target target() {
+    return scope == null ? Targets.patientAndApp(patient, app) : Targets.grant(patient, app, scope);
+  }
+}

@@ -1,0 +1,98 @@
+package io.fenceline.keycloak;
+
+import io.fenceline.client.Accepted;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.FencelineException;
+import jakarta.persistence.EntityManager;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jboss.logging.Logger;
+import org.keycloak.connections.jpa.JpaConnectionProvider;
+import org.keycloak.models.KeycloakSession;
+import org.keycloak.models.KeycloakSessionFactory;
+import org.keycloak.models.utils.KeycloakModelUtils;
+
+/**
+ * Sends the revokes that are owed, until Fenceline has accepted each. Every Keycloak node does so,
+ * and a revoke's key makes the repeats harmless.
+ */
+final class Outbox implements AutoCloseable {
+  private static final int BATCH = 500;
+  private static final Logger LOG = Logger.getLogger(Outbox.class);
+
+  private final KeycloakSessionFactory sessions;
+  private final FencelineClient fenceline;
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "fenceline-outbox"));
+
+  Outbox(KeycloakSessionFactory sessions, FencelineClient fenceline) {
+    this.sessions = sessions;
+    this.fenceline = fenceline;
+  }
+
+  void start() {
+    var unused = thread.scheduleWithFixedDelay(this::drain, 1, 1, TimeUnit.SECONDS);
+  }
+
+  @Override
+  public void close() {
+    thread.shutdownNow();
+  }
+
+  /** It pages by id, so that a revoke which Fenceline keeps refusing holds up no other. */
+  private void drain() {
+    try {
+      List<GrantEntity> owed = owedAfter("-");
+      while (!owed.isEmpty()) {
+        send(owed);
+        owed = owedAfter(owed.get(owed.size() - 1).id);
+      }
+    } catch (RuntimeException failure) {
+      LOG.error("cannot work through the revokes that are owed", failure);
+    }
+  }
+
+  private List<GrantEntity> owedAfter(String id) {
+    return KeycloakModelUtils.runJobInTransactionWithResult(
+        sessions,
+        session ->
+            entities(session)
+                .createQuery(
+                    "FROM GrantEntity WHERE withdrawn = true AND id > :id ORDER BY id",
+                    GrantEntity.class)
+                .setParameter("id", id)
+                .setMaxResults(BATCH)
+                .getResultList());
+  }
+
+  private void send(List<GrantEntity> owed) {
+    var calls = owed.stream().map(grant -> fenceline.revoke(grant.target(), grant.id)).toList();
+    List<String> accepted = new ArrayList<>();
+    for (var call : calls) {
+      try {
+        Accepted revoke = FencelineClient.await(call.accepted());
+        LOG.infof("withdrawal %s has receipt %d", call.idempotencyKey(), revoke.first());
+        accepted.add(call.idempotencyKey());
+      } catch (FencelineException failure) {
+        LOG.errorf(
+            "withdrawal %s is not revoked yet: %s", call.idempotencyKey(), failure.getMessage());
+      }
+    }
+    if (!accepted.isEmpty()) {
+      KeycloakModelUtils.runJobInTransaction(
+          sessions,
+          session ->
+              entities(session)
+                  .createQuery("DELETE FROM GrantEntity WHERE id IN :ids")
+                  .setParameter("ids", accepted)
+                  .executeUpdate());
+    }
+  }
+
+  private static EntityManager entities(KeycloakSession session) {
+    return session.getProvider(JpaConnectionProvider.class).getEntityManager();
+  }
+}

@@ -1,0 +1,238 @@
+package io.fenceline.keycloak;
+
+import jakarta.ws.rs.core.Response;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.keycloak.models.ClientModel;
+import org.keycloak.models.ClientScopeModel;
+import org.keycloak.models.ClientSessionContext;
+import org.keycloak.models.KeycloakContext;
+import org.keycloak.models.KeycloakSession;
+import org.keycloak.models.ProtocolMapperModel;
+import org.keycloak.models.RealmModel;
+import org.keycloak.models.UserConsentModel;
+import org.keycloak.models.UserModel;
+import org.keycloak.models.UserProvider;
+import org.keycloak.models.UserSessionModel;
+import org.keycloak.models.light.LightweightUserAdapter;
+import org.keycloak.models.utils.KeycloakModelUtils;
+import org.keycloak.protocol.oidc.mappers.AbstractOIDCProtocolMapper;
+import org.keycloak.protocol.oidc.mappers.OIDCAccessTokenMapper;
+import org.keycloak.protocol.oidc.mappers.OIDCAccessTokenResponseMapper;
+import org.keycloak.provider.ProviderConfigProperty;
+import org.keycloak.representations.AccessToken;
+import org.keycloak.representations.AccessTokenResponse;
+import org.keycloak.representations.userprofile.config.UPAttribute;
+import org.keycloak.representations.userprofile.config.UPConfig;
+import org.keycloak.services.ErrorResponseException;
+import org.keycloak.services.managers.AuthenticationManager;
+import org.keycloak.services.managers.UserSessionManager;
+import org.keycloak.storage.StorageId;
+import org.keycloak.userprofile.UserProfileProvider;
+
+/** Marks a client scope as a Fenceline scope, and puts its ticket and patient in access tokens. */
+public final class TicketMapper extends AbstractOIDCProtocolMapper
+    implements OIDCAccessTokenMapper, OIDCAccessTokenResponseMapper {
+  private static final String ID = "fenceline-ticket";
+  private static final String TICKETS_CLAIM = "fenceline_tickets";
+
+  /** SMART's name for it. */
+  private static final String PATIENT = "patient";
+
+  private static final String ATTRIBUTE_SETTING = "user.attribute";
+
+  static boolean isOn(ClientScopeModel scope) {
+    return mapperOn(scope).isPresent();
+  }
+
+  /** Null unless the user stands for exactly one patient. */
+  static @Nullable String patientOf(UserModel user, ClientScopeModel scope) {
+    return mapperOn(scope).map(mapper -> patientOf(user, mapper)).orElse(null);
+  }
+
+  private static @Nullable String patientOf(UserModel user, ProtocolMapperModel mapper) {
+    List<String> values = user.getAttributeStream(attribute(mapper)).toList();
+    return values.size() == 1 && !values.get(0).isEmpty() ? values.get(0) : null;
+  }
+
+  @Override
+  public AccessToken transformAccessToken(
+      AccessToken token,
+      ProtocolMapperModel mapper,
+      KeycloakSession session,
+      UserSessionModel login,
+      ClientSessionContext context) {
+    UserModel user = login.getUser();
+    ClientModel client = context.getClientSession().getClient();
+    ClientScopeModel scope =
+        context
+            .getClientScopesStream()
+            .filter(candidate -> candidate.getProtocolMapperById(mapper.getId()) != null)
+            .findAny()
+            .orElseThrow(
+                () -> unsafe("the mapper " + mapper.getName() + " must be on a client scope"));
+    requireConsent(session, user, client, scope);
+    requireNotEditable(session, attribute(mapper));
+    String patient = patientOf(user, mapper);
+    if (patient == null || !patient.equals(token.getOtherClaims().getOrDefault(PATIENT, patient))) {
+      throw unsafe("the user must stand for one patient, in the attribute " + attribute(mapper));
+    }
+    Optional<String> ticket = grants(session).ticket(user, patient, client, scope);
+    if (ticket.isEmpty()) {
+      askAgain(session, user.getId(), patient, client.getId(), scope.getId());
+      throw new ErrorResponseException(
+          "invalid_grant",
+          "The consent to " + scope.getName() + " has been revoked",
+          Response.Status.BAD_REQUEST);
+    }
+    Map<Object, Object> tickets = new TreeMap<>();
+    if (token.getOtherClaims().get(TICKETS_CLAIM) instanceof Map<?, ?> others) {
+      tickets.putAll(others);
+    }
+    tickets.put(scope.getName(), ticket.get());
+    token.setOtherClaims(TICKETS_CLAIM, tickets);
+    token.setOtherClaims(PATIENT, patient);
+    return token;
+  }
+
+  @Override
+  public AccessTokenResponse transformAccessTokenResponse(
+      AccessTokenResponse response,
+      ProtocolMapperModel mapper,
+      KeycloakSession session,
+      UserSessionModel login,
+      ClientSessionContext context) {
+    response.setOtherClaims(PATIENT, patientOf(login.getUser(), mapper));
+    return response;
+  }
+
+  @Override
+  public String getId() {
+    return ID;
+  }
+
+  @Override
+  public String getDisplayCategory() {
+    return TOKEN_MAPPER_CATEGORY;
+  }
+
+  @Override
+  public String getDisplayType() {
+    return "Fenceline ticket";
+  }
+
+  @Override
+  public String getHelpText() {
+    return "Makes consent to this scope a Fenceline grant, and adds its ticket to access tokens.";
+  }
+
+  @Override
+  public List<ProviderConfigProperty> getConfigProperties() {
+    return List.of(
+        new ProviderConfigProperty(
+            ATTRIBUTE_SETTING,
+            "Patient attribute",
+            "The user attribute that holds the patient's id. Users must not be able to edit it.",
+            ProviderConfigProperty.STRING_TYPE,
+            PATIENT));
+  }
+
+  private static void requireConsent(
+      KeycloakSession session, UserModel user, ClientModel client, ClientScopeModel scope) {
+    if (!StorageId.isLocalStorage(user.getId()) || LightweightUserAdapter.isLightweightUser(user)) {
+      throw unsafe("the user must be stored in Keycloak or imported into it");
+    }
+    if (ClientScopeModel.isParameterizedScope(scope)) {
+      throw unsafe("the scope " + scope.getName() + " must not take a parameter");
+    }
+    var consent =
+        session.users().getConsentByClient(client.getRealm(), user.getId(), client.getId());
+    if (consent == null || !consent.isClientScopeGranted(scope)) {
+      throw unsafe(
+          "the client must require consent, and show "
+              + scope.getName()
+              + " on the consent screen");
+    }
+  }
+
+  /** A user who could change it could read any patient's data. */
+  private static void requireNotEditable(KeycloakSession session, String name) {
+    UPConfig profile = session.getProvider(UserProfileProvider.class).getConfiguration();
+    UPAttribute declared = profile.getAttribute(name);
+    boolean editable =
+        declared == null
+            ? profile.getUnmanagedAttributePolicy() == UPConfig.UnmanagedAttributePolicy.ENABLED
+            : declared.getPermissions() != null
+                && declared.getPermissions().getEdit().contains("user");
+    if (editable) {
+      throw unsafe("users must not be able to edit their attribute " + name);
+    }
+  }
+
+  /**
+   * Takes a scope that was revoked outside Keycloak out of its consent, so that the next login asks
+   * for it. The app's sessions end too, or their refresh tokens would get the next grant's ticket.
+   * It needs a transaction of its own, since the refused request's is rolled back.
+   */
+  private static void askAgain(
+      KeycloakSession request, String userId, String patient, String clientId, String scopeId) {
+    KeycloakContext context = request.getContext();
+    KeycloakModelUtils.runJobInTransaction(
+        request.getKeycloakSessionFactory(),
+        context,
+        session -> {
+          RealmModel realm = session.getContext().getRealm();
+          UserModel user = session.users().getUserById(realm, userId);
+          ClientModel client = realm.getClientById(clientId);
+          UserConsentModel consent = session.users().getConsentByClient(realm, userId, clientId);
+          if (consent == null) {
+            return;
+          }
+          UserConsentModel rest = new UserConsentModel(client);
+          for (ClientScopeModel scope : consent.getGrantedClientScopes()) {
+            if (scope.getId().equals(scopeId)) {
+              grants(session).forget(user, patient, client, scope);
+            } else if (ClientScopeModel.isParameterizedScope(scope)) {
+              consent
+                  .getParameters(scope)
+                  .forEach(parameter -> rest.addGrantedClientScope(scope, parameter));
+            } else {
+              rest.addGrantedClientScope(scope);
+            }
+          }
+          session.users().updateConsent(realm, userId, rest);
+          new UserSessionManager(session).revokeOfflineToken(user, client);
+          AuthenticationManager.backchannelLogoutUserFromClient(
+              session, realm, user, client, context.getUri(), context.getRequestHeaders());
+        });
+  }
+
+  private static Grants grants(KeycloakSession session) {
+    if (session.getProvider(UserProvider.class) instanceof ConsentProvider provider) {
+      return provider.grants;
+    }
+    throw unsafe(
+        "another provider has replaced Fenceline's user store, so withdrawals would not revoke");
+  }
+
+  private static Optional<ProtocolMapperModel> mapperOn(ClientScopeModel scope) {
+    return scope
+        .getProtocolMappersStream()
+        .filter(mapper -> ID.equals(mapper.getProtocolMapper()))
+        .findAny();
+  }
+
+  private static String attribute(ProtocolMapperModel mapper) {
+    return mapper.getConfig() == null
+        ? PATIENT
+        : mapper.getConfig().getOrDefault(ATTRIBUTE_SETTING, PATIENT);
+  }
+
+  private static ErrorResponseException unsafe(String why) {
+    return new ErrorResponseException(
+        "invalid_scope", "No ticket: " + why, Response.Status.BAD_REQUEST);
+  }
+}

@@ -1,0 +1,27 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<databaseChangeLog xmlns="http://www.liquibase.org/xml/ns/dbchangelog"
+    xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://www.liquibase.org/xml/ns/dbchangelog http://www.liquibase.org/xml/ns/dbchangelog/dbchangelog-3.1.xsd">
+  <changeSet author="fenceline" id="1">
+    <createTable tableName="FENCELINE_GRANT">
+      <column name="ID" type="VARCHAR(36)"><constraints primaryKey="true" primaryKeyName="PK_FENCELINE_GRANT" nullable="false"/></column>
+      <column name="REALM_ID" type="VARCHAR(36)"><constraints nullable="false"/></column>
+      <column name="USER_ID" type="VARCHAR(36)"><constraints nullable="false"/></column>
+      <column name="CLIENT_ID" type="VARCHAR(255)"><constraints nullable="false"/></column>
+      <column name="SCOPE_ID" type="VARCHAR(255)"/>
+      <column name="PATIENT" type="VARCHAR(255)"><constraints nullable="false"/></column>
+      <column name="APP" type="VARCHAR(255)"><constraints nullable="false"/></column>
+      <column name="SCOPE_NAME" type="VARCHAR(255)"/>
+      <column name="TICKET" type="VARCHAR(255)"/>
+      <column name="WITHDRAWN" type="BOOLEAN"><constraints nullable="false"/></column>
+    </createTable>
+    <createIndex tableName="FENCELINE_GRANT" indexName="IDX_FENCELINE_GRANT_CONSENT">
+      <column name="USER_ID"/>
+      <column name="CLIENT_ID"/>
+    </createIndex>
+    <createIndex tableName="FENCELINE_GRANT" indexName="IDX_FENCELINE_GRANT_WITHDRAWN">
+      <column name="WITHDRAWN"/>
+      <column name="PATIENT"/>
+    </createIndex>
+  </changeSet>
+</databaseChangeLog>

@@ -72,6 +72,10 @@
       <artifactId>hapi-fhir-structures-r4</artifactId>
       <version>9.0.0</version>
     </dependency>
+    <dependency>
+      <groupId>org.springframework.boot</groupId>
+      <artifactId>spring-boot-starter-oauth2-resource-server</artifactId>
+    </dependency>
   </dependencies>
   <build>
     <plugins>

@@ -13,6 +13,8 @@ import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import org.springframework.core.NestedExceptionUtils;
+import org.springframework.util.StringUtils;
 
 /** Checks a request's reader before its handler runs, and answers refusals with 403 or 503. */
 final class ReaderFilter extends HttpFilter {
@@ -37,7 +39,14 @@ final class ReaderFilter extends HttpFilter {
       }
     } catch (Refused | IOException | ServletException | RuntimeException failure) {
       Refused refused = work.refusalBehind(failure);
-      if (refused == null) {
+      if (refused == null && hasToken(request) && lacksReader(failure) && !response.isCommitted()) {
+        response.reset();
+        challenge(
+            response,
+            HttpServletResponse.SC_FORBIDDEN,
+            "insufficient_scope",
+            "The token carries no ticket");
+      } else if (refused == null) {
         throw rethrow(failure);
       } else if (exchange == null) {
         Exchange.answer(response, refused);
@@ -59,7 +68,33 @@ final class ReaderFilter extends HttpFilter {
     } catch (IllegalArgumentException badTicket) {
       response.sendError(HttpServletResponse.SC_BAD_REQUEST, badTicket.getMessage());
       return false;
+    } catch (Refused refused) {
+      if (refused.reason() != Refused.Reason.REVOKED || !hasToken(request)) {
+        throw refused;
+      }
+      challenge(
+          response,
+          HttpServletResponse.SC_UNAUTHORIZED,
+          "invalid_token",
+          "The grant has been revoked");
+      return false;
     }
+  }
+
+  private static boolean hasToken(HttpServletRequest request) {
+    return StringUtils.startsWithIgnoreCase(request.getHeader("Authorization"), "Bearer ");
+  }
+
+  private static boolean lacksReader(Throwable failure) {
+    return NestedExceptionUtils.getMostSpecificCause(failure) instanceof NoReaderException;
+  }
+
+  /** As RFC 6750 has it, so that an app knows to ask for a new token. */
+  private static void challenge(
+      HttpServletResponse response, int status, String error, String why) {
+    response.setStatus(status);
+    response.setHeader(
+        "WWW-Authenticate", "Bearer error=\"%s\", error_description=\"%s\"".formatted(error, why));
   }
 
   private static ServletException rethrow(Exception failure) throws IOException {

@@ -1,5 +1,6 @@
 package io.fenceline.spring;
 
+import io.fenceline.base.Ticket;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
 import jakarta.servlet.DispatcherType;
@@ -51,7 +52,15 @@ final class WebConfiguration {
     @ConditionalOnMissingBean
     ReaderResolver fencelineReaders(FencelineProperties properties) {
       String header = properties.web().readerHeader();
+      boolean hasOAuth =
+          ClassUtils.isPresent(
+              "org.springframework.security.oauth2.core.ClaimAccessor",
+              getClass().getClassLoader());
       return request -> {
+        Optional<List<Ticket>> inToken = hasOAuth ? AccessTokens.tickets() : Optional.empty();
+        if (inToken.isPresent()) {
+          return inToken;
+        }
         List<String> values =
             header == null ? List.of() : Collections.list(request.getHeaders(header));
         return values.isEmpty()

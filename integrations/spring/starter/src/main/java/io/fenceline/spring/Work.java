@@ -182,10 +182,7 @@ public final class Work {
       throw unknownThread();
     }
     if (now.kind() == Kind.UNKNOWN_READER && !isInEffect()) {
-      throw new IllegalStateException(
-          "this request reads guarded data, but no reader was named whose own grant could be checked:"
-              + " declare a ReaderResolver bean, set fenceline.web.reader-header,"
-              + " or call Work.current().readFor(tickets)");
+      throw new NoReaderException();
     }
     if (now.kind() == Kind.READER && !now.tickets().isEmpty()) {
       guard.check(now.tickets());

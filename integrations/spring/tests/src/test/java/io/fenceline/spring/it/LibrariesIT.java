@@ -38,7 +38,8 @@ class LibrariesIT {
                 boot.id(),
                 FreePorts.one())) {
           child.finish();
-          assertThat(child.output().lines()).contains("consumed a job", "exported a row", "revoked true");
+          assertThat(child.output().lines())
+              .contains("consumed a job", "exported a row", "revoked true");
         }
       }
     }

@@ -1,0 +1,119 @@
+package io.fenceline.spring.it;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A user's browser and an app, going through the authorization code flow once. */
+final class Login {
+  private static final String CALLBACK = "http://127.0.0.1/callback";
+
+  /** The example of RFC 7636. */
+  private static final String VERIFIER = "dBjftJeZ4CVP-mB92K27uhbUJU1p1r_wW1gFWFOEjXk";
+
+  private static final String CHALLENGE = "E9Melhoa2OwvFrEMTJguCHaoeK1t8URWbuGJSstw-cM";
+
+  boolean askedForConsent;
+
+  /** The token endpoint's answer, or the page at which the login failed. */
+  final HttpResponse<String> answer;
+
+  private final Keycloak keycloak;
+  private final String app;
+  private final Map<String, String> cookies = new HashMap<>();
+
+  Login(Keycloak keycloak, String user, String app, String scope) throws Exception {
+    this.keycloak = keycloak;
+    this.app = app;
+    String query =
+        Keycloak.encode(
+            "response_type",
+            "code",
+            "client_id",
+            app,
+            "redirect_uri",
+            CALLBACK,
+            "scope",
+            scope,
+            "code_challenge",
+            CHALLENGE,
+            "code_challenge_method",
+            "S256");
+    var page = visit(HttpRequest.newBuilder(URI.create(endpoint("auth?" + query))));
+    page = submit(page, "username", user, "password", user);
+    if (page.statusCode() == 200) {
+      askedForConsent = true;
+      page =
+          submit(
+              page, "code", find(page.body(), "name=\"code\" value=\"([^\"]+)"), "accept", "Yes");
+    }
+    answer =
+        page.statusCode() != 302
+            ? page
+            : keycloak.post(
+                endpoint("token"),
+                "grant_type",
+                "authorization_code",
+                "client_id",
+                app,
+                "redirect_uri",
+                CALLBACK,
+                "code_verifier",
+                VERIFIER,
+                "code",
+                find(page.headers().firstValue("Location").orElseThrow(), "[?&]code=([^&]+)"));
+  }
+
+  String accessToken() throws Exception {
+    return field(answer, "access_token");
+  }
+
+  HttpResponse<String> refresh() throws Exception {
+    return keycloak.post(
+        endpoint("token"),
+        "grant_type",
+        "refresh_token",
+        "client_id",
+        app,
+        "refresh_token",
+        field(answer, "refresh_token"));
+  }
+
+  static String field(HttpResponse<String> tokens, String name) throws Exception {
+    assertThat(tokens.statusCode()).as(tokens.body()).isEqualTo(200);
+    return Keycloak.JSON.readTree(tokens.body()).get(name).asText();
+  }
+
+  private HttpResponse<String> submit(HttpResponse<String> page, String... fields)
+      throws Exception {
+    String action = find(page.body(), "action=\"([^\"]+)").replace("&amp;", "&");
+    return visit(Keycloak.form(page.uri().resolve(action).toString(), fields));
+  }
+
+  /** Keycloak marks its cookies as secure on loopback, so the JDK would not send them back. */
+  private HttpResponse<String> visit(HttpRequest.Builder request) throws Exception {
+    request.header("Cookie", String.join("; ", cookies.values()));
+    var page = keycloak.send(request);
+    for (String header : page.headers().allValues("Set-Cookie")) {
+      cookies.put(header.substring(0, header.indexOf('=')), header.split(";", 2)[0]);
+    }
+    String next = page.headers().firstValue("Location").orElse(CALLBACK);
+    return next.startsWith(CALLBACK) ? page : visit(HttpRequest.newBuilder(URI.create(next)));
+  }
+
+  private String endpoint(String name) {
+    return keycloak.issuer() + "/protocol/openid-connect/" + name;
+  }
+
+  private static String find(String text, String pattern) {
+    Matcher match = Pattern.compile(pattern).matcher(text);
+    assertThat(match.find()).as("%s in %s", pattern, text).isTrue();
+    return match.group(1);
+  }
+}

@@ -1,0 +1,312 @@
+package io.fenceline.spring.it;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.fenceline.client.Address;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.GrantState;
+import io.fenceline.client.Targets;
+import io.fenceline.spring.it.Site.Patient;
+import io.fenceline.testkit.Wire;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Consents in a real Keycloak, judged by what its tokens get from the applications. */
+class OAuthIT {
+  private static final String APP = "sleep-app";
+  private static final String LABS = "patient/Observation.rs";
+  private static final String DRUGS = "patient/MedicationRequest.rs";
+  private static final String CONSENT = "/applications/" + APP + "/consent";
+
+  private static Site site;
+  private static Wire wire;
+  private static Keycloak keycloak;
+
+  @BeforeAll
+  static void start(@TempDir Path directory) throws Exception {
+    site = new Site(directory);
+    keycloak = new Keycloak(directory, site.postgres, connect());
+    site.startApps(boot ->
+        List.of("--spring.security.oauth2.resourceserver.jwt.issuer-uri=" + keycloak.issuer()));
+    keycloak.awaitStart();
+    addScope(DRUGS, APP);
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    keycloak.close();
+    wire.close();
+    site.close();
+  }
+
+  @Test
+  void consentGrantsAndItsWithdrawalEndsTokensThatHaveNotExpired() throws Exception {
+    Patient patient = user("");
+    Login first = login(patient, LABS + " offline_access");
+    assertThat(first.askedForConsent).isTrue();
+    assertThat(Login.field(first.answer, "patient")).isEqualTo(patient.id());
+    String refreshed = Login.field(first.refresh(), "access_token");
+    assertReads(patient, first.accessToken(), refreshed);
+    assertThat(login(patient, LABS).askedForConsent).isFalse();
+
+    assertThat(keycloak.account(patient.id(), "DELETE", CONSENT, "").statusCode()).isEqualTo(204);
+    assertEnded(patient, first.accessToken(), refreshed);
+    assertThat(first.refresh().statusCode()).isEqualTo(400);
+
+    Login second = login(patient, LABS + " offline_access");
+    assertThat(second.askedForConsent).isTrue();
+    assertReads(patient, second.accessToken());
+    assertEnded(patient, first.accessToken());
+    assertThat(first.refresh().statusCode()).isEqualTo(400);
+  }
+
+  @Test
+  void onlyANewConsentBringsBackAGrantThatWasRevokedElsewhere() throws Exception {
+    Patient patient = user("");
+    Login online = login(patient, LABS + " " + DRUGS);
+    Login offline = login(patient, LABS + " offline_access");
+    site.cluster.client().revoke(Targets.grant(patient.id(), APP, LABS)).await();
+    assertEnded(patient, online.accessToken(), offline.accessToken());
+    assertThat(online.refresh().body()).contains("invalid_grant", "has been revoked");
+    assertThat(state(patient, LABS)).isEqualTo(List.of(1, false));
+
+    Login other = login(patient, DRUGS);
+    assertThat(other.askedForConsent).isFalse();
+    assertReads(patient, other.accessToken());
+    assertThat(state(patient, LABS)).isEqualTo(List.of(1, false));
+
+    Login again = login(patient, LABS);
+    assertThat(again.askedForConsent).isTrue();
+    assertReads(patient, again.accessToken());
+    assertThat(online.refresh().statusCode()).isEqualTo(400);
+    assertThat(offline.refresh().statusCode()).isEqualTo(400);
+  }
+
+  @Test
+  void narrowingAConsentRevokesThatScopeAlone() throws Exception {
+    Patient patient = user("");
+    String labs = login(patient, LABS).accessToken();
+    String drugs = login(patient, DRUGS).accessToken();
+    String rest = "{\"grantedScopes\":[{\"id\":\"" + scopeId(DRUGS) + "\"}]}";
+    assertThat(keycloak.account(patient.id(), "PUT", CONSENT, rest).statusCode()).isEqualTo(200);
+    assertEnded(patient, labs);
+    assertReads(patient, drugs);
+  }
+
+  @Test
+  void aWithdrawalOutlivesAnOutageAndKeycloaksCrash() throws Exception {
+    Patient leaving = user("");
+    Patient staying = user("");
+    Patient joining = user("");
+    String token = login(leaving, LABS).accessToken();
+    Login valid = login(staying, LABS);
+    wire.hold();
+    try (var threads = Executors.newCachedThreadPool()) {
+      var refused = threads.submit(() -> login(joining, LABS));
+      assertReads(staying, Login.field(valid.refresh(), "access_token"));
+      assertThat(keycloak.account(leaving.id(), "DELETE", CONSENT, "").statusCode()).isEqualTo(204);
+      assertThat(refused.get().answer.statusCode()).isEqualTo(503);
+      assertThat(keycloak.admin("GET", "/users/" + joining.id() + "/consents", "")).isEmpty();
+      keycloak.child.close();
+    } finally {
+      // The old wire stays shut, or it would deliver what the dead process had sent.
+      connect();
+    }
+    assertThat(state(leaving, LABS)).isEqualTo(List.of(0, true));
+    keycloak.start();
+    keycloak.awaitStart();
+    keycloak.child.awaitOutput("has receipt");
+    awaitEnded(leaving, token);
+    assertReads(staying, valid.accessToken());
+    assertReads(leaving, login(leaving, LABS).accessToken());
+    assertThat(state(leaving, LABS)).isEqualTo(List.of(1, true));
+  }
+
+  @Test
+  void everyOtherWayToLoseAConsentRevokesToo() throws Exception {
+    Patient byAdmin = user("");
+    String token = login(byAdmin, LABS).accessToken();
+    keycloak.admin("DELETE", "/users/" + byAdmin.id() + "/consents/" + APP, "");
+    assertEnded(byAdmin, token);
+
+    token = login(byAdmin, LABS).accessToken();
+    keycloak.admin("DELETE", "/users/" + byAdmin.id(), "");
+    assertEnded(byAdmin, token);
+
+    Patient patient = user("");
+    addApp("short-lived", true);
+    addScope("patient/Condition.rs", "short-lived");
+    String ofScope =
+        new Login(keycloak, patient.id(), "short-lived", "patient/Condition.rs").accessToken();
+    String ofApp = new Login(keycloak, patient.id(), "short-lived", LABS).accessToken();
+    keycloak.admin("DELETE", "/client-scopes/" + scopeId("patient/Condition.rs"), "");
+    awaitEnded(patient, ofScope);
+    assertReads(patient, ofApp);
+    keycloak.admin("DELETE", "/clients/" + clientId("short-lived"), "");
+    awaitEnded(patient, ofApp);
+  }
+
+  @Test
+  void anImportedConsentGetsATicketUnlessItsGrantWasRevoked() throws Exception {
+    String consent =
+        ",\"clientConsents\":[{\"clientId\":\"%s\",\"createdDate\":1,\"grantedClientScopes\":[\"%s\"]}]"
+            .formatted(APP, LABS);
+    Patient untouched = user(consent);
+    Login login = login(untouched, LABS);
+    assertThat(login.askedForConsent).isFalse();
+    assertReads(untouched, login.accessToken());
+
+    Patient revoked = user(consent);
+    site.cluster.client().revoke(Targets.patientAndApp(revoked.id(), APP)).await();
+    assertReads(revoked, login(revoked, DRUGS).accessToken());
+    assertThat(login(revoked, LABS).answer.body()).contains("has been revoked");
+    assertThat(state(revoked, LABS)).isEqualTo(List.of(1, false));
+  }
+
+  @Test
+  void noTicketIsIssuedWhereItWouldNotStandForThePatientsConsent() throws Exception {
+    Patient patient = user("");
+    addApp("unasked", false);
+    assertThat(new Login(keycloak, patient.id(), "unasked", LABS).answer.body())
+        .contains("must require consent");
+
+    String bare = login(patient, "openid").accessToken();
+    for (Boot boot : Boot.values()) {
+      var response = read(boot, patient, bare);
+      assertThat(response.statusCode()).isEqualTo(403);
+      assertThat(response.headers().firstValue("WWW-Authenticate").orElseThrow())
+          .contains("insufficient_scope");
+    }
+
+    var profile = (ObjectNode) keycloak.admin("GET", "/users/profile", "");
+    keycloak.admin(
+        "PUT",
+        "/users/profile",
+        profile.deepCopy().put("unmanagedAttributePolicy", "ENABLED").toString());
+    try {
+      assertThat(login(patient, LABS).answer.body()).contains("must not be able to edit");
+    } finally {
+      keycloak.admin("PUT", "/users/profile", profile.toString());
+    }
+  }
+
+  /** Writes Keycloak's client profile, which reaches the cluster through a new wire. */
+  private static Path connect() throws IOException {
+    Path direct = site.directory.resolve("cluster/client.json");
+    var profile = (ObjectNode) Keycloak.JSON.readTree(direct.toFile());
+    wire = new Wire(Address.parse(profile.get("nodes").get(0).asText()).port());
+    profile.putArray("nodes").add("127.0.0.1:" + wire.port());
+    Path wired = direct.resolveSibling("keycloak.json");
+    Keycloak.JSON.writeValue(wired.toFile(), profile);
+    return wired;
+  }
+
+  private static Login login(Patient patient, String scope) throws Exception {
+    return new Login(keycloak, patient.id(), APP, scope);
+  }
+
+  private static void assertReads(Patient patient, String... tokens) throws Exception {
+    for (Boot boot : Boot.values()) {
+      for (String token : tokens) {
+        assertThat(read(boot, patient, token).body()).contains("of-" + patient.id());
+      }
+    }
+  }
+
+  private static void assertEnded(Patient patient, String... tokens) throws Exception {
+    for (Boot boot : Boot.values()) {
+      for (String token : tokens) {
+        var response = read(boot, patient, token);
+        assertThat(response.statusCode()).isEqualTo(401);
+        assertThat(response.headers().firstValue("WWW-Authenticate").orElseThrow())
+            .contains("invalid_token", "revoked");
+        assertThat(response.body()).isEmpty();
+      }
+    }
+  }
+
+  private static void awaitEnded(Patient patient, String token) throws Exception {
+    for (Boot boot : Boot.values()) {
+      keycloak.child.await("the revoke", () -> read(boot, patient, token).statusCode() == 401);
+    }
+  }
+
+  private static HttpResponse<String> read(Boot boot, Patient patient, String token)
+      throws Exception {
+    URI notes =
+        URI.create(
+            "http://127.0.0.1:" + site.app(boot).port + "/patients/" + patient.id() + "/notes");
+    return keycloak.send(HttpRequest.newBuilder(notes).header("Authorization", "Bearer " + token));
+  }
+
+  /** The grant's epoch, and whether it is live. */
+  private static List<Object> state(Patient patient, String scope) {
+    GrantState state =
+        FencelineClient.await(
+            site.cluster.client().lookUp(Targets.grant(patient.id(), APP, scope)));
+    return List.of(state.epoch(), state.ticket() != null);
+  }
+
+  private static Patient user(String moreFields) throws Exception {
+    Patient patient = site.patientWithNote();
+    keycloak.admin(
+        "POST",
+        "/partialImport",
+        """
+        {"users":[{"id":"%1$s","username":"%1$s","enabled":true,"firstName":"A","lastName":"B","email":"%1$s@example.org",
+          "attributes":{"patient":["%1$s"]},"credentials":[{"type":"password","value":"%1$s"}],
+          "realmRoles":["default-roles-exchange"]%2$s}]}
+        """
+            .formatted(patient.id(), moreFields));
+    return patient;
+  }
+
+  private static void addApp(String name, boolean asksConsent) throws Exception {
+    keycloak.admin(
+        "POST",
+        "/clients",
+        """
+        {"clientId":"%s","publicClient":true,"consentRequired":%s,"redirectUris":["http://127.0.0.1/callback"],
+         "defaultClientScopes":["basic"],"optionalClientScopes":["%s"]}
+        """
+            .formatted(name, asksConsent, LABS));
+  }
+
+  private static void addScope(String name, String app) throws Exception {
+    keycloak.admin(
+        "POST",
+        "/client-scopes",
+        """
+        {"name":"%s","protocol":"openid-connect",
+         "protocolMappers":[{"name":"ticket","protocol":"openid-connect","protocolMapper":"fenceline-ticket"}]}
+        """
+            .formatted(name));
+    keycloak.admin(
+        "PUT", "/clients/" + clientId(app) + "/optional-client-scopes/" + scopeId(name), "");
+  }
+
+  private static String clientId(String app) throws Exception {
+    return keycloak.admin("GET", "/clients?clientId=" + app, "").get(0).get("id").asText();
+  }
+
+  private static String scopeId(String name) throws Exception {
+    return keycloak
+        .admin("GET", "/client-scopes", "")
+        .valueStream()
+        .filter(scope -> scope.get("name").asText().equals(name))
+        .findAny()
+        .orElseThrow()
+        .get("id")
+        .asText();
+  }
+}

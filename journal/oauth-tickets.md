@@ -1,0 +1,40 @@
+# Tickets in access tokens
+
+## The problem
+
+A request arrives with an access token, and the guard needs a ticket. The only way from one to the other was a lookup in
+the log for each request, which the design forbids. A ticket is a few dozen bytes and stays dead once its epoch ends, so
+the issuer can sign it into the token. A revoke then ends the token everywhere by the deadline, whatever its expiry.
+
+## Where to hook into Keycloak
+
+The options were weighed from Keycloak's source. Only the last was built.
+
+| option | what the source showed |
+| --- | --- |
+| Grant in the token mapper | A refresh would grant, and so undo a revoke |
+| An event listener | The consent screen fires `LOGIN` with no word on which scopes are new, and an administrator's withdrawal fires only an admin event. The screen shows only scopes that are not yet agreed, so granting all of a consent's scopes would bring back a revoked one that the user was not asked about. |
+| Extend the JPA user store | Every change passes through it with the old state at hand, in the consent's own transaction |
+
+The price is an internal interface. The factory keeps the id `jpa` with a higher order, because Keycloak's SCIM code asks
+for the store by that id, and would otherwise delete users behind its back.
+
+## No revoke is lost
+
+A withdrawal commits a row, whose id is the revoke's idempotency key. The request sends it after the commit, so that the
+user's answer waits for the receipt, and a thread on each node sends whatever is left. A new consent first sends the rows
+for its patient and app: a late revoke would otherwise end the new grant, and until then the old tokens would share its
+ticket. `OAuthIT` holds Keycloak's traffic, withdraws, kills Keycloak, sees that the grant is still live, and starts it again.
+
+Refusing the withdrawal while Fenceline is away would be simpler. But the patient would have to come back, and the app
+would keep its refresh token meanwhile.
+
+## A grant revoked outside Keycloak
+
+Keycloak still has the consent, so it would never show the screen again, and the app would get dead tickets for ever.
+The mapper therefore looks the grant up when it issues a token. If the ticket is dead it takes the scope out of the
+consent, and ends the app's sessions, since after a breach the old refresh tokens may be in other hands. Safety does not
+rest on that lookup: with no answer in 1 s the stored ticket goes out, and the resource server judges it.
+
+A consent can grant and then fail to commit. That leaves a live grant whose ticket nobody was given, for a scope that the
+user did agree to.

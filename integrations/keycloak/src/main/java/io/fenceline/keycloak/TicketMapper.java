@@ -206,7 +206,12 @@ public final class TicketMapper extends AbstractOIDCProtocolMapper
           session.users().updateConsent(realm, userId, rest);
           new UserSessionManager(session).revokeOfflineToken(user, client);
           AuthenticationManager.backchannelLogoutUserFromClient(
-              session, realm, user, client, context.getUri(), context.getRequestHeaders());
+              session,
+              realm,
+              user,
+              client,
+              context.getUri(),
+              context.getHttpRequest().getHttpHeaders());
         });
   }
 

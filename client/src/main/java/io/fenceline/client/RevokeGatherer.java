@@ -1,5 +1,6 @@
 package io.fenceline.client;
 
+import org.jspecify.annotations.Nullable;
 import static io.fenceline.client.Problem.Kind.OVERLOADED;
 
 import io.vertx.core.Context;
@@ -15,6 +16,8 @@ import java.util.concurrent.atomic.AtomicInteger;
  * group is whatever was asked for while the lane's thread was busy.
  */
 final class RevokeGatherer {
+  private static final long RUN_GAP_NANOS = 10_000;
+
   private final Lane lane;
   private final Context loop;
   private final int capacity;
@@ -60,12 +63,21 @@ final class RevokeGatherer {
     }
   }
 
+  /** A caller that is in the middle of a run of revokes is given a moment to go on. */
+  private @Nullable SingleRevoke nextOfRun() {
+    SingleRevoke next = waiting.poll();
+    for (long start = System.nanoTime(); next == null && System.nanoTime() - start < RUN_GAP_NANOS; next = waiting.poll()) {
+      Thread.onSpinWait();
+    }
+    return next;
+  }
+
   /** One group a task, so that the first is on its way while the next is written. */
   private void sendGroup() {
     List<SingleRevoke> group = new ArrayList<>();
     int bytes = 0;
     while (group.size() < Wire.MAX_GROUP && bytes < Wire.MAX_SMALL_BODY_BYTES * 7 / 8) {
-      SingleRevoke next = waiting.poll();
+      SingleRevoke next = group.size() < 2 ? waiting.poll() : nextOfRun();
       if (next == null) {
         break;
       }

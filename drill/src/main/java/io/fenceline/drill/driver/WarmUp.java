@@ -1,5 +1,7 @@
 package io.fenceline.drill.driver;
 
+import io.fenceline.client.Revocation;
+import java.util.stream.IntStream;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
@@ -18,6 +20,7 @@ record WarmUp(Stage stage, FencelineClient client, JobQueue queue) {
   private static final int REVOKES_PER_S = 2_000;
   private static final int REVOKES_PER_GRANT = 2;
   private static final int REVOKES_PER_LOAN = 20;
+  private static final int BURST = 500;
   private static final int MAX_OPEN = 100;
 
   /** Compilers count calls and not seconds, so a slow machine is given more time. */
@@ -36,6 +39,9 @@ record WarmUp(Stage stage, FencelineClient client, JobQueue queue) {
       if (n % REVOKES_PER_LOAN == 0) {
         stage.run(() -> queue.lendWarmUp(ticket));
       }
+      if (n > 0 && n % BURST == 0) {
+        burst(n);
+      }
       room.acquireUninterruptibly();
       Target target = target(n);
       CompletableFuture<?> granted =
@@ -52,6 +58,14 @@ record WarmUp(Stage stage, FencelineClient client, JobQueue queue) {
           });
     }
     room.acquireUninterruptibly(MAX_OPEN);
+  }
+
+  /** Revokes that come together take other paths than those that come one by one. */
+  private void burst(int through) {
+    IntStream.range(through - BURST, through)
+        .mapToObj(n -> client.revoke(target(n - n % REVOKES_PER_GRANT)))
+        .toList()
+        .forEach(Revocation::await);
   }
 
   private static Target target(int n) {

@@ -24,8 +24,8 @@ final class Proposals {
   /** Roughly what an entry costs in memory besides its bytes. */
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
-  /** With fewer, entries wait for a turn even when the log is healthy. */
-  private static final int MAX_OPEN_ROUNDS = 5;
+  /** With fewer, the entries of a burst wait for a turn even when the log is healthy. */
+  private static final int MAX_OPEN_ROUNDS = 16;
 
   private final Node node;
   private final Replica replica;

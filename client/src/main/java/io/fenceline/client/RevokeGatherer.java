@@ -1,6 +1,5 @@
 package io.fenceline.client;
 
-import org.jspecify.annotations.Nullable;
 import static io.fenceline.client.Problem.Kind.OVERLOADED;
 
 import io.vertx.core.Context;
@@ -10,6 +9,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Puts single revokes into groups, each of which is one call. It never waits for more to come: a
@@ -66,7 +66,9 @@ final class RevokeGatherer {
   /** A caller that is in the middle of a run of revokes is given a moment to go on. */
   private @Nullable SingleRevoke nextOfRun() {
     SingleRevoke next = waiting.poll();
-    for (long start = System.nanoTime(); next == null && System.nanoTime() - start < RUN_GAP_NANOS; next = waiting.poll()) {
+    for (long start = System.nanoTime();
+        next == null && System.nanoTime() - start < RUN_GAP_NANOS;
+        next = waiting.poll()) {
       Thread.onSpinWait();
     }
     return next;

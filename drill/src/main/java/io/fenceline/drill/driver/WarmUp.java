@@ -1,16 +1,16 @@
 package io.fenceline.drill.driver;
 
-import io.fenceline.client.Revocation;
-import java.util.stream.IntStream;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
+import io.fenceline.client.Revocation;
 import io.fenceline.client.Targets;
 import io.fenceline.drill.part.Stage;
 import io.fenceline.receipt.Target;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 
 /**
  * Gets every part's code compiled before second 0, as it would be in a service that has been up for

@@ -2,8 +2,10 @@ package io.fenceline.drill.part;
 
 import static java.util.stream.Collectors.joining;
 
+import io.fenceline.base.Libc;
 import io.fenceline.drill.fault.Signals;
 import java.io.File;
+import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.URI;
 import java.nio.file.Path;
@@ -28,9 +30,12 @@ public record Jvm(List<String> options, String classPath, Class<?> main, Path ou
   }
 
   /** Only the jars that hold these classes. */
-  public static String classPathOf(Class<?>... classes) {
-    return Stream.of(classes)
-        .map(type -> type.getProtectionDomain().getCodeSource().getLocation().toString())
+  public static String classPathOf(Class<?>... classes) throws IOException {
+    return Stream.concat(
+            Stream.of(classes)
+                .map(type -> type.getProtectionDomain().getCodeSource().getLocation()),
+            Libc.jars().stream())
+        .map(Object::toString)
         .map(location -> Path.of(URI.create(location)).toString())
         .collect(joining(File.pathSeparator));
   }

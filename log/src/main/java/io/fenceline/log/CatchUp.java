@@ -49,7 +49,7 @@ final class CatchUp {
       done = true;
     } else if (!done && !asking && marker == NO_MARKER) {
       asking = true;
-      core.call(SYNC, this::answered);
+      core.callAnyRelease(SYNC, this::answered);
     }
   }
 

@@ -140,13 +140,12 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
   public void received(String node, byte[] bytes) {
     try {
       PeerMessage message = PeerMessage.parseFrom(bytes);
-      Ledger.checkVersion("the message", message.getVersion());
       if (message.hasSignRequest() || message.hasSignReply()) {
         onSigning.accept(node, message);
       } else if (setting.isDone()) {
         offer(running -> running.received(node, message));
       }
-    } catch (InvalidProtocolBufferException | IllegalStateException e) {
+    } catch (InvalidProtocolBufferException e) {
       LOG.warn("dropped a message from {}: {}", node, e.getMessage());
     }
   }

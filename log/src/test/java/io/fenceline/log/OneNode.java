@@ -55,6 +55,9 @@ final class OneNode implements ReplicatedLog, Clock {
       (_, _) -> {
         throw new AssertionError("a lone node has nobody to send to");
       };
+  String leader = "n1";
+  List<NodeView> members = List.of(new NodeView("n1", "localhost:1", true, null));
+  List<String> offeredTo = List.of();
   private int applied;
   private long nanos;
   private long term = 1;
@@ -248,7 +251,7 @@ final class OneNode implements ReplicatedLog, Clock {
 
   @Override
   public Optional<String> leader() {
-    return Optional.of("n1");
+    return Optional.of(leader);
   }
 
   @Override
@@ -263,7 +266,12 @@ final class OneNode implements ReplicatedLog, Clock {
 
   @Override
   public List<NodeView> nodes() {
-    return List.of(new NodeView("n1", "localhost:1", true, null));
+    return members;
+  }
+
+  @Override
+  public void handOver(List<String> nodes) {
+    offeredTo = nodes;
   }
 
   @Override

@@ -251,6 +251,11 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public void handOver(List<String> nodes) {
+    succession.offerTo(nodes);
+  }
+
+  @Override
   public void close() {
     try {
       if (!closing.getAndSet(true)) {

@@ -37,6 +37,9 @@ public interface ReplicatedLog extends AutoCloseable {
   /** Removes a node. Leader only. */
   CompletableFuture<Void> removeNode(String node);
 
+  /** Hands the lead to one of these nodes, if this one leads and one is fit for it. */
+  void handOver(List<String> nodes);
+
   /** Stops, handing the lead to another node first. */
   @Override
   void close();

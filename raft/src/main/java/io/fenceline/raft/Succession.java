@@ -1,5 +1,6 @@
 package io.fenceline.raft;
 
+import java.util.concurrent.atomic.AtomicReference;
 import com.alipay.sofa.jraft.core.State;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,6 +23,7 @@ final class Succession {
 
   private final Pulses pulses;
   private @Nullable Long outdoneSinceNanos;
+  private final AtomicReference<List<String>> offeredTo = new AtomicReference<>(List.of());
 
   Succession(Member self, Engine engine, Pulses pulses) {
     this.self = self;
@@ -30,8 +32,19 @@ final class Succession {
     this.pulses = pulses;
   }
 
+  /** Any thread may call. It counts for one try. */
+  void offerTo(List<String> nodes) {
+    offeredTo.set(nodes);
+  }
+
   /** One thread calls this, often. */
   void leaveIfUnfit() {
+    List<String> wanted = offeredTo.getAndSet(List.of());
+    if (!wanted.isEmpty()
+        && engine.isLeading()
+        && handOver(successors().stream().filter(next -> wanted.contains(next.name())).toList())) {
+      LOG.info("{}: handing the lead to one of {}", self.name(), wanted);
+    }
     String trouble = engine.isLeading() ? pulses.reasonToResign() : null;
     List<Member> better = trouble == null ? List.of() : successors();
     long nowNanos = System.nanoTime();

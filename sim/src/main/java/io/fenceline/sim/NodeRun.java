@@ -257,6 +257,11 @@ final class NodeRun implements ReplicatedLog {
   }
 
   @Override
+  public void handOver(List<String> nodes) {
+    throw new IllegalStateException("every node runs the same release");
+  }
+
+  @Override
   public void close() {
     kill();
   }

@@ -67,6 +67,9 @@ public final class Core {
       Executor thread,
       Function<LogEntry, CompletableFuture<ReadAhead>> reader) {}
 
+  /** A term that this node has won, and in which it has proposed nothing yet. */
+  private record Election(long term, long nanos) {}
+
   private final Setting setting;
   private final ReplicatedLog log;
   private final Clock clock;
@@ -80,6 +83,8 @@ public final class Core {
   private final List<AgentMessage> forLeader = new ArrayList<>();
   private int forLeaderBytes;
   private long forwardedNanos;
+  private final PeerVersions versions;
+  private @Nullable Election election;
   private @Nullable Leader leader;
   private String knownLeader = "";
   private long knownTerm;
@@ -96,6 +101,7 @@ public final class Core {
     clocks = new ClockPoll(setting.witnesses(), clockId, setting.random(), this::toPeers, nowNanos);
     agents = new Agents(ledger, this::toLeader, clocks, nowNanos);
     calls = new Calls(setting.random().nextLong());
+    versions = new PeerVersions(setting.node(), log);
     stages = new Stages(clock, setting.meters());
     lastChoresNanos = nowNanos;
     forwardedNanos = nowNanos;
@@ -113,6 +119,15 @@ public final class Core {
   }
 
   public void leading(long term) {
+    if (ledger.founded() && !ledger.isUpgraded()) {
+      election = new Election(term, clock.bootNanos());
+    } else {
+      lead(term);
+    }
+  }
+
+  private void lead(long term) {
+    election = null;
     leader =
         new Leader(
             term, log, setting.time(), setting.reader(), ledger, fleet, stages, clock.bootNanos());
@@ -135,6 +150,7 @@ public final class Core {
       leader.stop();
     }
     leader = null;
+    election = null;
   }
 
   /** If so, it has applied all that earlier leaders committed. */
@@ -143,7 +159,8 @@ public final class Core {
   }
 
   /** A message from another log node. */
-  public void received(String node, PeerMessage message) {
+  public void received(String node, PeerMessage sent) {
+    PeerMessage message = versions.received(node, sent);
     message.getFromAgentsList().forEach(this::fromAgent);
     if (message.hasReply()) {
       calls.complete(message.getReply().getId(), message.getReply());
@@ -173,6 +190,16 @@ public final class Core {
 
   /** Has the leader serve a call whose request has passed {@code Limits.check}. Replies once. */
   public void call(Call call, Consumer<Reply> reply) {
+    noticeLeader(clock.bootNanos());
+    if (versions.isOlder(knownLeader)) {
+      reply.accept(Calls.unavailable("this node is newer than its leader, " + knownLeader + ", so ask that"));
+    } else {
+      callAnyRelease(call, reply);
+    }
+  }
+
+  /** The same for a call that every release reads alike. */
+  public void callAnyRelease(Call call, Consumer<Reply> reply) {
     long nowNanos = clock.bootNanos();
     noticeLeader(nowNanos);
     if (knownLeader.isEmpty()) {
@@ -208,6 +235,9 @@ public final class Core {
     clocks.step(agents.links(), nowNanos);
     if (nowNanos - lastChoresNanos >= CHORES_NANOS) {
       lastChoresNanos = nowNanos;
+      if (election != null && versions.mayRaise(nowNanos - election.nanos())) {
+        lead(election.term());
+      }
       calls.expire(nowNanos);
       announce(false, nowNanos);
     }
@@ -301,11 +331,16 @@ public final class Core {
   private void forward() {
     if (knownLeader.equals(setting.node())) {
       forLeader.forEach(this::fromAgent);
-    } else if (!knownLeader.isEmpty()) {
+    } else if (hasLeaderOfThisRelease()) {
       send(knownLeader, PeerMessage.newBuilder().addAllFromAgents(forLeader));
     }
     forLeader.clear();
     forLeaderBytes = 0;
+  }
+
+  /** An older leader would take a report of blocked components for their acknowledgement. */
+  private boolean hasLeaderOfThisRelease() {
+    return !knownLeader.isEmpty() && !versions.isOlder(knownLeader);
   }
 
   private void fromAgent(AgentMessage from) {
@@ -393,7 +428,7 @@ public final class Core {
               .setCluster(ledger.cluster())
               .setLeaseMillis(ledger.terms().leaseMillis())
               .setPosition(ledger.position())
-              .setInTouch(!knownLeader.isEmpty())
+              .setInTouch(hasLeaderOfThisRelease())
               .setTerm(knownTerm)
               .build();
       // In a cold start the agents are connected long before they are in the registry.
@@ -418,6 +453,6 @@ public final class Core {
   }
 
   private void send(String node, PeerMessage.Builder message) {
-    log.send(node, message.setVersion(Ledger.FORMAT_VERSION).build().toByteArray());
+    log.send(node, versions.addressed(node, message).toByteArray());
   }
 }

@@ -297,7 +297,8 @@ public final class Ledger {
     return settings.containsKey(WITHDRAWN + credential);
   }
 
-  private boolean isUpgraded() {
+  /** Whether an entry of this release's version has been applied. */
+  public boolean isUpgraded() {
     return head.getVersion() == ROWS_VERSION;
   }
 

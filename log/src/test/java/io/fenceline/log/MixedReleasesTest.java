@@ -1,0 +1,132 @@
+package io.fenceline.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.fenceline.log.ledger.Ledger;
+import io.fenceline.log.ledger.ReadAhead;
+import io.fenceline.protocol.pb.Founded;
+import io.fenceline.protocol.pb.FromAgent;
+import io.fenceline.protocol.pb.Join;
+import io.fenceline.protocol.pb.LogEntry;
+import io.fenceline.protocol.pb.PeerMessage;
+import io.fenceline.raft.ReplicatedLog.NodeView;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** This release's node, n1, among nodes that may still run the one before. */
+class MixedReleasesTest {
+  private static final int OLD = 1;
+
+  private final List<byte[]> sent = new ArrayList<>();
+  private OneNode node;
+
+  @BeforeEach
+  void start(@TempDir Path directory) throws IOException {
+    node = new OneNode(directory);
+    var founded = Founded.newBuilder().setCluster(1).setLeaseMillis(3_500);
+    var entry = LogEntry.newBuilder().setVersion(OLD).setFound(founded).build();
+    node.ledger.apply(0, entry, ReadAhead.NONE, false);
+    node.peers = (_, message) -> sent.add(message);
+    reach("n1", "n2", "n3");
+  }
+
+  @AfterEach
+  void stop() {
+    node.close();
+  }
+
+  @Test
+  void itHandsTheLeadToAnOlderNodeAndWritesNothing() {
+    hear("n2", OLD);
+    hear("n3", Ledger.FORMAT_VERSION);
+    node.elect();
+    node.pass(900);
+    assertThat(node.offeredTo).containsExactly("n2");
+    assertThat(node.core.leads()).isFalse();
+    assertThat(node.entries).isEmpty();
+  }
+
+  @Test
+  void itNeverEndsAMajorityEvenOneThatIsSilent() {
+    hear("n2", OLD);
+    reach("n1");
+    node.elect();
+    node.pass(10_000);
+    assertThat(node.core.leads()).isFalse();
+  }
+
+  @Test
+  void theVersionRisesOnceEveryNodeIsNew() {
+    hear("n2", OLD);
+    hear("n3", Ledger.FORMAT_VERSION);
+    node.elect();
+    node.pass(100);
+    hear("n2", Ledger.FORMAT_VERSION);
+    assertThatTheVersionRisesWithin(50);
+  }
+
+  @Test
+  void orOnceTheLastOldNodeHasStopped() {
+    hear("n2", OLD);
+    hear("n3", Ledger.FORMAT_VERSION);
+    reach("n1", "n3");
+    node.elect();
+    assertThatTheVersionRisesWithin(50);
+  }
+
+  @Test
+  void anOldMinorityThatCannotLeadDoesNotKeepTheLogDown() {
+    hear("n2", OLD);
+    hear("n3", Ledger.FORMAT_VERSION);
+    node.elect();
+    assertThatTheVersionRisesWithin(1_050);
+  }
+
+  @Test
+  void anOlderLeaderIsSentOnlyWhatItReadsAlike() throws InvalidProtocolBufferException {
+    node.leader = "n2";
+    hear("n2", OLD);
+    reach("n1", "n2");
+    hear("n3", OLD);
+    node.pass(1);
+    node.connect("h1", 1, 1).say(FromAgent.newBuilder().setJoin(Join.getDefaultInstance()));
+    var reply = node.offer(OneNode.revoking("", OneNode.target("p", "", "")));
+    node.core.callAnyRelease(CatchUp.SYNC, _ -> {});
+    node.pass(50);
+
+    assertThat(reply.resultNow().getRejection().getReason()).contains("newer than its leader");
+    List<PeerMessage> messages = new ArrayList<>();
+    for (byte[] bytes : sent) {
+      messages.add(PeerMessage.parseFrom(bytes));
+    }
+    assertThat(messages).allMatch(each -> each.getVersion() == OLD && each.getFromAgentsCount() == 0);
+    assertThat(messages.stream().filter(PeerMessage::hasCall))
+        .singleElement()
+        .matches(each -> each.getCall().getRequest().hasSync());
+  }
+
+  private void assertThatTheVersionRisesWithin(int millis) {
+    node.pass(millis);
+    node.revoke(OneNode.target("p", "", ""));
+    assertThat(node.ledger.isUpgraded()).isTrue();
+  }
+
+  private void hear(String from, int version) {
+    node.core.received(from, PeerMessage.newBuilder().setVersion(version).build());
+  }
+
+  private void reach(String... reachable) {
+    node.members =
+        Stream.of("n1", "n2", "n3")
+            .map(name -> new NodeView(name, name + ":1", List.of(reachable).contains(name), null))
+            .toList();
+  }
+}

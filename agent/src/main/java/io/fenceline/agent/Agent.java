@@ -48,16 +48,17 @@ public final class Agent implements AutoCloseable {
   private String whyStopped = "";
   private long failedNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(RETRY_MILLIS);
 
-  private Agent(AgentOptions options) {
+  private Agent(AgentOptions options) throws IOException {
     this.options = options;
+    estate = new Estate(OtherRelease.chooseNames(options.directory()));
     tls = Tls.client(options.credential());
     threads = options.threads() == null ? new AgentThreads(1) : options.threads();
     loop = threads.next();
-    estate = new Estate(new HostDirectory(options.directory()));
   }
 
   /**
-   * Takes over the host directory, and connects in the background.
+   * Takes over the host directory, and connects in the background. Beside an agent of a release with
+   * another slot format, it serves this release's guards and leaves that one its own.
    *
    * @throws IOException if another agent has the directory, or its table has another format version
    */
@@ -134,6 +135,11 @@ public final class Agent implements AutoCloseable {
       return AgentStatus.stopped("the agent is closed");
     }
     return onLoop(() -> running == null ? AgentStatus.stopped(whyStopped) : running.status());
+  }
+
+  /** Whether guards of another release are on this host, so that their agent must keep running. */
+  public boolean isBesideOtherGuards() throws IOException {
+    return OtherRelease.hasGuards(estate.directory());
   }
 
   /** Waits until the agent holds a lease, and returns false if it has none in time. */

@@ -30,6 +30,10 @@ final class Estate implements AutoCloseable {
     this.directory = directory;
   }
 
+  HostDirectory directory() {
+    return directory;
+  }
+
   /** Gets the vault from the running agent, so that taking over need not wait for a guard. */
   void anticipate() throws IOException {
     Handout handout = vault == null ? Handout.fetch(directory) : null;

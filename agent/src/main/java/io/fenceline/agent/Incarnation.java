@@ -42,7 +42,7 @@ final class Incarnation implements Links.Listener, AutoCloseable {
     this.loop = loop;
     this.onFailure = onFailure;
     troubles = new TroubleLog(options.directory());
-    premises = new Premises(new HostDirectory(options.directory()), estate);
+    premises = new Premises(estate.directory(), estate);
     links = new Links(options, tls, loop, this);
     core =
         new AgentCore(

@@ -47,7 +47,7 @@ final class Standby implements Links.Listener {
    * @throws IOException if so many refuse it that no majority is left
    */
   void awaitVacancy(Estate estate, Runnable onReady) throws IOException, InterruptedException {
-    HostDirectory directory = new HostDirectory(options.directory());
+    HostDirectory directory = estate.directory();
     if (Files.notExists(directory.lock())) {
       return;
     }

@@ -1,5 +1,8 @@
 package io.fenceline.agent;
 
+import io.fenceline.guard.host.HostDirectory;
+import io.fenceline.guard.host.Handout;
+import java.io.RandomAccessFile;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -29,6 +32,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** No file in the host directory decides an effect or a receipt, and agents need none to go on. */
 class DirectoryIT extends OnLiveHost {
+  private static final long SLOT_FORMAT_OFFSET = 56;
   private static final int REVOKED = 5_000;
   private static final int VALID = 5_001;
 
@@ -140,6 +144,39 @@ class DirectoryIT extends OnLiveHost {
     assertThatThrownBy(host::startAgent).hasMessageContaining("format version 3");
     assertThatThrownBy(() -> host.guard("g")).hasMessageContaining("format version 3");
     assertThat(table).hasBinaryContent(later);
+  }
+
+  /** The other release is played by a door that hands out a table with no slot format in it. */
+  @Test
+  void anAgentRunsBesideOneOfAnotherReleaseUntilItsGuardsHaveMoved() throws Exception {
+    HostDirectory old = new HostDirectory(Files.createDirectories(scratch.resolve("old")));
+    new Notice(42, 1).post(old.notice());
+    try (var table = new SharedMemory(Descriptor.anonymous("table"), TableLayout.MAPPED_BYTES, true);
+        Descriptor slot = Descriptor.anonymous(Handout.label(Handout.SLOT_LABEL, 1));
+        Vault vault = Vault.create()) {
+      TableWriter.create(table.memory(), table::allocate, 42);
+      try (var file = new RandomAccessFile(table.descriptor().path().toFile(), "rw")) {
+        file.seek(SLOT_FORMAT_OFFSET);
+        file.writeLong(0);
+      }
+      Handout handout = new Handout(vault.descriptor(), table.descriptor(), slot);
+      try (Door door = new Door(old, handout::sendTo);
+          Guard guard = Guard.open(GuardOptions.of(old.root(), "g", "test", "tests"))) {
+        assertThatThrownBy(guard::requireLease).hasMessageContaining("another release");
+        try (LiveHost next = new LiveHost(old.root(), GRANTS, Pace.DEFAULT)) {
+          assertThat(guard.awaitLease(LiveHost.PATIENCE)).isTrue();
+          guard.run(next.log.ticket(VALID), _ -> {});
+          try (Descriptor oldGuard = Descriptor.open(old.notice(), Access.READ)) {
+            oldGuard.tryLockShared();
+            assertThat(next.agent().isBesideOtherGuards()).isTrue();
+          }
+          assertThat(next.agent().isBesideOtherGuards()).isFalse();
+          assertThat(door.isOpen()).isTrue();
+          assertThat(Notice.read(old.notice())).isEqualTo(new Notice(42, 1));
+          assertThatThrownBy(next::startAgent).hasMessageContaining("another agent");
+        }
+      }
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.fenceline.cli;
 
+import java.time.Duration;
 import io.fenceline.agent.Agent;
 import io.fenceline.agent.AgentOptions;
 import io.fenceline.cli.local.AgentConfig;
@@ -53,11 +54,23 @@ final class AgentCommand extends Action {
     print(
         Map.of("host", host, "directory", options.directory().toString()),
         () -> "The agent of " + host + " serves the guards in " + options.directory());
+    awaitMove(agent);
     if (readyFile != null && agent.awaitServing(ChronoUnit.FOREVER.getDuration())) {
       markReady();
     }
     new CountDownLatch(1).await();
     return Exit.DONE;
+  }
+
+  /** A rollout stops the old agent once this one is ready, which would strand the old one's guards. */
+  private void awaitMove(Agent agent) throws IOException, InterruptedException {
+    if (agent.isBesideOtherGuards()) {
+      note("Components of another release run here. Keep their agent until they are upgraded.");
+      while (agent.isBesideOtherGuards()) {
+        Thread.sleep(Duration.ofSeconds(1));
+      }
+      note("All components have moved: stop the other release's agent.");
+    }
   }
 
   private void awaitTurn() {

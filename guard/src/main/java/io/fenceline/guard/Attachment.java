@@ -1,5 +1,6 @@
 package io.fenceline.guard;
 
+import java.net.ConnectException;
 import io.fenceline.guard.host.Bell;
 import io.fenceline.guard.host.Daemons;
 import io.fenceline.guard.host.DamagedFileException;
@@ -33,6 +34,11 @@ final class Attachment implements AutoCloseable {
     SharedMemory slotFile = lodging.slot();
     long id = lodging.slotId();
     table = new Table(tableFile.memory());
+    if (!table.servesThisRelease()) {
+      throw new ConnectException(
+          "the agent in %s is of another release; start this release's agent beside it"
+              .formatted(options.directory()));
+    }
     if (table.state() == Table.State.RETIRED || table.position() < 0 || table.leaseSerial() < 0) {
       throw new DamagedFileException("the host's table is being replaced");
     }
@@ -51,7 +57,7 @@ final class Attachment implements AutoCloseable {
   }
 
   static Attachment open(GuardOptions options) throws IOException {
-    Lodging lodging = Lodging.open(new HostDirectory(options.directory()));
+    Lodging lodging = Lodging.open(HostDirectory.find(options.directory()));
     try {
       return new Attachment(options, lodging);
     } catch (IOException e) {

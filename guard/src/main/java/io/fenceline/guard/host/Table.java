@@ -69,6 +69,11 @@ public final class Table {
     return word(TableLayout.RECALLED, Words.MAX_VALUE);
   }
 
+  /** Whether its agent reads the slots that this release's guards write. */
+  public boolean servesThisRelease() {
+    return word(TableLayout.SLOT_FORMAT, Integer.MAX_VALUE) == SlotLayout.FORMAT.version();
+  }
+
   /** A damaged state reads as retired. */
   public State state() {
     long state = word(TableLayout.STATE, STATES.size() - 1);

@@ -21,6 +21,9 @@ public final class TableLayout {
   static final long CLUSTER = 40;
   static final long CLUSTER_CHECK = 48;
 
+  /** The format of the slots that its agent reads. Zeroes mean format 1. */
+  static final long SLOT_FORMAT = 56;
+
   // What every check reads shares one cache line.
   static final long RECALLED = 64;
   static final long POSITION = 72;

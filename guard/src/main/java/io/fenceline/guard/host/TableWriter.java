@@ -73,6 +73,7 @@ public final class TableWriter {
                 | starts)
             >= 0,
         "its header");
+    require(table.servesThisRelease(), "its format of slots");
     require(holdsDigest(digestOffset), "its digest");
     require(hasCluster || (position == 0 && grants == 0), "its cluster's id");
     if (table.state() == Table.State.RETIRED) {
@@ -106,6 +107,7 @@ public final class TableWriter {
     for (long offset : zeroes) {
       Words.write(memory, offset, generation, 0);
     }
+    Words.write(memory, TableLayout.SLOT_FORMAT, generation, SlotLayout.FORMAT.version());
     TableLayout.FORMAT.write(memory);
     TableWriter writer = new TableWriter(memory, storage);
     writer.sumMayBeLow = false;
@@ -279,6 +281,7 @@ public final class TableWriter {
             && table.position() == position
             && table.leaseSerial() == leaseSerial
             && table.recalledSerial() == recalledSerial
+            && table.servesThisRelease()
             && table.state() == state
             && table.grants() == grants
             && table.apps() == apps

@@ -1,0 +1,44 @@
+package io.fenceline.agent;
+
+import io.fenceline.guard.host.Descriptor;
+import io.fenceline.guard.host.Descriptor.Access;
+import io.fenceline.guard.host.Handout;
+import io.fenceline.guard.host.HostDirectory;
+import io.fenceline.guard.host.SharedMemory;
+import io.fenceline.guard.host.Table;
+import io.fenceline.guard.host.TableLayout;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * An agent in the same directory whose guards write another format of slot. It cannot be taken
+ * over, so this one runs beside it, with a table and names of its own.
+ */
+final class OtherRelease {
+  private OtherRelease() {}
+
+  /** The names for an agent that starts now. */
+  static HostDirectory chooseNames(Path root) throws IOException {
+    HostDirectory found = HostDirectory.find(root);
+    Handout running = Handout.fetch(found);
+    if (running == null) {
+      return found;
+    }
+    running.slot().close();
+    running.vault().close();
+    try (var mapped = new SharedMemory(running.table(), TableLayout.HEADER_BYTES, false)) {
+      return new Table(mapped.memory()).servesThisRelease() ? found : HostDirectory.beside(root);
+    }
+  }
+
+  static boolean hasGuards(HostDirectory own) throws IOException {
+    Path theirs = new HostDirectory(own.root()).notice();
+    if (theirs.equals(own.notice()) || Files.notExists(theirs)) {
+      return false;
+    }
+    try (Descriptor notice = Descriptor.open(theirs, Access.READ)) {
+      return notice.isLockedByOthers();
+    }
+  }
+}

@@ -2,7 +2,6 @@ package io.fenceline.agent;
 
 import io.fenceline.agent.core.Rehearsal;
 import io.fenceline.guard.host.DamagedFileException;
-import io.fenceline.guard.host.HostDirectory;
 import io.fenceline.protocol.Tls;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
@@ -57,8 +56,8 @@ public final class Agent implements AutoCloseable {
   }
 
   /**
-   * Takes over the host directory, and connects in the background. Beside an agent of a release with
-   * another slot format, it serves this release's guards and leaves that one its own.
+   * Takes over the host directory, and connects in the background. Beside an agent of a release
+   * with another slot format, it serves this release's guards and leaves that one its own.
    *
    * @throws IOException if another agent has the directory, or its table has another format version
    */

@@ -1,7 +1,6 @@
 package io.fenceline.agent;
 
 import io.fenceline.agent.core.AgentCore;
-import io.fenceline.guard.host.HostDirectory;
 import io.fenceline.guard.host.Table;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.ToAgent;

@@ -1,8 +1,5 @@
 package io.fenceline.agent;
 
-import io.fenceline.guard.host.HostDirectory;
-import io.fenceline.guard.host.Handout;
-import java.io.RandomAccessFile;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,11 +13,14 @@ import io.fenceline.guard.GuardOptions;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.host.Descriptor;
 import io.fenceline.guard.host.Descriptor.Access;
+import io.fenceline.guard.host.Handout;
+import io.fenceline.guard.host.HostDirectory;
 import io.fenceline.guard.host.Notice;
 import io.fenceline.guard.host.SharedMemory;
 import io.fenceline.guard.host.TableLayout;
 import io.fenceline.guard.host.TableWriter;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -151,7 +151,8 @@ class DirectoryIT extends OnLiveHost {
   void anAgentRunsBesideOneOfAnotherReleaseUntilItsGuardsHaveMoved() throws Exception {
     HostDirectory old = new HostDirectory(Files.createDirectories(scratch.resolve("old")));
     new Notice(42, 1).post(old.notice());
-    try (var table = new SharedMemory(Descriptor.anonymous("table"), TableLayout.MAPPED_BYTES, true);
+    try (var table =
+            new SharedMemory(Descriptor.anonymous("table"), TableLayout.MAPPED_BYTES, true);
         Descriptor slot = Descriptor.anonymous(Handout.label(Handout.SLOT_LABEL, 1));
         Vault vault = Vault.create()) {
       TableWriter.create(table.memory(), table::allocate, 42);

@@ -1,6 +1,5 @@
 package io.fenceline.cli;
 
-import java.time.Duration;
 import io.fenceline.agent.Agent;
 import io.fenceline.agent.AgentOptions;
 import io.fenceline.cli.local.AgentConfig;
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
@@ -62,7 +62,9 @@ final class AgentCommand extends Action {
     return Exit.DONE;
   }
 
-  /** A rollout stops the old agent once this one is ready, which would strand the old one's guards. */
+  /**
+   * A rollout stops the old agent once this one is ready, which would strand the old one's guards.
+   */
   private void awaitMove(Agent agent) throws IOException, InterruptedException {
     if (agent.isBesideOtherGuards()) {
       note("Components of another release run here. Keep their agent until they are upgraded.");

@@ -1,6 +1,5 @@
 package io.fenceline.guard;
 
-import java.net.ConnectException;
 import io.fenceline.guard.host.Bell;
 import io.fenceline.guard.host.Daemons;
 import io.fenceline.guard.host.DamagedFileException;
@@ -12,6 +11,7 @@ import io.fenceline.guard.host.SharedMemory;
 import io.fenceline.guard.host.Table;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.ConnectException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 

@@ -107,7 +107,8 @@ class MixedReleasesTest {
     for (byte[] bytes : sent) {
       messages.add(PeerMessage.parseFrom(bytes));
     }
-    assertThat(messages).allMatch(each -> each.getVersion() == OLD && each.getFromAgentsCount() == 0);
+    assertThat(messages)
+        .allMatch(each -> each.getVersion() == OLD && each.getFromAgentsCount() == 0);
     assertThat(messages.stream().filter(PeerMessage::hasCall))
         .singleElement()
         .matches(each -> each.getCall().getRequest().hasSync());

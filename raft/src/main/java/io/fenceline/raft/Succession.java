@@ -1,11 +1,11 @@
 package io.fenceline.raft;
 
-import java.util.concurrent.atomic.AtomicReference;
 import com.alipay.sofa.jraft.core.State;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -192,7 +192,9 @@ public final class Core {
   public void call(Call call, Consumer<Reply> reply) {
     noticeLeader(clock.bootNanos());
     if (versions.isOlder(knownLeader)) {
-      reply.accept(Calls.unavailable("this node is newer than its leader, " + knownLeader + ", so ask that"));
+      reply.accept(
+          Calls.unavailable(
+              "this node is newer than its leader, " + knownLeader + ", so ask that"));
     } else {
       callAnyRelease(call, reply);
     }

@@ -53,7 +53,8 @@ final class PeerVersions {
     List<NodeView> others = nodes.stream().filter(node -> !isNew(node.name())).toList();
     boolean majority = others.size() <= (nodes.size() - 1) / 2;
     if (majority
-        && (sinceElectedNanos >= PATIENCE_NANOS || others.stream().noneMatch(NodeView::reachable))) {
+        && (sinceElectedNanos >= PATIENCE_NANOS
+            || others.stream().noneMatch(NodeView::reachable))) {
       return true;
     }
     log.handOver(others.stream().map(NodeView::name).filter(this::isOlder).toList());

@@ -1,5 +1,8 @@
 package io.fenceline.raft;
 
+import java.io.UncheckedIOException;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.codec.v2.V2Decoder;
 import com.alipay.sofa.jraft.entity.codec.v2.V2Encoder;
@@ -28,6 +31,8 @@ final class EntryDb implements AutoCloseable {
     RocksDB.loadLibrary();
   }
 
+  private static final Logger LOG = LoggerFactory.getLogger(EntryDb.class);
+
   private interface Operation<T extends @Nullable Object> {
     T run() throws RocksDBException, IOException;
   }
@@ -35,6 +40,7 @@ final class EntryDb implements AutoCloseable {
   private final Path directory;
   private final Options options;
   private final RocksDB db;
+  private final SyncedSequence syncedSequence;
   private final WriteOptions synced = new WriteOptions().setSync(true);
   private final ReadWriteLock closing = new ReentrantReadWriteLock();
   private boolean closed;
@@ -42,14 +48,61 @@ final class EntryDb implements AutoCloseable {
   /** Without {@code mayBeNew}, a directory that holds no database is damaged. */
   EntryDb(Path directory, boolean mayBeNew) throws IOException {
     this.directory = directory;
-    TornWrite.drop(directory);
     options = options().setCreateIfMissing(mayBeNew);
     try {
-      db = RocksDB.open(options, directory.toString());
-    } catch (RocksDBException e) {
+      db = open();
+    } catch (IOException e) {
       options.close();
       synced.close();
+      throw e;
+    }
+    try {
+      syncedSequence = new SyncedSequence(directory);
+    } catch (IOException e) {
+      closeDatabase();
+      throw e;
+    }
+  }
+
+  /**
+   * Each write is synced before the next begins. So a bad record in the write-ahead log is a write
+   * that a power cut tore if it is the last, and is damage otherwise. RocksDB cannot tell, so the
+   * log is first read without being changed.
+   */
+  private RocksDB open() throws IOException {
+    long known = SyncedSequence.read(directory);
+    try {
+      try {
+        return holding(known, RocksDB.open(options, directory.toString()));
+      } catch (RocksDBException e) {
+        if (e.getStatus() == null || e.getStatus().getCode() != Status.Code.Corruption) {
+          throw e;
+        }
+        long unbroken = lastReadable(WALRecoveryMode.PointInTimeRecovery);
+        if (unbroken < known || unbroken < lastReadable(WALRecoveryMode.SkipAnyCorruptedRecords)) {
+          throw e;
+        }
+        LOG.warn("dropping an unfinished write from the log in {}", directory);
+        options.setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery);
+        return RocksDB.open(options, directory.toString());
+      }
+    } catch (RocksDBException e) {
       throw translate(e);
+    }
+  }
+
+  private RocksDB holding(long sequence, RocksDB opened) throws DamageException {
+    if (opened.getLatestSequenceNumber() < sequence) {
+      opened.close();
+      throw new DamageException("the log in " + directory + " lacks writes that were synced");
+    }
+    return opened;
+  }
+
+  private long lastReadable(WALRecoveryMode mode) throws RocksDBException {
+    try (Options reading = options().setWalRecoveryMode(mode);
+        RocksDB readOnly = RocksDB.openReadOnly(reading, directory.toString())) {
+      return readOnly.getLatestSequenceNumber();
     }
   }
 
@@ -85,13 +138,14 @@ final class EntryDb implements AutoCloseable {
     });
   }
 
-  /** Writes all or none, and syncs. */
+  /** Writes all or none, and syncs. One thread at a time. */
   void put(List<LogEntry> entries) throws IOException {
     use(() -> {
       try (WriteBatch batch = new WriteBatch()) {
         for (LogEntry entry : entries) {
           batch.put(key(entry.getId().getIndex()), Durable.seal(V2Encoder.INSTANCE.encode(entry)));
         }
+        syncedSequence.write(db.getLatestSequenceNumber());
         db.write(synced, batch);
       }
       return true;
@@ -117,14 +171,20 @@ final class EntryDb implements AutoCloseable {
   @Override
   public void close() {
     closing.writeLock().lock();
-    try {
+    try (syncedSequence) {
       closed = true;
-      db.close();
-      synced.close();
-      options.close();
+      closeDatabase();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     } finally {
       closing.writeLock().unlock();
     }
+  }
+
+  private void closeDatabase() {
+    db.close();
+    synced.close();
+    options.close();
   }
 
   /** A call on a closed database would crash the process. */

@@ -58,14 +58,32 @@ class TornWriteTest {
     assertThat(log()).hasBinaryContent(before);
   }
 
+  /** After a power cut the note of what was synced may be old, and an earlier release kept none. */
+  @Test
+  void damageBeforeALaterBlockIsFoundWithoutTheNoteOfWhatWasSynced() throws IOException {
+    spoil(write(100, 100_000, 100).getFirst() + 50_000, 1, (byte) 85);
+    Files.delete(directory.resolve("synced"));
+
+    assertThatThrownBy(() -> new EntryDb(directory, false)).isInstanceOf(DamageException.class);
+  }
+
+  @Test
+  void aLogThatIsCutShortBeforeItsLastWriteIsDamage() throws IOException {
+    int kept = write(100, 100, 100).getFirst();
+    Files.write(log(), Arrays.copyOf(Files.readAllBytes(log()), kept));
+
+    assertThatThrownBy(() -> new EntryDb(directory, false)).isInstanceOf(DamageException.class);
+  }
+
   @Test
   void aSoundLogIsKeptWhereverItsWritesEndInABlock() throws IOException {
     int overhead = write(30_000).getFirst() - 30_000;
     for (int left = -1; left <= 8; left++) {
-      write((32 << 10) - overhead - left, 100);
-      long length = Files.size(log());
-      TornWrite.drop(directory);
-      assertThat(log()).hasSize(length);
+      write((32 << 10) - overhead - left, 100 + left);
+      try (EntryDb db = new EntryDb(directory, false)) {
+        assertThat(indexes(db)).containsExactly(1L, 2L);
+        assertThat(db.get(2)).isEqualTo(entry(2, 100 + left));
+      }
     }
   }
 

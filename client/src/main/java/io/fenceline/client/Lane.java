@@ -1,5 +1,6 @@
 package io.fenceline.client;
 
+import java.util.HashSet;
 import static io.fenceline.client.Problem.Kind.OVERLOADED;
 import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -30,8 +31,14 @@ import org.jspecify.annotations.Nullable;
 final class Lane {
   private static final long TICK_MILLIS = 25;
 
+  /** While calls are stalled and no leader answers, every millisecond adds to the stall. */
+  private static final long SEARCH_TICK_MILLIS = 5;
+
+  /** A longer outage is no election, and its end should not meet a flood of probes. */
+  private static final long SEARCH_NANOS = MILLISECONDS.toNanos(1_000);
+
   /** Looking at every open call is too dear for each tick, unless a node has just gone bad. */
-  private static final int TICKS_PER_SWEEP = 8;
+  private static final long SWEEP_NANOS = MILLISECONDS.toNanos(200);
 
   /** After sending this many, the loop reads its sockets before it sends more. */
   private static final int BURST = 64;
@@ -86,11 +93,17 @@ final class Lane {
   private final AtomicLong openBytes = new AtomicLong();
 
   private final Map<Route, Queue<Open>> queues = new HashMap<>();
+
+  /** Calls that rest because a node had no leader. Finding one ends their rest early. */
+  private final Set<Open> awaitingLeader = new HashSet<>();
+
+  private boolean wasLed;
+  private long ledNanos = System.nanoTime();
   private volatile boolean closed;
   private boolean ticking;
   private boolean pumpDue;
   private long tickNanos;
-  private long ticks;
+  private long sweptNanos = System.nanoTime();
   private long progressNanos = System.nanoTime() - STALLED_NANOS;
   private List<Link> wasStranding = List.of();
 
@@ -165,16 +178,31 @@ final class Lane {
     long nowNanos = System.nanoTime();
     long lateNanos = Math.max(0, nowNanos - tickNanos);
     boolean stalled = !open.isEmpty() && nowNanos - progressNanos > STALLED_NANOS;
-    links.all().forEach(link -> link.tend(nowNanos, lateNanos, stalled));
+    Link.Pace pace = pace(stalled, nowNanos);
+    links.all().forEach(link -> link.tend(nowNanos, lateNanos, pace));
     links.judge(nowNanos);
     List<Link> stranding = links.all().stream().filter(links::strands).toList();
-    if (++ticks % TICKS_PER_SWEEP == 0 || !wasStranding.containsAll(stranding)) {
+    if (nowNanos - sweptNanos >= SWEEP_NANOS || !wasStranding.containsAll(stranding)) {
+      sweptNanos = nowNanos;
       sweep(nowNanos);
     }
     wasStranding = stranding;
     pump();
-    tickNanos = nowNanos + MILLISECONDS.toNanos(TICK_MILLIS);
-    loop.owner().setTimer(TICK_MILLIS, unused -> tick());
+    long tickMillis = pace == Link.Pace.SEARCHING ? SEARCH_TICK_MILLIS : TICK_MILLIS;
+    tickNanos = nowNanos + MILLISECONDS.toNanos(tickMillis);
+    loop.owner().setTimer(tickMillis, unused -> tick());
+  }
+
+  private Link.Pace pace(boolean stalled, long nowNanos) {
+    if (links.isLed()) {
+      ledNanos = nowNanos;
+    }
+    if (!stalled) {
+      return Link.Pace.IDLE;
+    }
+    return links.isLed() || nowNanos - ledNanos > SEARCH_NANOS
+        ? Link.Pace.BUSY
+        : Link.Pace.SEARCHING;
   }
 
   private void sweep(long nowNanos) {
@@ -207,6 +235,12 @@ final class Lane {
 
   private void review() {
     links.judge(System.nanoTime());
+    boolean led = links.isLed();
+    if (led && !wasLed) {
+      List.copyOf(awaitingLeader).forEach(this::retry);
+      awaitingLeader.clear();
+    }
+    wasLed = led;
     pump();
   }
 
@@ -338,19 +372,32 @@ final class Lane {
       }
     } else if (refusal.problem().is(OVERLOADED)) {
       rest(entry, (long) hintMillis << Math.min(entry.overloads++, 3));
+    } else if (refusal.problem().is(UNAVAILABLE)) {
+      awaitingLeader.add(entry);
+      after(
+          hintMillis,
+          () -> {
+            if (awaitingLeader.remove(entry)) {
+              retry(entry);
+            }
+          });
     } else {
       rest(entry, hintMillis);
     }
   }
 
-  /** Queues a call again after between once and twice the time given. */
   private void rest(Open entry, long millis) {
+    after(millis, () -> retry(entry));
+  }
+
+  /** Queues calls again after between once and twice the time given. */
+  private void after(long millis, Runnable requeue) {
     long jittered = 1 + millis + ThreadLocalRandom.current().nextLong(1 + millis);
     loop.owner()
         .setTimer(
             jittered,
             unused -> {
-              retry(entry);
+              requeue.run();
               pumpSoon();
             });
   }

@@ -22,14 +22,29 @@ import org.jspecify.annotations.Nullable;
 /** The warm way to one node, and what that node last said of itself. */
 final class Link {
   private static final Exchange PROBE = Exchange.get("/readyz");
-  private static final long BUSY_PROBE_NANOS = MILLISECONDS.toNanos(40);
-  private static final long IDLE_PROBE_NANOS = SECONDS.toNanos(1);
-  private static final long REDIAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final long PROMPT_NANOS = MILLISECONDS.toNanos(100);
 
   /** After a long silence a new connection recovers sooner than TCP's backed-off resends do. */
   private static final long HANG_UP_NANOS = SECONDS.toNanos(2);
 
   private static final long CONNECT_TIMEOUT_MILLIS = 1_000;
+
+  /** How often a node is probed, and dialled if there is no connection. */
+  enum Pace {
+    IDLE(1_000, 1_000),
+    /** Calls are open and make no progress. */
+    BUSY(40, 100),
+    /** The same, and no leader answers. */
+    SEARCHING(10, 100);
+
+    final long probeNanos;
+    final long redialNanos;
+
+    Pace(long probeMillis, long redialMillis) {
+      probeNanos = MILLISECONDS.toNanos(probeMillis);
+      redialNanos = MILLISECONDS.toNanos(redialMillis);
+    }
+  }
 
   private final Context loop;
   private final Address address;
@@ -43,7 +58,7 @@ final class Link {
   private @Nullable Readiness readiness;
   private String trouble = "not connected yet";
   private boolean asking;
-  private long askedNanos = System.nanoTime() - IDLE_PROBE_NANOS;
+  private long askedNanos = System.nanoTime() - Pace.IDLE.probeNanos;
   private long tendedNanos;
 
   /** How long the node has said nothing while a probe was out, less this thread's own delays. */
@@ -73,7 +88,7 @@ final class Link {
    *
    * @param lateNanos how late this thread is, which is no fault of the node's
    */
-  void tend(long nowNanos, long lateNanos, boolean busy) {
+  void tend(long nowNanos, long lateNanos, Pace pace) {
     if (asking) {
       silentNanos += Math.max(0, nowNanos - tendedNanos - lateNanos);
     }
@@ -83,18 +98,22 @@ final class Link {
     }
     long sinceAsked = nowNanos - askedNanos;
     if (connections == null) {
-      if (!asking && sinceAsked >= (busy ? REDIAL_NANOS : IDLE_PROBE_NANOS)) {
+      if (!asking && sinceAsked >= pace.redialNanos) {
         dial(nowNanos);
       }
     } else if (silentNanos > HANG_UP_NANOS) {
       drop(connections, "it does not answer");
-    } else if (!asking && sinceAsked >= (busy ? BUSY_PROBE_NANOS : IDLE_PROBE_NANOS)) {
+    } else if (!asking && sinceAsked >= pace.probeNanos) {
       probe(connections, nowNanos);
     }
   }
 
   boolean answers() {
     return readiness != null && silentNanos <= silenceNanos;
+  }
+
+  boolean answersPromptly() {
+    return silentNanos <= PROMPT_NANOS;
   }
 
   boolean saysHealthy() {

@@ -36,6 +36,11 @@ final class Links {
             .orElse(null);
   }
 
+  /** Whether the best node leads, and shows no sign of having stopped. */
+  boolean isLed() {
+    return best != null && best.leads() && best.answersPromptly();
+  }
+
   @Nullable Link pick(Route route) {
     if (route instanceof Route.Only only) {
       return answering(link -> link.is(only.node()));

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.fenceline.client.Wire;
 import io.fenceline.receipt.Receipt;
+import io.netty.handler.ssl.OpenSsl;
 import io.vertx.core.Vertx;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
@@ -17,6 +18,7 @@ import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.TrustManager;
+import org.slf4j.LoggerFactory;
 
 /**
  * Has other cores set up JSON, TLS and Vert.x while the arguments are parsed. The results are
@@ -31,6 +33,18 @@ final class HeadStart {
     start(() -> keyPair("XDH", NamedParameterSpec.X25519));
     start(HeadStart::tlsEngine);
     start(() -> Vertx.vertx().close());
+  }
+
+  static void beginForLogNode() {
+    start(() -> Wire.decode("null".getBytes(US_ASCII), Receipt.class));
+    start(() -> keyPair("Ed25519", NamedParameterSpec.ED25519));
+    start(() -> {
+      // The libraries log as they load, and what is logged during the logger's set-up is lost.
+      var _ = LoggerFactory.getILoggerFactory();
+      start(OpenSsl::isAvailable);
+      start(HeadStart::tlsEngine);
+      return Vertx.vertx().close();
+    });
   }
 
   private static KeyPair keyPair(String algorithm, AlgorithmParameterSpec curve)

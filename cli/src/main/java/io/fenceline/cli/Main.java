@@ -43,6 +43,7 @@ public final class Main {
           WitnessCommand.class,
           InitCommand.class,
           LogCommand.class,
+          PrepareCommand.class,
           AgentCommand.class,
           RelayCommand.class,
           SidecarCommand.class,
@@ -71,7 +72,8 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
-    if (args.length == 0 || !Set.of("log", "agent", "relay", "sidecar").contains(args[0])) {
+    if (args.length == 0
+        || !Set.of("log", "prepare", "agent", "relay", "sidecar").contains(args[0])) {
       // Short commands say what they have to say themselves, and start sooner without a logger.
       System.setProperty("slf4j.provider", "org.slf4j.helpers.NOP_FallbackServiceProvider");
       System.setProperty("slf4j.internal.verbosity", "ERROR");
@@ -83,6 +85,9 @@ public final class Main {
       // A second key share would cost each handshake 30 ms, and every node takes this one.
       System.setProperty("jdk.tls.namedGroups", "x25519");
       HeadStart.begin();
+    }
+    if (args.length > 0 && args[0].equals("log")) {
+      HeadStart.beginForLogNode();
     }
     PrintWriter out = new PrintWriter(System.out, true, UTF_8);
     System.exit(run(out, new PrintWriter(System.err, true, UTF_8), args));

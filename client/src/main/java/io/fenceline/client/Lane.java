@@ -1,6 +1,5 @@
 package io.fenceline.client;
 
-import java.util.HashSet;
 import static io.fenceline.client.Problem.Kind.OVERLOADED;
 import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -11,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;

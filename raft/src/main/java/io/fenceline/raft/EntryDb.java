@@ -1,12 +1,10 @@
 package io.fenceline.raft;
 
-import java.io.UncheckedIOException;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.codec.v2.V2Decoder;
 import com.alipay.sofa.jraft.entity.codec.v2.V2Encoder;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
@@ -24,6 +22,8 @@ import org.rocksdb.Status;
 import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Log entries by index, in RocksDB, each with a CRC-32C. Any thread may call. */
 final class EntryDb implements AutoCloseable {

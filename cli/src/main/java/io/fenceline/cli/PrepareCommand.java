@@ -1,0 +1,85 @@
+package io.fenceline.cli;
+
+import com.google.common.io.MoreFiles;
+import io.fenceline.api.ClusterFiles;
+import io.fenceline.api.Server;
+import io.fenceline.api.ServerConfig;
+import io.fenceline.base.FreePorts;
+import io.fenceline.base.LeaseTerms;
+import io.fenceline.cli.local.Ports;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Grant;
+import io.fenceline.client.Targets;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+
+/**
+ * The training run for the JVM's ahead-of-time cache, which the launcher records. A throwaway log
+ * on loopback goes through a start, a change of leader and a restart.
+ */
+@Command(
+    name = "prepare",
+    description = {
+      "Makes a cache of classes, with which log nodes on this machine start sooner.",
+      "A node that lacks it makes it after its first minute."
+    })
+final class PrepareCommand extends Action {
+  private static final int REVOKES = 200;
+
+  private final Map<String, Server> servers = new HashMap<>();
+
+  @Override
+  Exit run() throws IOException {
+    Path directory = Files.createTempDirectory("fenceline-prepare");
+    List<ClusterFiles.Node> nodes =
+        IntStream.rangeClosed(1, 3)
+            .mapToObj(i -> Ports.node("n" + i, "127.0.0.1", FreePorts.inARow(3)))
+            .toList();
+    ClusterFiles files = ClusterFiles.create(directory, nodes, LeaseTerms.DEFAULT);
+    try {
+      train(files);
+      return Exit.DONE;
+    } finally {
+      servers.values().forEach(Server::close);
+      for (ServerConfig config : files.configs()) {
+        Files.deleteIfExists(config.restartMark());
+      }
+      MoreFiles.deleteRecursively(directory);
+    }
+  }
+
+  private void train(ClusterFiles files) throws IOException {
+    for (ServerConfig config : files.configs()) {
+      servers.put(config.name(), Server.start(config));
+    }
+    try (var client = FencelineClient.open(files.profile().withPatience(Duration.ofMinutes(1)))) {
+      work(client);
+      String leader =
+          Objects.requireNonNullElse(FencelineClient.await(client.status()).leader(), "n1");
+      FencelineClient.await(client.compact(leader));
+      Objects.requireNonNull(servers.remove(leader)).close();
+      work(client);
+      servers.put(leader, Server.start(files.config(leader)));
+      work(client);
+    }
+  }
+
+  private static void work(FencelineClient client) {
+    FencelineClient.await(client.grant(Grant.of(UUID.randomUUID().toString(), "app", "scope")));
+    FencelineClient.await(
+        CompletableFuture.allOf(
+            IntStream.range(0, REVOKES)
+                .mapToObj(i -> client.revoke(Targets.patient("patient" + i)).complete())
+                .toArray(CompletableFuture<?>[]::new)));
+  }
+}

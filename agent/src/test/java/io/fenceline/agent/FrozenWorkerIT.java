@@ -9,6 +9,7 @@ import io.fenceline.base.Ticket;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -61,6 +62,27 @@ class FrozenWorkerIT extends OnLiveHost {
     worker.signal("CONT");
     assertThat(worker.ask("run " + ticket)).isEqualTo("REVOKED");
     assertThat(worker.leased().ask("run " + log.ticket(1))).isEqualTo("ok");
+  }
+
+  @Test
+  void busyWorkerThatIsStoppedIsKilledOnlyIfAnEffectIsOpen() throws Exception {
+    Worker idle = host.worker("idle").leased();
+    Worker inside = host.worker("inside").leased();
+    int component = log.component("inside");
+    assertThat(idle.ask("spin " + log.ticket(1))).isEqualTo("ok");
+    idle.signal("STOP");
+    inside.tell("spin " + log.ticket(1));
+    assertThat(List.of(inside.ask("begin " + log.ticket(1)), inside.reply())).containsOnly("ok");
+    inside.signal("STOP");
+
+    long held = log.revoke(1);
+    awaitOutcome(component, log.revoke(2), Outcome.BARRED);
+    assertThat(log.outcome(component, held)).isEqualTo(Outcome.PENDING);
+    assertThat(inside.process.waitFor(BOUND_MILLIS, TimeUnit.MILLISECONDS)).isTrue();
+    assertThat(inside.process.exitValue()).isEqualTo(KILLED);
+    awaitOutcome(log.component("idle"), held, Outcome.LEASE_EXPIRED);
+    idle.signal("CONT");
+    assertThat(idle.leased().ask("run " + log.ticket(1))).isEqualTo("ok");
   }
 
   @Test

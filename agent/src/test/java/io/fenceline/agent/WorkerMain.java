@@ -74,6 +74,7 @@ public final class WorkerMain {
               guard.begin(
                   Ticket.parse(words[1]), EffectOptions.receiverEnforced(Duration.ofSeconds(1)));
       case "hold" -> hold(Integer.parseInt(words[1]));
+      case "spin" -> spin(Ticket.parse(words[1]));
       case "end" -> permit.close();
       case "hang" -> guard.run(Ticket.parse(words[1]), _ -> hang());
       case "work" -> work(Ticket.parse(words[1]));
@@ -81,6 +82,13 @@ public final class WorkerMain {
       default -> throw new IllegalArgumentException(words[0]);
     }
     return "ok";
+  }
+
+  /** Runs effects fast enough to be given a side lane. */
+  private void spin(Ticket ticket) throws Refused {
+    for (int i = 0; i < 200_000; i++) {
+      guard.run(ticket, _ -> {});
+    }
   }
 
   /** Keeps the first so many grants open, in place of any that it did. */

@@ -8,9 +8,6 @@ import com.kenai.jffi.HeapInvocationBuffer;
 import com.kenai.jffi.Invoker;
 import com.kenai.jffi.Library;
 import com.kenai.jffi.MemoryIO;
-import com.kenai.jffi.ObjectParameterInfo;
-import com.kenai.jffi.ObjectParameterStrategy;
-import com.kenai.jffi.ObjectParameterType;
 import com.kenai.jffi.Type;
 import java.io.IOException;
 import java.net.JarURLConnection;
@@ -27,9 +24,6 @@ public final class Libc {
   private static final CallContext TWO = takingLongs(2);
   private static final CallContext SIX = takingLongs(6);
   private static final CallContext SEVEN = takingLongs(7);
-  private static final Longs LONGS = new Longs();
-  private static final ObjectParameterInfo SECOND_IS_FILLED =
-      ObjectParameterInfo.create(1, ObjectParameterInfo.OUT);
 
   private Libc() {}
 
@@ -53,12 +47,9 @@ public final class Libc {
     return INVOKER.invokeLong(SEVEN, SYSCALL, arguments);
   }
 
-  /** Reads a clock without entering the kernel. Returns -1 if there is no such clock. */
-  static long clockNanos(int clock) {
-    long[] timespec = new long[2];
-    long status =
-        INVOKER.invokeN2(TWO, CLOCK_GETTIME, clock, 0, 1, timespec, LONGS, SECOND_IS_FILLED);
-    return (int) status == 0 ? timespec[0] * 1_000_000_000L + timespec[1] : -1;
+  /** Fills in a {@code timespec} without entering the kernel. False if there is no such clock. */
+  static boolean readClock(int clock, long timespecAddress) {
+    return (int) INVOKER.invokeN2(TWO, CLOCK_GETTIME, clock, timespecAddress) == 0;
   }
 
   /** A view of memory that the caller keeps mapped. */
@@ -76,32 +67,5 @@ public final class Libc {
     return List.of(
         Invoker.class.getProtectionDomain().getCodeSource().getLocation(),
         ((JarURLConnection) stub.openConnection()).getJarFileURL());
-  }
-
-  /** Passes a whole {@code long[]} as a pointer. */
-  private static final class Longs extends ObjectParameterStrategy<long[]> {
-    Longs() {
-      super(HEAP, ObjectParameterType.create(ObjectParameterType.ARRAY, ObjectParameterType.LONG));
-    }
-
-    @Override
-    public long address(long[] array) {
-      return 0;
-    }
-
-    @Override
-    public Object object(long[] array) {
-      return array;
-    }
-
-    @Override
-    public int offset(long[] array) {
-      return 0;
-    }
-
-    @Override
-    public int length(long[] array) {
-      return array.length;
-    }
   }
 }

@@ -1,5 +1,9 @@
 package io.fenceline.base;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.Instant;
 
 /** The kernel's clocks. {@code System.nanoTime} will not do for leases: it misses suspend. */
@@ -8,13 +12,36 @@ enum SystemClock implements Clock {
 
   private static final int CLOCK_BOOTTIME = 7;
 
+  /** Room for readings, each on cache lines of its own: a timespec, and a word that claims it. */
+  private static final int PLACES = 64;
+
+  private static final int PLACE_BYTES = 128;
+  private static final int CLAIM = 16;
+  private static final ByteBuffer READINGS = ByteBuffer.allocateDirect(PLACES * PLACE_BYTES);
+  private static final long ADDRESS = Libc.addressOf(READINGS);
+  private static final VarHandle LONG =
+      MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.nativeOrder());
+
   @Override
   public long bootNanos() {
-    long nanos = Libc.clockNanos(CLOCK_BOOTTIME);
-    if (nanos < 0) {
-      throw new IllegalStateException("no CLOCK_BOOTTIME here; Fenceline needs 64-bit Linux");
+    int at = claimPlace();
+    try {
+      if (!Libc.readClock(CLOCK_BOOTTIME, ADDRESS + at)) {
+        throw new IllegalStateException("no CLOCK_BOOTTIME here; Fenceline needs 64-bit Linux");
+      }
+      return (long) LONG.get(READINGS, at) * 1_000_000_000L + (long) LONG.get(READINGS, at + 8);
+    } finally {
+      LONG.setRelease(READINGS, at + CLAIM, 0L);
     }
-    return nanos;
+  }
+
+  private static int claimPlace() {
+    for (int place = (int) Thread.currentThread().getId(); ; place++) {
+      int at = (place & (PLACES - 1)) * PLACE_BYTES;
+      if (LONG.compareAndSet(READINGS, at + CLAIM, 0L, 1L)) {
+        return at;
+      }
+    }
   }
 
   @Override

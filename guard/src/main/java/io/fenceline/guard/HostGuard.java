@@ -103,6 +103,13 @@ final class HostGuard implements Guard {
   }
 
   @Override
+  public void check(List<Ticket> tickets) throws Refused {
+    if (!attached().core.confirmsNow(List.copyOf(tickets), Checks.MOMENT)) {
+      Checks.check(this, tickets);
+    }
+  }
+
+  @Override
   public void requireLease() throws Refused {
     while (!attached().core.hasRoom(Checks.MOMENT)) {
       if (!awaitNextAgent(Checks.MOMENT) && !hasRoom(Checks.MOMENT)) {

@@ -15,7 +15,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 
 /** One incarnation of a component: the product's guard core, its thread and its kernel timer. */
-final class Attachment implements KillTimer, Program.Onlooker {
+final class Attachment implements Program.Onlooker {
   /** The kernel may take almost all of the 100 ms that the bound allows it. */
   private static final long KILL_NANOS = 99 * MILLIS;
 
@@ -39,7 +39,6 @@ final class Attachment implements KillTimer, Program.Onlooker {
   private final Program program;
   private final Table table;
   private long recordedAtResume = NOT_RESUMED;
-  private int armings;
   private int sleeps;
   private boolean rung;
 
@@ -57,7 +56,7 @@ final class Attachment implements KillTimer, Program.Onlooker {
             table,
             new GuardSlot(
                 slot.memory(), (_, _) -> {}, slot::lengthen, slot.id(), table.generation(), who),
-            this,
+            new Timer(),
             program,
             who.abortLead(),
             hook -> program.after(0, hook));
@@ -132,25 +131,34 @@ final class Attachment implements KillTimer, Program.Onlooker {
         });
   }
 
-  @Override
-  public void arm(long deadlineNanos) {
-    program.mayBeHeldUp();
-    int arming = ++armings;
-    if (deadlineNanos <= program.machine.bootNanos()) {
-      // The signal is delivered on the way back from the system call.
-      worker.killAtDeadline(0);
+  private final class Timer implements KillTimer {
+    private int armings;
+
+    @Override
+    public void arm(long deadlineNanos) {
+      program.mayBeHeldUp();
+      int arming = ++armings;
+      if (deadlineNanos <= program.machine.bootNanos()) {
+        // The signal is delivered on the way back from the system call.
+        worker.killAtDeadline(0);
+      }
+      program.machine.at(deadlineNanos, () -> arming == armings && program.alive(), this::expire);
+      program.mayBeHeldUp();
     }
-    program.machine.at(deadlineNanos, () -> arming == armings && program.alive(), this::expire);
-    program.mayBeHeldUp();
-  }
 
-  @Override
-  public void disarm() {
-    program.mayBeHeldUp();
-    armings++;
-  }
+    @Override
+    public void disarm() {
+      program.mayBeHeldUp();
+      armings++;
+    }
 
-  private void expire() {
-    worker.killAtDeadline(time.chance(0.5) ? 0 : KILL_NANOS);
+    private void expire() {
+      worker.killAtDeadline(time.chance(0.5) ? 0 : KILL_NANOS);
+    }
+
+    @Override
+    public KillTimer another() {
+      return new Timer();
+    }
   }
 }

@@ -249,6 +249,11 @@ abstract class OnMemoryHost {
     }
 
     @Override
+    public KillTimer another() {
+      return this;
+    }
+
+    @Override
     public void disarm() {
       killAtNanos = Long.MAX_VALUE;
     }

@@ -7,7 +7,6 @@ import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Enforcement;
 import io.fenceline.guard.Refused;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -18,13 +17,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Two rules keep it safe. An effect's tickets are shown in the slot before they are checked. And
  * a deadline is taken from a lease only if the tickets were current after that lease was taken.
+ *
+ * <p>Its own monitor guards asking for a lease and taking one, and comes before any lane's.
  */
 public final class GuardCore {
   /** The longest that {@link #wake} lets its caller sleep. */
   public static final long MAX_SLEEP_NANOS = 500_000_000;
-
-  private static final long UNARMED = Long.MAX_VALUE;
-  private static final String DAMAGED = "the host's shared memory is damaged, and will be rebuilt";
 
   private final Table table;
   private final GuardSlot slot;
@@ -33,11 +31,10 @@ public final class GuardCore {
   private final long abortLeadNanos;
   private final Executor hooks;
   private final GuardLease lease;
-  private final List<OpenEffect> open = new ArrayList<>();
+  private final TableCheck check;
+  private final Lanes lanes;
 
-  private int timed;
-  private long armedForNanos = UNARMED;
-  private @Nullable String retiredBecause;
+  private volatile @Nullable String retiredBecause;
 
   /** The executor runs abort hooks, which may block. */
   public GuardCore(
@@ -54,6 +51,8 @@ public final class GuardCore {
     this.hooks = hooks;
     abortLeadNanos = abortLead.toNanos();
     lease = new GuardLease(slot, clock);
+    check = new TableCheck(table, slot, lease);
+    lanes = new Lanes(slot, timer);
   }
 
   /**
@@ -64,7 +63,10 @@ public final class GuardCore {
     // Before the lock, so that a busy worker cannot delay a receipt.
     slot.acknowledge(table.position());
     synchronized (this) {
-      slot.settle();
+      synchronized (lanes.main) {
+        lanes.shutSides();
+        slot.settle();
+      }
       takeLease();
       // Remembered from here on, even if the table is put back.
       boolean unused = lease.isRecalled(table);
@@ -85,8 +87,22 @@ public final class GuardCore {
     long now = clock.bootNanos();
     // An effect may begin during the sleep, and nothing wakes the sleeper for its abort.
     long next = Math.min(now + MAX_SLEEP_NANOS, lease.nextAbortNanos(abortLeadNanos, now));
-    for (int i = open.size() - 1; i >= 0; i--) {
-      OpenEffect effect = open.get(i);
+    synchronized (lanes.main) {
+      for (Lane lane : lanes.all()) {
+        synchronized (lane) {
+          next = Math.min(next, tend(lane, now));
+        }
+      }
+      lanes.dropEmptySides();
+    }
+    return next - now;
+  }
+
+  /** Returns when the lane next needs it. */
+  private long tend(Lane lane, long now) {
+    long next = Long.MAX_VALUE;
+    for (int i = lane.size() - 1; i >= 0; i--) {
+      OpenEffect effect = lane.get(i);
       if (!effect.closed && !effect.hookStarted) {
         if (review(effect, now) == null) {
           next = Math.min(next, abortAtNanos(effect));
@@ -95,12 +111,12 @@ public final class GuardCore {
         }
       }
       if (now >= effect.overNanos) {
-        remove(effect);
+        lane.remove(effect);
       } else {
         next = Math.min(next, effect.overNanos);
       }
     }
-    return next - now;
+    return next;
   }
 
   private void startHook(OpenEffect effect) {
@@ -109,12 +125,14 @@ public final class GuardCore {
   }
 
   /** Aborts an effect for a reason that its own tickets do not show. */
-  synchronized void abort(OpenEffect effect, Refused why) {
-    if (!effect.closed && !effect.hookStarted) {
-      if (review(effect, clock.bootNanos()) == null) {
-        effect.abortedBy = why;
+  void abort(OpenEffect effect, Refused why) {
+    synchronized (effect.lane) {
+      if (!effect.closed && !effect.hookStarted) {
+        if (review(effect, clock.bootNanos()) == null) {
+          effect.abortedBy = why;
+        }
+        startHook(effect);
       }
-      startHook(effect);
     }
   }
 
@@ -130,40 +148,60 @@ public final class GuardCore {
    * Opens a permit. Null means try again shortly: a ticket is newer than the table, or the lease
    * has been recalled. With no tickets, the permit holds back every revoke.
    */
-  public synchronized @Nullable OpenEffect tryBegin(List<Ticket> tickets, EffectOptions options)
-      throws Refused {
-    if (retiredBecause != null) {
-      throw Refused.leaseExpired(retiredBecause);
-    }
+  public @Nullable OpenEffect tryBegin(List<Ticket> tickets, EffectOptions options) throws Refused {
+    requireUnretired();
     takeLease();
     slot.acknowledge(table.position());
-    // This first look only spares the agent a stale ticket and the kernel a call.
-    boolean current = allCurrent(tickets);
-    requireRoom(options);
-    if (!current || isHeldUp(null)) {
-      return null;
-    }
-    OpenEffect effect = new OpenEffect(this, tickets, options);
-    boolean allowed = false;
-    try {
-      add(effect);
-      allowed = confirm(effect, options);
-      return allowed ? effect : null;
-    } finally {
-      if (!allowed) {
-        close(effect);
+    boolean small = !tickets.isEmpty() && tickets.size() <= EntryRange.TICKETS && !options.sends();
+    Lane side = small ? lanes.side() : null;
+    if (side != null && !lease.isRecalled(table)) {
+      synchronized (side) {
+        if (side.hasRoomFor(tickets.size())) {
+          return begin(side, tickets, options);
+        }
       }
+    }
+    synchronized (lanes.main) {
+      requireUnretired();
+      if (!slot.hasRoomFor(Math.max(1, tickets.size()))) {
+        lanes.shutSides();
+      } else if (small && !lease.isRecalled(table)) {
+        lanes.openSide();
+      }
+      return begin(lanes.main, tickets, options);
     }
   }
 
-  private void add(OpenEffect effect) {
-    effect.deadlineNanos = lease.endNanos() - exitNanos(effect.sends);
-    effect.entries = slot.show(effect.tickets.isEmpty() ? everyGrant(effect) : effect.tickets);
-    effect.index = open.size();
-    open.add(effect);
-    if (effect.direct) {
-      timed++;
-      setTimer(Math.min(armedForNanos, effect.deadlineNanos));
+  private void requireUnretired() throws Refused {
+    String why = retiredBecause;
+    if (why != null) {
+      throw Refused.leaseExpired(why);
+    }
+  }
+
+  private @Nullable OpenEffect begin(Lane lane, List<Ticket> tickets, EffectOptions options)
+      throws Refused {
+    long endNanos = lease.endNanos();
+    // This first look only spares the agent a stale ticket and the kernel a call.
+    boolean current = check.allCurrent(tickets);
+    long now = clock.bootNanos();
+    requireRoom(options, endNanos - now);
+    if (!current || isHeldUp(lane, null)) {
+      return null;
+    }
+    OpenEffect effect = new OpenEffect(this, lane, tickets, options);
+    effect.deadlineNanos = endNanos - exitNanos(effect.sends);
+    boolean allowed = false;
+    try {
+      if (lane.add(effect, tickets.isEmpty() ? everyGrant(effect) : tickets)) {
+        now = clock.bootNanos();
+      }
+      allowed = confirm(effect, options, endNanos, now);
+      return allowed ? effect : null;
+    } finally {
+      if (!allowed) {
+        closeInLane(effect);
+      }
     }
   }
 
@@ -174,11 +212,12 @@ public final class GuardCore {
   }
 
   /** The check that counts. The tickets are showing, and the timer is armed if it is needed. */
-  private boolean confirm(OpenEffect effect, EffectOptions options) throws Refused {
-    if (!allCurrent(effect.tickets) || isHeldUp(effect)) {
+  private boolean confirm(OpenEffect effect, EffectOptions options, long endNanos, long now)
+      throws Refused {
+    if (!check.stillCurrent(effect.tickets) || isHeldUp(effect.lane, effect)) {
       return false;
     }
-    long now = requireRoom(options);
+    requireRoom(options, endNanos - now);
     if (!effect.direct) {
       effect.deadlineNanos = now + options.budget().toNanos();
       effect.overNanos = surelyAfter(effect.deadlineNanos, now);
@@ -186,27 +225,42 @@ public final class GuardCore {
     return true;
   }
 
+  /**
+   * Whether there is a lease and the tickets are current. It shows nothing and takes no lock, so it
+   * covers no effect. False leaves open why not.
+   */
+  public boolean confirmsNow(List<Ticket> tickets, EffectOptions options) {
+    return leaseCovers(options) && check.areCurrent(tickets) && !lease.isRecalled(table);
+  }
+
   /** Whether such an effect would be started now under a current ticket. */
-  public synchronized boolean hasRoom(EffectOptions options) {
-    return leaseCovers(options) && !isHeldUp(null);
+  public boolean hasRoom(EffectOptions options) {
+    return leaseCovers(options) && !isHeldUp(lanes.main, null);
   }
 
   /** Whether only a recall holds such an effect up, so that the next agent is worth waiting for. */
-  public synchronized boolean awaitsNextAgent(EffectOptions options) {
-    return leaseCovers(options) && isHeldUp(null);
+  public boolean awaitsNextAgent(EffectOptions options) {
+    return leaseCovers(options) && isHeldUp(lanes.main, null);
   }
 
   /**
    * Whether a recall keeps this thread from starting an effect. One that is inside another effect
-   * may go on: the agent is waiting for that, and so will not see the slot empty in between.
+   * may go on in the main lane: the agent is waiting for that other effect, and so will not see the
+   * slot empty in between.
    */
-  private boolean isHeldUp(@Nullable OpenEffect starting) {
+  private boolean isHeldUp(Lane lane, @Nullable OpenEffect starting) {
     if (!lease.isRecalled(table)) {
       return false;
     }
     long now = clock.bootNanos();
-    return open.stream()
-        .noneMatch(effect -> !effect.equals(starting) && effect.isThisThreadsAt(now));
+    for (Lane other : lane.equals(lanes.main) ? lanes.all() : List.<Lane>of()) {
+      synchronized (other) {
+        if (other.holdsAny(effect -> !effect.equals(starting) && effect.isThisThreadsAt(now))) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   private boolean leaseCovers(EffectOptions options) {
@@ -214,10 +268,11 @@ public final class GuardCore {
       return false;
     }
     takeLease();
-    return tableFault() == null && lease.endNanos() - clock.bootNanos() >= neededNanos(options);
+    return lease.endNanos() - clock.bootNanos() >= neededNanos(options)
+        && check.tableFault() == null;
   }
 
-  public synchronized long leaseEndNanos() {
+  public long leaseEndNanos() {
     takeLease();
     return lease.endNanos();
   }
@@ -231,109 +286,101 @@ public final class GuardCore {
   public synchronized void retire(String why) {
     if (retiredBecause == null) {
       retiredBecause = why;
+      synchronized (lanes.main) {
+        lanes.shutSides();
+      }
       tend();
       slot.release();
     }
   }
 
-  public synchronized boolean isRetired() {
+  public boolean isRetired() {
     return retiredBecause != null;
   }
 
-  /** Whether it is retired and no effect can land, after which it never touches its memory. */
+  /** Whether it is retired and no effect can land, after which it needs neither slot nor timer. */
   public synchronized boolean isDrained() {
-    return retiredBecause != null && open.isEmpty();
+    synchronized (lanes.main) {
+      return retiredBecause != null && lanes.main.size() == 0 && lanes.all().size() == 1;
+    }
   }
 
-  synchronized long remainingNanos(OpenEffect effect) {
-    if (effect.closed) {
-      return 0;
-    }
+  long remainingNanos(OpenEffect effect) {
     takeLease();
-    return Math.max(0, effect.deadlineNanos - clock.bootNanos());
+    synchronized (effect.lane) {
+      return effect.closed ? 0 : Math.max(0, effect.deadlineNanos - clock.bootNanos());
+    }
   }
 
-  synchronized void check(OpenEffect effect) throws Refused {
-    if (effect.closed) {
-      return;
-    }
+  void check(OpenEffect effect) throws Refused {
     takeLease();
-    Refused why = review(effect, clock.bootNanos());
-    if (why != null) {
-      throw why;
+    synchronized (effect.lane) {
+      Refused why = effect.closed ? null : review(effect, clock.bootNanos());
+      if (why != null) {
+        throw why;
+      }
     }
   }
 
-  synchronized void close(OpenEffect effect) {
-    boolean wasTimed = effect.needsTimer();
+  void close(OpenEffect effect) {
+    boolean laneIsOver;
+    synchronized (effect.lane) {
+      closeInLane(effect);
+      laneIsOver = effect.lane.shut && effect.lane.size() == 0;
+    }
+    if (laneIsOver) {
+      synchronized (lanes.main) {
+        lanes.dropEmptySides();
+      }
+    }
+  }
+
+  private void closeInLane(OpenEffect effect) {
     boolean wasClosed = effect.closed;
     effect.closed = true;
     if (wasClosed || effect.index < 0) {
       return;
     }
-    if (wasTimed) {
-      timed--;
-      if (timed == 0 || effect.deadlineNanos < lease.endNanos()) {
-        setTimer(earliestDeadline());
-      }
+    if (effect.direct) {
+      effect.lane.untime(effect, lease.endNanos());
     }
     if (!effect.outcomeUnknown) {
-      remove(effect);
+      effect.lane.remove(effect);
     } else if (effect.direct) {
       effect.overNanos = surelyAfter(effect.deadlineNanos, clock.bootNanos());
     }
   }
 
-  private void remove(OpenEffect effect) {
-    OpenEffect last = open.remove(open.size() - 1);
-    if (effect.index < open.size()) {
-      last.index = effect.index;
-      open.set(effect.index, last);
-    }
-    effect.index = -1;
-    slot.hide(effect.entries);
-  }
-
-  /** Takes any new lease, and moves on the deadline of each direct effect that is still current. */
+  /** Takes any new lease. The caller must hold no lane's monitor. */
   private void takeLease() {
-    if (retiredBecause != null || !lease.takeAnswer() || timed == 0) {
-      return;
-    }
-    for (OpenEffect effect : open) {
-      if (effect.needsTimer() && objection(effect) == null) {
-        effect.deadlineNanos = lease.endNanos() - exitNanos(effect.sends);
+    if (lease.hasAnswer()) {
+      synchronized (this) {
+        if (retiredBecause == null && lease.takeAnswer()) {
+          lanes.all().forEach(this::extend);
+        }
       }
     }
-    setTimer(earliestDeadline());
   }
 
-  private long earliestDeadline() {
-    long earliest = UNARMED;
-    for (int i = 0; timed > 0 && i < open.size(); i++) {
-      if (open.get(i).needsTimer()) {
-        earliest = Math.min(earliest, open.get(i).deadlineNanos);
+  /** Moves on the deadline of each direct effect that is still current. */
+  private void extend(Lane lane) {
+    synchronized (lane) {
+      for (int i = 0; i < lane.size(); i++) {
+        OpenEffect effect = lane.get(i);
+        if (effect.needsTimer() && check.objection(effect) == null) {
+          effect.deadlineNanos = lease.endNanos() - exitNanos(effect.sends);
+        }
       }
+      lane.retime();
     }
-    return earliest;
-  }
-
-  private void setTimer(long deadlineNanos) {
-    if (deadlineNanos == armedForNanos) {
-      return;
-    }
-    if (deadlineNanos == UNARMED) {
-      timer.disarm();
-    } else {
-      timer.arm(deadlineNanos);
-    }
-    armedForNanos = deadlineNanos;
   }
 
   /** Why the effect must stop, or null. Once there is a reason, it stays. */
   private @Nullable Refused review(OpenEffect effect, long nowNanos) {
     Refused why = effect.abortedBy;
     if (why == null) {
-      why = retiredBecause == null ? objection(effect) : Refused.leaseExpired(retiredBecause);
+      String retired = retiredBecause;
+      why = retired == null ? check.objection(effect) : Refused.leaseExpired(retired);
     }
     if (why == null && nowNanos >= abortAtNanos(effect)) {
       why = Refused.leaseExpired("the permit's time is up");
@@ -346,75 +393,17 @@ public final class GuardCore {
     return effect.direct ? effect.deadlineNanos - abortLeadNanos : effect.deadlineNanos;
   }
 
-  /** Why tickets that were current can no longer be taken to be, or null. */
-  private @Nullable Refused objection(OpenEffect effect) {
-    if (effect.tickets.isEmpty() && table.position() != effect.positionAtStart) {
-      return Refused.leaseExpired("a revoke is waiting for this effect");
-    }
-    try {
-      String fault = allCurrent(effect.tickets) ? tableFault() : DAMAGED;
-      return fault == null ? null : Refused.leaseExpired(fault);
-    } catch (Refused refused) {
-      return refused;
-    } catch (IllegalArgumentException clusterOverwritten) {
-      return Refused.leaseExpired(DAMAGED);
-    }
-  }
-
-  /** False if a ticket is newer than the table. A revoked ticket counts before any other fault. */
-  private boolean allCurrent(List<Ticket> tickets) throws Refused {
-    if (!table.hasCluster()) {
-      throw Refused.leaseExpired("the host's agent has not heard from the log");
-    }
-    boolean current = true;
-    boolean damaged = false;
-    for (int i = 0; i < tickets.size(); i++) {
-      Ticket ticket = tickets.get(i);
-      if (!ticket.isOf(table.cluster())) {
-        throw new IllegalArgumentException(
-            "the ticket is from cluster ...%08x, and this host serves cluster %016x"
-                .formatted((int) ticket.cluster(), table.cluster()));
-      }
-      switch (table.standing(ticket)) {
-        case CURRENT -> {}
-        case REVOKED -> throw Refused.revoked(ticket);
-        case NEVER_ISSUED -> throw Refused.neverIssued(ticket);
-        case AHEAD -> current = false;
-        case DAMAGED -> {
-          damaged = true;
-          int app = TableLayout.appCell(ticket.app());
-          slot.suspect(ticket.app() < table.apps() && !table.isSound(app) ? app : ticket.grant());
-        }
-      }
-    }
-    if (damaged) {
-      throw Refused.leaseExpired(DAMAGED);
-    }
-    return current;
-  }
-
-  private @Nullable String tableFault() {
-    return switch (table.state()) {
-      case SERVING -> lease.fits(table) ? null : DAMAGED;
-      case CLOCK_FAULT -> "the host's clock runs too fast or too slow";
-      case RETIRED -> "the host's table is being replaced";
-    };
-  }
-
-  /** Returns the time at which the lease was seen to have room. */
-  private long requireRoom(EffectOptions options) throws Refused {
-    String fault = tableFault();
+  private void requireRoom(EffectOptions options, long leftNanos) throws Refused {
+    String fault = check.tableFault();
     if (fault != null) {
       throw Refused.leaseExpired(fault);
     }
-    long now = clock.bootNanos();
-    if (lease.endNanos() - now < neededNanos(options)) {
+    if (leftNanos < neededNanos(options)) {
       throw Refused.leaseExpired(
-          lease.endNanos() > now
+          leftNanos > 0
               ? "too little of the lease is left for this effect"
               : "this component holds no lease");
     }
-    return now;
   }
 
   private long neededNanos(EffectOptions options) {

@@ -2,8 +2,12 @@ package io.fenceline.guard.host;
 
 import io.fenceline.base.Clock;
 import io.fenceline.base.LeaseTerms;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** A guard's lease from its agent: read the clock, ask, and count the answer from that reading. */
+/**
+ * A guard's lease from its agent: read the clock, ask, and count the answer from that reading. One
+ * thread at a time asks and takes answers, and any thread may look.
+ */
 final class GuardLease {
   /** Far enough in the past that no subtraction overflows. */
   private static final long NEVER = Long.MIN_VALUE / 2;
@@ -13,14 +17,14 @@ final class GuardLease {
   private final GuardSlot slot;
   private final Clock clock;
 
-  private long serial;
+  private volatile long serial;
   private long askedAtNanos = NEVER;
-  private boolean awaitingAnswer;
-  private long endNanos = NEVER;
+  private volatile boolean awaitingAnswer;
+  private volatile long endNanos = NEVER;
   private long renewedAtNanos = NEVER;
-  private long position;
-  private long grantedSerial;
-  private long recalledSerial;
+  private volatile long position;
+  private volatile long grantedSerial;
+  private final AtomicLong recalledSerial = new AtomicLong();
 
   GuardLease(GuardSlot slot, Clock clock) {
     this.slot = slot;
@@ -33,17 +37,25 @@ final class GuardLease {
 
   /** Whether slot and table are sound, and the table is no older than any this guard knew of. */
   boolean fits(Table table) {
+    // Each is read before the table, since both may rise meanwhile.
     long seen = slot.acknowledged();
     return seen >= 0
-        && table.position() >= Math.max(position, seen)
-        && table.leaseSerial() >= serial
-        && table.recalledSerial() >= recalledSerial;
+        && Math.max(position, seen) <= table.position()
+        && serial <= table.leaseSerial()
+        && recalledSerial.get() <= table.recalledSerial();
   }
 
   /** Whether the agent has taken it back. Open effects keep their deadlines, and none may start. */
   boolean isRecalled(Table table) {
-    recalledSerial = Math.max(recalledSerial, table.recalledSerial());
-    return grantedSerial <= recalledSerial;
+    long recalled = table.recalledSerial();
+    if (recalled > recalledSerial.get()) {
+      recalledSerial.accumulateAndGet(recalled, Math::max);
+    }
+    return grantedSerial <= recalledSerial.get();
+  }
+
+  boolean hasAnswer() {
+    return awaitingAnswer && slot.answerNanos(serial) >= 0;
   }
 
   /** When the last request that was granted was made. */
@@ -77,12 +89,12 @@ final class GuardLease {
     if (answerPosition < 0) {
       return false;
     }
-    awaitingAnswer = false;
-    grantedSerial = serial;
     renewedAtNanos = askedAtNanos;
     position = Math.max(position, answerPosition);
     long before = endNanos;
     endNanos = Math.max(endNanos, askedAtNanos + leftNanos);
+    grantedSerial = serial;
+    awaitingAnswer = false;
     return endNanos > before;
   }
 }

@@ -8,15 +8,18 @@ import java.io.UncheckedIOException;
 import java.lang.invoke.VarHandle;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The guard's side of its slot. Apart from {@link #acknowledge}, one thread at a time. */
-public final class GuardSlot {
+public final class GuardSlot implements Entries {
   private final Memory memory;
   private final TableWriter.Storage storage;
   private final long id;
   private final ShownCount shown;
   private final BitSet used = new BitSet();
+  private final List<EntryRange> ranges = new CopyOnWriteArrayList<>();
   private int usedCount;
   private long backedBytes = SlotLayout.FIRST_BYTES;
 
@@ -65,13 +68,71 @@ public final class GuardSlot {
     while (true) {
       long stored = Words.get(memory, offset);
       long recorded = Words.decode(stored, offset, id, Words.MAX_VALUE);
-      if (recorded < 0 || recorded >= position || !shown.beforeAcknowledging()) {
+      if (recorded < 0
+          || recorded >= position
+          || !rangesAreIntact()
+          || !shown.beforeAcknowledging()) {
         return;
       }
       if (memory.compareAndSetLong(offset, stored, Words.encode(position, offset, id))) {
         return;
       }
     }
+  }
+
+  private boolean rangesAreIntact() {
+    for (EntryRange range : ranges) {
+      if (!range.isIntact()) {
+        shown.spoil();
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Whether ranges may show effects from now until {@link #gather}. */
+  boolean spread() {
+    return shown.spread();
+  }
+
+  /** Has the slot's own count stand for all that the ranges have shown. */
+  void gather() {
+    // In this order: a copy that is put back after the check lacks the raised count.
+    shown.gather();
+    boolean unused = rangesAreIntact();
+  }
+
+  /** Sets entries aside, unless so many are in use that the limit is near. */
+  @Nullable EntryRange reserve() {
+    int first = used.length();
+    if (first > SlotLayout.MAX_OPEN_TICKETS / 2) {
+      return null;
+    }
+    makeRoom(first + EntryRange.LENGTH);
+    shown.beforeEntries();
+    EntryRange range = new EntryRange(memory, id, first, shown::spoil);
+    ranges.add(range);
+    used.set(first, first + EntryRange.LENGTH);
+    usedCount += EntryRange.LENGTH;
+    write(SlotLayout.ENTRIES_USED, used.length());
+    shown.afterEntries();
+    if (!countsAllUsed()) {
+      shown.spoil();
+    }
+    return range;
+  }
+
+  /** The range must be empty. */
+  void unreserve(EntryRange range) {
+    range.release();
+    ranges.remove(range);
+    used.clear(range.first, range.first + EntryRange.LENGTH);
+    usedCount -= EntryRange.LENGTH;
+    write(SlotLayout.ENTRIES_USED, used.length());
+  }
+
+  boolean hasRoomFor(int tickets) {
+    return usedCount + tickets <= SlotLayout.MAX_OPEN_TICKETS;
   }
 
   /** Lets the agent rely on a scan alone again, if there were too many effects for that. */
@@ -96,8 +157,8 @@ public final class GuardSlot {
     return Words.read(memory, SlotLayout.ANSWER_POSITION, id, Words.MAX_VALUE);
   }
 
-  /** Shows tickets as open, and returns their entries. The caller reads the table afterwards. */
-  int[] show(List<Ticket> tickets) {
+  @Override
+  public int[] show(List<Ticket> tickets) {
     makeRoom(usedCount + tickets.size());
     shown.beforeEntries();
     int[] entries = new int[tickets.size()];
@@ -105,10 +166,7 @@ public final class GuardSlot {
       free = used.nextClearBit(free);
       used.set(free);
       entries[i] = free;
-      long entry = SlotLayout.entry(free);
-      write(entry + 8, tickets.get(i).app());
-      write(entry + 16, tickets.get(i).stamp());
-      write(entry, tickets.get(i).grant() + 1L);
+      SlotLayout.writeEntry(memory, id, free, tickets.get(i));
     }
     usedCount += entries.length;
     write(SlotLayout.ENTRIES_USED, used.length());
@@ -118,7 +176,7 @@ public final class GuardSlot {
       hide(entries);
       throw e;
     }
-    if (!stillShows(entries)) {
+    if (!countsAllUsed() || !SlotLayout.allShow(memory, id, entries)) {
       shown.spoil();
     }
     // Pairs with the fence in TableWriter.advance: one side always sees the other's write.
@@ -126,13 +184,8 @@ public final class GuardSlot {
     return entries;
   }
 
-  /** The count cannot show a copy that was both made and put back while these were written. */
-  private boolean stillShows(int[] entries) {
-    boolean all = Words.read(memory, SlotLayout.ENTRIES_USED, id, Words.MAX_VALUE) == used.length();
-    for (int entry : entries) {
-      all &= Words.read(memory, SlotLayout.entry(entry), id, Words.MAX_VALUE) > 0;
-    }
-    return all;
+  private boolean countsAllUsed() {
+    return Words.read(memory, SlotLayout.ENTRIES_USED, id, Words.MAX_VALUE) == used.length();
   }
 
   private void makeRoom(int count) {
@@ -154,10 +207,11 @@ public final class GuardSlot {
     }
   }
 
-  void hide(int[] entries) {
+  @Override
+  public void hide(int[] entries) {
     for (int entry : entries) {
       used.clear(entry);
-      write(SlotLayout.entry(entry), 0);
+      SlotLayout.clearEntry(memory, id, entry);
     }
     usedCount -= entries.length;
     write(SlotLayout.ENTRIES_USED, used.length());

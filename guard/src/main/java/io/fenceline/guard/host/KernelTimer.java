@@ -6,6 +6,8 @@ import io.fenceline.base.Clock;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** A POSIX timer on CLOCK_BOOTTIME that sends SIGKILL. It is created when first armed. */
 public final class KernelTimer implements KillTimer, AutoCloseable {
@@ -17,13 +19,17 @@ public final class KernelTimer implements KillTimer, AutoCloseable {
   private static final int ITIMERSPEC_VALUE = 16;
   private static final int NONE = -1;
 
+  /** It needs 32. The rest keeps two timers off one cache line. */
+  private static final int SETTING_BYTES = 128;
+
   /** Twice what freeing a GiB of small pages was measured to take. */
   private static final double EXIT_NANOS_PER_BYTE = 100e6 / (1 << 30);
 
   private static final long MEASURE_EVERY_NANOS = 100_000_000;
 
   private final Clock clock;
-  private final Scratch setting = new Scratch(32);
+  private final Scratch setting = new Scratch(SETTING_BYTES);
+  private final List<KernelTimer> others = new CopyOnWriteArrayList<>();
   private int id = NONE;
   private long exitNanos;
   private long measuredNanos = System.nanoTime() - MEASURE_EVERY_NANOS;
@@ -70,7 +76,14 @@ public final class KernelTimer implements KillTimer, AutoCloseable {
   }
 
   @Override
-  public long exitNanos() {
+  public KillTimer another() {
+    KernelTimer other = new KernelTimer(clock);
+    others.add(other);
+    return other;
+  }
+
+  @Override
+  public synchronized long exitNanos() {
     long now = System.nanoTime();
     if (now - measuredNanos >= MEASURE_EVERY_NANOS) {
       measuredNanos = now;
@@ -98,6 +111,7 @@ public final class KernelTimer implements KillTimer, AutoCloseable {
 
   @Override
   public void close() {
+    others.forEach(KernelTimer::close);
     if (id != NONE) {
       Linux.TIMER_DELETE.call(id, 0, 0, 0);
       id = NONE;

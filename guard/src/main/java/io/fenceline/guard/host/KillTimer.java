@@ -7,7 +7,12 @@ public interface KillTimer {
 
   void disarm();
 
-  /** How long the process would take to close its sockets if it were killed now. */
+  /** A timer that is set independently of this one, and lasts as long. */
+  KillTimer another();
+
+  /**
+   * How long the process would take to close its sockets if it were killed now. Any thread may ask.
+   */
   default long exitNanos() {
     return 0;
   }

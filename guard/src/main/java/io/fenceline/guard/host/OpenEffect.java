@@ -13,14 +13,16 @@ import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A permit. Its core's lock guards the fields that the core uses. */
+/** A permit. Its lane's monitor guards the fields that the core uses. */
 public final class OpenEffect extends NestedPermit {
+  private static final int[] NO_ENTRIES = {};
+
   final List<Ticket> tickets;
   final boolean direct;
   final boolean sends;
-  int[] entries = {};
+  int[] entries = NO_ENTRIES;
 
-  /** Its place in the core's list, or -1 once it can no longer land. */
+  /** Its place in its lane, or -1 once it can no longer land. */
   int index = -1;
 
   long deadlineNanos;
@@ -40,6 +42,7 @@ public final class OpenEffect extends NestedPermit {
   volatile @Nullable Runnable lastResort;
 
   final GuardCore core;
+  final Lane lane;
   final @Nullable Runnable hook;
   final Thread beginner = Thread.currentThread();
 
@@ -54,8 +57,9 @@ public final class OpenEffect extends NestedPermit {
   private @Nullable Deque<Finisher> finishers;
   private @Nullable Deque<Runnable> endings;
 
-  OpenEffect(GuardCore core, List<Ticket> tickets, EffectOptions options) {
+  OpenEffect(GuardCore core, Lane lane, List<Ticket> tickets, EffectOptions options) {
     this.core = core;
+    this.lane = lane;
     this.tickets = tickets;
     direct = options.enforcement() == Enforcement.KERNEL_TIMER;
     sends = options.sends();

@@ -11,6 +11,9 @@ import java.util.function.LongConsumer;
  * shorten. So the agent can tell without asking that the slot has gone back, whatever memory went
  * back with it. That takes a system call for each effect. A guard that is too busy for so many says
  * so, and is then asked: it brings the length up to date before each acknowledgement.
+ *
+ * <p>A busy guard may also show effects in {@linkplain EntryRange ranges} that count for
+ * themselves. This count then stays odd, which tells the agent that entries may change at any time.
  */
 final class ShownCount {
   /** Between two wake-ups, of which there are four a second: about 1% of a core at most. */
@@ -21,6 +24,7 @@ final class ShownCount {
   private final LongConsumer lengthen;
   private volatile long count;
   private volatile boolean busy;
+  private boolean spread;
   private int callsLeft = MOST_SYSTEM_CALLS;
 
   ShownCount(Memory memory, long id, LongConsumer lengthen) {
@@ -41,12 +45,29 @@ final class ShownCount {
     return false;
   }
 
+  /** Lets ranges be used until {@link #gather}, unless the agent may be scanning unasked. */
+  boolean spread() {
+    if (busy && !spread) {
+      raise(1);
+      spread = true;
+    }
+    return spread;
+  }
+
+  /** No range shows anything new from here on. */
+  void gather() {
+    if (spread) {
+      spread = false;
+      raise(1);
+    }
+  }
+
   void beforeEntries() {
-    raise();
+    raise(spread ? 2 : 1);
   }
 
   void afterEntries() {
-    raise();
+    raise(spread ? 2 : 1);
     if (!busy) {
       boolean exact = --callsLeft > 0;
       publish(exact);
@@ -59,17 +80,15 @@ final class ShownCount {
     return !busy || tryToPublish(false);
   }
 
-  /** Makes the length exact again. */
+  /** Makes the length exact again. Gather first. */
   void settle() {
     busy = busy && !tryToPublish(true);
     callsLeft = MOST_SYSTEM_CALLS;
   }
 
-  private void raise() {
-    long next = count + 1;
-    long before = Words.encode(count, SlotLayout.SHOWN, id);
-    long after = Words.encode(next, SlotLayout.SHOWN, id);
-    if (!memory.compareAndSetLong(SlotLayout.SHOWN, before, after)) {
+  private void raise(int step) {
+    long next = count + step;
+    if (!Words.replace(memory, SlotLayout.SHOWN, id, count, next)) {
       spoil();
     }
     count = next;

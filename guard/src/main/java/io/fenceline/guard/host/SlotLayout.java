@@ -2,6 +2,7 @@ package io.fenceline.guard.host;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fenceline.base.Ticket;
 import java.util.Arrays;
 import java.util.List;
 
@@ -60,6 +61,26 @@ public final class SlotLayout {
   /** An entry is three words: the grant plus one, or 0 if it is free; the app; the stamp. */
   static long entry(int index) {
     return 1024 + 24L * index;
+  }
+
+  static void writeEntry(Memory memory, long id, int index, Ticket ticket) {
+    long entry = entry(index);
+    Words.write(memory, entry + 8, id, ticket.app());
+    Words.write(memory, entry + 16, id, ticket.stamp());
+    Words.write(memory, entry, id, ticket.grant() + 1L);
+  }
+
+  static void clearEntry(Memory memory, long id, int index) {
+    Words.write(memory, entry(index), id, 0);
+  }
+
+  /** No count can show a copy that was both made and put back while entries were written. */
+  static boolean allShow(Memory memory, long id, int[] entries) {
+    boolean all = true;
+    for (int index : entries) {
+      all &= Words.read(memory, entry(index), id, Words.MAX_VALUE) > 0;
+    }
+    return all;
   }
 
   static void writeTexts(Memory memory, List<String> texts) {

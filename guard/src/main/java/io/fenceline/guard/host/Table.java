@@ -96,7 +96,10 @@ public final class Table {
     TicketTags known = tags;
     if (known == null) {
       known = storedTags();
-      tags = known;
+      // Storing null again would make every thread's checks contend for this object.
+      if (known != null) {
+        tags = known;
+      }
     }
     return known;
   }

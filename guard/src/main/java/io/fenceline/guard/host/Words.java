@@ -27,6 +27,12 @@ final class Words {
     memory.setLongRelease(offset, encode(value, offset, salt));
   }
 
+  /** Writes the new value only if the word holds the old one. */
+  static boolean replace(Memory memory, long offset, long salt, long before, long after) {
+    return memory.compareAndSetLong(
+        offset, encode(before, offset, salt), encode(after, offset, salt));
+  }
+
   static long encode(long value, long offset, long salt) {
     return (value ^ mask(offset, salt)) * GATHER;
   }

@@ -1,20 +1,24 @@
-package io.fenceline.agent;
+package io.fenceline.example.effects;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
+import io.fenceline.testkit.Directories;
+import io.fenceline.testkit.TestCluster;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
-/** What an empty effect on a hot grant costs, on one thread and on eight. It takes a directory. */
+/** What an empty effect on a hot grant costs, on one thread and on eight. */
 public final class EffectsBench {
   private static final int THREADS = 8;
   private static final int PASSES = 5;
@@ -31,15 +35,18 @@ public final class EffectsBench {
     /** Another direct permit is open on the thread, so the timer stays as it is. */
     OVERLAPPED,
     RECEIVER,
-    CHECK
+    CHECK,
+    /** No guard: shows what the machine lets eight threads do. */
+    CLOCK
   }
 
   public static void main(String[] args) throws Exception {
-    try (LiveHost host = new LiveHost(Path.of(args[0]), 1_000, Pace.DEFAULT);
+    Path home = Files.createTempDirectory("effects");
+    try (TestCluster cluster = new TestCluster(home, 1);
         ExecutorService platform = Executors.newFixedThreadPool(THREADS);
         ExecutorService virtual = Executors.newVirtualThreadPerTaskExecutor()) {
-      Guard guard = host.guard("bench");
-      Ticket ticket = host.log.ticket(7);
+      Guard guard = cluster.addHost("host").guard("bench");
+      Ticket ticket = cluster.grant("patient", "labs");
       for (Kind kind : Kind.values()) {
         Callable<Double> work = () -> rate(guard, ticket, kind);
         double one = medianRate(platform, 1, work);
@@ -51,6 +58,8 @@ public final class EffectsBench {
             medianRate(platform, THREADS, work) / one,
             medianRate(virtual, THREADS, work) / one);
       }
+    } finally {
+      Directories.delete(home);
     }
   }
 
@@ -89,6 +98,7 @@ public final class EffectsBench {
           case DIRECT, OVERLAPPED -> guard.run(ticket, _ -> {});
           case RECEIVER -> guard.run(ticket, REMOTE, _ -> {});
           case CHECK -> guard.check(tickets);
+          case CLOCK -> Objects.checkIndex(0, System.nanoTime() | 1);
         }
       }
     }

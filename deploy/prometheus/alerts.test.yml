@@ -39,6 +39,7 @@ tests:
     input_series:
       - { series: 'fenceline_node_leads{instance="n1"}', values: 1x200 }
       - { series: 'fenceline_hosts_expired{instance="n1"}', values: 1x200 }
+      - { series: 'fenceline_components_absent{instance="n1"}', values: 2x200 }
       - { series: 'fenceline_nodes_in_trouble{instance="n1"}', values: 1x200 }
       - { series: 'fenceline_archive_troubles{instance="n1"}', values: 1x200 }
       - { series: 'fenceline_node_in_touch{instance="n2"}', values: 0x200 }
@@ -50,6 +51,7 @@ tests:
         eval_time: 16m
         exp_samples:
           - { labels: '{alertname="FencelineHostFenced"}', value: 1 }
+          - { labels: '{alertname="FencelineComponentAbsent"}', value: 1 }
           - { labels: '{alertname="FencelineNodeClockOrDisk"}', value: 1 }
           - { labels: '{alertname="FencelineNodeCannotConfirm"}', value: 2 }
           - { labels: '{alertname="FencelineRevokesRefused"}', value: 1 }

@@ -30,6 +30,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $value }} hosts have no lease, and their components refuse all work."
+      - alert: FencelineComponentAbsent
+        expr: (fenceline_components_absent > 0) and on (instance) (fenceline_node_leads == 1)
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} declared components are not registered, so no receipt covers them."
       - alert: FencelineHostClockOrTable
         expr: (fenceline_hosts_in_trouble > 0) and on (instance) (fenceline_node_leads == 1)
         for: 30s

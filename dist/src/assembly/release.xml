@@ -15,6 +15,7 @@
         <include>bin/common.sh</include>
         <include>bin/log-node.options</include>
         <include>docs/**</include>
+        <include>receipt/verifier/**</include>
         <include>deploy/**</include>
         <include>workloads/**</include>
       </includes>

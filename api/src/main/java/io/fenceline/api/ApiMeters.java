@@ -2,7 +2,9 @@ package io.fenceline.api;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.fenceline.history.History;
 import io.fenceline.log.Service;
+import io.fenceline.receipt.Absent;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;
@@ -12,6 +14,7 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
@@ -28,13 +31,18 @@ final class ApiMeters {
   private final Timer accept;
   private final Timer complete;
 
-  ApiMeters(PrometheusMeterRegistry registry, Service service, Admission admission) {
+  ApiMeters(
+      PrometheusMeterRegistry registry, Service service, History history, Admission admission) {
     this.registry = registry;
     revokes = registry.counter("fenceline.api.revokes");
     accept = timer("fenceline.api.revoke.accept");
     complete = timer("fenceline.api.revoke.complete");
     Gauge.builder("fenceline.node.in.touch", () -> service.inTouch() ? 1 : 0).register(registry);
     Gauge.builder("fenceline.node.leads", () -> service.leads() ? 1 : 0).register(registry);
+    Gauge.builder(
+            "fenceline.components.absent",
+            () -> Optional.ofNullable(history.roster().absent()).map(Absent::components).orElse(0))
+        .register(registry);
 
     for (Traffic traffic : Traffic.values()) {
       Gauge.builder("fenceline.api.open.requests", () -> admission.open(traffic))

@@ -16,7 +16,7 @@ import java.util.function.Function;
 /** Search, the registry and the proofs. Each answer reflects all that was committed before. */
 record AuditEndpoints(Receipts receipts, NodeKeys keys, Cosigning cosigning, Executor workers) {
   private static final List<String> SEARCH_FIELDS =
-      List.of("patient", "app", "scope", "from", "until", "after", "limit");
+      List.of("patient", "app", "scope", "case", "from", "until", "after", "limit");
 
   List<Endpoint> all() {
     Set<Role> audit = Set.of(Role.AUDIT);
@@ -44,6 +44,7 @@ record AuditEndpoints(Receipts receipts, NodeKeys keys, Cosigning cosigning, Exe
               fields.text("patient").orElse(""),
               fields.text("app").orElse(""),
               fields.text("scope").orElse("")),
+          fields.caseReference().orElse(null),
           fields.time("from").orElse(null),
           fields.time("until").orElse(null),
           fields.number("after", 0, Long.MAX_VALUE, 0),
@@ -60,8 +61,9 @@ record AuditEndpoints(Receipts receipts, NodeKeys keys, Cosigning cosigning, Exe
         history -> {
           long version = asked < 0 ? history.registryVersion() : asked;
           return history
-              .registry(version)
-              .map(members -> new Registry(version, members))
+              .roster(version)
+              .map(roster ->
+                  new Registry(version, roster.members(), roster.declared(), roster.allAbsent()))
               .orElseThrow(() -> NOT_FOUND.because("there is no registry version " + version));
         });
   }

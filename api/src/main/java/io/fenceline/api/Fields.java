@@ -2,6 +2,7 @@ package io.fenceline.api;
 
 import static io.fenceline.client.Problem.Kind.INVALID;
 
+import io.fenceline.base.Texts;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.Wire;
 import java.time.Instant;
@@ -83,6 +84,17 @@ record Fields(Map<String, String> values, String noun) {
     } catch (DateTimeParseException _) {
       throw invalid(name, "must be an RFC 3339 time, such as 2027-01-31T09:00:00Z");
     }
+  }
+
+  /** The {@code case}, in its canonical form. */
+  Optional<String> caseReference() {
+    Optional<String> reference = text("case").map(Texts::canonical);
+    try {
+      reference.ifPresent(text -> Texts.checkName("the case", text));
+    } catch (IllegalArgumentException e) {
+      throw INVALID.because(String.valueOf(e.getMessage()));
+    }
+    return reference;
   }
 
   /** The {@code wait} parameter, which is 0 if it is absent. */

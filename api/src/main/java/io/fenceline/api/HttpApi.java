@@ -57,7 +57,7 @@ final class HttpApi implements AutoCloseable {
       PrometheusMeterRegistry registry,
       ApiLimits limits) {
     Admission admission = new Admission(limits);
-    ApiMeters meters = new ApiMeters(registry, service, admission);
+    ApiMeters meters = new ApiMeters(registry, service, history, admission);
     Submitter log = new Submitter(service);
     Receipts receipts = new Receipts(log, history, pool("receipts", 2));
     Executor queries = pool("queries", 2);
@@ -65,11 +65,13 @@ final class HttpApi implements AutoCloseable {
     List<Endpoint> plain =
         Stream.of(
                 new RevokeEndpoints(log, receipts, pool("revoke-batches", 2), meters).all(),
-                new MonitorEndpoints(node, service, meters, pool("monitor", 1)).all(),
+                new MonitorEndpoints(node, service, history, meters, pool("monitor", 1)).all(),
                 new GrantEndpoints(log, pool("grant-batches", Math.clamp(CORES / 2, 1, 4))).all(),
                 new ReceiptEndpoints(receipts, cosigning, queries).all(),
                 new RollCallEndpoints(receipts, cosigning, queries).all(),
                 new AuditEndpoints(receipts, keys, cosigning, queries).all(),
+                new BundleEndpoints(receipts, cosigning, pool("bundles", 1)).all(),
+                new DeclarationEndpoints(log, queries).all(),
                 new AdminEndpoints(log, receipts).all(),
                 StaticFiles.all())
             .flatMap(List::stream)

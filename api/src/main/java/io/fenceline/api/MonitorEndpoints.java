@@ -1,6 +1,7 @@
 package io.fenceline.api;
 
 import io.fenceline.client.Readiness;
+import io.fenceline.history.History;
 import io.fenceline.log.Service;
 import io.vertx.core.Future;
 import java.util.EnumSet;
@@ -9,7 +10,8 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 
 /** Status, health and metrics. They answer on a node that is cut off, too. */
-record MonitorEndpoints(String node, Service service, ApiMeters meters, Executor workers) {
+record MonitorEndpoints(
+    String node, Service service, History history, ApiMeters meters, Executor workers) {
   private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
 
   List<Endpoint> all() {
@@ -29,7 +31,11 @@ record MonitorEndpoints(String node, Service service, ApiMeters meters, Executor
 
   private Future<Reply> status(Call call) {
     return call.await(
-        service.status().thenApplyAsync(status -> Reply.json(Statuses.of(node, status)), workers));
+        service
+            .status()
+            .thenApplyAsync(
+                status -> Reply.json(Statuses.of(node, status, history.roster().absent())),
+                workers));
   }
 
   private Future<Reply> metrics(Call call) {

@@ -125,6 +125,7 @@ record ReceiptEndpoints(Receipts receipts, Cosigning cosigning, Executor workers
     int pending = 0;
     int mostComponents = 0;
     int mostFenced = 0;
+    int mostAbsent = 0;
     Instant lastStale = Instant.EPOCH;
     for (long id = first; id <= last; id++) {
       Receipt receipt = receipts.read(id);
@@ -138,6 +139,8 @@ record ReceiptEndpoints(Receipts receipts, Cosigning cosigning, Executor workers
       ended += Objects.requireNonNullElse(receipt.ended(), 0);
       pending += receipt.isComplete() ? 0 : 1;
       mostComponents = Math.max(mostComponents, receipt.counts().total());
+      mostAbsent =
+          Math.max(mostAbsent, receipt.absent() == null ? 0 : receipt.absent().components());
       mostFenced = Math.max(mostFenced, receipt.counts().exceptions());
       lastStale = Collections.max(List.of(lastStale, receipt.lastStale()));
     }
@@ -150,7 +153,8 @@ record ReceiptEndpoints(Receipts receipts, Cosigning cosigning, Executor workers
         mostComponents,
         mostFenced,
         ended,
-        endedNothing);
+        endedNothing,
+        mostAbsent);
   }
 
   static void checkReader(Token token, Receipt receipt) {

@@ -96,6 +96,23 @@ final class RequestReader {
     return whole(body, reader -> reader.list(list, _ -> reader.currentText(list)));
   }
 
+  /**
+   * Reads a body that is an object with one list, which may be empty, of what {@link #fields}
+   * reads.
+   */
+  static List<Fields> objects(byte[] body, String list, List<String> names) {
+    return whole(
+        body,
+        reader ->
+            reader.list(
+                list,
+                _ -> {
+                  reader.expect(
+                      reader.parser.currentToken(), START_OBJECT, "an item must be an object");
+                  return new Fields(reader.flat(names), "field");
+                }));
+  }
+
   /** Reads a flat object of texts and whole numbers, all optional, as texts. */
   static Fields fields(byte[] body, List<String> names) {
     return new Fields(whole(body, reader -> reader.flat(names)), "field");

@@ -42,8 +42,9 @@ record RevokeEndpoints(Submitter log, Receipts receipts, Executor workers, ApiMe
   List<Endpoint> all() {
     Set<Role> roles = Set.of(Role.REVOKE);
     return List.of(
-        Endpoint.of("POST /v1/revokes?wait", roles, Traffic.REVOKE, this::revoke),
-        Endpoint.of("POST /v1/revokes/batch?wait", roles, Traffic.REVOKE_BATCH, this::revokeBatch),
+        Endpoint.of("POST /v1/revokes?wait&case", roles, Traffic.REVOKE, this::revoke),
+        Endpoint.of(
+            "POST /v1/revokes/batch?wait&case", roles, Traffic.REVOKE_BATCH, this::revokeBatch),
         Endpoint.of("POST /v1/revokes/preview", roles, Traffic.GRANT_BATCH, this::preview));
   }
 
@@ -126,7 +127,10 @@ record RevokeEndpoints(Submitter log, Receipts receipts, Executor workers, ApiMe
     if (call.header(Wire.IDEMPOTENCY_KEY).isPresent() && !Wire.isIdempotencyKey(key)) {
       throw INVALID.because(Wire.IDEMPOTENCY_KEY_RULE);
     }
-    return RevokeRequest.newBuilder().setRequester(call.token().name()).setIdempotencyKey(key);
+    return RevokeRequest.newBuilder()
+        .setRequester(call.token().name())
+        .setIdempotencyKey(key)
+        .setCaseReference(call.parameters().caseReference().orElse(""));
   }
 
   private static Request.Builder naming(RevokeRequest.Builder request, List<GrantItem> items) {

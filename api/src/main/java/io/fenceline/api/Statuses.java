@@ -9,14 +9,16 @@ import io.fenceline.protocol.pb.ClusterStatus;
 import io.fenceline.protocol.pb.HostStatus;
 import io.fenceline.protocol.pb.LaggardStatus;
 import io.fenceline.protocol.pb.NodeStatus;
+import io.fenceline.receipt.Absent;
 import java.util.HexFormat;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** Puts the log's status into the API's form. */
 final class Statuses {
   private Statuses() {}
 
-  static Status of(String node, ClusterStatus status) {
+  static Status of(String node, ClusterStatus status, @Nullable Absent absent) {
     int leaseMillis = status.getLeaseMillis();
     return new Status(
         HexFormat.of().toHexDigits(status.getCluster()),
@@ -31,7 +33,8 @@ final class Statuses {
         status.getGrants(),
         status.getRegistryVersion(),
         status.getNodesList().stream().map(Statuses::node).toList(),
-        status.getHostsList().stream().map(Statuses::host).toList());
+        status.getHostsList().stream().map(Statuses::host).toList(),
+        absent);
   }
 
   private static Status.Node node(NodeStatus node) {

@@ -19,6 +19,8 @@ enum Traffic {
   GRANT(1_024, Traffic.SMALL, 100, true),
   GRANT_BATCH(16, Traffic.LARGE, 50, true),
   QUERY(64, Traffic.SMALL, 200, true),
+  /** Each takes seconds, and much memory. */
+  BUNDLE(1, Traffic.SMALL, 1_000, true),
   /** Status and metrics matter most when the node is busy. */
   MONITOR(64, 0, 200, false),
   ADMIN(8, Traffic.SMALL, 500, false),

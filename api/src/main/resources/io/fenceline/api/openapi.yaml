@@ -25,6 +25,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/case"
       requestBody:
         required: true
         content:
@@ -58,6 +59,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/case"
       requestBody:
         required: true
         content:
@@ -343,6 +345,7 @@ paths:
                 patient: { $ref: "#/components/schemas/Text" }
                 app: { $ref: "#/components/schemas/Text" }
                 scope: { $ref: "#/components/schemas/Scope" }
+                case: { $ref: "#/components/schemas/Text" }
                 from: { type: string, format: date-time, description: The earliest acceptance to match. }
                 until: { type: string, format: date-time, description: The first acceptance not to match. }
                 after: { type: integer, minimum: 0, description: The last page's `next`. }
@@ -373,10 +376,59 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [version, components]
+                required: [version, components, declared]
                 properties:
                   version: { type: integer }
                   components: { type: array, items: { $ref: "#/components/schemas/Member" } }
+                  declared: { type: array, items: { $ref: "#/components/schemas/Declaration" } }
+                  absent: { $ref: "#/components/schemas/Absent" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/declarations:
+    put:
+      operationId: declare
+      summary: Replace the list of components that must be registered
+      description: It makes a new registry version. `GET /v1/registry` has the list, and what it lacks.
+      security: [token: [admin]]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [declared]
+              properties:
+                declared: { type: array, maxItems: 10000, items: { $ref: "#/components/schemas/Declaration" } }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json: { schema: { type: object } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/bundles:
+    post:
+      operationId: exportBundle
+      summary: One proof of every revoke of a case, or of a range of time
+      description: |
+        Give `case`, `from` or both. It waits for the revokes' seals and roll calls, and logs a manifest
+        of the bundle under the token's name. With no such revoke it is 404, and with over 200,000 it is 413.
+      security: [token: [audit]]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                case: { $ref: "#/components/schemas/Text" }
+                from: { type: string, format: date-time, description: The earliest acceptance to include. }
+                until: { type: string, format: date-time, description: The first acceptance to leave out. }
+      responses:
+        "200":
+          description: What `fenceline verify` checks.
+          content:
+            application/gzip: { schema: { type: string, contentMediaType: application/gzip } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/checkpoint:
     get:
@@ -604,6 +656,11 @@ components:
       in: header
       description: The same requester's same key gives the first answer again, and revokes nothing.
       schema: { type: string, pattern: "^[!-~]{1,128}$" }
+    case:
+      name: case
+      in: query
+      description: The case to file it under, which is signed with each receipt. It must not identify a patient.
+      schema: { $ref: "#/components/schemas/Text" }
     first: { name: first, in: query, required: true, schema: { $ref: "#/components/schemas/Id" } }
     last: { name: last, in: query, required: true, schema: { $ref: "#/components/schemas/Id" } }
     name: { name: name, in: path, required: true, schema: { type: string } }
@@ -773,7 +830,7 @@ components:
         complete: { type: boolean }
     Summary:
       type: object
-      required: [first, last, pending, unknown, last_stale, most_components, most_fenced, ended, ended_nothing]
+      required: [first, last, pending, unknown, last_stale, most_components, most_fenced, most_absent, ended, ended_nothing]
       properties:
         first: { $ref: "#/components/schemas/Id" }
         last: { $ref: "#/components/schemas/Id" }
@@ -784,7 +841,8 @@ components:
           items: { $ref: "#/components/schemas/Id" }
         last_stale: { type: string, format: date-time }
         most_components: { type: integer }
-        most_fenced: { type: integer }
+        most_fenced: { type: integer, description: Not counting those that were blocked at their hosts. }
+        most_absent: { type: integer, description: The most declared components that one shows as not registered. }
         ended: { type: integer, description: The live grants that they ended. Format 1 does not say. }
         ended_nothing:
           description: The receipts that ended no live grant.
@@ -798,6 +856,31 @@ components:
         earliest: { type: string, format: date-time }
         latest: { type: string, format: date-time }
     Cause: { type: string, enum: [barred, exited, released, lease_expired, blocked_at_host] }
+    Declaration:
+      description: So many components of one name, or of one kind, must be registered.
+      type: object
+      additionalProperties: false
+      oneOf: [required: [name], required: [kind]]
+      properties:
+        name: { type: string }
+        kind: { type: string }
+        owner: { type: string, description: Whom to ask. It takes no part in matching. }
+        count: { type: integer, minimum: 1, maximum: 100000, default: 1 }
+    Absent:
+      description: The declared components that are not registered. It is left out if there are none.
+      type: object
+      required: [components, declarations]
+      properties:
+        components: { type: integer }
+        declarations:
+          description: Those that are not met. A receipt and the status have the first 32.
+          type: array
+          items:
+            type: object
+            required: [declared, registered]
+            properties:
+              declared: { $ref: "#/components/schemas/Declaration" }
+              registered: { type: integer }
     Member:
       type: object
       required: [number, name, kind, owner, host, table, enforcement]
@@ -838,6 +921,7 @@ components:
         ended: { type: integer, description: How many live grants it ended. Absent in format 1. }
         repeated: { type: boolean, description: Only in the reply to a revoke whose key had been seen. }
         live_again: { $ref: "#/components/schemas/LiveAgain" }
+        case: { type: string }
         requester: { type: string }
         requested: { $ref: "#/components/schemas/Moment" }
         accepted: { $ref: "#/components/schemas/Moment" }
@@ -866,6 +950,7 @@ components:
             type: object
             required: [host, table, components]
             properties: { host: { type: string }, table: { type: integer }, components: { type: integer } }
+        absent: { $ref: "#/components/schemas/Absent" }
         components: { type: array, items: { $ref: "#/components/schemas/Component" } }
         proof: { type: object, description: What `fenceline verify` checks. }
     RollCall:
@@ -917,6 +1002,7 @@ components:
               reachable: { type: boolean }
               trouble: { type: string }
         hosts: { type: array, items: { $ref: "#/components/schemas/Host" } }
+        absent: { $ref: "#/components/schemas/Absent" }
     Host:
       type: object
       required: [host, table, components, millis_since_renewal, lease_expired, reported_through, laggards]

@@ -270,6 +270,11 @@ class ApiTest {
     assertThat(fresh.get(rollCall).raw().statusCode()).isEqualTo(200);
     fresh.send("PUT", "/v1/withdrawals/0123456789abcdef", "");
     fresh.send("PUT", "/v1/archive", "{'directories':[]}");
+    fresh.send("PUT", "/v1/declarations", "{'declared':[{'kind':'lost','count':2}]}");
+    fresh.post("/v1/revokes?case=doc&wait=5s", grant);
+    fresh.post("/v1/bundles", "{'case':'doc'}");
+    List.of("/v1/status", "/v1/registry").forEach(fresh::get);
+    fresh.send("PUT", "/v1/declarations", "{'declared':[]}");
     fresh.post("/v1/compactions", "");
     fresh.post("/v1/revokes/preview", "{'targets':[{'patient':'hal','app':'doc'}]}");
     fresh.post("/v1/grants/list", "{'patient':'hal'}");

@@ -11,6 +11,7 @@ import io.fenceline.client.Grant;
 import io.fenceline.client.Targets;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
+import io.fenceline.receipt.Declaration;
 import io.fenceline.receipt.Target;
 import io.fenceline.receipt.Verifier;
 import java.nio.file.Files;
@@ -157,6 +158,21 @@ class ConsoleReceiptsIT {
     browser.shows("#receipts tr:nth-child(2)", "nothing: no live grant", "it ended nothing");
     browser.shows("#receipts tr:nth-child(3)", "nothing: never granted", "it ended nothing");
     assertThat(browser.count("#receipts tr:not(:first-child) .good")).isZero();
+  }
+
+  @Test
+  void aDeclaredComponentThatNeverRegisteredShows() {
+    await(client.declare(List.of(new Declaration("billing", "", "finance", 1))));
+    try {
+      grantAndRevoke(Targets.grant("fay", "declared", "labs"));
+      browser.search(Map.of("patient", "fay"));
+
+      browser.shows("header", "1 declared component absent");
+      browser.shows("#components tr:first-child", "billing", "finance", "absent: 0 of 1");
+      browser.shows("#receipts .warn", "complete, but 1 declared component absent");
+    } finally {
+      await(client.declare(List.of()));
+    }
   }
 
   @Test

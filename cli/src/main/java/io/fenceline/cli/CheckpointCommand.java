@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Wire;
 import io.fenceline.receipt.Checkpoint;
+import io.fenceline.receipt.ConsistencyProof;
 import io.fenceline.receipt.VerificationException;
 import io.fenceline.receipt.Verifier;
 import java.io.IOException;
@@ -57,19 +58,26 @@ final class CheckpointCommand extends ClientAction {
   private long checkGrowth(
       FencelineClient client, Verifier verifier, Checkpoint.Signed newer, long size)
       throws IOException, VerificationException {
-    Checkpoint.Signed kept;
+    Checkpoint.Signed kept = readKept(file);
+    long keptSize = verifier.verify(kept).size();
+    verifier.verifyConsistency(kept, newer, growth(client, keptSize, size));
+    return keptSize;
+  }
+
+  static Checkpoint.Signed readKept(Path file) throws IOException {
     try {
-      kept = Wire.decode(Files.readAllBytes(file), Checkpoint.Signed.class);
+      return Wire.decode(Files.readAllBytes(file), Checkpoint.Signed.class);
     } catch (UncheckedIOException e) {
       throw new IllegalArgumentException(file + " is not a kept checkpoint", e);
     }
-    long keptSize = verifier.verify(kept).size();
+  }
+
+  static ConsistencyProof growth(FencelineClient client, long keptSize, long size) {
     if (keptSize > size) {
       throw new IllegalStateException(
           "history has SHRUNK from %,d to %,d entries".formatted(keptSize, size));
     }
-    verifier.verifyConsistency(kept, newer, await(client.consistency(keptSize, size)));
-    return keptSize;
+    return await(client.consistency(keptSize, size));
   }
 
   private void keep(Checkpoint.Signed signed) throws IOException {

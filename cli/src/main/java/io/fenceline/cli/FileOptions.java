@@ -1,11 +1,8 @@
 package io.fenceline.cli;
 
-import java.nio.charset.Charset;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** A bulk file, and how to treat it. */
@@ -17,33 +14,7 @@ final class FileOptions {
       description = "Take the grants from CSV with a header row, or from JSON Lines.")
   @Nullable Path path;
 
-  @Option(
-      names = "--encoding",
-      paramLabel = "NAME",
-      order = 21,
-      description = "The file's encoding. Default: ${DEFAULT-VALUE}.")
-  Charset encoding = StandardCharsets.UTF_8;
-
-  @Option(
-      names = "--column",
-      paramLabel = "PART=HEADING",
-      order = 22,
-      description = "Which heading or key holds a part, as in --column 'patient=Patient MRN'.")
-  List<String> columns = new ArrayList<>();
-
-  @Option(
-      names = "--ignore",
-      paramLabel = "HEADING",
-      order = 23,
-      description = "A heading or key that says nothing about which grants are meant.")
-  List<String> ignored = new ArrayList<>();
-
-  @Option(
-      names = "--skip-lines",
-      paramLabel = "N",
-      order = 24,
-      description = "Pass over the first lines, if a title there could be taken for a row.")
-  int skipLines;
+  @Mixin final SheetOptions reading = new SheetOptions();
 
   @Option(
       names = "--dry-run",

@@ -148,11 +148,14 @@ final class ReceiptCommands {
     }
   }
 
-  @Command(name = "search", description = "Lists receipts by patient, app, grant and time.")
+  @Command(name = "search", description = "Lists receipts by patient, app, grant, case and time.")
   static final class Find extends ClientAction {
     private static final int PAGE = 1_000;
 
     @Mixin final TargetOptions target = new TargetOptions();
+
+    @Option(names = "--case", paramLabel = "TEXT", order = 9, description = "Only this case.")
+    @Nullable String caseReference;
 
     @Option(names = "--from", paramLabel = "TIME", order = 10, description = "Accepted since.")
     @Nullable Instant from;
@@ -176,7 +179,7 @@ final class ReceiptCommands {
         throw new IllegalArgumentException("--from must be before --until");
       }
       Target named = target.target();
-      Search search = new Search(named, from, until, after, limit);
+      Search search = new Search(named, from, until, after, limit, caseReference);
       List<Receipt> found = new ArrayList<>();
       Long next = after;
       try (FencelineClient client = connect()) {

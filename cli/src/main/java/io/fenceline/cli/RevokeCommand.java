@@ -21,6 +21,7 @@ import io.fenceline.receipt.Target;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -39,6 +40,13 @@ final class RevokeCommand extends TargetAction {
       order = 10,
       description = "An idempotency key: the same key gives the first receipt again.")
   @Nullable String key;
+
+  @Option(
+      names = "--case",
+      paramLabel = "TEXT",
+      order = 9,
+      description = "File it under this case, for 'fenceline bundle'.")
+  @Nullable String caseReference;
 
   @Option(names = "--no-wait", order = 11, description = "Return once the revoke is accepted.")
   boolean noWait;
@@ -87,7 +95,7 @@ final class RevokeCommand extends TargetAction {
 
   private boolean revoke(FencelineClient client, Target target) {
     Revocation<Receipt> revocation =
-        key == null ? client.revoke(target) : client.revoke(target, key);
+        client.revoke(target, key == null ? UUID.randomUUID().toString() : key, caseReference);
     Accepted accepted = await(revocation.accepted());
     if (key != null && accepted.repeated()) {
       note("This key had been used, so nothing more was revoked. Here is the first receipt.");
@@ -138,11 +146,12 @@ final class RevokeCommand extends TargetAction {
     Path notes = progressFile == null ? Path.of(path + ".progress") : progressFile;
     try (FencelineClient client = connect();
         Tally tally = tally(path, rows)) {
-      BulkRevoke revokes = new BulkRevoke(client, rows, tally);
+      BulkRevoke revokes = new BulkRevoke(client, rows, tally, caseReference);
       if (file.dryRun) {
         return finish(revokes.rehearse());
       }
-      try (Progress progress = Progress.open(notes, rows, revokes.clusterName(), again)) {
+      try (Progress progress =
+          Progress.open(notes, rows, revokes.clusterName(), caseReference, again)) {
         Exit exit = finish(revokes.send(progress));
         progress.finish();
         return exit;

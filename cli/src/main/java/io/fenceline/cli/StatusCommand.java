@@ -32,7 +32,7 @@ final class StatusCommand extends ClientAction {
     return """
     Cluster %s, %s.
     Grants %,d; revokes %,d; receipts still open %,d; components %,d.
-    A revoke stops everything within %d ms, as leases last %d ms.
+    A revoke stops everything within %d ms, as leases last %d ms.%s
     """
         .formatted(
             status.cluster(),
@@ -42,7 +42,11 @@ final class StatusCommand extends ClientAction {
             status.openReceipts(),
             status.countComponents(),
             status.boundMillis(),
-            status.leaseMillis());
+            status.leaseMillis(),
+            status.absent() == null
+                ? ""
+                : "\nDeclared components that are ABSENT: %,d. 'fenceline declare' names them."
+                    .formatted(status.absent().components()));
   }
 
   private static Table nodes(Status status) {

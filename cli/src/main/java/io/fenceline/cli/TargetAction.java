@@ -1,10 +1,8 @@
 package io.fenceline.cli;
 
 import io.fenceline.cli.bulk.BulkFile;
-import io.fenceline.cli.bulk.Headings;
 import io.fenceline.cli.bulk.Outcome;
 import io.fenceline.cli.bulk.Reach;
-import io.fenceline.cli.bulk.RowRules;
 import io.fenceline.cli.bulk.Tally;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -50,9 +48,7 @@ abstract class TargetAction extends ClientAction {
   }
 
   final BulkFile check(Path path, boolean granting, Reach reach) throws IOException {
-    RowRules rules = new RowRules(granting, reach, new Headings(file.columns, file.ignored));
-    return BulkFile.check(
-        new BulkFile.Source(path, file.encoding, file.skipLines, rules), this::note);
+    return file.reading.check(path, granting, reach, this::note);
   }
 
   final Tally tally(Path path, BulkFile rows) throws IOException {

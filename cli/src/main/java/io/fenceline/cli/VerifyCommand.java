@@ -2,6 +2,7 @@ package io.fenceline.cli;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fenceline.receipt.BundleFile;
 import io.fenceline.receipt.Printable;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.ReceiptJson;
@@ -22,7 +23,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "verify",
     description = {
-      "Checks exported receipts offline, with the cluster's public key alone.",
+      "Checks exported receipts and bundles offline, with the cluster's public key alone.",
       "A roll call beside a receipt is checked with it.",
       "Exits with 1, and says why, if anything in one has been changed, dropped or added."
     })
@@ -35,9 +36,13 @@ final class VerifyCommand extends Action {
       @Nullable RollCall rollCall,
       @Nullable String signedBy) {}
 
-  @Parameters(paramLabel = "FILE", arity = "1..*", description = "From 'fenceline receipt export'.")
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "1..*",
+      description = "From 'fenceline receipt export' or 'fenceline bundle'.")
   List<Path> files = List.of();
 
+  @Mixin final BundleCheck bundles = new BundleCheck();
   @Mixin final KeyOption key = new KeyOption();
   @Mixin final DirectoryOption directory = new DirectoryOption();
 
@@ -47,24 +52,54 @@ final class VerifyCommand extends Action {
     files = RollCallFiles.without(files);
     Exit exit = Exit.DONE;
     for (Path file : files) {
-      Verdict verdict = judge(verifier, file);
-      print(verdict, () -> describe(verdict));
-      exit = verdict.verified() ? exit : Exit.REFUSED;
+      byte[] bytes = read(file);
+      boolean verified =
+          BundleFile.isBundle(bytes)
+              ? checkBundle(verifier, file, bytes)
+              : checkReceipt(verifier, file, bytes);
+      exit = verified ? exit : Exit.REFUSED;
     }
     return exit;
   }
 
-  private static Verdict judge(Verifier verifier, Path file) throws IOException {
+  private boolean checkBundle(Verifier verifier, Path file, byte[] bytes) throws IOException {
+    try {
+      BundleCheck.Report report = bundles.check(verifier, file, bytes, this::note);
+      print(report.verdict(), report::text);
+      return report.verdict().verified();
+    } catch (VerificationException e) {
+      return report(refusal(file, e));
+    }
+  }
+
+  private boolean checkReceipt(Verifier verifier, Path file, byte[] bytes) throws IOException {
+    if (bundles.isAskedFor()) {
+      throw new IllegalArgumentException(
+          "--rows and --checkpoint are for bundles, and " + file + " is none");
+    }
+    return report(judge(verifier, file, bytes));
+  }
+
+  private boolean report(Verdict verdict) {
+    print(verdict, () -> describe(verdict));
+    return verdict.verified();
+  }
+
+  private static Verdict refusal(Path file, VerificationException cause) {
+    return new Verdict(file.toString(), false, cause.getMessage(), null, null, null);
+  }
+
+  private static Verdict judge(Verifier verifier, Path file, byte[] bytes) throws IOException {
     Path reading = file;
     try {
-      Receipt receipt = verifier.verify(read(file));
+      Receipt receipt = verifier.verify(bytes);
       reading = RollCallFiles.beside(file);
       RollCall call =
           Files.exists(reading) ? verifier.verifyRollCall(read(reading), receipt) : null;
       String signedBy = verifier.signatures(requireNonNull(receipt.proof()).signed()).describe();
       return new Verdict(file.toString(), true, null, receipt.with(null, null), call, signedBy);
     } catch (VerificationException e) {
-      return new Verdict(reading.toString(), false, e.getMessage(), null, null, null);
+      return refusal(reading, e);
     }
   }
 

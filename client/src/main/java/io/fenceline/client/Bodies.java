@@ -88,6 +88,9 @@ final class Bodies {
     target(out, search.target());
     text(out, "from", search.from() == null ? "" : search.from().toString());
     text(out, "until", search.until() == null ? "" : search.until().toString());
+    if (search.caseReference() != null) {
+      out.writeStringField("case", search.caseReference());
+    }
     out.writeNumberField("after", search.after());
     out.writeNumberField("limit", search.limit());
   }

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -96,6 +97,26 @@ public final class ConfigFile {
     return map;
   }
 
+  /** A list of objects, each of which may hold only {@code keys}. */
+  public <T> List<T> objects(String key, List<String> keys, Function<ConfigFile, T> reader) {
+    List<T> all = new ArrayList<>();
+    for (JsonNode item :
+        value(
+            key,
+            "a list of objects",
+            node -> node.isArray() && node.valueStream().allMatch(JsonNode::isObject))) {
+      try {
+        ConfigFile object = new ConfigFile(item, directory);
+        object.checkKeys(keys);
+        all.add(reader.apply(object));
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException(
+            "item " + (all.size() + 1) + " of '" + key + "': " + e.getMessage(), e);
+      }
+    }
+    return all;
+  }
+
   private void check(List<String> keys) {
     if (!root.isObject()) {
       throw new IllegalArgumentException(
@@ -105,6 +126,10 @@ public final class ConfigFile {
       throw new IllegalArgumentException(
           "it has format version " + number("version") + ", and this build reads only " + VERSION);
     }
+    checkKeys(keys);
+  }
+
+  private void checkKeys(List<String> keys) {
     root.forEachEntry((key, unused) -> {
       if (!key.equals("version") && !keys.contains(key)) {
         throw new IllegalArgumentException(

@@ -43,6 +43,10 @@ record Exchange(
     return new Exchange(HttpMethod.POST, uri, JSON_BODY, Buffer.buffer(json), 1, null);
   }
 
+  static Exchange slowPost(String uri, byte[] json) {
+    return new Exchange(HttpMethod.POST, uri, JSON_BODY, Buffer.buffer(json), 0, null);
+  }
+
   static Exchange put(String uri, byte[] json) {
     return new Exchange(HttpMethod.PUT, uri, JSON_BODY, Buffer.buffer(json), 1, null);
   }

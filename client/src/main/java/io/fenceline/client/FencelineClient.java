@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.receipt.Checkpoint;
 import io.fenceline.receipt.ConsistencyProof;
+import io.fenceline.receipt.Declaration;
+import io.fenceline.receipt.Manifest;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.RollCall;
 import io.fenceline.receipt.Target;
@@ -20,6 +22,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The Java client of the HTTP API. Make one and share it between threads.
@@ -80,16 +83,38 @@ public final class FencelineClient implements AutoCloseable {
     return revocation;
   }
 
+  /** The same, filed under a case unless that is null. One with a case is sent by itself. */
+  public Revocation<Receipt> revoke(
+      Target target, String idempotencyKey, @Nullable String caseReference) {
+    if (caseReference == null) {
+      return revoke(target, idempotencyKey);
+    }
+    Revocation<Accepted> batch = revokeBatch(List.of(target), idempotencyKey, caseReference);
+    return new Revocation<>(
+        idempotencyKey,
+        batch.accepted(),
+        batch.complete().thenCompose(done -> completeReceipt(done.first())));
+  }
+
   /** Revokes up to {@link Wire#MAX_BATCH} targets, all or none. Each gets its own receipt. */
   public Revocation<Accepted> revokeBatch(List<Target> targets) {
     return revokeBatch(targets, UUID.randomUUID().toString());
   }
 
   public Revocation<Accepted> revokeBatch(List<Target> targets, String idempotencyKey) {
+    return revokeBatch(targets, idempotencyKey, null);
+  }
+
+  /** The same, filed under a case unless that is null. */
+  public Revocation<Accepted> revokeBatch(
+      List<Target> targets, String idempotencyKey, @Nullable String caseReference) {
+    String filed = caseReference == null ? "" : "&case=" + segment(caseReference);
     RevokeCall<Accepted> call =
         new RevokeCall<>(
             Exchange.revoke(
-                "/v1/revokes/batch?" + WAIT, Bodies.targets("targets", targets), idempotencyKey),
+                "/v1/revokes/batch?" + WAIT + filed,
+                Bodies.targets("targets", targets),
+                idempotencyKey),
             Revocation.open(idempotencyKey),
             accepted -> rangeWait(accepted.first(), accepted.last()),
             (accepted, reply) ->
@@ -198,6 +223,21 @@ public final class FencelineClient implements AutoCloseable {
 
   public CompletableFuture<Registry> registry(long version) {
     return bulk(query(Exchange.get("/v1/registry?version=" + version), Registry.class));
+  }
+
+  /** Replaces the list of components that must be registered. An empty one declares none. */
+  public CompletableFuture<Void> declare(List<Declaration> declared) {
+    return act(
+        Exchange.put("/v1/declarations", Wire.encode(Map.of("declared", declared))), Route.HEALTHY);
+  }
+
+  /**
+   * The file that proves every revoke of a case or of a range of time, once all are complete. Read
+   * it with {@link io.fenceline.receipt.BundleVerifier}. A large one takes seconds to make.
+   */
+  public CompletableFuture<byte[]> bundleFile(Manifest.Selection selection) {
+    return bulk(
+        new Query<>(Exchange.slowPost("/v1/bundles", Wire.encode(selection)), Function.identity()));
   }
 
   public CompletableFuture<Checkpoint.Signed> checkpoint() {

@@ -1,5 +1,6 @@
 package io.fenceline.client;
 
+import io.fenceline.receipt.Absent;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param position the id of the latest receipt. A restore makes it jump.
  * @param revokes how many revokes there have been
  * @param grants how many grants are live
+ * @param absent the declared components that are not registered, if there are any
  */
 public record Status(
     String cluster,
@@ -25,7 +27,8 @@ public record Status(
     long grants,
     long registryVersion,
     List<Node> nodes,
-    List<Host> hosts) {
+    List<Host> hosts,
+    @Nullable Absent absent) {
 
   /** A log node, with its peer address. */
   public record Node(String name, String address, boolean reachable, @Nullable String trouble) {}

@@ -12,6 +12,7 @@ import java.util.List;
  * @param mostFenced the most components that one of them shows as fenced
  * @param ended how many live grants they ended. Receipts of format 1 do not say.
  * @param endedNothing those that ended no live grant
+ * @param mostAbsent the most declared components that one of them shows as not registered
  */
 public record Summary(
     long first,
@@ -22,4 +23,5 @@ public record Summary(
     int mostComponents,
     int mostFenced,
     long ended,
-    List<Long> endedNothing) {}
+    List<Long> endedNothing,
+    int mostAbsent) {}

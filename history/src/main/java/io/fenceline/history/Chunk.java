@@ -3,8 +3,8 @@ package io.fenceline.history;
 import io.fenceline.receipt.Moment;
 import io.fenceline.receipt.Revoke;
 import io.fenceline.receipt.Target;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Consecutive revokes of one request, which have consecutive leaves. */
 record Chunk(long firstLeaf, List<Revoke> revokes) {
@@ -17,26 +17,31 @@ record Chunk(long firstLeaf, List<Revoke> revokes) {
     Moment requested = in.moment(0);
     Moment accepted = in.moment(Moment.micros(requested.earliest()));
     long version = in.number();
-    AtomicLong next = new AtomicLong(last - in.number());
-    return new Chunk(
-        firstLeaf,
-        in.list(() -> {
-          Target target = new Target(in.text(), in.text(), in.text());
-          int epoch = in.integer();
-          long effect = in.number();
-          return new Revoke(
+    long first = last - in.number();
+    record Own(Target target, int epoch, long effect) {}
+    List<Own> own =
+        in.list(
+            () -> new Own(new Target(in.text(), in.text(), in.text()), in.integer(), in.number()));
+    String caseReference = in.isAtEnd() ? null : in.text();
+    List<Revoke> revokes = new ArrayList<>(own.size());
+    for (Own each : own) {
+      long effect = each.effect();
+      revokes.add(
+          new Revoke(
               founding.cluster(),
-              next.getAndIncrement(),
-              target,
-              epoch,
+              first + revokes.size(),
+              each.target(),
+              each.epoch(),
               effect % 2 == 1,
               effect < 2 ? null : Integer.valueOf((int) (effect / 2 - 1)),
+              caseReference,
               requester,
               requested,
               accepted,
               founding.boundMillis(),
-              version);
-        }));
+              version));
+    }
+    return new Chunk(firstLeaf, revokes);
   }
 
   byte[] pack() {
@@ -45,15 +50,15 @@ record Chunk(long firstLeaf, List<Revoke> revokes) {
     out.moment(shared.requested(), 0)
         .moment(shared.accepted(), Moment.micros(shared.requested().earliest()));
     out.number(shared.registryVersion()).number(last() - first());
-    return out.list(
-            revokes,
-            r ->
-                out.text(r.target().patient())
-                    .text(r.target().app())
-                    .text(r.target().scope())
-                    .number(r.epoch())
-                    .number(effect(r)))
-        .finish();
+    out.list(
+        revokes,
+        r ->
+            out.text(r.target().patient())
+                .text(r.target().app())
+                .text(r.target().scope())
+                .number(r.epoch())
+                .number(effect(r)));
+    return (shared.caseReference() == null ? out : out.text(shared.caseReference())).finish();
   }
 
   /** {@code known} and {@code ended} in one number, which is 0 or 1 in format 1. */

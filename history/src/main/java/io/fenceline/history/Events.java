@@ -1,11 +1,15 @@
 package io.fenceline.history;
 
+import static com.google.common.base.Strings.emptyToNull;
+
 import io.fenceline.protocol.pb.Fenced;
 import io.fenceline.protocol.pb.Progress;
 import io.fenceline.protocol.pb.RegistryChanged;
 import io.fenceline.protocol.pb.Revoked;
 import io.fenceline.protocol.pb.RevokedItem;
 import io.fenceline.receipt.Cause;
+import io.fenceline.receipt.Declaration;
+import io.fenceline.receipt.Manifest;
 import io.fenceline.receipt.Member;
 import io.fenceline.receipt.Moment;
 import io.fenceline.receipt.Outcomes;
@@ -14,6 +18,7 @@ import io.fenceline.receipt.Roster;
 import io.fenceline.receipt.Seal;
 import io.fenceline.receipt.Target;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,6 +27,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Translates the ledger's messages into the terms of receipts. */
 final class Events {
@@ -49,6 +55,7 @@ final class Events {
               item.getEpoch(),
               item.getKnown(),
               item.hasEnded() ? Integer.valueOf(item.getEnded()) : null,
+              emptyToNull(request.getCaseReference()),
               request.getRequester(),
               requested,
               accepted,
@@ -70,6 +77,27 @@ final class Events {
                 change.getTable(),
                 j.getInfo().getEnforcement()))
         .toList();
+  }
+
+  /** Null if the change leaves them as they are. */
+  static @Nullable List<Declaration> declared(RegistryChanged change) {
+    return !change.hasDeclared()
+        ? null
+        : change.getDeclared().getDeclarationsList().stream()
+            .map(d -> new Declaration(d.getName(), d.getKind(), d.getOwner(), d.getCount()))
+            .toList();
+  }
+
+  static Manifest manifest(io.fenceline.protocol.pb.Manifest m) {
+    return new Manifest(
+        new Manifest.Selection(
+            emptyToNull(m.getCaseReference()),
+            m.hasFromMicros() ? Moment.instant(m.getFromMicros()) : null,
+            m.hasUntilMicros() ? Moment.instant(m.getUntilMicros()) : null),
+        m.getThrough(),
+        m.getRequester(),
+        moment(m.getAt()),
+        Base64.getEncoder().encodeToString(m.getContents().toByteArray()));
   }
 
   /** What covers all of a seal's revokes. Of two fences of one component, the later one counts. */

@@ -5,11 +5,15 @@ import static java.util.Objects.requireNonNull;
 
 import io.fenceline.protocol.pb.Event;
 import io.fenceline.protocol.pb.Progress;
+import io.fenceline.receipt.Bundle;
 import io.fenceline.receipt.Checkpoint;
 import io.fenceline.receipt.ConsistencyProof;
+import io.fenceline.receipt.Evidence;
+import io.fenceline.receipt.Manifest;
 import io.fenceline.receipt.Member;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.RollCall;
+import io.fenceline.receipt.Roster;
 import io.fenceline.receipt.Signer;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -226,19 +230,44 @@ public final class History implements AutoCloseable {
   }
 
   public Page search(Query query) {
-    return read(reading -> new Search(reading, query).page());
+    return read(reading -> Search.page(reading, query));
   }
 
-  /** The members of a registry version, in order of number. */
-  public Optional<List<Member>> registry(long version) {
+  /**
+   * The leaves of a bundle, for the revokes up to {@code through}. It takes seconds for a large
+   * one.
+   *
+   * @return empty while one of the revokes awaits its seal or its roll call
+   * @throws IllegalArgumentException if there are more revokes than a bundle holds
+   */
+  public Optional<Evidence> evidence(Manifest.Selection selection, long through) {
+    return read(reading -> new Gathering(reading).gather(selection, through));
+  }
+
+  /** Proves evidence, and the manifest of it that was logged as this event, which must be held. */
+  public Bundle bundle(Evidence evidence, Evidence.Findings findings, long event, Signer signer) {
+    return read(reading -> new Bundles(reading).prove(evidence, findings, event, signer));
+  }
+
+  /** The newest registry version. It is in memory. */
+  public Roster roster() {
+    return writer.head().registry().roster();
+  }
+
+  public Optional<Roster> roster(long version) {
     return read(reading -> {
       RegistryVersion newest = reading.head.registry();
       if (version < 0 || version > newest.version()) {
         return Optional.empty();
       }
       return Optional.of(
-          (version == newest.version() ? newest : reading.registry(version)).roster().members());
+          (version == newest.version() ? newest : reading.registry(version)).roster());
     });
+  }
+
+  /** The members of a registry version, in order of number. */
+  public Optional<List<Member>> registry(long version) {
+    return roster(version).map(Roster::members);
   }
 
   /** Signs the log as this node has it now. */

@@ -24,6 +24,8 @@ record Key(int era, Kind kind, int group, long number) {
     SEAL('S'),
     /** A {@link StoredRollCall}, under its last position. */
     ROLL_CALL('C'),
+    /** A bundle's manifest and the index of its leaf, under its event's number. */
+    MANIFEST('M'),
     /** A link of an {@link ExceptionSet} chain, under the leaf of the first seal to use it. */
     EXCEPTIONS('X'),
     /** A link of a {@link RegistryVersion} chain, under its version. */

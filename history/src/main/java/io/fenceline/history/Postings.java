@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 final class Postings {
   private static final int BUCKETS = 256;
   private static final int FULL = 1 << 15;
-  private static final int CAPACITY = FULL + 2 * Chunk.MAX_REVOKES;
+  private static final int CAPACITY = FULL + 2 * Chunk.MAX_REVOKES + 1;
 
   private final int[] terms;
   private final long[] positions;
@@ -52,6 +52,9 @@ final class Postings {
 
   /** Every match is filed under one of these. None means that the index is of no help. */
   static int[] termsFor(Query query) {
+    if (query.caseReference() != null && query.target().patient().isEmpty()) {
+      return new int[] {ofCase(query.caseReference())};
+    }
     // Format 1 filed names as they were spelled, so the decomposed form is tried too.
     Target wanted = query.target();
     return Stream.of(wanted, in(Normalizer.Form.NFC, wanted), in(Normalizer.Form.NFD, wanted))
@@ -117,6 +120,10 @@ final class Postings {
         }
       }
     }
+    String caseReference = chunk.revokes().getFirst().caseReference();
+    if (caseReference != null && seen.add(ofCase(caseReference))) {
+      terms.accept(ofCase(caseReference));
+    }
     return terms.build().toArray();
   }
 
@@ -180,6 +187,10 @@ final class Postings {
 
   private static int wholeApp(Target target) {
     return hash("w" + target.app());
+  }
+
+  private static int ofCase(String reference) {
+    return hash("c" + reference);
   }
 
   private static int hash(String term) {

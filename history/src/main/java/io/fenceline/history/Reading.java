@@ -12,6 +12,9 @@ import java.util.function.Predicate;
 
 /** One thread's view of the history at one head. It tries memory first, and then the shelves. */
 final class Reading implements AutoCloseable {
+  /** A bundle's proof can touch a tile for each of its leaves. */
+  private static final int TILES_KEPT = 256;
+
   final Head head;
   final Recent recent;
   final Shelves shelves;
@@ -75,9 +78,13 @@ final class Reading implements AutoCloseable {
   Merkle.Subtrees subtrees() {
     Map<Tree.Tile, byte[]> tiles = new HashMap<>();
     return head.tree()
-        .subtrees(tile ->
-            tiles.computeIfAbsent(
-                tile, _ -> shelves.get(tile.key(head.eraOfLeaf(tile.lastLeaf()).number())).value));
+        .subtrees(tile -> {
+          if (tiles.size() > TILES_KEPT) {
+            tiles.clear();
+          }
+          return tiles.computeIfAbsent(
+              tile, _ -> shelves.get(tile.key(head.eraOfLeaf(tile.lastLeaf()).number())).value);
+        });
   }
 
   /** How many steps so far have cost milliseconds. */

@@ -43,8 +43,7 @@ final class Receipts {
         .seal(revoke.id())
         .map(seal ->
             Receipt.of(revoke, seal.at(), seal.exceptions().restored(), summary(revoke, seal)))
-        .orElseGet(
-            () -> Receipt.of(revoke, null, Outcomes.Summary.allPending(roster(revoke).size())));
+        .orElseGet(() -> Receipt.of(revoke, null, Outcomes.Summary.allPending(roster(revoke))));
   }
 
   List<Receipt> complete(Collection<Long> positions) {
@@ -128,6 +127,7 @@ final class Receipts {
         new Proof(
             base64(salt),
             seal,
+            registry.roster().declared(),
             inclusion(tree, chunk.leaf(position), Leaves.revoke(revoke, salt)),
             inclusion(
                 tree, registry.leaf(), Leaves.registry(registry.version(), registry.roster())),
@@ -150,7 +150,7 @@ final class Receipts {
 
   private Receipt unsealed(Revoke revoke) {
     Roster roster = roster(revoke);
-    return Receipt.of(revoke, null, Outcomes.Summary.allPending(roster.size()))
+    return Receipt.of(revoke, null, Outcomes.Summary.allPending(roster))
         .with(
             roster.members().stream().map(m -> Component.of(m, Outcome.PENDING, null)).toList(),
             null);
@@ -187,11 +187,11 @@ final class Receipts {
     return reading.registry(revoke.registryVersion()).roster();
   }
 
-  private static List<String> base64(List<byte[]> hashes) {
+  static List<String> base64(List<byte[]> hashes) {
     return hashes.stream().map(Receipts::base64).toList();
   }
 
-  private static String base64(byte[] bytes) {
+  static String base64(byte[] bytes) {
     return Base64.getEncoder().encodeToString(bytes);
   }
 }

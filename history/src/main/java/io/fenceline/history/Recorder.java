@@ -125,6 +125,7 @@ final class Recorder {
       case SEALED -> next.getSealed().getSealsList().forEach(seal -> sealed(seal, next, sink));
       case REGISTRY_CHANGED -> registryChanged(next.getRegistryChanged(), sink);
       case ROLL_CALL -> called(StoredRollCall.of(tree.size(), next.getRollCall()), sink);
+      case MANIFEST -> manifested(next, sink);
       case KIND_NOT_SET ->
           throw new IllegalArgumentException(
               "event " + next.getNumber() + " is of an unknown kind");
@@ -240,6 +241,12 @@ final class Recorder {
     sink.put(key(Key.Kind.ROLL_CALL, call.statement().last()), call.pack());
   }
 
+  private void manifested(Event in, Sink sink) {
+    Packer record = new Packer().number(tree.size()).bytes(in.getManifest().toByteString());
+    addLeaf(Leaves.manifest(Events.manifest(in.getManifest())), sink);
+    sink.put(key(Key.Kind.MANIFEST, in.getNumber()), record.finish());
+  }
+
   private void useExceptions(ExceptionSet next, Sink sink) {
     ExceptionSet change = exceptions.difference(next);
     // Leaf 0 is the empty registry's, so it stands for "no set yet".
@@ -267,12 +274,24 @@ final class Recorder {
         change.getVersion(),
         registry.version());
     RegistryVersion.Link link =
-        new RegistryVersion.Link(false, tree.size(), Events.joined(change), change.getLeftList());
+        new RegistryVersion.Link(
+            false,
+            tree.size(),
+            Events.joined(change),
+            change.getLeftList(),
+            Events.declared(change));
     registry = RegistryVersion.of(change.getVersion(), registry.roster(), List.of(link));
     addRegistryLeaf(sink);
-    registryChainWeight += Math.max(1, link.joined().size() + link.left().size());
+    registryChainWeight +=
+        Math.max(
+            1,
+            link.joined().size()
+                + link.left().size()
+                + change.getDeclared().getDeclarationsCount());
     putRegistry(
-        registryChainWeight > registry.roster().size() / 2 + CHAIN_ALLOWANCE
+        registryChainWeight
+                > (registry.roster().size() + registry.roster().declared().size()) / 2
+                    + CHAIN_ALLOWANCE
             ? registry.whole()
             : link,
         sink);

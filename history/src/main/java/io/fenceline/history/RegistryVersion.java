@@ -1,16 +1,33 @@
 package io.fenceline.history;
 
+import static java.util.Objects.requireNonNullElse;
+
+import io.fenceline.receipt.Declaration;
 import io.fenceline.receipt.Member;
 import io.fenceline.receipt.Roster;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A version of the registry, and the index of its leaf. */
 record RegistryVersion(long version, long leaf, Roster roster) {
-  /** A stored step to one version: from the version before, or from nothing if it is whole. */
-  record Link(boolean whole, long leaf, List<Member> joined, List<Integer> left) {
+  /**
+   * A stored step to one version: from the version before, or from nothing if it is whole.
+   *
+   * @param declared all declarations, if this step changes them
+   */
+  record Link(
+      boolean whole,
+      long leaf,
+      List<Member> joined,
+      List<Integer> left,
+      @Nullable List<Declaration> declared) {
+    private static final int WHOLE = 1;
+    private static final int DECLARES = 2;
+
     static Link unpack(Unpacker in) {
+      int flags = in.integer();
       return new Link(
-          in.flag(),
+          (flags & WHOLE) != 0,
           in.number(),
           in.list(() ->
               new Member(
@@ -21,11 +38,14 @@ record RegistryVersion(long version, long leaf, Roster roster) {
                   in.text(),
                   in.integer(),
                   in.text())),
-          in.list(in::integer));
+          in.list(in::integer),
+          (flags & DECLARES) == 0
+              ? null
+              : in.list(() -> new Declaration(in.text(), in.text(), in.text(), in.integer())));
     }
 
     Packer pack(Packer out) {
-      out.flag(whole).number(leaf);
+      out.number((whole ? WHOLE : 0) | (declared == null ? 0 : DECLARES)).number(leaf);
       out.list(
           joined,
           m ->
@@ -36,7 +56,11 @@ record RegistryVersion(long version, long leaf, Roster roster) {
                   .text(m.host())
                   .number(m.table())
                   .text(m.enforcement()));
-      return out.list(left, number -> out.number(number));
+      out.list(left, number -> out.number(number));
+      return declared == null
+          ? out
+          : out.list(
+              declared, d -> out.text(d.name()).text(d.kind()).text(d.owner()).number(d.count()));
     }
   }
 
@@ -46,10 +70,19 @@ record RegistryVersion(long version, long leaf, Roster roster) {
         base.with(
             links.stream().flatMap(link -> link.joined().stream()).toList(),
             links.stream().flatMap(link -> link.left().stream()).toList());
-    return new RegistryVersion(version, links.getLast().leaf(), roster);
+    List<Declaration> declared = roster.declared();
+    for (Link link : links) {
+      declared = requireNonNullElse(link.declared(), declared);
+    }
+    return new RegistryVersion(version, links.getLast().leaf(), roster.declaring(declared));
   }
 
   Link whole() {
-    return new Link(true, leaf, roster.members(), List.of());
+    return new Link(
+        true,
+        leaf,
+        roster.members(),
+        List.of(),
+        roster.declared().isEmpty() ? null : roster.declared());
   }
 }

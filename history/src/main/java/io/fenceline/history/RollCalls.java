@@ -17,7 +17,7 @@ record RollCalls(Reading reading) {
   }
 
   /** A roll call is in the era in which it was made: its revoke's, or seldom the next. */
-  private Optional<StoredRollCall> stored(long position) {
+  Optional<StoredRollCall> stored(long position) {
     Head head = reading.head;
     if (position > head.calledThrough()) {
       return Optional.empty();

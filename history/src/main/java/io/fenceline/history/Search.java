@@ -8,6 +8,8 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Fills one page. Each step moves past an era, a zone, an index record or a chunk. */
 final class Search {
@@ -61,35 +63,46 @@ final class Search {
   }
 
   private final Reading reading;
-  private final Receipts receipts;
+  private final BiConsumer<Chunk, Revoke> finds;
+  private final int slowStepsBefore;
   private final Query query;
   private final List<Term> terms;
-  private final List<Receipt> found = new ArrayList<>();
+  private int found;
 
   /** Every position up to here has been dealt with. */
   private long done;
 
   private int steps;
 
-  Search(Reading reading, Query query) {
+  Search(Reading reading, Query query, BiConsumer<Chunk, Revoke> finds) {
     this.reading = reading;
-    this.receipts = new Receipts(reading);
+    this.finds = finds;
+    this.slowStepsBefore = reading.slowSteps();
     this.query = query;
     this.terms = Arrays.stream(Postings.termsFor(query)).mapToObj(Term::new).toList();
     this.done = query.after();
   }
 
-  Page page() {
+  static Page page(Reading reading, Query query) {
+    Receipts receipts = new Receipts(reading);
+    List<Receipt> found = new ArrayList<>();
+    Long next =
+        new Search(reading, query, (_, revoke) -> found.add(receipts.compact(revoke))).run();
+    return new Page(List.copyOf(found), next);
+  }
+
+  /** Hands over a page's finds, and returns what to search after next, or null at the end. */
+  @Nullable Long run() {
     long end = reading.head.position();
     for (;
         done < end
-            && found.size() < query.limit()
+            && found < query.limit()
             && steps < MAX_STEPS
-            && reading.slowSteps() < MAX_SLOW_STEPS;
+            && reading.slowSteps() - slowStepsBefore < MAX_SLOW_STEPS;
         steps++) {
       step(reading.head.eraOfPosition(done + 1));
     }
-    return new Page(List.copyOf(found), done < end ? Long.valueOf(done) : null);
+    return done < end ? Long.valueOf(done) : null;
   }
 
   private void step(Era era) {
@@ -123,10 +136,11 @@ final class Search {
 
   private void examine(Chunk chunk) {
     for (Revoke revoke : chunk.revokes()) {
-      if (revoke.id() > done && found.size() < query.limit()) {
+      if (revoke.id() > done && found < query.limit()) {
         done = revoke.id();
         if (query.matches(revoke)) {
-          found.add(receipts.compact(revoke));
+          found++;
+          finds.accept(chunk, revoke);
         }
       }
     }

@@ -183,15 +183,8 @@ class RollCallTest {
   }
 
   private String secondVerifier(String receipt, String rollCall) throws IOException {
-    Files.writeString(temp.resolve("key"), Script.CLUSTER_KEY.publicKey().toString());
     Files.writeString(temp.resolve("r.json"), receipt);
     Files.writeString(temp.resolve("r.roll-call"), rollCall);
-    String verifier = Path.of("../receipt/verifier/verify.mjs").toAbsolutePath().toString();
-    Process node =
-        new ProcessBuilder("node", verifier, "key", "r.json")
-            .directory(temp.toFile())
-            .redirectErrorStream(true)
-            .start();
-    return new String(node.getInputStream().readAllBytes(), UTF_8);
+    return SecondVerifier.run(temp, "r.json");
   }
 }

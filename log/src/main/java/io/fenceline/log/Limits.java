@@ -3,11 +3,16 @@ package io.fenceline.log;
 import io.fenceline.base.Texts;
 import io.fenceline.log.ledger.Loads;
 import io.fenceline.protocol.pb.ComponentInfo;
+import io.fenceline.protocol.pb.Declared;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.protocol.pb.Target;
+import io.fenceline.receipt.Declaration;
+import io.fenceline.receipt.Roster;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The sizes that the log accepts, and the checks that need no state. */
 public final class Limits {
@@ -78,6 +83,8 @@ public final class Limits {
           throw new IllegalArgumentException("the setting holds a NUL character");
         }
       }
+      case DECLARE -> check(request.getDeclare());
+      case MANIFEST -> checkCase(request.getManifest().getCaseReference());
       case SYNC -> {}
       case KIND_NOT_SET -> throw new IllegalArgumentException("the request is empty");
     }
@@ -112,9 +119,34 @@ public final class Limits {
 
   private static void check(RevokeRequest revoke) {
     targets(revoke.getTargetsList(), true);
+    checkCase(revoke.getCaseReference());
     if (!revoke.getIdempotencyKey().isEmpty()) {
       Texts.check("the idempotency key", revoke.getIdempotencyKey());
     }
+  }
+
+  private static void checkCase(String reference) {
+    if (!reference.isEmpty()) {
+      Texts.checkName("the case", reference);
+    }
+  }
+
+  /**
+   * The history stops at declarations that it cannot take, so they are tried on an empty registry.
+   */
+  private static void check(Declared declared) {
+    List<Declaration> all = new ArrayList<>();
+    for (var each : declared.getDeclarationsList()) {
+      try {
+        Stream.of(each.getName(), each.getKind(), each.getOwner())
+            .filter(text -> !text.isEmpty())
+            .forEach(text -> Texts.check("a name, a kind or an owner", text));
+        all.add(new Declaration(each.getName(), each.getKind(), each.getOwner(), each.getCount()));
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException("item " + (all.size() + 1) + ": " + e.getMessage(), e);
+      }
+    }
+    var _ = Roster.EMPTY.declaring(all);
   }
 
   private static void targets(List<Target> targets, boolean wide) {

@@ -1,8 +1,12 @@
 package io.fenceline.receipt;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The bytes of the Merkle log's leaves, as docs/receipt-format.md lays them out. */
 public final class Leaves {
@@ -30,7 +34,8 @@ public final class Leaves {
             .moment(revoke.accepted())
             .u32(revoke.boundMillis())
             .u64(revoke.registryVersion());
-    return (revoke.ended() == null ? leaf : leaf.u32(revoke.ended())).leafHash();
+    leaf = revoke.ended() == null ? leaf : leaf.u32(revoke.ended());
+    return (revoke.caseReference() == null ? leaf : leaf.text(revoke.caseReference())).leafHash();
   }
 
   /** The leaf hash of a seal. */
@@ -55,7 +60,28 @@ public final class Leaves {
 
   /** The leaf hash of a registry version. */
   public static byte[] registry(long version, Roster roster) {
-    return start(1, 'V').u64(version).raw(roster.digest()).leafHash();
+    Leaves leaf = start(roster.format(), 'V').u64(version).raw(roster.digest());
+    return (roster.format() == 1 ? leaf : leaf.raw(roster.declarationsHash())).leafHash();
+  }
+
+  /** The leaf hash of a bundle's manifest. */
+  public static byte[] manifest(Manifest manifest) {
+    Manifest.Selection of = manifest.selection();
+    return start(Bundle.FORMAT, 'M')
+        .text(requireNonNullElse(of.caseReference(), ""))
+        .optional(of.from())
+        .optional(of.until())
+        .u64(manifest.through())
+        .text(manifest.requester())
+        .moment(manifest.at())
+        .raw(Encodings.fromBase64(manifest.contents(), Sha256.BYTES, "the contents' hash"))
+        .leafHash();
+  }
+
+  static byte[] declarations(List<Declaration> declared) {
+    Leaves all = new Leaves();
+    declared.forEach(d -> all.text(d.name()).text(d.kind()).text(d.owner()).u32(d.count()));
+    return Sha256.start().digest(all.bytes());
   }
 
   static byte[] bucket(List<Member> members) {
@@ -108,6 +134,10 @@ public final class Leaves {
 
   private Leaves moment(Moment moment) {
     return u64(Moment.micros(moment.earliest())).u64(Moment.micros(moment.latest()));
+  }
+
+  private Leaves optional(@Nullable Instant time) {
+    return time == null ? u8(0) : u8(1).u64(Moment.micros(time));
   }
 
   private Leaves text(String text) {

@@ -106,7 +106,7 @@ public final class Merkle {
     return spans;
   }
 
-  private static byte[] range(Subtrees tree, long from, long to) {
+  static byte[] range(Subtrees tree, long from, long to) {
     long width = Long.highestOneBit(to - from);
     byte[] left = tree.hash(Long.numberOfTrailingZeros(width), from / width);
     return from + width == to ? left : node(left, range(tree, from + width, to));

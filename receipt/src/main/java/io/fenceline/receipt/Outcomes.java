@@ -10,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives each component's outcome from the exceptions, for the log and the verifier alike.
@@ -27,10 +28,20 @@ public record Outcomes(
     boolean othersBlocked) {
   /** What the compact form says about the components, and the least format that can say it. */
   public record Summary(
-      int format, Counts counts, List<Component> fenced, List<ExpiredHost> expiredHosts) {
-    /** Nothing is known yet about any of this many components. */
-    public static Summary allPending(int total) {
-      return new Summary(1, new Counts(total, 0, 0, total, 0), List.of(), List.of());
+      int format,
+      Counts counts,
+      List<Component> fenced,
+      List<ExpiredHost> expiredHosts,
+      @Nullable Absent absent) {
+    /** Nothing is known yet about any of its components. */
+    public static Summary allPending(Roster roster) {
+      int total = roster.size();
+      return new Summary(
+          roster.format(),
+          new Counts(total, 0, 0, total, 0),
+          List.of(),
+          List.of(),
+          roster.absent());
     }
   }
 
@@ -44,7 +55,7 @@ public record Outcomes(
     return of(roster, call.silent(), call.silentTables(), false, id);
   }
 
-  private static Outcomes of(
+  static Outcomes of(
       Roster roster, List<Seal.Fence> fences, List<Integer> tables, boolean blocked, long id) {
     NavigableMap<Integer, Cause> fenced = new TreeMap<>();
     for (Seal.Fence fence : fences) {
@@ -60,6 +71,18 @@ public record Outcomes(
     return roster.members().stream().map(this::component).toList();
   }
 
+  /** Those that are fenced one by one or by their tables. */
+  List<Component> exceptions() {
+    Stream<Member> candidates =
+        expiredTables.isEmpty()
+            ? fenced.keySet().stream().flatMap(number -> roster.find(number).stream())
+            : roster.members().stream();
+    return candidates
+        .filter(m -> fenced.containsKey(m.number()) || expiresWithTable(m))
+        .map(this::component)
+        .toList();
+  }
+
   /** Costs time in proportion to the exceptions, and to the tables if one of them has expired. */
   public Summary summary() {
     List<Component> named = new ArrayList<>();
@@ -71,10 +94,11 @@ public record Outcomes(
     int others = roster.size() - stopped - awaited;
     int blocked = othersBlocked ? others : 0;
     return new Summary(
-        othersBlocked ? 2 : 1,
+        othersBlocked ? 2 : roster.format(),
         new Counts(roster.size(), others - blocked, stopped + blocked, awaited, blocked),
         limited(named, Receipt.LIST_LIMIT),
-        limited(hosts, Receipt.HOST_LIMIT));
+        limited(hosts, Receipt.HOST_LIMIT),
+        roster.absent());
   }
 
   private Component component(Member member) {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param epoch a grant's new epoch; for a wider target, how often that was revoked as a whole
  * @param known false if the log had never granted anything that the target covers
  * @param ended how many live grants it ended; null for a revoke from before they were counted
+ * @param caseReference the case that the requester filed it under, if any
  * @param boundMillis the published bound
  * @param lastStale the latest moment at which stale work could have run
  * @param completed absent while the receipt is pending
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param fenced the components fenced one by one, and not blocked at their hosts, up to {@link
  *     #LIST_LIMIT}
  * @param expiredHosts the hosts fenced as a whole, up to {@link #HOST_LIMIT}
+ * @param absent the declared components that were not registered, if there were any
  * @param components every component of the registry version, in order of number
  */
 @Json
@@ -37,6 +39,7 @@ public record Receipt(
     int epoch,
     boolean known,
     @Nullable Integer ended,
+    @JsonProperty("case") @Nullable String caseReference,
     String requester,
     Moment requested,
     Moment accepted,
@@ -48,6 +51,7 @@ public record Receipt(
     Counts counts,
     List<Component> fenced,
     List<ExpiredHost> expiredHosts,
+    @Nullable Absent absent,
     @Nullable List<Component> components,
     @Nullable Proof proof) {
   public static final int FORMAT = 2;
@@ -104,9 +108,6 @@ public record Receipt(
       @Nullable Moment completed,
       @Nullable Boolean restored,
       Outcomes.Summary summary) {
-    Instant deadline = revoke.deadline();
-    Instant lastStale =
-        completed != null && completed.latest().isBefore(deadline) ? completed.latest() : deadline;
     return new Receipt(
         restored == null ? Math.max(revoke.format(), summary.format()) : FORMAT,
         revoke.cluster(),
@@ -116,17 +117,19 @@ public record Receipt(
         revoke.epoch(),
         revoke.known(),
         revoke.ended(),
+        revoke.caseReference(),
         revoke.requester(),
         revoke.requested(),
         revoke.accepted(),
         revoke.boundMillis(),
-        lastStale,
+        revoke.lastStale(completed),
         completed,
         restored,
         revoke.registryVersion(),
         summary.counts(),
         summary.fenced(),
         summary.expiredHosts(),
+        summary.absent(),
         null,
         null);
   }
@@ -162,6 +165,7 @@ public record Receipt(
         epoch,
         known,
         ended,
+        caseReference,
         requester,
         requested,
         accepted,
@@ -173,6 +177,7 @@ public record Receipt(
         counts,
         fenced,
         expiredHosts,
+        absent,
         components,
         proof);
   }
@@ -183,7 +188,7 @@ public record Receipt(
 
   /** Whether the revoke is known to have ended no live grant. */
   public boolean endedNothing() {
-    return ended == null ? !known : ended == 0;
+    return revoke().endedNothing();
   }
 
   /** Whether its components were not asked, so that their own answers are in a {@link RollCall}. */
@@ -205,6 +210,7 @@ public record Receipt(
         epoch,
         known,
         ended,
+        caseReference,
         requester,
         requested,
         accepted,

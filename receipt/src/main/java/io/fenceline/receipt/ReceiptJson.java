@@ -42,7 +42,23 @@ public final class ReceiptJson {
     }
   }
 
-  private static byte[] bytes(Object value) {
+  /** Reads a value, and refuses JSON that says more or less than the value does. */
+  static <T> T readExactly(JsonNode tree, Class<T> type) {
+    try {
+      T value = MAPPER.treeToValue(tree, type);
+      Checks.requireSame("", tree, treeOf(value));
+      return value;
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException(explain(e), e);
+    }
+  }
+
+  /** As it would be read back, since a tree tells an int from a long. */
+  static JsonNode treeOf(Object value) {
+    return tree(bytes(value));
+  }
+
+  static byte[] bytes(Object value) {
     try {
       return MAPPER.writeValueAsBytes(value);
     } catch (JsonProcessingException e) {

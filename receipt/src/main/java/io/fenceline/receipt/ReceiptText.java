@@ -19,7 +19,10 @@ public final class ReceiptText {
 
   /** With the receipt's roll call, if there is one at hand. */
   public static String render(Receipt receipt, @Nullable RollCall rollCall) {
-    Wording wording = Wording.of(receipt, rollCall);
+    return render(Wording.of(receipt, rollCall));
+  }
+
+  static String render(Wording wording) {
     StringBuilder out = new StringBuilder(wording.title()).append("\n\n");
     wording.lead().forEach(paragraph -> wrap(paragraph, out));
     wording.tables().forEach(table -> table(table, out));

@@ -11,6 +11,7 @@ public record Revoke(
     int epoch,
     boolean known,
     @Nullable Integer ended,
+    @Nullable String caseReference,
     String requester,
     Moment requested,
     Moment accepted,
@@ -24,5 +25,17 @@ public record Revoke(
   /** The moment by which every lease that lacks this revoke has run out. */
   public Instant deadline() {
     return accepted.latest().plusMillis(boundMillis);
+  }
+
+  /** The latest moment at which stale work could have run. */
+  Instant lastStale(@Nullable Moment completed) {
+    Instant deadline = deadline();
+    return completed != null && completed.latest().isBefore(deadline)
+        ? completed.latest()
+        : deadline;
+  }
+
+  boolean endedNothing() {
+    return ended == null ? !known : ended == 0;
   }
 }

@@ -2,6 +2,7 @@ package io.fenceline.receipt;
 
 import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -23,7 +24,7 @@ public final class Roster {
   private static final Comparator<Member> BY_NUMBER = Comparator.comparingInt(Member::number);
 
   public static final Roster EMPTY =
-      new Roster(Collections.nCopies(BUCKETS, new Bucket(Map.of())), 0);
+      new Roster(Collections.nCopies(BUCKETS, new Bucket(Map.of())), 0, Declarations.NONE);
 
   private static final class Bucket {
     final Map<Integer, Member> members;
@@ -37,9 +38,11 @@ public final class Roster {
 
   private final List<Bucket> buckets;
   private final int size;
+  private final Declarations declarations;
   private volatile @Nullable List<ExpiredHost> tables;
 
-  private Roster(List<Bucket> buckets, int size) {
+  private Roster(List<Bucket> buckets, int size, Declarations declarations) {
+    this.declarations = declarations;
     this.buckets = buckets;
     this.size = size;
   }
@@ -49,11 +52,72 @@ public final class Roster {
     Map<Integer, Map<Integer, Member>> touched = new HashMap<>();
     Function<Integer, Map<Integer, Member>> copy =
         index -> new HashMap<>(buckets.get(index).members);
-    joined.forEach(m -> touched.computeIfAbsent(bucketOf(m.number()), copy).put(m.number(), m));
-    left.forEach(number -> touched.computeIfAbsent(bucketOf(number), copy).remove(number));
+    List<Member> gone = new ArrayList<>();
+    for (Member m : joined) {
+      Optional.ofNullable(touched.computeIfAbsent(bucketOf(m.number()), copy).put(m.number(), m))
+          .ifPresent(gone::add);
+    }
+    for (int number : left) {
+      Optional.ofNullable(touched.computeIfAbsent(bucketOf(number), copy).remove(number))
+          .ifPresent(gone::add);
+    }
     List<Bucket> next = new ArrayList<>(buckets);
     touched.forEach((index, members) -> next.set(index, new Bucket(members)));
-    return new Roster(next, next.stream().mapToInt(bucket -> bucket.members.size()).sum());
+    return new Roster(
+        next,
+        next.stream().mapToInt(bucket -> bucket.members.size()).sum(),
+        declarations.with(joined, gone));
+  }
+
+  /**
+   * This roster with these declarations in place of its own.
+   *
+   * @throws IllegalArgumentException if they are too many, or one subject is there twice
+   */
+  public Roster declaring(List<Declaration> declared) {
+    return declared.equals(declared())
+        ? this
+        : new Roster(buckets, size, Declarations.of(declared).with(members(), List.of()));
+  }
+
+  public List<Declaration> declared() {
+    return declarations.list;
+  }
+
+  /** As a receipt lists them, or null if every declaration is met. */
+  public @Nullable Absent absent() {
+    return declarations.absent;
+  }
+
+  /** The same with no limit on the list. */
+  public @Nullable Absent allAbsent() {
+    return absent() == null ? null : declarations.absent(Declaration.LIMIT);
+  }
+
+  /**
+   * The members that the other lacks, in order of number. It passes over buckets that are equal.
+   */
+  List<Member> without(Roster other) {
+    List<Member> only = new ArrayList<>();
+    for (int i = 0; i < BUCKETS; i++) {
+      Bucket theirs = other.buckets.get(i);
+      if (!Arrays.equals(buckets.get(i).hash, theirs.hash)) {
+        buckets.get(i).members.values().stream()
+            .filter(m -> !theirs.members.containsKey(m.number()))
+            .forEach(only::add);
+      }
+    }
+    only.sort(BY_NUMBER);
+    return only;
+  }
+
+  /** The version of its leaf. Version 1 has no declarations. */
+  int format() {
+    return declared().isEmpty() ? 1 : 2;
+  }
+
+  byte[] declarationsHash() {
+    return declarations.hash;
   }
 
   public int size() {

@@ -1,13 +1,15 @@
 package io.fenceline.receipt;
 
+import static io.fenceline.receipt.Checks.checked;
+import static io.fenceline.receipt.Checks.hashes;
+import static io.fenceline.receipt.Checks.require;
+import static io.fenceline.receipt.Checks.requireLeaf;
+import static io.fenceline.receipt.Checks.requireSame;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Checks receipts and checkpoints offline, with a cluster's public key alone. Thread-safe. */
@@ -38,6 +40,10 @@ public final class Verifier {
     List<VerifierKey> witnesses =
         Stream.concat(trust.witnesses().stream(), Stream.of(witness)).toList();
     return new Verifier(new Trust(trust.clusterKey(), trust.withdrawn(), witnesses));
+  }
+
+  Verifier withoutWitnesses() {
+    return new Verifier(new Trust(trust.clusterKey(), trust.withdrawn(), List.of()));
   }
 
   Trust trust() {
@@ -118,7 +124,8 @@ public final class Verifier {
     }
     Checkpoint log = openExactly(proof.signed());
     Revoke revoke = claimed.revoke();
-    Roster roster = roster(components);
+    Roster roster =
+        roster(components).declaring(proof.declared() == null ? List.of() : proof.declared());
     Seal seal = proof.seal();
     byte[] salt = Encodings.fromBase64(proof.salt(), Leaves.SALT_BYTES, "the salt");
     requireLeaf(log, proof.revokeLeaf(), Leaves.revoke(revoke, salt), "the revoke as stated");
@@ -143,7 +150,7 @@ public final class Verifier {
   }
 
   /** A receipt is handed to people, so nobody may add a line to it but a witness's. */
-  private Checkpoint openExactly(Checkpoint.Signed signed) {
+  Checkpoint openExactly(Checkpoint.Signed signed) {
     Signatures found = trust.open(signed);
     long lines =
         Note.parse(signed.checkpoint()).signatures().stream()
@@ -151,49 +158,5 @@ public final class Verifier {
             .count();
     require(lines == found.nodes().size(), "a signature was added to the receipt");
     return found.checkpoint();
-  }
-
-  private static void requireLeaf(Checkpoint log, Proof.Inclusion at, byte[] leaf, String what) {
-    require(
-        Merkle.includes(log.rootHash(), log.size(), at.index(), leaf, hashes(at.path())),
-        what + " is not in the signed log: it or its path was changed");
-  }
-
-  private static void requireSame(String place, JsonNode given, JsonNode proven) {
-    if (given.equals(proven)) {
-      return;
-    }
-    require(!given.isMissingNode(), place + " is missing");
-    require(!proven.isMissingNode(), place + " was added");
-    if (given.isObject() && proven.isObject()) {
-      Stream.of(proven, given)
-          .flatMap(JsonNode::propertyStream)
-          .map(Map.Entry::getKey)
-          .forEach(key -> requireSame(place + "/" + key, given.path(key), proven.path(key)));
-    } else if (given.isArray() && proven.isArray()) {
-      IntStream.range(0, Math.max(given.size(), proven.size()))
-          .forEach(i -> requireSame(place + "/" + i, given.path(i), proven.path(i)));
-    }
-    throw new IllegalArgumentException(place + " was changed: the signed log gives " + proven);
-  }
-
-  private static List<byte[]> hashes(List<String> path) {
-    return path.stream()
-        .map(hash -> Encodings.fromBase64(hash, Sha256.BYTES, "a hash in a path"))
-        .toList();
-  }
-
-  private static void require(boolean holds, String reason) {
-    if (!holds) {
-      throw new IllegalArgumentException(reason);
-    }
-  }
-
-  private static <T> T checked(Supplier<T> check) throws VerificationException {
-    try {
-      return check.get();
-    } catch (IllegalArgumentException e) {
-      throw new VerificationException(String.valueOf(e.getMessage()), e);
-    }
   }
 }

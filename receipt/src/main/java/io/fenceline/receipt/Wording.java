@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A receipt in plain words, for both readable forms. Every text in it is {@link Printable}. */
 record Wording(String title, List<String> lead, List<Table> tables, List<String> notes) {
+  static final String NOT_DELETED =
+      "Stopped is not deleted. This does not say that copies made earlier were erased, or that data already sent elsewhere was recalled.";
+  static final String ABSENT = "Declared, but not registered";
+
   /** A table without a header has a label and a value in each row. */
   record Table(String title, List<String> header, List<List<String>> rows) {
     Table {
@@ -26,18 +30,16 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
 
   static Wording of(Receipt r, @Nullable RollCall call) {
     return new Wording(
-        "Revocation receipt %d: %s%s"
+        "Revocation receipt %d: %s%s%s"
             .formatted(
                 r.id(),
                 !r.isComplete()
                     ? "pending"
                     : r.restored() == null ? "complete" : "closed after a restore",
-                r.endedNothing() ? ", but it ended no grant" : ""),
-        List.of(
-            subject(r),
-            standing(r, call),
-            "Stopped is not deleted. This receipt does not say that copies made earlier were erased, or that data already sent elsewhere was recalled."),
-        List.of(facts(r), hosts(r), silent(call), components(r)),
+                r.endedNothing() ? ", but it ended no grant" : "",
+                r.absent() == null ? "" : "; declared components are absent"),
+        List.of(subject(r), standing(r, call) + absence(r), NOT_DELETED),
+        List.of(facts(r), absent(r), hosts(r), silent(call), components(r)),
         notes(r, call));
   }
 
@@ -87,7 +89,9 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
           .formatted(c.pending(), c.total(), time(r.lastStale()));
     }
     if (c.total() == 0) {
-      return "No component was registered, so there was nothing to stop.";
+      return r.absent() == null
+          ? "No component was registered, so there was nothing to stop."
+          : "No component was registered.";
     }
     if (c.acknowledged() == 0) {
       return String.format(
@@ -112,20 +116,60 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
             time(r.lastStale()));
   }
 
+  private static String absence(Receipt r) {
+    return r.absent() == null
+        ? ""
+        : String.format(
+            Locale.ROOT,
+            " Declared components that were not registered, and that this receipt cannot speak for: %,d.",
+            r.absent().components());
+  }
+
+  /** The full form has every declaration, so there the list is whole. */
+  private static Table absent(Receipt r) {
+    Absent absent = r.absent();
+    if (absent != null
+        && r.components() != null
+        && r.proof() != null
+        && r.proof().declared() != null) {
+      List<Member> members = r.components().stream().map(Component::member).toList();
+      absent = Roster.EMPTY.with(members, List.of()).declaring(r.proof().declared()).allAbsent();
+    }
+    List<List<String>> rows = new ArrayList<>();
+    if (absent != null) {
+      for (Absent.Shortfall each : absent.declarations()) {
+        Declaration declared = each.declared();
+        rows.add(
+            List.of(
+                declared.subject(),
+                "" + declared.count(),
+                "" + each.registered(),
+                declared.owner()));
+      }
+      if (absent.isAbridged()) {
+        rows.add(List.of("(more in the full receipt)", "", "", ""));
+      }
+    }
+    return new Table(ABSENT, List.of("declared", "must be", "registered", "owner"), rows);
+  }
+
   private static Table facts(Receipt r) {
     return new Table(
         "Details",
         List.of(),
-        List.of(
-            List.of("Asked for by", r.requester()),
-            List.of("Requested", moment(r.requested())),
-            List.of("Accepted", moment(r.accepted())),
-            List.of("Completed", r.completed() == null ? "not yet" : moment(r.completed())),
-            List.of("Last stale moment", time(r.lastStale())),
-            List.of("Promised bound", r.boundMillis() + " ms after acceptance"),
-            List.of("Epoch", Integer.toString(r.epoch())),
-            List.of("Registry version", Long.toString(r.registryVersion())),
-            List.of("Cluster", r.cluster())));
+        Stream.of(
+                List.of("Case", Objects.requireNonNullElse(r.caseReference(), "")),
+                List.of("Asked for by", r.requester()),
+                List.of("Requested", moment(r.requested())),
+                List.of("Accepted", moment(r.accepted())),
+                List.of("Completed", r.completed() == null ? "not yet" : moment(r.completed())),
+                List.of("Last stale moment", time(r.lastStale())),
+                List.of("Promised bound", r.boundMillis() + " ms after acceptance"),
+                List.of("Epoch", Integer.toString(r.epoch())),
+                List.of("Registry version", Long.toString(r.registryVersion())),
+                List.of("Cluster", r.cluster()))
+            .filter(row -> !row.get(1).isEmpty())
+            .toList());
   }
 
   private static Table hosts(Receipt r) {
@@ -227,7 +271,7 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
     return word(c.outcome()) + (c.cause() == null ? "" : ": " + word(c.cause()));
   }
 
-  private static String word(Enum<?> value) {
+  static String word(Enum<?> value) {
     return value.name().toLowerCase(Locale.ROOT).replace('_', ' ');
   }
 
@@ -239,12 +283,12 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
             : String.format(Locale.ROOT, ", or up to %.3f ms earlier", micros / 1e3));
   }
 
-  private static String time(Instant time) {
+  static String time(Instant time) {
     return Time.Writer.text(time).replace('T', ' ').replace("Z", " UTC");
   }
 
   /** A name cannot close its own quotes and pass for part of the sentence. */
-  private static String quote(String name) {
+  static String quote(String name) {
     return "\"" + name.replace("\\", "\\\\").replace("\"", "\\\"") + "\"";
   }
 }

@@ -46,7 +46,15 @@ class ReadableTest {
 
   @Test
   void aPendingReceiptClaimsNoCompletion() {
-    assertThat(prose(Receipt.of(Example.receipt().revoke(), null, Outcomes.Summary.allPending(6))))
+    assertThat(
+            prose(
+                Receipt.of(
+                    Example.receipt().revoke(),
+                    null,
+                    Outcomes.Summary.allPending(
+                        Roster.EMPTY.with(
+                            Example.receipt().components().stream().map(Component::member).toList(),
+                            List.of())))))
         .contains("pending", "6 of 6", "Completed not yet")
         .doesNotContain("has stopped");
   }

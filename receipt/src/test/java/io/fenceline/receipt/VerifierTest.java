@@ -128,12 +128,14 @@ class VerifierTest {
         new Proof(
             Encodings.base64(salt),
             seal,
+            null,
             leaf.apply(0),
             leaf.apply(1),
             leaf.apply(2),
             checkpoint,
             signer.endorsement());
     return ReceiptJson.write(
-        Receipt.of(revoke, seal.at(), Outcomes.Summary.allPending(0)).with(List.of(), proof));
+        Receipt.of(revoke, seal.at(), Outcomes.Summary.allPending(Roster.EMPTY))
+            .with(List.of(), proof));
   }
 }

@@ -5,14 +5,16 @@
  * @typedef {{host: string, table: number, components: number, millis_since_renewal: number,
  *   lease_expired: boolean, reported_through: number, trouble?: string, laggards: Laggard[]}} Host
  * @typedef {{name: string, address: string, reachable: boolean, trouble?: string}} LogNode
+ * @typedef {{declared: {name?: string, kind?: string, owner?: string, count: number}, registered: number}} Shortfall
+ * @typedef {{components: number, declarations: Shortfall[]}} Absent
  * @typedef {{cluster: string, node: string, leader?: string, lease_millis: number,
  *   bound_millis: number, position: number, revokes: number, open_receipts: number, grants: number,
- *   registry_version: number, nodes: LogNode[], hosts: Host[]}} Status
+ *   registry_version: number, nodes: LogNode[], hosts: Host[], absent?: Absent}} Status
  * @typedef {{number: number, name: string, kind: string, owner: string, host: string, table: number}} Member
  * @typedef {{earliest: string, latest: string}} Moment
  * @typedef {{id: number, target: {patient?: string, app?: string, scope?: string}, requester: string,
  *   known: boolean, ended?: number, requested: Moment, accepted: Moment, last_stale: string,
- *   completed?: Moment,
+ *   completed?: Moment, absent?: Absent,
  *   counts: {total: number, acknowledged: number, fenced: number, pending: number, blocked?: number}}} Receipt
  * @typedef {{receipts: Receipt[], next?: number}} Page
  */
@@ -47,7 +49,7 @@ export async function ask(path, body) {
 /** @returns {Promise<Status>} */
 export const status = async () => (await ask("v1/status")).json();
 
-/** @returns {Promise<{version: number, components: Member[]}>} */
+/** @returns {Promise<{version: number, components: Member[], absent?: Absent}>} */
 export const registry = async () => (await ask("v1/registry")).json();
 
 /** @param {object} query @returns {Promise<Page>} */

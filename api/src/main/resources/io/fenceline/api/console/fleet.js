@@ -5,13 +5,15 @@
 import * as api from "./api.js";
 import { receiptLink } from "./dialog.js";
 import { byId, count, counted, duration, fill, make, messageOf, show, toned } from "./dom.js";
-import { componentState, currentHosts, hostState, nodeState, silent, UNKNOWN } from "./wording.js";
+import { absentState, componentState, currentHosts, hostState, nodeState, silent, UNKNOWN } from "./wording.js";
 
 const REGISTRY_REFRESH_MILLIS = 3000;
 const LINKS_SHOWN = 8;
 
 /** @type {Map<number, Member>} */
 let members = new Map();
+/** The declarations that the members do not meet. @type {import("./api.js").Shortfall[]} */
+let unmet = [];
 let version = -1;
 let fetchedAt = -Infinity;
 let ifNoMembers = "Loading.";
@@ -23,10 +25,12 @@ export async function refreshRegistry(status) {
   try {
     const registry = await api.registry();
     members = new Map(registry.components.map((member) => [member.number, member]));
+    unmet = registry.absent?.declarations ?? [];
     version = registry.version;
     ifNoMembers = "No component matches.";
   } catch (error) {
     members = new Map();
+    unmet = [];
     version = -1;
     ifNoMembers = `Cannot list them: ${messageOf(error)}.`;
   }
@@ -60,9 +64,16 @@ function drawComponents(status, current) {
   const filter = /** @type {HTMLInputElement} */ (byId("filter")).value.trim().toLowerCase();
   const tables = new Map(status.hosts.map((host) => [host.table, host]));
   const laggards = new Map(status.hosts.flatMap((host) => host.laggards.map((l) => [l.component, l])));
-  const rows = [...members.values()]
-    .filter((m) => `${m.name} ${m.kind} ${m.owner} ${m.host}`.toLowerCase().includes(filter))
-    .map((member) => ({ member, state: componentState(tables.get(member.table), laggards.get(member.number)) }))
+  const lacking = unmet.map(({ declared: { name, kind, owner = "", count: wanted }, registered }) => ({
+    member: { number: name ? `name ${name}` : `kind ${kind}`, name: name ?? "(any)", kind: kind ?? "(any)", owner, host: "" },
+    state: absentState(registered, wanted),
+  }));
+  const present = [...members.values()].map((member) => ({
+    member,
+    state: componentState(tables.get(member.table), laggards.get(member.number)),
+  }));
+  const rows = [...lacking, ...present]
+    .filter(({ member: m }) => `${m.name} ${m.kind} ${m.owner} ${m.host}`.toLowerCase().includes(filter))
     .sort((a, b) => b.state.rank - a.state.rank);
   show("components-note", members.size && version < status.registry_version ? "(the list is a few seconds old)" : "");
   fill(

@@ -1,6 +1,6 @@
 // What the console says about receipts, components, hosts, log nodes and the whole. It claims only what the API's data shows.
 
-/** @import {Host, Laggard, LogNode, Receipt, Status} from "./api.js" */
+/** @import {Absent, Host, Laggard, LogNode, Receipt, Status} from "./api.js" */
 /** @import {State} from "./dom.js" */
 import { count, counted, duration } from "./dom.js";
 
@@ -34,9 +34,13 @@ export function outcome(receipt, current) {
   const { total } = receipt.counts;
   if (!receipt.completed) return { tone: "warn", text: current ? "pending" : "pending when last seen" };
   if (endedState(receipt).tone === "warn") return { tone: "warn", text: "complete, but it ended nothing" };
+  if (receipt.absent) return { tone: "warn", text: `complete, but ${absent(receipt.absent)}` };
   if (!total) return { tone: "warn", text: "complete, but no component was registered" };
   return { tone: "good", text: `complete: all ${count(total)} stopped` };
 }
+
+/** @param {Absent} lacking @returns {string} */
+const absent = (lacking) => `${counted(lacking.components, "declared component")} absent`;
 
 /** @param {Host} host @returns {boolean} */
 export const silent = (host) => host.millis_since_renewal > SILENT_MILLIS;
@@ -59,6 +63,11 @@ export function componentState(host, laggard) {
   if (laggard?.cause) return { rank: 3, ...causeState(laggard.cause) };
   if (silent(host)) return { rank: 2, tone: "warn", text: "its host is silent" };
   return { rank: 1, tone: "faint", text: laggard ? "catching up" : "no revoke waits for it" };
+}
+
+/** @param {number} registered @param {number} declared @returns {State & {rank: number}} */
+export function absentState(registered, declared) {
+  return { rank: 5, tone: "bad", text: `absent: ${count(registered)} of ${count(declared)} registered` };
 }
 
 /** @param {Status} status @param {LogNode} node @returns {State} */
@@ -95,6 +104,7 @@ export function headlines(status) {
     [fenced > 0 && !leased.length, "bad", "Every host is fenced: no component can work"],
     [fenced > 0 && leased.length > 0, "bad", `${count(fenced)} of ${counted(hosts.length, "host")} fenced`],
     [down > 0 && spare === 0, "bad", `${unreachable}: one more stops everything`],
+    [Boolean(status.absent), "bad", status.absent ? `${absent(status.absent)}: no receipt covers them` : ""],
     [holding > 0, "warn", `${counted(holding, "component")} in an effect on a revoked grant`],
     [quiet > 0, "warn", `${counted(quiet, "host")} silent`],
     [down > 0 && spare > 0, "warn", unreachable],

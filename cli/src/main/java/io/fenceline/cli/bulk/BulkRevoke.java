@@ -20,6 +20,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Revokes a file's rows, each once however often the run is resumed. A row from before an
@@ -35,6 +36,7 @@ public final class BulkRevoke {
   private final FencelineClient client;
   private final BulkFile file;
   private final Tally tally;
+  private final @Nullable String caseReference;
 
   private final List<Outcome.Ids> ids = new ArrayList<>();
   private long ended;
@@ -42,13 +44,16 @@ public final class BulkRevoke {
   private Instant lastStale = Instant.EPOCH;
   private int mostComponents;
   private int mostFenced;
+  private int mostAbsent;
 
   /** One request's complete receipts, and the places of its rows that are granted again. */
   private record Done(List<Row> rows, Summary summary, Set<Integer> liveAgain) {}
 
   private record Uncovered(Row row, int liveGrants) {}
 
-  public BulkRevoke(FencelineClient client, BulkFile file, Tally tally) {
+  public BulkRevoke(
+      FencelineClient client, BulkFile file, Tally tally, @Nullable String caseReference) {
+    this.caseReference = caseReference;
     this.client = client;
     this.file = file;
     this.tally = tally;
@@ -74,7 +79,7 @@ public final class BulkRevoke {
         false,
         ended,
         new Outcome.Receipts(
-            ids, fromEarlierRun, lastStale.toString(), mostComponents, mostFenced));
+            ids, fromEarlierRun, lastStale.toString(), mostComponents, mostFenced, mostAbsent));
   }
 
   private CompletableFuture<List<Done>> start(String batch, List<Row> rows, Progress progress)
@@ -100,7 +105,7 @@ public final class BulkRevoke {
   private CompletableFuture<Done> revoke(String batch, List<Row> rows, Progress progress)
       throws IOException {
     Revocation<Accepted> revocation =
-        client.revokeBatch(targets(rows), progress.idempotencyKey(batch));
+        client.revokeBatch(targets(rows), progress.idempotencyKey(batch), caseReference);
     Accepted accepted = FencelineClient.await(revocation.accepted());
     progress.accepted(batch, accepted.first());
     if (accepted.repeated() && progress.isResumed()) {
@@ -145,6 +150,7 @@ public final class BulkRevoke {
     Instant stale = Instant.parse(summary.lastStale());
     lastStale = stale.isAfter(lastStale) ? stale : lastStale;
     mostComponents = Math.max(mostComponents, summary.mostComponents());
+    mostAbsent = Math.max(mostAbsent, summary.mostAbsent());
     mostFenced = Math.max(mostFenced, summary.mostFenced());
   }
 

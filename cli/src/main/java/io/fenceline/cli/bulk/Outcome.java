@@ -30,7 +30,12 @@ public record Outcome(
    * @param fromEarlierRun rows that had been accepted before, and were not revoked again
    */
   public record Receipts(
-      List<Ids> ids, long fromEarlierRun, String lastStale, int mostComponents, int mostFenced) {
+      List<Ids> ids,
+      long fromEarlierRun,
+      String lastStale,
+      int mostComponents,
+      int mostFenced,
+      int mostAbsent) {
     private static final int RANGES_SHOWN = 5;
 
     String describe() {
@@ -48,6 +53,11 @@ public record Outcome(
                   lastStale,
                   mostComponents,
                   mostFenced);
+      if (mostAbsent > 0) {
+        text +=
+            "Declared components that were ABSENT, and that the receipts cannot speak for: up to %,d.\n"
+                .formatted(mostAbsent);
+      }
       return fromEarlierRun == 0
           ? text
           : text

@@ -1,11 +1,13 @@
 package io.fenceline.cli.bulk;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.base.Splitter;
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
@@ -21,6 +23,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An unfinished run: which batches of a file have been accepted, and as which receipts. It names no
@@ -59,7 +62,8 @@ public final class Progress implements AutoCloseable {
    *
    * @param again give up any unfinished run
    */
-  public static Progress open(Path path, BulkFile file, String cluster, boolean again)
+  public static Progress open(
+      Path path, BulkFile file, String cluster, @Nullable String caseReference, boolean again)
       throws IOException {
     FileChannel channel;
     try {
@@ -71,13 +75,20 @@ public final class Progress implements AutoCloseable {
       if (channel.tryLock() == null) {
         throw new IllegalStateException("another run of this file is under way: it holds " + path);
       }
-      Progress progress = new Progress(path, channel, file.digest());
+      Progress progress = new Progress(path, channel, digest(file, caseReference));
       progress.load(cluster, again);
       return progress;
     } catch (IOException | RuntimeException e) {
       channel.close();
       throw e;
     }
+  }
+
+  /** A run cannot resume under another case, since its first batches would be missing from that. */
+  private static String digest(BulkFile file, @Nullable String caseReference) {
+    return caseReference == null
+        ? file.digest()
+        : Hashing.sha256().hashString(file.digest() + caseReference, UTF_8).toString();
   }
 
   private void load(String cluster, boolean again) throws IOException {
@@ -106,7 +117,10 @@ public final class Progress implements AutoCloseable {
           ("%s records an unfinished run %s, so nothing was sent. Add --again to revoke every row now,"
                   + " or put the new rows in a file of their own")
               .formatted(
-                  path, header.group(1).equals(cluster) ? "of other rows" : "on another cluster"));
+                  path,
+                  header.group(1).equals(cluster)
+                      ? "of other rows or of another case"
+                      : "on another cluster"));
     }
     run = header.group(3);
     resumed = true;

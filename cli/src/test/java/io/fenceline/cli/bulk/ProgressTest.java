@@ -23,7 +23,7 @@ class ProgressTest {
   void acceptOneBatch() throws IOException {
     path = directory.resolve("progress");
     rows = rowsOf("ada");
-    try (Progress progress = Progress.open(path, rows, "c1", false)) {
+    try (Progress progress = Progress.open(path, rows, "c1", null, false)) {
       progress.accepted("0", 41);
       firstKey = progress.idempotencyKey("0");
     }
@@ -32,7 +32,7 @@ class ProgressTest {
   @Test
   void dropsALineThatACrashCutShort() throws IOException {
     Files.writeString(path, "batch=1 first=50", APPEND);
-    try (Progress progress = Progress.open(path, rows, "c1", false)) {
+    try (Progress progress = Progress.open(path, rows, "c1", null, false)) {
       assertThat(progress.firstReceipt("0")).hasValue(41);
       assertThat(progress.firstReceipt("1")).isEmpty();
       progress.accepted("1", 5041);
@@ -43,13 +43,13 @@ class ProgressTest {
   @Test
   void aNewRunHasNewKeysAndResumesWithThem() throws IOException {
     String key;
-    try (Progress progress = Progress.open(path, rows, "c1", true)) {
+    try (Progress progress = Progress.open(path, rows, "c1", null, true)) {
       assertThat(progress.firstReceipt("0")).isEmpty();
       key = progress.idempotencyKey("999999" + "ab".repeat(7));
       assertThat(Wire.isIdempotencyKey(key)).isTrue();
       assertThat(progress.idempotencyKey("0")).isNotEqualTo(firstKey);
     }
-    try (Progress progress = Progress.open(path, rows, "c1", false)) {
+    try (Progress progress = Progress.open(path, rows, "c1", null, false)) {
       assertThat(progress.idempotencyKey("999999" + "ab".repeat(7))).isEqualTo(key);
     }
   }
@@ -59,14 +59,14 @@ class ProgressTest {
     String digest = "a8e57407d756bc100a6611c6d0d26f736e0f22bccb9af43aae5e972e79ff608a";
     Files.writeString(
         path, "fenceline-progress 1 cluster=c1 rows=" + digest + " run=first\nbatch=0 first=7\n");
-    try (Progress progress = Progress.open(path, rows, "c1", false)) {
+    try (Progress progress = Progress.open(path, rows, "c1", null, false)) {
       assertThat(progress.firstReceipt("0")).hasValue(7);
       assertThat(progress.idempotencyKey("1")).isEqualTo("file-" + digest + "-first-1");
       progress.split("1");
       progress.accepted("1a", 5007);
     }
     assertThat(path).content().startsWith("fenceline-progress 2 ");
-    try (Progress progress = Progress.open(path, rows, "c1", false)) {
+    try (Progress progress = Progress.open(path, rows, "c1", null, false)) {
       assertThat(progress.firstReceipt("0")).hasValue(7);
       assertThat(progress.isSplit("1")).isTrue();
       assertThat(progress.firstReceipt("1a")).hasValue(5007);
@@ -76,11 +76,11 @@ class ProgressTest {
 
   @Test
   void aFinishedRunIsNotResumed() throws IOException {
-    try (Progress progress = Progress.open(path, rows, "c1", false)) {
+    try (Progress progress = Progress.open(path, rows, "c1", null, false)) {
       assertThat(progress.isResumed()).isTrue();
       progress.finish();
     }
-    try (Progress progress = Progress.open(path, rows, "c1", false)) {
+    try (Progress progress = Progress.open(path, rows, "c1", null, false)) {
       assertThat(progress.isResumed()).isFalse();
       assertThat(progress.firstReceipt("0")).isEmpty();
       assertThat(progress.idempotencyKey("0")).isNotEqualTo(firstKey);
@@ -89,20 +89,20 @@ class ProgressTest {
 
   @Test
   void neverSkipsRowsOnTheWordOfAnotherRun() throws IOException {
-    assertThatThrownBy(() -> Progress.open(path, rows, "c2", false))
+    assertThatThrownBy(() -> Progress.open(path, rows, "c2", null, false))
         .hasMessageContaining("another cluster");
     BulkFile others = rowsOf("ben");
-    assertThatThrownBy(() -> Progress.open(path, others, "c1", false))
+    assertThatThrownBy(() -> Progress.open(path, others, "c1", null, false))
         .hasMessageContaining("other rows");
     Files.writeString(path, Files.readString(path).replace("progress 2", "progress 3"));
-    assertThatThrownBy(() -> Progress.open(path, rows, "c1", false))
+    assertThatThrownBy(() -> Progress.open(path, rows, "c1", null, false))
         .hasMessageContaining("format version 1");
   }
 
   @Test
   void leavesAnyOtherFileAlone() throws IOException {
     Files.writeString(path, "my notes");
-    assertThatThrownBy(() -> Progress.open(path, rows, "c1", true))
+    assertThatThrownBy(() -> Progress.open(path, rows, "c1", null, true))
         .hasMessageContaining("not a progress file");
     assertThat(path).hasContent("my notes");
   }

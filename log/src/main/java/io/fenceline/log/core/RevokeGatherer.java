@@ -40,9 +40,13 @@ final class RevokeGatherer {
     this.order = order;
   }
 
-  /** Has a request ordered: at once, unless it is a single revoke or a group of them. */
+  /**
+   * Has a request ordered: at once, unless it is a single revoke with no case, or a group of them.
+   */
   void add(Request request, int weight, Consumer<@Nullable Answer> then) {
-    boolean single = request.getRevoke().getTargetsCount() == 1;
+    boolean single =
+        request.getRevoke().getTargetsCount() == 1
+            && request.getRevoke().getCaseReference().isEmpty();
     if (!single && !request.hasGroup()) {
       // A caller that sends without waiting still has its requests applied in order.
       flush();

@@ -37,7 +37,7 @@ final class IdempotencyKeys {
     this.keysPerGeneration = keysPerGeneration;
   }
 
-  /** A request's key, hashed with its requester, and the fingerprint of its targets. */
+  /** A request's key, hashed with its requester, and the fingerprint of its targets and case. */
   record HashedKey(HashCode hash, long fingerprint, long fingerprintAsSpelled) {
     /** Null if the request has no key. */
     static @Nullable HashedKey of(String requester, RevokeRequest request) {
@@ -46,10 +46,14 @@ final class IdempotencyKeys {
       }
       String name = requester + '\0' + request.getIdempotencyKey();
       long targets = IdempotencyKeys.fingerprint(request.getTargetsList());
+      String reference = request.getCaseReference();
+      long ofCase =
+          reference.isEmpty() ? 0 : Hashing.murmur3_128().hashString(reference, UTF_8).asLong();
       return new HashedKey(
           Hashing.sha256().hashString(name, UTF_8),
-          targets,
-          request.hasFingerprintAsSpelled() ? request.getFingerprintAsSpelled() : targets);
+          targets ^ ofCase,
+          (request.hasFingerprintAsSpelled() ? request.getFingerprintAsSpelled() : targets)
+              ^ ofCase);
     }
 
     /** Refuses the key if the row shows that it was used for other targets. */

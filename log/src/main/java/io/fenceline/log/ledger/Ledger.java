@@ -367,6 +367,11 @@ public final class Ledger {
           }
         }
         case SETTING -> set(request.getSetting());
+        case DECLARE -> registry.declare(request.getDeclare());
+        case MANIFEST ->
+            emit(
+                Event.newBuilder()
+                    .setManifest(request.getManifest().toBuilder().setAt(ordered.getOrdered())));
         case SYNC -> {}
         case KIND_NOT_SET -> throw new IllegalStateException("a request is of an unknown kind");
       }
@@ -427,7 +432,12 @@ public final class Ledger {
       keys.remember(key, outcome);
     }
     answer.setFirstPosition(first);
-    revoked(items, request.getRequester(), request.getRequested(), accepted);
+    revoked(
+        items,
+        request.getCaseReference(),
+        request.getRequester(),
+        request.getRequested(),
+        accepted);
   }
 
   private void revoke(RevokeGroup group, ReadAhead ahead, Moment accepted, Answer.Builder answer) {
@@ -435,12 +445,16 @@ public final class Ledger {
     List<RevokedItem> items =
         groups.revoke(group, ahead, position() + 1, accepted.getLatestMicros(), answer);
     if (!items.isEmpty()) {
-      revoked(items, group.getRequester(), group.getRequested(), accepted);
+      revoked(items, "", group.getRequester(), group.getRequested(), accepted);
     }
   }
 
   private void revoked(
-      List<RevokedItem> items, String requester, Moment requested, Moment accepted) {
+      List<RevokedItem> items,
+      String caseReference,
+      String requester,
+      Moment requested,
+      Moment accepted) {
     long first = position() + 1;
     head.setPosition(recent.position()).setDigest(recent.digest());
     open.add(positions(first, position()));
@@ -449,6 +463,7 @@ public final class Ledger {
             .setRevoked(
                 Revoked.newBuilder()
                     .setFirst(first)
+                    .setCaseReference(caseReference)
                     .setRequester(requester)
                     .setRequested(requested)
                     .setAccepted(accepted)

@@ -4,6 +4,7 @@ import io.fenceline.log.Limits;
 import io.fenceline.protocol.pb.AgentMessage;
 import io.fenceline.protocol.pb.Amend;
 import io.fenceline.protocol.pb.Cause;
+import io.fenceline.protocol.pb.Declared;
 import io.fenceline.protocol.pb.DepartedRow;
 import io.fenceline.protocol.pb.Departure;
 import io.fenceline.protocol.pb.Enrolment;
@@ -101,6 +102,15 @@ public final class Registry {
         && table.getVersion() == message.getMessage().getAmend().getRosterVersion()) {
       amend(table, message.getMessage().getAmend());
     }
+  }
+
+  /** Only the history keeps the declarations, since no decision here depends on them. */
+  void declare(Declared declared) {
+    head.setRegistryVersion(version() + 1);
+    events.accept(
+        Event.newBuilder()
+            .setRegistryChanged(
+                RegistryChanged.newBuilder().setVersion(version()).setDeclared(declared)));
   }
 
   /** Removes a table whose every lease has run out. */

@@ -24,7 +24,7 @@ public final class Requests {
       case LOOKUP -> request.getLookup().getTargetsList();
       case PREVIEW -> request.getPreview().getTargetsList();
       case LIST -> List.of(request.getList());
-      case SETTING, SYNC, KIND_NOT_SET -> List.of();
+      case SETTING, SYNC, DECLARE, MANIFEST, KIND_NOT_SET -> List.of();
     };
   }
 
@@ -54,7 +54,7 @@ public final class Requests {
       case LOOKUP -> changed.getLookupBuilder().clearTargets().addAllTargets(targets);
       case PREVIEW -> changed.getPreviewBuilder().clearTargets().addAllTargets(targets);
       case LIST -> changed.setList(targets.getFirst());
-      case SETTING, SYNC, KIND_NOT_SET -> {}
+      case SETTING, SYNC, DECLARE, MANIFEST, KIND_NOT_SET -> {}
     }
     return changed.build();
   }

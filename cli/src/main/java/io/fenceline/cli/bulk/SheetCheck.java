@@ -1,0 +1,63 @@
+package io.fenceline.cli.bulk;
+
+import io.fenceline.base.Texts;
+import io.fenceline.receipt.Revoke;
+import io.fenceline.receipt.Target;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Compares a bundle's revokes with the rows of the files that they should have come from. */
+public final class SheetCheck {
+  /** A row, in the file of this name, that no revoke names. */
+  public record Missing(String file, long line, Target target) {}
+
+  /** A revoke that no row names. */
+  public record Extra(long id, Target target) {}
+
+  public record Result(long rows, List<Missing> missing, List<Extra> extra) {}
+
+  private final List<Revoke> revokes;
+  private final Set<Target> revoked = new HashSet<>();
+  private final Set<Target> wanted = new HashSet<>();
+  private final List<Missing> missing = new ArrayList<>();
+  private long rows;
+
+  public SheetCheck(List<Revoke> revokes) {
+    this.revokes = revokes;
+    revokes.forEach(revoke -> revoked.add(canonical(revoke.target())));
+  }
+
+  public void add(String name, BulkFile file) throws IOException {
+    rows += file.rows();
+    file.forEachBatch((_, batch) -> {
+      for (Row row : batch) {
+        Target target = canonical(row.target());
+        if (revoked.contains(target)) {
+          wanted.add(target);
+        } else {
+          missing.add(new Missing(name, row.line(), row.target()));
+        }
+      }
+    });
+  }
+
+  public Result result() {
+    return new Result(
+        rows,
+        List.copyOf(missing),
+        revokes.stream()
+            .filter(revoke -> !wanted.contains(canonical(revoke.target())))
+            .map(revoke -> new Extra(revoke.id(), revoke.target()))
+            .toList());
+  }
+
+  private static Target canonical(Target target) {
+    return new Target(
+        Texts.canonical(target.patient()),
+        Texts.canonical(target.app()),
+        Texts.canonicalScope(target.scope()));
+  }
+}

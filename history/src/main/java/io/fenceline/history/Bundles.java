@@ -1,0 +1,56 @@
+package io.fenceline.history;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.fenceline.receipt.Bundle;
+import io.fenceline.receipt.Checkpoint;
+import io.fenceline.receipt.Evidence;
+import io.fenceline.receipt.Leaves;
+import io.fenceline.receipt.Manifest;
+import io.fenceline.receipt.Merkle;
+import io.fenceline.receipt.MultiProof;
+import io.fenceline.receipt.Signer;
+import java.util.List;
+import java.util.Optional;
+
+/** Ties evidence and its logged manifest to a checkpoint. */
+record Bundles(Reading reading) {
+  Bundle prove(Evidence evidence, Evidence.Findings findings, long event, Signer signer) {
+    Unpacker stored = storedManifest(event);
+    long leaf = stored.number();
+    Manifest manifest;
+    try {
+      manifest = Events.manifest(io.fenceline.protocol.pb.Manifest.parseFrom(stored.bytes()));
+    } catch (InvalidProtocolBufferException e) {
+      throw new HistoryException("the history is damaged", e);
+    }
+    Receipts receipts = new Receipts(reading);
+    Checkpoint.Signed signed = receipts.checkpoint(signer);
+    Merkle.Subtrees subtrees = reading.subtrees();
+    Tree tree = reading.head.tree();
+    List<byte[]> hashes = MultiProof.of(subtrees, findings.leaves().navigableKeySet(), tree.size());
+    if (!MultiProof.includes(tree.root(), tree.size(), findings.leaves(), hashes)) {
+      throw new HistoryException("the history is damaged: a leaf does not match its record");
+    }
+    Bundle.Header header =
+        new Bundle.Header(
+            Bundle.FORMAT,
+            manifest,
+            receipts.inclusion(subtrees, leaf, Leaves.manifest(manifest)),
+            signed.checkpoint(),
+            signed.endorsement(),
+            null);
+    return new Bundle(header, findings.summary(), evidence, Receipts.base64(hashes));
+  }
+
+  /** It was logged a moment ago, so it is in the newest era, or seldom the one before. */
+  private Unpacker storedManifest(long event) {
+    int newest = reading.head.eras().size();
+    for (int era = newest; era >= Math.max(1, newest - 1); era--) {
+      Optional<Cursor.Entry> found = reading.shelves.ceiling(Key.of(era, Key.Kind.MANIFEST, event));
+      if (found.isPresent() && found.get().number == event) {
+        return found.get().unpacker();
+      }
+    }
+    throw Shelves.lacks(Key.of(newest, Key.Kind.MANIFEST, event));
+  }
+}

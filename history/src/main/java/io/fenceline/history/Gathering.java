@@ -1,0 +1,130 @@
+package io.fenceline.history;
+
+import io.fenceline.receipt.Evidence;
+import io.fenceline.receipt.Evidence.Logged;
+import io.fenceline.receipt.Manifest;
+import io.fenceline.receipt.Revoke;
+import io.fenceline.receipt.RollCall;
+import io.fenceline.receipt.Roster;
+import io.fenceline.receipt.Seal;
+import io.fenceline.receipt.Target;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongFunction;
+
+/** Reads the evidence for one bundle, with each seal, roll call and registry version once. */
+final class Gathering {
+  private static final Target ANY = new Target("", "", "");
+
+  private final Reading reading;
+  private final List<Chunk> chunks = new ArrayList<>();
+  private final List<Evidence.RegistryStep> registry = new ArrayList<>();
+  private final List<Logged<Seal>> seals = new ArrayList<>();
+  private final List<Logged<RollCall.Statement>> rollCalls = new ArrayList<>();
+  private Roster roster = Roster.EMPTY;
+  private int revokes;
+
+  Gathering(Reading reading) {
+    this.reading = reading;
+  }
+
+  /** See {@link History#evidence}. */
+  Optional<Evidence> gather(Manifest.Selection of, long through) {
+    for (Long after = 0L; after != null && after < through; ) {
+      Query query =
+          new Query(ANY, of.caseReference(), of.from(), of.until(), after, Query.MAX_LIMIT);
+      after = new Search(reading, query, (chunk, revoke) -> found(chunk, revoke, through)).run();
+    }
+    for (Chunk chunk : chunks) {
+      addVersion(chunk.revokes().getFirst().registryVersion());
+      for (long id = chunk.first(); id <= chunk.last(); id++) {
+        if (!addSeal(id) || !addRollCall(id)) {
+          return Optional.empty();
+        }
+      }
+    }
+    return Optional.of(
+        new Evidence(registry, seals, rollCalls, chunks.stream().map(this::request).toList()));
+  }
+
+  /** A chunk's revokes have one case and one time, so it is taken whole. */
+  private void found(Chunk chunk, Revoke revoke, long through) {
+    if (revoke.id() == chunk.first() && chunk.last() <= through) {
+      chunks.add(chunk);
+      revokes += chunk.revokes().size();
+      if (revokes > Evidence.MAX_REVOKES) {
+        throw new IllegalArgumentException(
+            "a bundle holds at most " + Evidence.MAX_REVOKES + " revokes");
+      }
+    }
+  }
+
+  private void addVersion(long version) {
+    if (registry.isEmpty() || registry.getLast().version() != version) {
+      RegistryVersion next = reading.registry(version);
+      registry.add(Evidence.RegistryStep.between(roster, next.roster(), version, next.leaf()));
+      roster = next.roster();
+    }
+  }
+
+  private boolean addSeal(long id) {
+    if (!seals.isEmpty() && id <= seals.getLast().statement().last()) {
+      return true;
+    }
+    Optional<StoredSeal> stored = reading.seal(id);
+    stored.ifPresent(seal -> seals.add(new Logged<>(seal.leaf(), sharingLists(seal.seal()))));
+    return stored.isPresent();
+  }
+
+  /** Thousands of seals in a row can list the same components, which are then kept once. */
+  private Seal sharingLists(Seal seal) {
+    Seal last = seals.isEmpty() ? seal : seals.getLast().statement();
+    return last.fenced().equals(seal.fenced()) && last.expiredTables().equals(seal.expiredTables())
+        ? new Seal(
+            seal.first(),
+            seal.last(),
+            seal.at(),
+            last.fenced(),
+            last.expiredTables(),
+            seal.blockedAtHost(),
+            seal.restored())
+        : seal;
+  }
+
+  /** False if one is still to come. */
+  private boolean addRollCall(long id) {
+    boolean held = !rollCalls.isEmpty() && id <= rollCalls.getLast().statement().last();
+    if (held || !seals.getLast().statement().blockedAtHost()) {
+      return true;
+    }
+    new RollCalls(reading)
+        .stored(id)
+        .ifPresent(call -> rollCalls.add(new Logged<>(call.leaf(), call.statement())));
+    return id <= reading.head.calledThrough();
+  }
+
+  private Evidence.Request request(Chunk chunk) {
+    Revoke shared = chunk.revokes().getFirst();
+    LongFunction<byte[]> salts = reading.head.eraOfPosition(shared.id()).founding().salts();
+    return new Evidence.Request(
+        chunk.firstLeaf(),
+        shared.cluster(),
+        shared.id(),
+        shared.caseReference(),
+        shared.requester(),
+        shared.requested(),
+        shared.accepted(),
+        shared.boundMillis(),
+        shared.registryVersion(),
+        chunk.revokes().stream()
+            .map(r ->
+                new Evidence.Item(
+                    r.target(),
+                    r.epoch(),
+                    r.known(),
+                    r.ended(),
+                    Receipts.base64(salts.apply(r.id()))))
+            .toList());
+  }
+}

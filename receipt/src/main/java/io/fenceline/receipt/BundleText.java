@@ -1,0 +1,124 @@
+package io.fenceline.receipt;
+
+import static io.fenceline.receipt.Wording.quote;
+import static io.fenceline.receipt.Wording.time;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** A bundle's summary in plain words. */
+public final class BundleText {
+  private BundleText() {}
+
+  public static String render(Bundle bundle) {
+    Manifest manifest = bundle.header().manifest();
+    BundleSummary s = bundle.summary();
+    return ReceiptText.render(
+        new Wording(
+            Printable.of(title(manifest.selection())),
+            lead(s),
+            List.of(facts(manifest, s), absent(s), unheard(s)),
+            List.of(
+                "This page is for reading. The proof is the bundle, which \"fenceline verify\" checks with the cluster's public key.")));
+  }
+
+  private static String title(Manifest.Selection of) {
+    return "Revokes"
+        + (of.caseReference() == null ? "" : " of case " + quote(of.caseReference()))
+        + (of.from() == null ? "" : " from " + time(of.from()))
+        + (of.until() == null ? "" : " until " + time(of.until()));
+  }
+
+  private static List<String> lead(BundleSummary s) {
+    List<String> lead = new ArrayList<>();
+    lead.add(counted(s.revokes(), "revoke") + " ended " + counted(s.ended(), "live grant") + ".");
+    if (s.endedNothing() > 0) {
+      lead.add(counted(s.endedNothing(), "revoke") + " ended no grant.");
+    }
+    if (s.uncounted() > 0) {
+      lead.add(
+          "That leaves out "
+              + counted(s.uncounted(), "revoke")
+              + " from before grants were counted.");
+    }
+    lead.add(
+        s.components() == 0
+            ? "No component was registered, so none is known to have stopped."
+            : "All %s stopped;%s %s silent for one revoke or more. No registered component read, copied or exported data under any of this access after %s."
+                .formatted(
+                    number(s.components()),
+                    s.withoutRollCall() > 0
+                        ? ""
+                        : " " + number(s.components() - s.notHeardFrom().size()) + " confirmed;",
+                    number(s.notHeardFrom().size()),
+                    time(s.lastStale())));
+    if (s.withoutRollCall() > 0) {
+      lead.add(
+          "There is no roll call for "
+              + counted(s.withoutRollCall(), "revoke")
+              + ", so it is not known who confirmed those.");
+    }
+    if (s.restored() > 0) {
+      lead.add(
+          "A restored cluster closed "
+              + counted(s.restored(), "revoke")
+              + " that its backup had pending.");
+    }
+    if (!s.absent().isEmpty()) {
+      lead.add(
+          "Some declared components were ABSENT. They were not registered, so nothing here speaks for them.");
+    }
+    lead.add(Wording.NOT_DELETED);
+    return lead;
+  }
+
+  private static Wording.Table facts(Manifest manifest, BundleSummary s) {
+    return new Wording.Table(
+        "Details",
+        List.of(),
+        List.of(
+            List.of("First accepted", time(s.firstAccepted())),
+            List.of("Last accepted", time(s.lastAccepted())),
+            List.of("Latest stale moment", time(s.lastStale())),
+            List.of("Exported", time(manifest.at().latest()) + ", by " + manifest.requester()),
+            List.of("Covers the log", "up to receipt " + manifest.through())));
+  }
+
+  private static Wording.Table absent(BundleSummary s) {
+    return new Wording.Table(
+        Wording.ABSENT,
+        List.of("declared", "must be", "fewest registered", "owner", "revokes"),
+        s.absent().stream()
+            .map(a ->
+                List.of(
+                    a.declared().subject(),
+                    number(a.declared().count()),
+                    number(a.registered()),
+                    a.declared().owner(),
+                    number(a.revokes())))
+            .toList());
+  }
+
+  private static Wording.Table unheard(BundleSummary s) {
+    return new Wording.Table(
+        "Stopped, but not heard from",
+        List.of("name", "why", "kind", "owner", "host", "revokes"),
+        s.notHeardFrom().stream()
+            .map(u -> {
+              Member m = u.component();
+              String why =
+                  u.cause() == Cause.LEASE_EXPIRED ? "host silent" : Wording.word(u.cause());
+              return List.of(m.name(), why, m.kind(), m.owner(), m.host(), number(u.revokes()));
+            })
+            .toList());
+  }
+
+  private static String counted(long count, String noun) {
+    return number(count) + " " + noun + (count == 1 ? "" : "s");
+  }
+
+  private static String number(long count) {
+    return String.format(Locale.ROOT, "%,d", count);
+  }
+}

@@ -1,0 +1,59 @@
+package io.fenceline.receipt;
+
+import static io.fenceline.receipt.Checks.checked;
+import static io.fenceline.receipt.Checks.hashes;
+import static io.fenceline.receipt.Checks.require;
+import static io.fenceline.receipt.Checks.requireLeaf;
+import static io.fenceline.receipt.Checks.requireSame;
+
+import java.util.List;
+
+/** Checks bundles offline, with the trust of a {@link Verifier}. Thread-safe. */
+public record BundleVerifier(Verifier verifier) {
+  /** Returns the bundle if every part of the file is proven, and no part is missing. */
+  public Bundle verify(byte[] file) throws VerificationException {
+    return checked(() -> {
+      Bundle bundle = BundleFile.read(file);
+      return prove(bundle, verifier.openExactly(bundle.signed()));
+    });
+  }
+
+  /**
+   * Checks that a verified bundle's log starts with the whole log of a checkpoint that was kept.
+   */
+  public void verifyExtends(Bundle bundle, Checkpoint.Signed kept) throws VerificationException {
+    // The auditor vouches for what they kept, which may be older than their witness.
+    Verifier plain = verifier.withoutWitnesses();
+    long size = plain.verify(kept).size();
+    ConsistencyProof proof = bundle.header().consistency();
+    if (size == bundle.signed().unverified().size()) {
+      proof = new ConsistencyProof(size, size, List.of());
+    } else if (proof == null || proof.from() != size) {
+      throw new VerificationException(
+          "it has no proof from the kept checkpoint, of size "
+              + size
+              + ": export it again with that checkpoint",
+          null);
+    }
+    plain.verifyConsistency(kept, bundle.signed(), proof);
+  }
+
+  private static Bundle prove(Bundle bundle, Checkpoint log) {
+    Manifest manifest = bundle.header().manifest();
+    requireLeaf(
+        log, bundle.header().manifestLeaf(), Leaves.manifest(manifest), "the manifest as stated");
+    Evidence.Findings found = bundle.evidence().examine();
+    require(
+        found.contents().equals(manifest.contents()),
+        "it does not hold what its manifest says: a revoke or another part was dropped or added");
+    require(
+        MultiProof.includes(log.rootHash(), log.size(), found.leaves(), hashes(bundle.hashes())),
+        "its revokes and outcomes are not all in the signed log: one of them, or a hash, was changed");
+    require(
+        bundle.evidence().requests().stream().allMatch(manifest.selection()::covers),
+        "it holds a revoke of another case or time");
+    requireSame(
+        "/summary", ReceiptJson.treeOf(bundle.summary()), ReceiptJson.treeOf(found.summary()));
+    return bundle;
+  }
+}

@@ -1,0 +1,56 @@
+package io.fenceline.receipt;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The log's statement of what a {@link Bundle} holds. Inclusion proofs show that each part is true,
+ * and this that none was dropped or added.
+ *
+ * @param through the newest receipt when it was made. Later revokes are not in it.
+ * @param requester the name of the token that exported it
+ * @param contents {@link Evidence.Findings#contents}
+ */
+@Json
+public record Manifest(
+    Selection selection, long through, String requester, Moment at, String contents) {
+  /**
+   * The revokes of a case, or of a range of acceptance times, or both.
+   *
+   * @param until the first time that is left out
+   */
+  @Json
+  public record Selection(
+      @JsonProperty("case") @Nullable String caseReference,
+      @Time @Nullable Instant from,
+      @Time @Nullable Instant until) {
+    public Selection {
+      if (caseReference == null && from == null) {
+        throw new IllegalArgumentException("a bundle needs a case, or a time to start from");
+      }
+      if (caseReference != null && caseReference.isEmpty()) {
+        throw new IllegalArgumentException("the case is empty");
+      }
+      if (from != null && until != null && !from.isBefore(until)) {
+        throw new IllegalArgumentException("'from' must be before 'until'");
+      }
+    }
+
+    boolean covers(Evidence.Request request) {
+      Instant accepted = request.accepted().latest();
+      return (caseReference == null || caseReference.equals(request.caseReference()))
+          && (from == null || !accepted.isBefore(from))
+          && (until == null || accepted.isBefore(until));
+    }
+  }
+
+  public Manifest {
+    requireNonNull(selection, "selection is missing");
+    requireNonNull(requester, "requester is missing");
+    requireNonNull(at, "at is missing");
+    requireNonNull(contents, "contents is missing");
+  }
+}

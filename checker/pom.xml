@@ -8,6 +8,10 @@
   </parent>
   <artifactId>fenceline-checker</artifactId>
   <description>The format of a drill history and its independent checker.</description>
+  <properties>
+    <maven.deploy.skip>true</maven.deploy.skip>
+    <maven.javadoc.skip>true</maven.javadoc.skip>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

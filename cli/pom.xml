@@ -8,6 +8,10 @@
   </parent>
   <artifactId>fenceline-cli</artifactId>
   <description>The fenceline command.</description>
+  <properties>
+    <maven.deploy.skip>true</maven.deploy.skip>
+    <maven.javadoc.skip>true</maven.javadoc.skip>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.fenceline</groupId>

@@ -8,6 +8,10 @@
   </parent>
   <artifactId>fenceline-drill</artifactId>
   <description>Runs a workload against real processes.</description>
+  <properties>
+    <maven.deploy.skip>true</maven.deploy.skip>
+    <maven.javadoc.skip>true</maven.javadoc.skip>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.fenceline</groupId>

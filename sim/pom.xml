@@ -8,6 +8,10 @@
   </parent>
   <artifactId>fenceline-sim</artifactId>
   <description>Runs the log's, the agent's and the guard's logic in a seeded simulation.</description>
+  <properties>
+    <maven.deploy.skip>true</maven.deploy.skip>
+    <maven.javadoc.skip>true</maven.javadoc.skip>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.fenceline</groupId>

@@ -9,6 +9,10 @@
   </parent>
   <artifactId>fenceline-example-effects</artifactId>
   <description>The guard's examples, and tests of its effects against a real cluster.</description>
+  <properties>
+    <maven.deploy.skip>true</maven.deploy.skip>
+    <maven.javadoc.skip>true</maven.javadoc.skip>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.fenceline</groupId>

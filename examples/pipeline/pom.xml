@@ -9,6 +9,10 @@
   </parent>
   <artifactId>fenceline-example-pipeline</artifactId>
   <description>An importer, a view builder, a cache and an exporter on Kafka and PostgreSQL.</description>
+  <properties>
+    <maven.deploy.skip>true</maven.deploy.skip>
+    <maven.javadoc.skip>true</maven.javadoc.skip>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.fenceline</groupId>

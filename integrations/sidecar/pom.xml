@@ -9,6 +9,10 @@
   </parent>
   <artifactId>fenceline-sidecar</artifactId>
   <description>Guards a service that does not run on the JVM.</description>
+  <properties>
+    <maven.deploy.skip>true</maven.deploy.skip>
+    <maven.javadoc.skip>true</maven.javadoc.skip>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.fenceline</groupId>

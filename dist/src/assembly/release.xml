@@ -1,7 +1,7 @@
 <assembly xmlns="http://maven.apache.org/ASSEMBLY/2.2.0">
   <id>release</id>
   <formats>
-    <format>tar.gz</format>
+    <format>tar</format>
   </formats>
   <fileSets>
     <fileSet>
@@ -18,7 +18,25 @@
         <include>receipt/verifier/**</include>
         <include>deploy/**</include>
         <include>workloads/**</include>
+        <include>python/pyproject.toml</include>
+        <include>python/fenceline/*</include>
+        <include>examples/README.md</include>
+        <include>examples/node/**</include>
+        <include>examples/consent/**</include>
+        <include>receipt/verifier/**</include>
+        <include>api/src/main/resources/io/fenceline/api/openapi.yaml</include>
+        <!-- The manual links to these. -->
+        <include>journal/**</include>
+        <include>examples/pipeline/src/main/**</include>
+        <include>examples/spring/src/main/**</include>
+        <include>checker/src/main/java/io/fenceline/checker/Line.java</include>
+        <include>raft/src/main/protobuf/peer.proto</include>
       </includes>
+      <excludes>
+        <exclude>**/target/**</exclude>
+        <exclude>**/__pycache__/**</exclude>
+        <exclude>deploy/kubernetes/check</exclude>
+      </excludes>
     </fileSet>
     <fileSet>
       <directory>${fenceline.jars}</directory>

@@ -32,10 +32,13 @@ class DashboardIT extends OnSite {
     List<String> queries = dashboard.findValuesAsText("expr");
     assertThat(queries).hasSizeGreaterThanOrEqualTo(dashboard.get("panels").size());
     for (String query : queries) {
-      Wait.until(query, Duration.ofSeconds(30), () -> answers(query).stream().anyMatch(Double::isFinite));
+      Wait.until(
+          query, Duration.ofSeconds(30), () -> answers(query).stream().anyMatch(Double::isFinite));
     }
     assertThat(answers(queryOf(dashboard, "Leaders"))).containsExactly(1.0);
-    assertThat(answers(queryOf(dashboard, "Hosts"))).as("not once for each node").containsExactly(1.0);
+    assertThat(answers(queryOf(dashboard, "Hosts")))
+        .as("not once for each node")
+        .containsExactly(1.0);
   }
 
   private void startPrometheus() throws Exception {
@@ -72,7 +75,9 @@ class DashboardIT extends OnSite {
 
   private List<Double> answers(String query) throws IOException {
     String filled = query.replace("$job", "fenceline").replace("$__rate_interval", "1m");
-    URI address = URI.create("http://127.0.0.1:" + port + "/api/v1/query?query=" + URLEncoder.encode(filled, UTF_8));
+    URI address =
+        URI.create(
+            "http://127.0.0.1:" + port + "/api/v1/query?query=" + URLEncoder.encode(filled, UTF_8));
     try (InputStream answer = address.toURL().openStream()) {
       return JSON.readTree(answer)
           .at("/data/result")

@@ -104,7 +104,9 @@ class LogPodsIT {
   /** The client reads /etc/hosts itself, so it gets a mount namespace with ours in that place. */
   private String fenceline(String words) throws Exception {
     String script = "mount --bind dns/hosts /etc/hosts && exec \"$0\"/bin/fenceline " + words;
-    Child command = site.start("command", List.of("unshare", "--mount", "sh", "-c", script, Site.HOME.toString()));
+    Child command =
+        site.start(
+            "command", List.of("unshare", "--mount", "sh", "-c", script, Site.HOME.toString()));
     command.finish();
     return command.output();
   }
@@ -118,7 +120,9 @@ class LogPodsIT {
             .toList();
     String options = pod.spec().at(MAIN + "/env/0/value").asText();
     List<String> command = new ArrayList<>(List.of("env"));
-    command.add("FENCELINE_JAVA_OPTS=%s %s -Djdk.net.hosts.file=/run/dns/hosts".formatted(options, Site.JVM_OPTIONS));
+    command.add(
+        "FENCELINE_JAVA_OPTS=%s %s -Djdk.net.hosts.file=/run/dns/hosts"
+            .formatted(options, Site.JVM_OPTIONS));
     var mounts = Map.of("/run/data", volume(index), "/run/dns", site.file("dns"));
     command.addAll(pod.command(container, mounts, arguments));
     return site.start("pod" + index, command);
@@ -141,7 +145,14 @@ class LogPodsIT {
             .findAny()
             .orElseThrow()
             .get("containerPort");
-    String url = "%s://%s%d:%s%s".formatted(get.get("scheme").asText(), network, addresses[index], port, get.get("path").asText());
+    String url =
+        "%s://%s%d:%s%s"
+            .formatted(
+                get.get("scheme").asText(),
+                network,
+                addresses[index],
+                port,
+                get.get("path").asText());
     var curl = new ProcessBuilder("curl", "-skf", "--noproxy", "*", "-o", "/dev/null", url);
     return curl.start().waitFor() == 0;
   }
@@ -149,7 +160,9 @@ class LogPodsIT {
   private void publishAddresses() throws Exception {
     List<String> lines = new ArrayList<>(List.of("127.0.0.1 localhost"));
     for (int i = 0; i < PODS; i++) {
-      lines.add("%s%d fenceline-log-%d.fenceline-log.fenceline.svc.cluster.local".formatted(network, addresses[i], i));
+      lines.add(
+          "%s%d fenceline-log-%d.fenceline-log.fenceline.svc.cluster.local"
+              .formatted(network, addresses[i], i));
     }
     Files.write(site.file("dns/hosts"), lines);
   }

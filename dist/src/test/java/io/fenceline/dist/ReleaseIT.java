@@ -52,6 +52,8 @@ class ReleaseIT {
 
       shell.ok("receipt export 1");
       assertThat(shell.ok("verify receipt-1.json").out()).contains("VERIFIED receipt-1.json");
+      String verifier = "fenceline-" + version + "/receipt/verifier/verify.mjs";
+      shell.run(List.of("node", verifier, ".fenceline/receipt.pub", "receipt-1.json")).expect(0);
     } finally {
       shell.ok("down --delete");
     }
@@ -68,10 +70,12 @@ class ReleaseIT {
                 "-B",
                 "--file=project",
                 "-Dmaven.repo.local=" + shell.file("repository"),
-                "-Dfenceline.repository=" + RELEASE.resolve("maven").toUri(),
+                "-Dfenceline.repository=" + shell.file("fenceline-" + version + "/maven").toUri(),
                 "-Dcache.repository=" + localRepository(),
                 "-Dfenceline.version=" + version,
-                "compiler:compile"))
+                "compiler:compile",
+                // This goal also fetches what is needed only at run time.
+                "compiler:testCompile"))
         .expect(0);
     try (Stream<Path> files = Files.walk(shell.file("repository/io/fenceline"))) {
       List<Path> all = files.toList();

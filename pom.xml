@@ -43,6 +43,7 @@
     <module>examples/effects</module>
     <module>examples/pipeline</module>
     <module>examples/spring</module>
+    <module>examples/consent/service</module>
     <module>cli</module>
     <module>dist</module>
     <module>acceptance</module>

@@ -50,6 +50,13 @@ would take it from the application. So advice around the listener never lets a r
 the job and keeps polling, which keeps it in its group through an outage of twice `max.poll.interval.ms`. A batch that
 is refused twice is halved, since in a storm a long batch might never get through whole.
 
+## Calls to other services
+
+The guard holds plain I/O only inside an effect, and a request is not one, so a handler that posted what it had read was
+held by nothing. Spring's HTTP clients now run each call as an effect. That holds a socket only if the calling thread
+writes to it, which the JDK's client does not, so the starter brings Apache's and refuses the others at the call. An
+interceptor makes Spring keep a request's body in memory.
+
 ## What is slow
 
 `KafkaTemplate.send` waits for the broker, since its permit must stay open until the record cannot land any more. A

@@ -25,6 +25,12 @@
       <artifactId>fenceline-kafka</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- Spring prefers it to the JDK's client, whose sockets an effect cannot hold. -->
+    <dependency>
+      <groupId>org.apache.httpcomponents.client5</groupId>
+      <artifactId>httpclient5</artifactId>
+      <version>5.6.5</version>
+    </dependency>
     <!-- The application brings these, in the versions that its Spring Boot manages. -->
     <dependency>
       <groupId>org.springframework.boot</groupId>

@@ -7,6 +7,7 @@ import jakarta.servlet.DispatcherType;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import org.springframework.beans.factory.BeanFactory;
 import org.springframework.beans.factory.config.BeanFactoryPostProcessor;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
@@ -19,7 +20,7 @@ import org.springframework.util.ClassUtils;
 import org.springframework.web.servlet.config.annotation.AsyncSupportConfigurer;
 import org.springframework.web.servlet.config.annotation.WebMvcConfigurer;
 
-/** Guards the responses of a web application, or keeps it from starting. */
+/** Guards responses and calls over HTTP, or keeps the application from starting. */
 @Configuration(proxyBeanMethods = false)
 final class WebConfiguration {
   private WebConfiguration() {}
@@ -32,6 +33,17 @@ final class WebConfiguration {
           "WebFlux moves a request between threads, which its tickets do not follow",
           "Use Spring MVC on Tomcat, with virtual threads if you like.");
     };
+  }
+
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnClass(name = "org.springframework.web.client.RestClient")
+  static final class WithHttpClients {
+    private WithHttpClients() {}
+
+    @Bean
+    static HttpClients fencelineHttpClients(BeanFactory beans) {
+      return new HttpClients(FencelineAutoConfiguration.later(beans, Guard.class));
+    }
   }
 
   @Configuration(proxyBeanMethods = false)

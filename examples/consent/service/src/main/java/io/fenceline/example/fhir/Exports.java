@@ -10,7 +10,9 @@ import org.springframework.web.bind.annotation.PostMapping;
 import org.springframework.web.bind.annotation.ResponseStatus;
 import org.springframework.web.bind.annotation.RestController;
 
-/** Queues an export for the Python worker. The job outlives the request, so it takes the tickets. */
+/**
+ * Queues an export for the Python worker. The job outlives the request, so it takes the tickets.
+ */
 @RestController
 class Exports {
   private final JdbcClient database;
@@ -22,7 +24,8 @@ class Exports {
   @PostMapping("/exports")
   @ResponseStatus(HttpStatus.ACCEPTED)
   void queue(@AuthenticationPrincipal Jwt token) {
-    String[] reader = Work.current().tickets().stream().map(Ticket::toString).toArray(String[]::new);
+    String[] reader =
+        Work.current().tickets().stream().map(Ticket::toString).toArray(String[]::new);
     database
         .sql("INSERT INTO export_jobs (patient, reader) VALUES (?, ?)")
         .param(token.getClaimAsString("patient"))

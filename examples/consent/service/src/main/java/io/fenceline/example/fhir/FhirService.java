@@ -21,7 +21,8 @@ public class FhirService {
 
   @Bean
   SecurityFilterChain filters(HttpSecurity http) {
-    return http.authorizeHttpRequests(requests -> requests.anyRequest().hasAuthority("SCOPE_patient/Observation.rs"))
+    return http.authorizeHttpRequests(
+            requests -> requests.anyRequest().hasAuthority("SCOPE_patient/Observation.rs"))
         .oauth2ResourceServer(server -> server.jwt(Customizer.withDefaults()))
         .build();
   }

@@ -9,12 +9,15 @@ import io.fenceline.spring.it.Site.Patient;
 import io.fenceline.testkit.Child;
 import io.fenceline.testkit.SlowReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Scanner;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -154,6 +157,44 @@ class ResponsesIT {
       assertThat(all.replace("~", ""))
           .contains("of-" + sent.id(), "of-" + last.id())
           .doesNotContain("of-" + unreached.id());
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aCallToAnotherServiceIsHeldLikeAResponse(Boot boot) throws Exception {
+    App app = site.app(boot);
+    try (var service = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+      service.setSoTimeout(30_000);
+      String push = "/push?to=http://127.0.0.1:" + service.getLocalPort() + "&patient=";
+      for (String way : List.of("client", "template")) {
+        Patient valid = site.patientWithNote();
+        var kept = app.send("POST", push + valid.id() + "&way=" + way);
+        try (Socket call = service.accept()) {
+          assertThat(
+                  new Scanner(call.getInputStream(), StandardCharsets.US_ASCII)
+                      .findWithinHorizon("of-p\\d+x", 0))
+              .isEqualTo("of-" + valid.id());
+          call.getOutputStream()
+              .write(
+                  "HTTP/1.1 204 \r\nConnection: close\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+          assertThat(kept.join().statusCode()).as(way).isEqualTo(200);
+        }
+
+        Patient patient = patientWith(SMALL);
+        var refused = app.send("POST", push + patient.id() + "&way=" + way);
+        try (Socket call = service.accept()) {
+          InputStream in = call.getInputStream();
+          app.child.await("the body", () -> in.available() > NOTE_BYTES);
+          site.revoke(patient);
+          assertThat(in.readNBytes(in.available()).length).as(way).isLessThan(SMALL * NOTE_BYTES);
+          assertThatThrownBy(in::read).as(way).hasMessage("Connection reset");
+        }
+        assertThat(refused.join().statusCode()).as(way).isEqualTo(403);
+      }
+      assertThat(app.post(push + site.patientWithNote().id() + "&way=jdk").statusCode())
+          .isEqualTo(500);
+      app.child.awaitOutput("JdkClientHttpRequestFactory sends from threads of its own");
     }
   }
 

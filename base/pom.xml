@@ -22,7 +22,6 @@
       <artifactId>jffi</artifactId>
       <version>${jffi.version}</version>
       <classifier>native</classifier>
-      <scope>runtime</scope>
     </dependency>
   </dependencies>
 </project>

@@ -24,9 +24,7 @@ library's. Reading its source before using it led us to plug in our own parts ar
 | Snapshot checksums | It has a field for them and verifies nothing |
 | Snapshot timer | It knows only time, and would drop the entries that an installing follower needs next |
 
-Five private fields are reached by reflection: the log manager, the ballot box, two timers and the time
-of the last heartbeat. A fork was the alternative. The version is pinned, and one without those fields
-fails at its first start.
+Five private fields were reached by reflection at first. [fast-failover.md](fast-failover.md) says what took their place.
 
 ## Surprises
 
@@ -47,9 +45,17 @@ Two traps followed. If every node finds damage, all start empty and would found 
 `repairing` marker that outlives restarts prevents that. And unchanged snapshot files are not read again,
 so a leader could send a rotten one for ever; the sender now checks as it sends, and stops itself.
 
-RocksDB is told to forgive a cut-off last record and nothing else. A file system that showed garbage at
-the end of a file after a power cut would therefore look damaged. If that happened on a majority, the
-result is a refusal, which we prefer to a silent loss.
+RocksDB forgives a last record that is cut short, but takes one that ends in zeros or stale bytes for damage, and its other
+modes forgive damage anywhere. We first parsed its write-ahead log to tell the two apart, which an upgrade would have broken silently.
+
+| option | verdict |
+| --- | --- |
+| Our own segment files | Not built: a new stored format and a migration, which would itself have to read a torn log |
+| Open read-only in two recovery modes, and call it damage if skipping bad records gets further | Not enough alone. Skipping drops the rest of a 32 KiB block, and so hides the writes behind a bad one |
+| **That, and a note of the last sequence number known to be synced** | Chosen. The note is written before each write and never synced, so it costs no sync. The cases of the old test give the same answers |
+
+What is left: after a power cut the note may be up to the kernel's write-back delay behind. Rot in the last block at that same moment
+is then taken for a torn write. The node has an old disk, which the gate handles.
 
 A full disk was tried on a 48 MiB tmpfs. The leader stopped with "No space left on device", the others
 went on, and it caught up without repair once there was room. CI only injects the error. Nothing here

@@ -52,7 +52,7 @@ violation so far. Each of the ten switches gives a counterexample.
 The model's first counterexample was a mistake in the property. It asked a late leader of term 2 to hold
 an entry of term 1 that was only committed in term 3, which Raft does not promise.
 
-The model has fixed members and one entry a term, and checks safety only. `StartGateTest` shows on real
+The model has one entry a term, and checks safety only; [restart-mark.md](restart-mark.md) adds changes of members. `StartGateTest` shows on real
 nodes that the gate opens.
 
 ## What we accepted

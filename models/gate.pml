@@ -3,8 +3,11 @@
  * with any older disk. No term may have two leaders, and no leader may lack an entry
  * that was committed in an earlier term.
  *
- * Assumed: the nodes that have lost data and not yet opened their gate are never a majority, and
- * the members do not change.
+ * Assumed: the nodes that have lost data and not yet opened their gate are never a majority, of the
+ * old members or of the new.
+ *
+ * With OLD and NEW, which are sets of nodes as bits, the members change by joint consensus. With MARK,
+ * a node may also restart on its restart mark, which mark.pml shows to prove that its disk is current.
  *
  * Each leader writes one entry, so a log is named by its last term. Votes, acknowledgements and
  * survey answers are gathered one at a time, with anything in between. A leader's entries may
@@ -14,6 +17,11 @@
  * holds: -DN=3 -DRESTARTS=3
  * holds: -DN=5
  * holds: -DN=5 -DRESTARTS=2 -DSLOTS=1 -DONLY_LOSSES
+ * holds: -DN=3 -DRESTARTS=2 -DMARK
+ * holds: -DN=4 -DOLD=7 -DNEW=15 -DTERMS=3 -DSLOTS=1 -DMARK
+ * holds: -DN=4 -DOLD=15 -DNEW=7 -DTERMS=3 -DSLOTS=1 -DMARK
+ * fails: -DN=4 -DOLD=7 -DNEW=11 -DTERMS=3 -DSLOTS=1 -DOWN_MEMBERS
+ * fails: -DN=4 -DOLD=7 -DNEW=15 -DTERMS=3 -DSLOTS=1 -DANY_CANDIDATE
  * fails: -DN=3 -DNO_GATE
  * fails: -DN=3 -DNO_TERM
  * fails: -DN=3 -DNO_ABSTAIN
@@ -34,6 +42,8 @@
  * NO_LEADER        witnesses are enough, without the leader of their term
  * NO_SECOND_ROUND  one answer from every node is enough, even if some restarted meanwhile
  * NO_CONFIRM       a candidate counts the vote of a node that has restarted since
+ * ANY_CANDIDATE    a node votes for one that is not a member according to its own log
+ * OWN_MEMBERS      it surveys the old members, whatever their answers say
  * TOO_MANY_LOST    the assumption does not hold
  */
 #ifndef TERMS
@@ -45,7 +55,10 @@
 #ifndef SLOTS
 #define SLOTS 2 /* campaigns, and surveys, that may be under way at once: 1 or 2 */
 #endif
-#define MAJORITY (N / 2 + 1)
+#ifndef OLD
+#define OLD ((1 << N) - 1)
+#define NEW OLD
+#endif
 #define BIT(k) (1 << (k))
 #define HAS(set, k) (((set) >> (k)) & 1)
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
@@ -58,8 +71,13 @@
 #define ELECTED 1 /* its votes are confirmed, but it has not heard so yet */
 #define LEADER 2
 
+#define BEFORE 0
+#define JOINT 1
+#define AFTER 2
+
 /* Nothing refers to a node by number, so states that differ only in the nodes' order are one. */
 typedef Node {
+  byte sets;                  /* 1 if among the old members, 2 if among the new */
   byte term, voted, last;     /* on its disk */
   byte role, gate, floor, abstains;
   byte lost;                  /* it has lost data, and has not yet opened its gate */
@@ -68,13 +86,14 @@ typedef Node {
   byte asks, heard, witness;  /* the surveys that are its own, that it answered, and as a witness */
   byte moved                  /* the surveys during whose round it restarted before answering */
 }
-typedef Campaign { byte term, last }
+typedef Campaign { byte term, last, sets }
 typedef Survey { byte open, term, longest, leaderTerm }
 
 Node node[N];
 Campaign campaign[2];
 Survey survey[2];
 byte logOf[4]; /* the entries in the log of each term's leader; 0 if it had none */
+byte stageOf[4]; /* how far the change of members has got in each of those logs */
 byte committed; /* the terms whose own entry is on a majority, which commits all before it */
 byte restarts;
 hidden byte j, n, seen;
@@ -87,18 +106,32 @@ c_code {
 #if N == 3
 #define COUNT(P, k) (P(0, k) + P(1, k) + P(2, k))
 #define EACH(STEP, k) STEP(0, k) STEP(1, k) STEP(2, k)
+#elif N == 4
+#define COUNT(P, k) (P(0, k) + P(1, k) + P(2, k) + P(3, k))
+#define EACH(STEP, k) STEP(0, k) STEP(1, k) STEP(2, k) STEP(3, k)
 #else
 #define COUNT(P, k) (P(0, k) + P(1, k) + P(2, k) + P(3, k) + P(4, k))
 #define EACH(STEP, k) STEP(0, k) STEP(1, k) STEP(2, k) STEP(3, k) STEP(4, k)
 #endif
-#define IS_LOST(i, k) node[i].lost
-#define ACKED(i, t) HAS(node[i].acked, t)
-#define BACKS(i, k) HAS(node[i].backs, k)
-#define WITNESS(i, k) HAS(node[i].witness, k)
-#define STEADY(i, k) HAS(node[i].heard & ~node[i].moved, k)
+
+/* Each node that P holds for adds 1 for the old members and 8 for the new. */
+#define WEIGHT(i) ((node[i].sets & 1) + (node[i].sets & 2) * 4)
+#define SIZE(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
+#define MOST_OLD(sum) ((sum) % 8 > SIZE(OLD) / 2)
+#define MOST_NEW(sum) ((sum) / 8 > SIZE(NEW) / 2)
+#define QUORUM(sum, stage) ((stage == AFTER || MOST_OLD(sum)) && (stage == BEFORE || MOST_NEW(sum)))
+#define EITHER(sum, stage) ((stage != AFTER && MOST_OLD(sum)) || (stage != BEFORE && MOST_NEW(sum)))
+#define NOBODY(sum, stage) ((stage == AFTER || (sum) % 8 == 0) && (stage == BEFORE || (sum) / 8 == 0))
+#define KNOWS(i, sets) (sets & (stageOf[node[i].last] == JOINT -> 3 : stageOf[node[i].last] / 2 + 1))
+
+#define IS_LOST(i, k) (node[i].lost * WEIGHT(i))
+#define ACKED(i, t) (HAS(node[i].acked, t) * WEIGHT(i))
+#define BACKS(i, k) (HAS(node[i].backs, k) * WEIGHT(i))
+#define NO_WITNESS(i, k) (!HAS(node[i].witness, k) * WEIGHT(i))
+#define UNSTEADY(i, k) (!HAS(node[i].heard & ~node[i].moved, k) * WEIGHT(i))
 
 inline endCampaign(k) {
-  campaign[k].term = 0; campaign[k].last = 0;
+  campaign[k].term = 0; campaign[k].last = 0; campaign[k].sets = 0;
   for (j : 0 .. N - 1) { node[j].runs = node[j].runs & ~BIT(k); node[j].backs = node[j].backs & ~BIT(k) }
 }
 
@@ -143,13 +176,18 @@ inline checkLeaders() {
 
 #define CAMPAIGN(i, k) :: d_step { \
   node[i].gate == OPEN && node[i].role == FOLLOWER && node[i].term < TERMS && campaign[k].term == 0 \
-    && (k == 0 || campaign[0].term != 0) -> \
+    && KNOWS(i, node[i].sets) && (k == 0 || campaign[0].term != 0) -> \
   stepDown(i); node[i].term++; node[i].voted = 1; node[i].abstains = 0; \
-  campaign[k].term = node[i].term; campaign[k].last = node[i].last; \
+  campaign[k].term = node[i].term; campaign[k].last = node[i].last; campaign[k].sets = node[i].sets; \
   node[i].runs = BIT(k); node[i].backs = node[i].backs | BIT(k); SORT }
 
+#ifdef ANY_CANDIDATE
+#define MAY_BACK(i, k) true
+#else
+#define MAY_BACK(i, k) KNOWS(i, campaign[k].sets)
+#endif
 #define VOTE(i, k) :: d_step { \
-  node[i].gate != SHUT && campaign[k].term > 0 && campaign[k].last >= node[i].floor \
+  MAY_BACK(i, k) && node[i].gate != SHUT && campaign[k].term > 0 && campaign[k].last >= node[i].floor \
     && (campaign[k].term > node[i].term \
         || (campaign[k].term == node[i].term && !node[i].voted && !node[i].abstains)) -> \
   seen = campaign[k].term; seeTerm(i, seen); \
@@ -160,11 +198,15 @@ inline checkLeaders() {
 
 /* The moment at which the candidate asks its voters whether they are still running. */
 #define CONFIRM(i, k) :: d_step { \
-  HAS(node[i].runs, k) && COUNT(BACKS, k) >= MAJORITY -> endCampaign(k); node[i].role = ELECTED; SORT }
+  HAS(node[i].runs, k) && QUORUM(COUNT(BACKS, k), stageOf[node[i].last]) -> \
+  endCampaign(k); node[i].role = ELECTED; SORT }
 
-#define LEAD(i, k) :: d_step { \
-  node[i].role == ELECTED -> \
+/* Its entry may take the change a step on. The second step needs the first to be committed. */
+#define MAY_CHANGE(t) (OLD != NEW && (stageOf[t] == BEFORE || (stageOf[t] == JOINT && HAS(committed, t))))
+#define LEAD(i, steps) :: d_step { \
+  node[i].role == ELECTED && (steps == 0 || MAY_CHANGE(node[i].last)) -> \
   assert(logOf[node[i].term] == 0); \
+  stageOf[node[i].term] = stageOf[node[i].last] + steps; \
   logOf[node[i].term] = logOf[node[i].last] | BIT(node[i].term); \
   node[i].role = LEADER; node[i].last = node[i].term; \
   node[i].acked = node[i].acked | BIT(node[i].term); checkLeaders(); SORT }
@@ -175,7 +217,7 @@ inline checkLeaders() {
   seeTerm(i, t); stepDown(i); node[i].last = t; openIfCaughtUp(i); \
   node[i].acked = node[i].acked | (COUNT(LEADS, t) -> BIT(t) : 0); \
   if \
-  :: COUNT(ACKED, t) >= MAJORITY -> committed = committed | BIT(t); checkLeaders() \
+  :: QUORUM(COUNT(ACKED, t), stageOf[t]) -> committed = committed | BIT(t); checkLeaders() \
   :: else \
   fi; SORT }
 
@@ -207,10 +249,15 @@ inline restart(i) {
 #endif
 #define RESTART(i, k) :: d_step { MAY_RESTART(false) -> restart(i); SORT }
 
+/* It keeps its disk, and only abstains. */
+#define RESTART_ON_MARK(i, k) :: d_step { \
+  MAY_RESTART(false) && node[i].gate == OPEN -> \
+  restart(i); node[i].gate = OPEN; node[i].abstains = 1; SORT }
+
 #ifdef TOO_MANY_LOST
 #define MAY_LOSE(i) true
 #else
-#define MAY_LOSE(i) (node[i].lost || COUNT(IS_LOST, 0) < N - MAJORITY)
+#define MAY_LOSE(i) (node[i].lost || !EITHER(COUNT(IS_LOST, 0) + WEIGHT(i), JOINT))
 #endif
 /* The disk goes back to the log of term t, in that term, with no vote. Term 0 is an empty disk. */
 #define LOSE(i, t) :: d_step { \
@@ -258,9 +305,15 @@ inline learn(i, k) {
 #else
 #define HEARD_LEADER(k) (survey[k].term > 0 && survey[k].leaderTerm == survey[k].term)
 #endif
+#ifdef OWN_MEMBERS
+#define STAGE(t) BEFORE
+#else
+#define STAGE(t) stageOf[t]
+#endif
 #define LEARN(i, k) :: d_step { \
   HAS(node[i].asks, k) \
-    && ((N - COUNT(WITNESS, k) < MAJORITY && HEARD_LEADER(k)) || COUNT(STEADY, k) == N) -> \
+    && ((!EITHER(COUNT(NO_WITNESS, k), STAGE(survey[k].leaderTerm)) && HEARD_LEADER(k)) \
+        || NOBODY(COUNT(UNSTEADY, k), STAGE(survey[k].longest))) -> \
   learn(i, k); SORT }
 
 #if SLOTS == 1
@@ -270,7 +323,14 @@ inline learn(i, k) {
 #endif
 
 active proctype cluster() {
+  d_step { for (j : 0 .. N - 1) { node[j].sets = HAS(OLD, j) + 2 * HAS(NEW, j) }; SORT }
   do
+#ifdef MARK
+  EACH(RESTART_ON_MARK, 0)
+#endif
+#if OLD != NEW
+  EACH(LEAD, 1)
+#endif
   SLOTTED(LEARN) SLOTTED(ANSWER) SLOTTED(ASK)
   EACH(LOSE, 0) EACH(LOSE, 1) EACH(LOSE, 2) EACH(RESTART, 0)
   EACH(LEAD, 0) SLOTTED(CONFIRM) SLOTTED(VOTE) SLOTTED(CAMPAIGN)

@@ -33,7 +33,7 @@ final class MarkFiles implements AutoCloseable {
     // Other users can write to the directory, so the file is always one of this run's making.
     Path own = Files.createTempFile(memoryFile.getParent(), "fenceline-", ".partial");
     inMemory = new RandomAccessFile(own.toFile(), "rw");
-    mark = new RestartMark(left, read(onDisk), freshLineage(), this::write);
+    mark = new RestartMark(left, read(onDisk), new SecureRandom(), this::write);
     Files.move(own, memoryFile, ATOMIC_MOVE);
     Files.deleteIfExists(onDisk);
   }
@@ -44,7 +44,7 @@ final class MarkFiles implements AutoCloseable {
 
   /** Call once the node has stopped in order. */
   void leaveOnDisk(Map<String, Long> silentMillis) throws IOException {
-    Mark last = mark.end(silentMillis, freshLineage());
+    Mark last = mark.end(silentMillis);
     if (last != null) {
       Durable.replace(onDisk, encode(last));
     }
@@ -91,10 +91,5 @@ final class MarkFiles implements AutoCloseable {
     } catch (DamageException | InvalidProtocolBufferException e) {
       return null;
     }
-  }
-
-  /** Never 0, which stands for none. */
-  private static long freshLineage() {
-    return new SecureRandom().nextLong() | 1;
   }
 }

@@ -1,5 +1,6 @@
 package io.fenceline.raft;
 
+import java.util.random.RandomGenerator;
 import io.fenceline.raft.pb.Mark;
 import io.fenceline.raft.pb.SurveyRequest;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ final class RestartMark {
   /** A node that has been silent for this long may be gone. */
   static final long ANSWERING_MILLIS = 250;
 
+  private final RandomGenerator random;
   private final Consumer<Mark> memory;
   private final Mark.Builder mark;
   private final Map<String, Long> surveys = new HashMap<>();
@@ -38,17 +40,18 @@ final class RestartMark {
   /**
    * @param inMemory what the last run on this machine left, unless it has been rebooted
    * @param onDisk what an orderly stop left
-   * @param fresh a random number, for a new lineage
+   * @param random names new lineages
    * @param memory keeps the mark, all or nothing, before it returns
    */
-  RestartMark(@Nullable Mark inMemory, @Nullable Mark onDisk, long fresh, Consumer<Mark> memory) {
+  RestartMark(@Nullable Mark inMemory, @Nullable Mark onDisk, RandomGenerator random, Consumer<Mark> memory) {
+    this.random = random;
     this.memory = memory;
     if (inMemory != null && (onDisk == null || last(inMemory).reaches(last(onDisk)))) {
       mark = inMemory.toBuilder();
     } else if (onDisk != null) {
-      mark = onDisk.toBuilder().setPredecessor(onDisk.getLineage()).setLineage(fresh);
+      mark = onDisk.toBuilder().setPredecessor(onDisk.getLineage()).setLineage(freshLineage());
     } else {
-      mark = Mark.newBuilder().setVersion(VERSION).setLineage(fresh);
+      mark = Mark.newBuilder().setVersion(VERSION).setLineage(freshLineage());
     }
     membership = Membership.parse(mark.getMembersList(), mark.getOldMembersList());
     save();
@@ -117,7 +120,7 @@ final class RestartMark {
   synchronized void learn(Survey.Floor next, long term, LogEnd last, Membership members) {
     if (!learned && !next.byMark()) {
       // It may have run elsewhere meanwhile, and have been told there of other nodes' restarts.
-      mark.clearPeers();
+      mark.clearPeers().setLineage(freshLineage());
       proven = false;
     }
     learned = true;
@@ -158,7 +161,7 @@ final class RestartMark {
    *
    * @param silentMillis how long ago each other node last answered
    */
-  synchronized @Nullable Mark end(Map<String, Long> silentMillis, long fresh) {
+  synchronized @Nullable Mark end(Map<String, Long> silentMillis) {
     if (!learned) {
       return null;
     }
@@ -174,7 +177,7 @@ final class RestartMark {
     int holders = mark.getHoldersCount();
     Mark onDisk = mark.clone().clearPeers().setHoldersNeeded(holders / 2 + 1).build();
     mark.setPredecessor(mark.getLineage())
-        .setLineage(fresh)
+        .setLineage(freshLineage())
         .setHoldersNeeded(holders - holders / 2);
     save();
     return onDisk;
@@ -189,6 +192,11 @@ final class RestartMark {
       mark.addAllOldMembers(Membership.texts(members.old()));
       members.all().forEach(member -> surveys.merge(member.name(), 1L, Long::sum));
     }
+  }
+
+  /** Never 0, which stands for none. */
+  private long freshLineage() {
+    return random.nextLong() | 1;
   }
 
   private void save() {

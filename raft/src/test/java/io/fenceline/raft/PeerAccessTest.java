@@ -1,5 +1,6 @@
 package io.fenceline.raft;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import static io.fenceline.raft.TestCluster.await;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -62,15 +63,41 @@ class PeerAccessTest {
     }
   }
 
-  /** Returns the kind and text of the node's answer, or "closed". */
+  @Test
+  void votesOnlyForMembers() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 1, 0).start()) {
+      Node node = cluster.leader();
+      long term = node.log.term();
+      Hello hello = Hello.newBuilder().setVersion(1).setTo("n1@" + node.address()).build();
+      RequestVoteRequest vote =
+          RequestVoteRequest.newBuilder()
+              .setGroupId("fenceline")
+              .setServerId("n2@127.0.0.1:1")
+              .setPeerId(hello.getTo())
+              .setPreVote(false)
+              .setTerm(term + 1)
+              .setLastLogTerm(term)
+              .setLastLogIndex(100)
+              .build();
+      Frame.Builder call = Frame.newBuilder().setKind(Kind.KIND_VOTE).setBody(vote.toByteString());
+
+      assertThat(greet(node, cluster.authority.issueNode("n2", List.of()), hello, call))
+          .isEqualTo("KIND_REFUSAL n2 is not a member here");
+      assertThat(node.log.term()).isEqualTo(term);
+    }
+  }
+
+  /** Returns the kind and text of the node's last answer, or "closed". */
   @SuppressWarnings("FutureReturnValueIgnored")
-  private static String greet(Node node, Credential credential, Hello hello) throws Exception {
+  private static String greet(Node node, Credential credential, Hello hello, Frame.Builder... then) throws Exception {
     CompletableFuture<String> outcome = new CompletableFuture<>();
     var handler =
         new SimpleChannelInboundHandler<Frame>() {
           @Override
           protected void channelRead0(ChannelHandlerContext context, Frame frame) {
-            if (frame.getKind() != Kind.KIND_KEEPALIVE) {
+            if (frame.getCall() > 0 && frame.getCall() <= then.length) {
+              context.writeAndFlush(then[(int) frame.getCall() - 1].setCall(frame.getCall() + 1).build());
+            } else if (frame.getKind() != Kind.KIND_KEEPALIVE) {
               outcome.complete(frame.getKind() + " " + frame.getBody().toStringUtf8());
             }
           }

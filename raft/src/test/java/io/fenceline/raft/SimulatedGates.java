@@ -104,7 +104,7 @@ final class SimulatedGates {
           silentMillis.put(
               other.member.name(),
               nowMillis - millis + (other.run == null ? RestartMark.ANSWERING_MILLIS : 0)));
-      disk = new Disk(disk.term(), disk.log(), run.mark.end(silentMillis, random.nextLong() | 1));
+      disk = new Disk(disk.term(), disk.log(), run.mark.end(silentMillis));
       run = null;
     }
 
@@ -142,7 +142,7 @@ final class SimulatedGates {
           new RestartMark(
               node.memories.get(machine),
               node.disk.stopMark(),
-              random.nextLong() | 1,
+              random,
               next -> node.memories.put(machine, next));
       node.disk = new Disk(term(), node.disk.log(), null);
       mark.check(term(), logEnd());

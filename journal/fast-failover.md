@@ -1,0 +1,44 @@
+# A faster failover
+
+## The problem
+Accepts stalled for 0.3 to 1.0 s when the leader failed. The aim is 150 ms after a kill, and 350 ms after a pause or a cut-off. The waits were fixed: 120 or 400 ms of silence, then turns 80 ms apart
+by name. At peak the followers' logs end in different places, so the first in turn often could not win, and dead members kept their turns. All of it was
+done by writing to the library's private fields, on the real clock.
+
+## Options
+| option | verdict |
+| --- | --- |
+| Another library, or a fork | Not needed, as the seams below were enough |
+| Skip the pre-vote when the leader's connection closes | On paper: one reset connection would depose a sound leader |
+| Everyone campaigns at once, and the longest log wins | On paper: two of four survivors can both get a pre-vote |
+| **Compare log ends first, by way of the pulses, and take turns among those that can win** | Chosen. One round trip, and none after a pause, since the asking starts at 100 ms |
+| A silence under 250 ms | Not tried: TCP sends a lost packet again after 200 ms |
+
+A shorter silence risks elections on a starved machine. So a follower does not count its own delays, and allows up to the old 400 ms to a leader that has just been slow.
+
+| was | now |
+| --- | --- |
+| The two timers and the time of the last heartbeat | The library's timer factory hands out timers that we fire, and the options' getter says that the timeout is 0 once we have given the leader up |
+| The ballot box, for early notice of commits | The notice becomes a heartbeat from the leader |
+| The log manager, for the log's end and the members | Our own store, and the configuration manager that the library gives it |
+| The same, to drop entries | A second snapshot does that |
+
+## Mistakes
+- The first version read the node's role again just before firing a timer. A node that had become a candidate in between would give its election up at once. That probably caused the second election in one run of four.
+- The extra wait for slow networks was first added to the wait after a closed connection too. On a busy machine that was 200 ms, for evidence that needs none.
+
+## Starting
+A new JVM loads 9,300 classes before it serves. Three empty nodes, started together until one is ready, on 32 cores at a load average of 40 to 55:
+
+| | seconds |
+| --- | --- |
+| as it was | 3.5, 3.8, 3.9 |
+| JSON, TLS and Vert.x set up on other cores | 2.7, 2.7, 2.8 |
+| the ahead-of-time cache alone | 2.0, 2.8 |
+| both | 2.0, 2.0, 2.3 |
+
+The cache fits one JDK build, so it cannot be shipped. The JVM records one only at a clean exit, which a node may never reach, so a throwaway log is the training run.
+
+## Returning
+A cut-off agent dials one node every 240 ms. Of three nodes, one was held by the patient attempt and each other was tried only every 550 ms, so a dead one could cost over a second. Dialling faster would break
+the limit of four dials a second. Instead, a dial that is refused, or that finds a node with no leader, is followed at once by one more, and an unanswered one may be replaced after 200 ms.

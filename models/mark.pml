@@ -1,0 +1,290 @@
+/*
+ * The restart mark (RestartMark and Survey in the raft module). A node that passes its start gate
+ * on its mark must have a disk with every promise that any of its runs has made. gate.pml takes
+ * that as given, and checks the other ways to pass.
+ *
+ * The first SUBJECTS nodes crash, stop in order, lose their memory, move between two machines and
+ * have a copy of their disk put back, in any mix. The other nodes keep running, and any of them may
+ * go unheard for any length of time, as a pair in a lost zone does. A survey reaches one node at a
+ * time. OLD and NEW are sets of nodes as bits: the members before and after a change.
+ *
+ * holds: -DN=5
+ * holds: -DN=3 -DSUBJECTS=2
+ * holds: -DN=4 -DOLD=7 -DNEW=11
+ * holds: -DN=5 -DSUBJECTS=2 -DSTARTS=4 -DONLY_MOVES
+ * fails: -DN=5 -DNO_COMPARISON
+ * fails: -DN=5 -DNO_PEERS
+ * fails: -DN=5 -DNO_SPENDING
+ * fails: -DN=5 -DNO_HOLDERS
+ * fails: -DN=5 -DHALF_ON_DISK
+ * fails: -DN=4 -DOLD=7 -DNEW=11 -DNO_MEMBERS
+ * fails: -DN=5 -DSUBJECTS=2 -DSTARTS=4 -DONLY_MOVES -DNO_MUTUAL
+ * fails: -DN=5 -DSUBJECTS=2 -DSTARTS=4 -DONLY_MOVES -DSAME_LINEAGE
+ *
+ * NO_COMPARISON  the disk is not compared with the mark
+ * NO_PEERS       a mark in memory is enough, without the other nodes
+ * NO_SPENDING    a survey leaves what the other node remembers as it was
+ * NO_HOLDERS     any quorum may confirm a stop mark: the lost pair, beside a rolled-back disk
+ * HALF_ON_DISK   half of the holders are enough for the mark on the disk too
+ * NO_MEMBERS     a quorum of the old members will do, whatever the mark says
+ * NO_MUTUAL      a node that is itself starting counts, though nobody has confirmed it
+ * SAME_LINEAGE   a node that passes another way keeps a lineage that may have been superseded
+ */
+#ifndef SUBJECTS
+#define SUBJECTS 1
+#endif
+#ifndef STARTS
+#define STARTS 2
+#endif
+#ifndef OLD
+#define OLD ((1 << N) - 1)
+#define NEW OLD
+#endif
+#define BIT(k) (1 << (k))
+#define HAS(set, k) (((set) >> (k)) & 1)
+#define SIZE(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4) + HAS(set, 5))
+#define MOST(set, of) (SIZE((set) & (of)) > SIZE(of) / 2)
+
+#define BEFORE 0
+#define JOINT 1
+#define AFTER 2
+#define QUORUM(set, stage) ((stage == AFTER || MOST(set, OLD)) && (stage == BEFORE || MOST(set, NEW)))
+#define EITHER(set, stage) ((stage != AFTER && MOST(set, OLD)) || (stage != BEFORE && MOST(set, NEW)))
+#define MEMBERS(stage) ((stage == AFTER -> 0 : OLD) | (stage == BEFORE -> 0 : NEW))
+
+#define OPEN 0
+#define DOWN 1
+#define SHUT 2
+
+/* A lineage of 0 is no mark. Promises are counted, and 0 is a mark that has not passed the gate. */
+typedef Mark { byte lineage, predecessor, holders, needed, promises, stage, held[SUBJECTS] }
+typedef Disk { byte promises; Mark stop }
+typedef Subject {
+  byte state, promises;
+  Mark elsewhere;       /* in the memory of the machine that it is not on */
+  Disk disk, copy;
+  byte witnesses;       /* the nodes that its survey found to have passed their gate */
+  byte heard, backers;  /* those that answered, and those that confirmed its lineage */
+  byte starting;        /* the lineage of the other subject, if that answered from behind its gate */
+  byte holders, needed; /* from the same answer */
+  byte told[N]          /* the other subject's lineage, according to each backer */
+}
+
+Mark mark[N]; /* in the memory of the machine that each node is on */
+Subject subject[SUBJECTS];
+byte lineages[SUBJECTS], starts;
+byte changed; /* the nodes that have acknowledged the joint members */
+Mark none;
+hidden Mark spare;
+hidden byte j, seen;
+
+#define ME subject[s]
+#define OTHER (SUBJECTS - 1 - s)
+#define RUN(i) ((i) < SUBJECTS -> subject[(i) % SUBJECTS].state : OPEN)
+#define CURRENT(s) (mark[s].promises > 0 && subject[s].disk.promises >= mark[s].promises)
+#define LATEST (QUORUM(changed, JOINT) -> JOINT : BEFORE)
+
+inline assign(to, from) {
+  to.lineage = from.lineage; to.predecessor = from.predecessor; to.holders = from.holders;
+  to.needed = from.needed; to.promises = from.promises; to.stage = from.stage;
+  to.held[0] = from.held[0]; to.held[SUBJECTS - 1] = from.held[SUBJECTS - 1]
+}
+
+inline forgetPeers(m) { m.held[0] = 0; m.held[SUBJECTS - 1] = 0 }
+
+inline promise(s) { ME.promises++; ME.disk.promises = ME.promises; mark[s].promises = ME.promises }
+
+inline endSurvey(s) {
+  for (j : 0 .. N - 1) { ME.told[j] = 0 }
+  ME.witnesses = 0; ME.heard = 0; ME.backers = 0; ME.starting = 0; ME.holders = 0; ME.needed = 0
+}
+
+/* ---- While a node runs ---- */
+
+#define PULSE(i, s) :: d_step { \
+  i != s && RUN(i) != DOWN && subject[s].state == OPEN && mark[i].held[s] != mark[s].lineage -> \
+  mark[i].held[s] = mark[s].lineage }
+
+inline change(i, next) {
+  mark[i].stage = next; forgetPeers(mark[i]); changed = changed | BIT(i);
+  if
+  :: i < SUBJECTS -> seen = i % SUBJECTS; promise(seen)
+  :: else
+  fi
+}
+#define CHANGE(i, next) :: d_step { \
+  RUN(i) == OPEN && mark[i].stage < next && (next == JOINT || LATEST == JOINT) -> change(i, next) }
+
+/* ---- While it is down ---- */
+
+inline crash(s) { ME.state = DOWN; endSurvey(s) }
+
+inline stopInOrder(s, set) {
+  crash(s);
+  assign(ME.disk.stop, mark[s]); forgetPeers(ME.disk.stop);
+  ME.disk.stop.holders = set; mark[s].holders = set;
+#ifdef HALF_ON_DISK
+  ME.disk.stop.needed = SIZE(set) - SIZE(set) / 2;
+#else
+  ME.disk.stop.needed = SIZE(set) / 2 + 1;
+#endif
+  mark[s].needed = SIZE(set) - SIZE(set) / 2;
+  mark[s].predecessor = mark[s].lineage; lineages[s]++; mark[s].lineage = lineages[s]
+}
+
+inline move(s) { assign(spare, mark[s]); assign(mark[s], ME.elsewhere); assign(ME.elsewhere, spare) }
+
+inline copyDisk(to, from) { to.promises = from.promises; assign(to.stop, from.stop) }
+
+inline start(s) {
+  starts++; ME.state = SHUT;
+  if
+  :: mark[s].lineage && (!ME.disk.stop.lineage || mark[s].promises >= ME.disk.stop.promises)
+  :: else ->
+     assign(mark[s], ME.disk.stop);
+     mark[s].predecessor = mark[s].lineage; lineages[s]++; mark[s].lineage = lineages[s]
+  fi;
+  assign(ME.disk.stop, none)
+}
+
+/* ---- The gate ---- */
+
+#ifdef NO_MEMBERS
+#define AGREE(a, b) true
+#define STAGE(s) BEFORE
+#else
+#define AGREE(a, b) (mark[a].stage == mark[b].stage)
+#define STAGE(s) mark[s].stage
+#endif
+
+inline answer(i, s) {
+  ME.heard = ME.heard | BIT(i);
+  ME.witnesses = ME.witnesses | (RUN(i) == OPEN -> BIT(i) : 0);
+  seen = mark[i].held[s] && (mark[i].held[s] == mark[s].lineage || mark[i].held[s] == mark[s].predecessor);
+#ifndef NO_SPENDING
+  mark[i].held[s] = (seen -> mark[s].lineage : 0);
+#endif
+  if
+  :: seen && AGREE(i, s) && (RUN(i) == OPEN || CURRENT(i % SUBJECTS)) ->
+     ME.backers = ME.backers | BIT(i);
+     if
+     :: RUN(i) == SHUT -> ME.starting = mark[i].lineage; ME.holders = mark[i].holders; ME.needed = mark[i].needed
+     :: else
+     fi;
+     ME.told[i] = (SUBJECTS > 1 -> mark[i].held[OTHER] : 0)
+  :: else
+  fi
+}
+#define ANSWER(i, s) :: d_step { \
+  i != s && RUN(i) != DOWN && subject[s].state == SHUT && !HAS(subject[s].heard, i) -> answer(i, s) }
+
+inline pass(s) {
+  endSurvey(s); ME.state = OPEN;
+  mark[s].predecessor = 0; mark[s].holders = 0; mark[s].needed = 0; promise(s)
+}
+
+/*
+ * From the leader or from everyone, under any members that a leader may have. Its floor holds any
+ * entry whose acknowledgement can still count, so under the old members its own no longer does.
+ */
+inline passOtherwise(s, next) {
+  changed = changed & ~(next == BEFORE -> BIT(s) : 0);
+#ifndef SAME_LINEAGE
+  lineages[s]++; mark[s].lineage = lineages[s];
+#endif
+  forgetPeers(mark[s]); mark[s].stage = next; pass(s)
+}
+#define SURVEYED(s, stage) \
+  (!EITHER(~subject[s].witnesses, stage) || (MEMBERS(stage) & ~subject[s].heard) == BIT(s))
+#define MAY_LEAD(stage) \
+  (stage == BEFORE -> LATEST == BEFORE : (stage == JOINT -> changed != 0 : LATEST == JOINT))
+#define OTHERWISE(s, stage) :: d_step { \
+  subject[s].state == SHUT && MAY_LEAD(stage) && SURVEYED(s, stage) -> passOtherwise(s, stage) }
+
+/* A backer that is starting counts only if this node and its other backers confirm it. */
+#ifdef NO_MUTUAL
+#define MUTUAL(s) true
+#else
+#define SECONDS(i, s) \
+  (i >= N || !HAS(subject[s].backers, i) || subject[s].told[i % N] == subject[s].starting)
+#define MUTUAL(s) (mark[s].held[1 - s] == subject[s].starting \
+  && SECONDS(2, s) && SECONDS(3, s) && SECONDS(4, s) && SECONDS(5, s) \
+  && SIZE((subject[s].backers | BIT(s)) & subject[s].holders) >= subject[s].needed)
+#endif
+#if SUBJECTS == 1
+#define BACKERS(s) subject[s].backers
+#else
+#define BACKERS(s) (subject[s].backers & ~(subject[s].starting && !MUTUAL(s) -> BIT(1 - s) : 0))
+#endif
+#ifdef NO_HOLDERS
+#define HELD(s) true
+#else
+#define HELD(s) (SIZE(BACKERS(s) & mark[s].holders) >= mark[s].needed)
+#endif
+#if defined(NO_PEERS)
+#define PROVEN(s) (CURRENT(s) && !mark[s].predecessor)
+#elif defined(NO_COMPARISON)
+#define PROVEN(s) (mark[s].promises && HELD(s) && QUORUM(BACKERS(s) | BIT(s), STAGE(s)))
+#else
+#define PROVEN(s) (CURRENT(s) && HELD(s) && QUORUM(BACKERS(s) | BIT(s), STAGE(s)))
+#endif
+
+#define IS_DOWN(s) (subject[s].state == DOWN)
+#define MAY_STOP(s) (subject[s].state != DOWN && starts < STARTS)
+#define STOP(s, set) :: d_step { MAY_STOP(s) && subject[s].state == OPEN -> stopInOrder(s, (set) & ~BIT(s)) }
+#ifdef ONLY_MOVES /* a smaller search: each restart is on the other machine, which has its own disk */
+#define RESTARTS(s) :: d_step { MAY_STOP(s) && subject[s].state == OPEN -> \
+  crash(s); move(s); seen = subject[s].disk.promises; \
+  subject[s].disk.promises = subject[s].copy.promises; subject[s].copy.promises = seen; start(s) }
+#else
+#define RESTARTS(s) STOP(s, OLD) STOP(s, 7) \
+  :: d_step { MAY_STOP(s) -> crash(s) } \
+  :: d_step { IS_DOWN(s) && starts < STARTS -> start(s) } \
+  :: d_step { IS_DOWN(s) -> assign(mark[s], none) } \
+  :: d_step { IS_DOWN(s) -> move(s) } \
+  :: d_step { IS_DOWN(s) -> copyDisk(subject[s].copy, subject[s].disk) } \
+  :: d_step { IS_DOWN(s) -> copyDisk(subject[s].disk, subject[s].copy) }
+#endif
+
+#define EACH(STEP, k) STEP(0, k) STEP(1, k) STEP(2, k) STEP3(STEP, k) STEP4(STEP, k) STEP5(STEP, k)
+#if N > 3
+#define STEP3(STEP, k) STEP(3, k)
+#else
+#define STEP3(STEP, k)
+#endif
+#if N > 4
+#define STEP4(STEP, k) STEP(4, k)
+#else
+#define STEP4(STEP, k)
+#endif
+#if N > 5
+#define STEP5(STEP, k) STEP(5, k)
+#else
+#define STEP5(STEP, k)
+#endif
+
+#define LIFE(s) \
+  :: d_step { subject[s].state == SHUT && PROVEN(s) -> \
+       assert(subject[s].disk.promises == subject[s].promises); pass(s) } \
+  OTHERWISE(s, BEFORE) OTHERWISE(s, JOINT) OTHERWISE(s, AFTER) \
+  EACH(ANSWER, s) EACH(PULSE, s) RESTARTS(s)
+
+active proctype cluster() {
+  byte a, b;
+  d_step {
+    for (a : 0 .. SUBJECTS - 1) {
+      lineages[a] = 1; mark[a].lineage = 1; promise(a);
+      for (b : 0 .. N - 1) { mark[b].held[a] = (b != a) }
+    };
+    a = 0; b = 0
+  }
+  do
+  LIFE(0)
+#if SUBJECTS == 2
+  LIFE(1)
+#endif
+#if OLD != NEW
+  EACH(CHANGE, JOINT) EACH(CHANGE, AFTER)
+#endif
+  od
+}

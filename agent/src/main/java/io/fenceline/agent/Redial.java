@@ -21,7 +21,7 @@ final class Redial {
   private static final long SERVED_GAP_NANOS = 1_500 * MILLIS;
 
   /** An attempt that has had no byte back is replaced after this long. */
-  private static final long HASTY_NANOS = 550 * MILLIS;
+  private static final long HASTY_NANOS = 200 * MILLIS;
 
   /** One attempt at a time waits this long, for a slow network; so does any that has had a byte. */
   private static final long PATIENT_NANOS = 5_000 * MILLIS;
@@ -53,6 +53,10 @@ final class Redial {
   /** The attempts that were made only to find any node at all. */
   private final boolean[] probes;
 
+  /** The attempts whose early failure lets the next one go at once. That one's does not. */
+  private final boolean[] searching;
+
+  private boolean failedEarly;
   private boolean started;
   private int turn;
   private long tendedNanos;
@@ -66,6 +70,7 @@ final class Redial {
     sinceNanos = new long[nodes];
     lonely = new boolean[nodes];
     probes = new boolean[nodes];
+    searching = new boolean[nodes];
     Arrays.fill(phases, Phase.IDLE);
     turn = random.nextInt(nodes);
   }
@@ -78,7 +83,7 @@ final class Redial {
       gapFromNanos = nowNanos + HANDSHAKE_NANOS;
       for (int other = 0; other < phases.length; other++) {
         if (isUnanswered(other) && probes[other]) {
-          dialler.hangUp(other);
+          hangUp(other);
         }
       }
     }
@@ -93,9 +98,14 @@ final class Redial {
   /** A node without the majority is no reason to stop looking for one that has it. */
   void toldInTouch(int node, boolean inTouch) {
     lonely[node] = !inTouch;
+    failedEarly |= !inTouch && searching[node];
+    searching[node] = false;
   }
 
+  /** An attempt that ends by itself was refused: the network is there, and that node is not. */
   void ended(int node) {
+    failedEarly |= searching[node] && isUnanswered(node);
+    searching[node] = false;
     phases[node] = Phase.IDLE;
   }
 
@@ -108,22 +118,27 @@ final class Redial {
       } else if (paused) {
         sinceNanos[node] = nowNanos;
       } else if (phases[node] == Phase.UP && nowNanos - sinceNanos[node] > SILENT_NANOS) {
-        dialler.hangUp(node);
+        hangUp(node);
       }
     }
     started = true;
+    boolean early = failedEarly;
+    failedEarly = false;
     if (nowNanos - gapFromNanos >= jitter * (isServed() ? SERVED_GAP_NANOS : CUT_OFF_GAP_NANOS)) {
-      dialNext(nowNanos);
+      dialNext(nowNanos, true);
+    } else if (early && !isServed()) {
+      dialNext(nowNanos, false);
     }
   }
 
-  private void dialNext(long nowNanos) {
+  private void dialNext(long nowNanos, boolean inTurn) {
     for (int i = 0; i < phases.length; i++) {
       int node = (turn + i) % phases.length;
       if (isDue(node, nowNanos)) {
         boolean wasPatient = phases[node] == Phase.PATIENT;
         turn = node + 1;
-        dialler.hangUp(node);
+        hangUp(node);
+        searching[node] = inTurn && !isServed();
         // With fewer than three nodes, a patient attempt would leave too few to try.
         boolean patient =
             phases.length >= 3 ? !wasPatient && !any(Phase.PATIENT) : random.nextInt(16) == 0;
@@ -132,6 +147,11 @@ final class Redial {
         return;
       }
     }
+  }
+
+  private void hangUp(int node) {
+    searching[node] = false;
+    dialler.hangUp(node);
   }
 
   private boolean isDue(int node, long nowNanos) {

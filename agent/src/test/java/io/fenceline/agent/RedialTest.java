@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RedialTest {
@@ -24,6 +25,8 @@ class RedialTest {
     long nowMillis;
     long handshakeMillis = 10;
     boolean cutOff;
+    int dead = -1;
+    int withoutMajority = -1;
 
     Network(int nodes, int seed) {
       redial = new Redial(nodes, this, new SplittableRandom(seed));
@@ -41,6 +44,9 @@ class RedialTest {
         for (int node = 0; node < answersAtMillis.length; node++) {
           if (nowMillis >= answersAtMillis[node]) {
             redial.heard(node, nowMillis * MILLIS);
+            if (node == withoutMajority) {
+              redial.toldInTouch(node, false);
+            }
           }
         }
       }
@@ -54,6 +60,9 @@ class RedialTest {
     public void dial(int node) {
       dialsAtMillis.add(nowMillis);
       answersAtMillis[node] = cutOff ? Long.MAX_VALUE : nowMillis + handshakeMillis;
+      if (node == dead && !cutOff) {
+        hangUp(node);
+      }
     }
 
     @Override
@@ -79,6 +88,24 @@ class RedialTest {
       assertThat(network.up()).isOne();
       network.run(10_000);
       assertThat(network.up()).isEqualTo(nodes);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,true", "3,false", "5,true", "5,false"})
+  void aNodeThatDiedOrLostItsMajorityMeanwhileHardlyDelaysTheReturn(int nodes, boolean died) {
+    for (int seed = 0; seed < 1_000; seed++) {
+      Network network = new Network(nodes, seed);
+      network.run(1_000);
+      network.cutOff();
+      network.run(10_000);
+      network.dead = died ? 0 : -1;
+      network.withoutMajority = died ? -1 : 0;
+      network.cutOff = false;
+      network.run(500);
+      assertThat(IntStream.range(1, nodes))
+          .as("seed %d", seed)
+          .anyMatch(node -> network.answersAtMillis[node] <= network.nowMillis);
     }
   }
 

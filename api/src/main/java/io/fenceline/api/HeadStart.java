@@ -1,4 +1,4 @@
-package io.fenceline.cli;
+package io.fenceline.api;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -24,10 +24,11 @@ import org.slf4j.LoggerFactory;
  * Has other cores set up JSON, TLS and Vert.x while the arguments are parsed. The results are
  * thrown away, as is any failure, which the command meets again if it matters.
  */
-final class HeadStart {
+public final class HeadStart {
   private HeadStart() {}
 
-  static void begin() {
+  /** For a command that makes one call. */
+  public static void begin() {
     start(() -> Wire.decode("null".getBytes(US_ASCII), Receipt.class));
     start(() -> keyPair("EC", new ECGenParameterSpec("secp256r1")));
     start(() -> keyPair("XDH", NamedParameterSpec.X25519));
@@ -35,7 +36,7 @@ final class HeadStart {
     start(() -> Vertx.vertx().close());
   }
 
-  static void beginForLogNode() {
+  public static void beginForLogNode() {
     start(() -> Wire.decode("null".getBytes(US_ASCII), Receipt.class));
     start(() -> keyPair("Ed25519", NamedParameterSpec.ED25519));
     start(() -> {

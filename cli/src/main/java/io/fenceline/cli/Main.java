@@ -2,6 +2,7 @@ package io.fenceline.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fenceline.api.HeadStart;
 import io.fenceline.sidecar.SidecarCommand;
 import java.io.PrintWriter;
 import java.time.Instant;

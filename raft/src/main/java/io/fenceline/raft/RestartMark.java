@@ -1,6 +1,5 @@
 package io.fenceline.raft;
 
-import java.util.random.RandomGenerator;
 import io.fenceline.raft.pb.Mark;
 import io.fenceline.raft.pb.SurveyRequest;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +43,11 @@ final class RestartMark {
    * @param random names new lineages
    * @param memory keeps the mark, all or nothing, before it returns
    */
-  RestartMark(@Nullable Mark inMemory, @Nullable Mark onDisk, RandomGenerator random, Consumer<Mark> memory) {
+  RestartMark(
+      @Nullable Mark inMemory,
+      @Nullable Mark onDisk,
+      RandomGenerator random,
+      Consumer<Mark> memory) {
     this.random = random;
     this.memory = memory;
     if (inMemory != null && (onDisk == null || last(inMemory).reaches(last(onDisk)))) {

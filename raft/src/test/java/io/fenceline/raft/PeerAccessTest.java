@@ -1,10 +1,10 @@
 package io.fenceline.raft;
 
-import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import static io.fenceline.raft.TestCluster.await;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import io.fenceline.protocol.Addresses;
 import io.fenceline.protocol.Authority;
 import io.fenceline.protocol.Credential;
@@ -89,14 +89,16 @@ class PeerAccessTest {
 
   /** Returns the kind and text of the node's last answer, or "closed". */
   @SuppressWarnings("FutureReturnValueIgnored")
-  private static String greet(Node node, Credential credential, Hello hello, Frame.Builder... then) throws Exception {
+  private static String greet(Node node, Credential credential, Hello hello, Frame.Builder... then)
+      throws Exception {
     CompletableFuture<String> outcome = new CompletableFuture<>();
     var handler =
         new SimpleChannelInboundHandler<Frame>() {
           @Override
           protected void channelRead0(ChannelHandlerContext context, Frame frame) {
             if (frame.getCall() > 0 && frame.getCall() <= then.length) {
-              context.writeAndFlush(then[(int) frame.getCall() - 1].setCall(frame.getCall() + 1).build());
+              context.writeAndFlush(
+                  then[(int) frame.getCall() - 1].setCall(frame.getCall() + 1).build());
             } else if (frame.getKind() != Kind.KIND_KEEPALIVE) {
               outcome.complete(frame.getKind() + " " + frame.getBody().toStringUtf8());
             }

@@ -1,7 +1,5 @@
 package io.fenceline.agent.core;
 
-import io.fenceline.protocol.pb.DoubtAnswer;
-import io.fenceline.protocol.pb.Doubt;
 import static io.fenceline.agent.core.Times.LONG_AGO;
 import static io.fenceline.agent.core.Times.MILLIS;
 
@@ -138,7 +136,6 @@ public final class AgentCore {
     switch (message.getKindCase()) {
       case FEED -> onFeed(node, message.getFeed(), now);
       case TABLE_PART -> onTablePart(node, message.getTablePart(), now);
-      case DOUBT -> onDoubt(node, message.getDoubt());
       case ROSTER -> onRoster(message.getRoster());
       case LEASE -> onLease(node, message.getLease(), now);
       default -> throw new BadMessage("it sent a message of an unknown kind", false);
@@ -184,9 +181,7 @@ public final class AgentCore {
       return;
     }
     long before = table.position();
-    boolean moved = TableFeed.apply(feed, table);
-    table.lift(feed.getDecided());
-    if (moved) {
+    if (TableFeed.apply(feed, table)) {
       if (feed.hasPacked()) {
         tenants.scanBlind(before);
       } else {
@@ -197,19 +192,6 @@ public final class AgentCore {
     if (feed.getThrough() == table.position()) {
       nodes.setOtherHistory(node, false);
     }
-  }
-
-  private void onDoubt(int node, Doubt doubt) throws DamagedFileException {
-    boolean clear = isJoined();
-    for (int cell : doubt.getCellsList()) {
-      clear = clear && table.doubt(cell, doubt.getStamp());
-    }
-    DoubtAnswer.Builder answer =
-        DoubtAnswer.newBuilder()
-            .setStamp(doubt.getStamp())
-            .setClear(clear && tenants.areClearOf(doubt.getCellsList()));
-    outbox.send(node, FromAgent.newBuilder().setDoubtAnswer(answer).build());
-    outbox.flush();
   }
 
   /** Parts count from any node: each connection carries a whole table from its first part on. */

@@ -1,7 +1,5 @@
 package io.fenceline.agent.core;
 
-import io.fenceline.guard.host.SlotLayout;
-import java.util.List;
 import static io.fenceline.agent.core.Times.LONG_AGO;
 import static io.fenceline.agent.core.Times.MILLIS;
 import static io.fenceline.agent.core.Times.NEVER;
@@ -91,18 +89,6 @@ final class Tenant {
     return withSlot(slot ->
         openGrants.mayMeet(slot, changes)
             && holds.scan(slot, table.table(), leaseAskedNanos, changes));
-  }
-
-  /** Whether its slot is known to show no ticket on these grants, of any epoch. */
-  boolean isClearOf(List<Integer> cells) {
-    return withSlot(slot -> {
-      for (int i = slot.entriesUsed() - 1; i >= 0; i--) {
-        if (slot.grant(i) == SlotLayout.EVERY_GRANT || cells.contains(slot.grant(i))) {
-          return false;
-        }
-      }
-      return slot.isComplete();
-    }) || member == null;
   }
 
   boolean scanBlind(TableWriter table, long after) {

@@ -109,10 +109,6 @@ final class Tenants {
     table.verifyHeader();
   }
 
-  boolean areClearOf(List<Integer> cells) {
-    return byId.values().stream().allMatch(tenant -> tenant.isClearOf(cells));
-  }
-
   void scanBlind(long after) throws DamagedFileException {
     for (Tenant tenant : byId.values()) {
       abortIf(tenant.scanBlind(table, after), tenant);

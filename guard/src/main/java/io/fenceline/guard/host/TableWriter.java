@@ -1,7 +1,5 @@
 package io.fenceline.guard.host;
 
-import java.util.HashMap;
-import java.util.Map;
 import static io.fenceline.guard.host.TableLayout.appCell;
 import static io.fenceline.guard.host.TableLayout.offset;
 
@@ -240,17 +238,12 @@ public final class TableWriter {
     long riseScrubbed = 0;
     for (int i = 0; i < count; i++) {
       long offset = offset(cells[i]);
-      Doubted doubted = doubts.isEmpty() ? null : doubts.get(cells[i]);
-      int old = doubted != null ? doubted.epoch() : Words.decodeCell(loaded[i], offset, salt);
+      int old = Words.decodeCell(loaded[i], offset, salt);
       if (old < 0 || old > highestBefore) {
         throw damage("cell " + cells[i]);
       }
       int raised = Math.max(old, epoch);
-      if (doubted == null) {
-        memory.setInt(offset, Words.encodeCell(raised, offset, salt));
-      } else {
-        doubts.put(cells[i], new Doubted(raised, doubted.stamp()));
-      }
+      memory.setInt(offset, Words.encodeCell(raised, offset, salt));
       rise += raised - old;
       riseScrubbed += cells[i] < nextToScrub ? raised - old : 0;
     }
@@ -276,40 +269,6 @@ public final class TableWriter {
     write(TableLayout.SUM_OF_CELLS, sumOfCells);
     write(TableLayout.POSITION, position);
     // Pairs with the fence in GuardSlot.show: one side always sees the other's write.
-    VarHandle.fullFence();
-  }
-
-  /** The true epoch of a cell that is marked, and the highest stamp that marked it. */
-  private record Doubted(int epoch, long stamp) {}
-
-  private final Map<Integer, Doubted> doubts = new HashMap<>();
-  private long decided;
-
-  /** Makes a cell unreadable, so that guards refuse it for now. False if it cannot be. */
-  public boolean doubt(int cell, long stamp) throws DamagedFileException {
-    if (stamp <= decided || !inUse(cell)) {
-      return false;
-    }
-    doubts.merge(
-        cell,
-        new Doubted(soundEpoch(cell), stamp),
-        (one, other) -> one.stamp() > other.stamp() ? one : other);
-    memory.setInt(offset(cell), Words.encodeCell(-1, offset(cell), salt));
-    VarHandle.fullFence();
-    return true;
-  }
-
-  /** Call once the table holds the log through the entry with this stamp. */
-  public void lift(long stamp) {
-    decided = Math.max(decided, stamp);
-    for (var each = doubts.entrySet().iterator(); each.hasNext(); ) {
-      Map.Entry<Integer, Doubted> doubt = each.next();
-      if (doubt.getValue().stamp() <= decided) {
-        long offset = offset(doubt.getKey());
-        memory.setInt(offset, Words.encodeCell(doubt.getValue().epoch(), offset, salt));
-        each.remove();
-      }
-    }
     VarHandle.fullFence();
   }
 
@@ -356,8 +315,7 @@ public final class TableWriter {
   }
 
   private int soundEpoch(int cell) throws DamagedFileException {
-    Doubted doubted = doubts.isEmpty() ? null : doubts.get(cell);
-    int epoch = doubted != null ? doubted.epoch() : table.epoch(cell);
+    int epoch = table.epoch(cell);
     if (epoch < 0 || epoch > highestEpoch) {
       throw damage("cell " + cell);
     }

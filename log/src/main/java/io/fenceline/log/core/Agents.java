@@ -1,6 +1,5 @@
 package io.fenceline.log.core;
 
-import io.fenceline.protocol.Framing;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Multimap;
 import io.fenceline.log.Limits;
@@ -86,7 +85,7 @@ final class Agents {
     switch (message.getKindCase()) {
       case SUBSCRIBE -> subscribe(session, new Subscriber(link, message.getSubscribe()));
       case UNSUBSCRIBE -> unsubscribe(session);
-      case DOUBT_ANSWER, JOIN, AMEND, RENEW, REPORT -> forward(session, message);
+      case JOIN, AMEND, RENEW, REPORT -> forward(session, message);
       case FETCH -> feeder.fetch(link, message.getFetch());
       case CLOCK_ANSWER -> clocks.answered(link.host(), message.getClockAnswer(), nowNanos);
       case HELLO, KIND_NOT_SET -> refuse(link, "that message has no place here", false);
@@ -227,10 +226,5 @@ final class Agents {
     Refusal.Builder refusal = Refusal.newBuilder().setReason(reason).setOtherHistory(otherHistory);
     link.send(ToAgent.newBuilder().setRefusal(refusal).build());
     link.close();
-  }
-
-  void sendToAll(ToAgent message) {
-    byte[] frame = Framing.frame(message);
-    sessions.keySet().stream().filter(Link::writable).forEach(link -> link.send(frame));
   }
 }

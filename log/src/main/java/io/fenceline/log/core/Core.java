@@ -130,7 +130,7 @@ public final class Core {
     election = null;
     leader =
         new Leader(
-            term, log, setting.time(), setting.reader(), ledger, fleet, stages, agents, clock.bootNanos());
+            term, log, setting.time(), setting.reader(), ledger, fleet, stages, clock.bootNanos());
     if (!ledger.founded()) {
       byte[] secret = new byte[32];
       setting.random().nextBytes(secret);
@@ -283,9 +283,7 @@ public final class Core {
     } else if (evicted != null) {
       rosterChanged(TableKey.of(evicted), nowNanos);
     } else if (entry.hasRequest() || entry.hasExpiry()) {
-      if (leader == null || !leader.doubts.applied(entry.getDoubtStamp(), positionBefore + 1)) {
-        agents.feeder().ledgerChanged();
-      }
+      agents.feeder().ledgerChanged();
       if (ledger.position() > positionBefore) {
         stages.applied(positionBefore + 1, nowNanos);
       }
@@ -353,9 +351,7 @@ public final class Core {
     }
     FromAgent message = from.getMessage();
     TableWatch table = fleet.get(TableKey.of(from));
-    if (message.hasDoubtAnswer() && table != null && leader != null) {
-      leader.doubts.answered(table, message.getDoubtAnswer());
-    } else if (message.hasReport() && table != null) {
+    if (message.hasReport() && table != null) {
       table.reported(from.getIncarnation(), message.getReport());
     } else if (message.hasRenew() && table != null && leader != null) {
       leader.renew(table, from.getIncarnation(), message.getRenew());

@@ -80,7 +80,6 @@ final class Leader {
   private final Stages stages;
   private final Intake intake;
   private final Scale scale;
-  final Doubts doubts;
   private final RevokeGatherer gatherer = new RevokeGatherer(this::order);
   private final RangeSet<Long> sealing = TreeRangeSet.create();
   private final Map<TableWatch, Asked> renewals = new LinkedHashMap<>();
@@ -99,7 +98,6 @@ final class Leader {
       Ledger ledger,
       Fleet fleet,
       Stages stages,
-      Agents agents,
       long nowNanos) {
     this.term = term;
     this.log = log;
@@ -111,7 +109,6 @@ final class Leader {
     this.rollCaller = new RollCaller(ledger, fleet, nowNanos);
     this.expirer = new Expirer(ledger, time, this::propose);
     this.stages = stages;
-    this.doubts = new Doubts(term, ledger, fleet, agents);
     this.intake = new Intake(this::admit, this::refuse, fleet::keepsUp, nowNanos);
     this.scale = new Scale(ledger.loads(), intake);
     this.lastRenewalsNanos = nowNanos - RENEWAL_SPACING_NANOS;
@@ -166,12 +163,9 @@ final class Leader {
 
   private void order(Request request, Consumer<@Nullable Answer> then) {
     Runnable committed = stages.startCommit(request);
-    LogEntry.Builder entry =
-        LogEntry.newBuilder()
-            .setRequest(OrderedRequest.newBuilder().setRequest(request).setOrdered(time.get()));
-    doubts.raise(entry);
     propose(
-        entry,
+        LogEntry.newBuilder()
+            .setRequest(OrderedRequest.newBuilder().setRequest(request).setOrdered(time.get())),
         answer -> {
           if (answer != null) {
             committed.run();
@@ -205,12 +199,6 @@ final class Leader {
   }
 
   void step(long nowNanos) {
-    doubts.step(
-        nowNanos,
-        entry ->
-            propose(
-                entry.setSeals(Sealed.newBuilder().setAt(time.get())),
-                _ -> doubts.settled(entry.getClearStampsList())));
     seal(nowNanos);
     callRoll(nowNanos);
     if (nowNanos - lastRenewalsNanos >= RENEWAL_SPACING_NANOS) {
@@ -234,7 +222,6 @@ final class Leader {
     }
     RangeSet<Long> candidates = ledger.open();
     candidates.removeAll(sealing);
-    doubts.leaveOut(candidates);
     if (candidates.isEmpty()) {
       return;
     }

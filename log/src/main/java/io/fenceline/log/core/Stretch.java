@@ -15,7 +15,6 @@ final class Stretch {
   Stretch(Ledger ledger, long after) {
     end = Extent.of(ledger).at(ledger.recent().endOfMessage(after, ledger.position()));
     Feed.Builder feed = ledger.recent().inOrder(after, end.position());
-    feed.setDecided(end.position() == ledger.position() ? ledger.foreseen().decided() : 0);
     frame = Framing.frame(ToAgent.newBuilder().setFeed(end.label(feed)).build());
   }
 

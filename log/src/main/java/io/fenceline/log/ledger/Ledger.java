@@ -95,7 +95,6 @@ public final class Ledger {
   private final Version1Requests version1;
   private final IdempotencyKeys keys;
   private final RevokeGroups groups;
-  private final Foreseen foreseen = new Foreseen();
   private final Registry registry;
   private final RangeSet<Long> open = TreeRangeSet.create();
   private final Map<String, String> settings = new ConcurrentHashMap<>();
@@ -187,13 +186,12 @@ public final class Ledger {
       upgrade();
     }
     Answer.Builder answer = Answer.newBuilder();
-    long next = position() + 1;
     switch (entry.getKindCase()) {
       case FOUND -> found(entry.getFound());
       case REQUEST -> request(entry.getRequest(), ahead, answer, answered);
       case REGISTRY -> registry.apply(entry.getRegistry());
       case EXPIRY -> expire(entry.getExpiry());
-      case SEALS -> seal(foreseen.seals(entry));
+      case SEALS -> seal(entry.getSeals());
       case ROLL_CALL -> rollCall(entry.getRollCall());
       case EVICT_TABLE -> {
         TableRow table = registry.table(entry.getEvictTable());
@@ -207,15 +205,8 @@ public final class Ledger {
       }
       case KIND_NOT_SET -> throw new IllegalStateException("a log entry is of an unknown kind");
     }
-    if (entry.getDoubtStamp() != 0) {
-      foreseen.applied(entry, next, this);
-    }
     commit(index);
     return answer.setEvent(head.getEvent()).setIndex(index).build();
-  }
-
-  public Foreseen foreseen() {
-    return foreseen;
   }
 
   public boolean founded() {

@@ -67,12 +67,6 @@ public final class ReadAhead {
     return key != null && keys.isStillUnused(key, asOf.keyedRequests()) ? key : null;
   }
 
-  /** The cells that a group of new revokes of known grants will raise; otherwise none. */
-  public List<Integer> cells() {
-    boolean known = IntStream.range(0, grants.length).allMatch(i -> has(i) && unusedKeys[i] != null);
-    return IntStream.range(0, known ? grants.length : 0).mapToObj(i -> grant(i).getNumber()).toList();
-  }
-
   /** Drops the rows that may be out of date. Call it when the entry's turn has come. */
   void confirm(long grantedAgainByNow, Predicate<GrantRow> isLive) {
     for (int i = 0; grantedAgainByNow != asOf.grantedAgain() && i < grants.length; i++) {

@@ -97,6 +97,11 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
   }
 
   @Override
+  public boolean isUrgent(Object proposal) {
+    return Core.isUrgent(proposal);
+  }
+
+  @Override
   public void abandoned(Object proposal) {
     thread.execute(() -> core().abandoned(proposal));
   }
@@ -177,7 +182,7 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
     }
     core().step();
     afterStep.accept(core());
-    return core().nanosUntilFeed();
+    return core().nanosUntilDue();
   }
 
   private Core core() {

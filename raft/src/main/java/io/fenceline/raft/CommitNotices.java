@@ -26,10 +26,11 @@ final class CommitNotices {
   }
 
   /**
-   * Says nothing while later entries are on their way: the news comes with those, or after them.
+   * Unless it is urgent, says nothing while later entries are on their way: the news comes with
+   * those, or after them.
    */
-  void announce(long term, long index) {
-    if (proposals.isBusy()) {
+  void announce(long term, long index, boolean urgent) {
+    if (!urgent && proposals.isBusy()) {
       return;
     }
     ByteString notice = EntryId.newBuilder().setTerm(term).setIndex(index).build().toByteString();

@@ -21,6 +21,11 @@ public interface Replica {
 
   void apply(List<Entry> entries);
 
+  /** Whether followers should hear at once that this proposal's entry is committed. */
+  default boolean isUrgent(Object proposal) {
+    return false;
+  }
+
   /** The proposal will not be handed back with an entry. The entry may commit all the same. */
   void abandoned(Object proposal);
 

@@ -73,16 +73,18 @@ final class ReplicaDriver extends StateMachineAdapter {
     List<Replica.Entry> batch = new ArrayList<>();
     long bytes = 0;
     long term = 0;
+    boolean urgent = false;
     while (entries.hasNext() && bytes < MAX_BATCH_BYTES && batch.size() < MAX_BATCH_ENTRIES) {
       ByteBuffer data = entries.getData().slice();
       Object proposal = entries.done() instanceof Proposals.Open open ? open.committed() : null;
       batch.add(new Replica.Entry(entries.getIndex(), data, proposal));
+      urgent |= proposal != null && replica.isUrgent(proposal);
       bytes += data.remaining();
       term = entries.getTerm();
       entries.next();
     }
     if (self.equals(leader)) {
-      commits.announce(term, batch.getLast().index());
+      commits.announce(term, batch.getLast().index(), urgent);
     }
     unsavedBytes.addAndGet(bytes + batch.size());
     replica.apply(batch);

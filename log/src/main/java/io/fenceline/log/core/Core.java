@@ -45,7 +45,9 @@ public final class Core {
   private static final int FORWARD_BATCH_BYTES = 256 << 10;
 
   /** A thousand agents' reports would otherwise reach the leader in a packet each. */
-  private static final long FORWARD_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final long FORWARD_SPACING_PER_TABLE_NANOS = 2_000;
+
+  private static final long MAX_FORWARD_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /**
    * What a core runs in.
@@ -112,6 +114,11 @@ public final class Core {
     if (entry.proposal() instanceof Leader.Proposal proposal) {
       proposal.appliedOrAbandoned().accept(answer);
     }
+  }
+
+  /** Whether receipts wait for the followers to apply this proposal. Any thread may call. */
+  public static boolean isUrgent(Object proposal) {
+    return ((Leader.Proposal) proposal).fedByFollowers();
   }
 
   public void abandoned(Object proposal) {
@@ -230,7 +237,7 @@ public final class Core {
     if (leader != null) {
       leader.step(nowNanos);
     }
-    if (!forLeader.isEmpty() && nowNanos - forwardedNanos >= FORWARD_SPACING_NANOS) {
+    if (nanosUntilForward(nowNanos) <= 0) {
       forwardedNanos = nowNanos;
       forward();
     }
@@ -245,9 +252,11 @@ public final class Core {
     }
   }
 
-  /** How soon after a step the next one has a feed to send, even if nothing else happens. */
-  public long nanosUntilFeed() {
-    return ledger.founded() ? agents.feeder().nanosUntilDue(clock.bootNanos()) : Long.MAX_VALUE;
+  /** How soon after a step the next one has something to send, even if nothing else happens. */
+  public long nanosUntilDue() {
+    long nowNanos = clock.bootNanos();
+    long untilFeed = ledger.founded() ? agents.feeder().nanosUntilDue(nowNanos) : Long.MAX_VALUE;
+    return Math.min(untilFeed, nanosUntilForward(nowNanos));
   }
 
   /** Lets go of agents and callers, who then try again. */
@@ -328,6 +337,12 @@ public final class Core {
     if (forLeaderBytes > FORWARD_BATCH_BYTES) {
       forward();
     }
+  }
+
+  private long nanosUntilForward(long nowNanos) {
+    long spacingNanos =
+        Math.min(fleet.all().size() * FORWARD_SPACING_PER_TABLE_NANOS, MAX_FORWARD_SPACING_NANOS);
+    return forLeader.isEmpty() ? Long.MAX_VALUE : forwardedNanos + spacingNanos - nowNanos;
   }
 
   private void forward() {

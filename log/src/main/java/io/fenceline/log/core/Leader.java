@@ -62,6 +62,7 @@ final class Leader {
   record Proposal(
       LogEntry entry,
       CompletableFuture<ReadAhead> ahead,
+      boolean fedByFollowers,
       Consumer<@Nullable Answer> appliedOrAbandoned) {}
 
   private record Sample(long position, long nanos) {}
@@ -299,10 +300,10 @@ final class Leader {
 
   private void propose(LogEntry.Builder builder, Consumer<@Nullable Answer> then) {
     LogEntry entry = builder.setVersion(Ledger.FORMAT_VERSION).build();
+    boolean revokes = Requests.revokes(entry.getRequest().getRequest());
+    boolean fedByFollowers = revokes && Placement.isSpread(fleet.all().size());
     CompletableFuture<ReadAhead> ahead =
-        Requests.revokes(entry.getRequest().getRequest())
-            ? reader.apply(entry)
-            : CompletableFuture.completedFuture(ReadAhead.NONE);
-    log.propose(term, entry.toByteArray(), new Proposal(entry, ahead, then));
+        revokes ? reader.apply(entry) : CompletableFuture.completedFuture(ReadAhead.NONE);
+    log.propose(term, entry.toByteArray(), new Proposal(entry, ahead, fedByFollowers, then));
   }
 }

@@ -8,10 +8,17 @@ import java.util.function.LongPredicate;
 
 /** Which node an agent should take its feed from. It is advice: any node serves any agent. */
 final class Placement {
-  /** Up to here the leader feeds everyone, which saves a hop each way. */
-  private static final int TABLES_FED_BY_LEADER = Feeder.SUBSCRIBERS_PER_ROUND;
+  /**
+   * Up to here the leader feeds everyone, which saves a hop each way. Beyond, its feeds and their
+   * reports would queue with the log's own packets for longer than those hops take.
+   */
+  private static final int TABLES_FED_BY_LEADER = 16;
 
   private Placement() {}
+
+  static boolean isSpread(int tables) {
+    return tables > TABLES_FED_BY_LEADER;
+  }
 
   static List<String> liveFollowers(String leader, List<NodeView> nodes) {
     return nodes.stream()
@@ -26,7 +33,7 @@ final class Placement {
    * rendezvous hashing, so that an election moves only the agents that it must.
    */
   static LongPredicate on(String self, String leader, List<String> followers, int tables) {
-    if (tables <= TABLES_FED_BY_LEADER || followers.isEmpty()) {
+    if (!isSpread(tables) || followers.isEmpty()) {
       return _ -> self.equals(leader);
     }
     return generation ->

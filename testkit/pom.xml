@@ -8,6 +8,9 @@
   </parent>
   <artifactId>fenceline-testkit</artifactId>
   <description>Starts a real cluster, PostgreSQL and Kafka for tests and examples.</description>
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.fenceline</groupId>

@@ -10,6 +10,7 @@
   <artifactId>fenceline-example-effects</artifactId>
   <description>The guard's examples, and tests of its effects against a real cluster.</description>
   <properties>
+    <maven.compiler.release>17</maven.compiler.release>
     <maven.deploy.skip>true</maven.deploy.skip>
     <maven.javadoc.skip>true</maven.javadoc.skip>
   </properties>

@@ -11,7 +11,6 @@
   <description>A Caffeine cache that checks on every hit.</description>
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
-    <maven.compiler.testRelease>25</maven.compiler.testRelease>
   </properties>
   <dependencies>
     <dependency>

@@ -11,7 +11,6 @@
   <description>A guarded PostgreSQL data source, and tables with tickets on every row.</description>
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
-    <maven.compiler.testRelease>25</maven.compiler.testRelease>
   </properties>
   <dependencies>
     <dependency>

@@ -11,7 +11,6 @@
   <description>A Kafka producer and consumer that carry tickets.</description>
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
-    <maven.compiler.testRelease>25</maven.compiler.testRelease>
   </properties>
   <dependencies>
     <dependency>

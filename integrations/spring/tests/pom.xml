@@ -10,6 +10,7 @@
   <artifactId>fenceline-spring-tests</artifactId>
   <description>Runs applications with the starter in processes of their own, under Spring Boot 3 and 4.</description>
   <properties>
+    <maven.compiler.release>17</maven.compiler.release>
     <maven.deploy.skip>true</maven.deploy.skip>
     <maven.javadoc.skip>true</maven.javadoc.skip>
     <maven.compiler.parameters>true</maven.compiler.parameters>

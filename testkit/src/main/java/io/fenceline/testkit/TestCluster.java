@@ -1,5 +1,7 @@
 package io.fenceline.testkit;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fenceline.api.ClusterFiles;
 import io.fenceline.api.Server;
 import io.fenceline.api.ServerConfig;
@@ -24,14 +26,18 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
-/** Real log nodes and agents in this JVM, with TLS, disks and the default lease. */
+/**
+ * Real log nodes and agents, with TLS, disks and the default lease. They run in this JVM, unless
+ * the property {@code fenceline.servers.java} names a {@code java} for them.
+ */
 public final class TestCluster implements AutoCloseable {
   /** The app of every grant made by {@link #grant}. */
   public static final String APP = "app";
 
   private final Path directory;
   private final boolean splittable;
-  private final ClusterFiles files;
+  private final @Nullable ClusterFiles files;
+  private final @Nullable ForkedCluster forked;
   private final FencelineClient client;
   private final List<Integer> agentPorts = new ArrayList<>();
   private final Map<List<String>, Wire> peerWires = new HashMap<>();
@@ -51,22 +57,35 @@ public final class TestCluster implements AutoCloseable {
   private TestCluster(Path directory, int nodes, boolean splittable) throws IOException {
     this.directory = directory;
     this.splittable = splittable;
+    String java = splittable ? null : ForkedCluster.JAVA;
+    forked = java == null ? null : new ForkedCluster(java, directory, nodes);
+    files = java == null ? found(nodes) : null;
+    client = FencelineClient.open(profile());
+    if (java == null) {
+      startServers();
+    }
+  }
+
+  private ClusterFiles found(int nodes) throws IOException {
     List<ClusterFiles.Node> founders = new ArrayList<>();
     for (int i = 1; i <= nodes; i++) {
       agentPorts.add(FreePorts.one());
-      String agent = "127.0.0.1:" + agentPorts.getLast();
+      String agent = "127.0.0.1:" + agentPorts.get(agentPorts.size() - 1);
       founders.add(
           new ClusterFiles.Node(
               "n" + i, "127.0.0.1:" + FreePorts.one(), agent, "127.0.0.1:" + FreePorts.one()));
     }
-    files = ClusterFiles.create(directory.resolve("cluster"), founders, LeaseTerms.DEFAULT);
-    client = FencelineClient.open(files.profile());
-    startServers();
+    return ClusterFiles.create(directory.resolve("cluster"), founders, LeaseTerms.DEFAULT);
   }
 
   /** Starts a new host's agent, and waits until it holds a lease. */
   public TestHost addHost(String name) throws IOException, InterruptedException {
-    return addHost(name, null);
+    if (forked == null) {
+      return addHost(name, null);
+    }
+    TestHost host = new TestHost(directory.resolve(name), name, forked);
+    hosts.add(host);
+    return host;
   }
 
   public TestHost addHost(String name, @Nullable InetSocketAddress relay)
@@ -82,14 +101,16 @@ public final class TestCluster implements AutoCloseable {
 
   private TestHost addHost(String name, @Nullable InetSocketAddress relay, Clock clock)
       throws IOException, InterruptedException {
+    Path home = directory.resolve(name);
     TestHost host =
-        new TestHost(directory.resolve(name), issueHost(name), agentPorts, relay, clock);
+        new TestHost(
+            home, clock, new EmbeddedAgent(home, issueHost(name), agentPorts, relay, clock));
     hosts.add(host);
     return host;
   }
 
   public Credential issueHost(String name) throws IOException {
-    return files.issueHost(name);
+    return files().issueHost(name);
   }
 
   /** Holds all traffic between one log node and the others. Hosts and clients still reach it. */
@@ -103,12 +124,12 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public List<ServerConfig> nodes() throws IOException {
-    return files.configs();
+    return files().configs();
   }
 
   /** What {@link #client} was opened with. */
   public Profile profile() throws IOException {
-    return files.profile();
+    return Profile.read(directory.resolve("cluster/client.json"));
   }
 
   /** A client with every role. */
@@ -147,7 +168,15 @@ public final class TestCluster implements AutoCloseable {
       host.close();
     }
     client.close();
-    stopServers();
+    if (forked == null) {
+      stopServers();
+    } else {
+      forked.close();
+    }
+  }
+
+  private ClusterFiles files() {
+    return requireNonNull(files, ForkedCluster.UNSUPPORTED);
   }
 
   private void startServers() throws IOException {

@@ -63,7 +63,8 @@ public final class TestKafka implements AutoCloseable {
 
   /** Shuts the brokers down, and starts them again on the same data and ports. */
   public void restart() throws Exception {
-    for (Broker broker : brokers.reversed()) {
+    for (int i = brokers.size() - 1; i >= 0; i--) {
+      Broker broker = brokers.get(i);
       broker.child.process().destroy();
       broker.child.process().waitFor();
       broker.child.close();
@@ -134,7 +135,7 @@ public final class TestKafka implements AutoCloseable {
     }
 
     boolean listens() throws IOException {
-      try (var _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      try (var unused = new Socket(InetAddress.getLoopbackAddress(), port)) {
         return true;
       } catch (ConnectException notYet) {
         return false;

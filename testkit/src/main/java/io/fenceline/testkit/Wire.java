@@ -26,7 +26,7 @@ public final class Wire implements AutoCloseable {
   public Wire(int targetPort) throws IOException {
     this.targetPort = targetPort;
     listener = new ServerSocket(0, 128, InetAddress.getLoopbackAddress());
-    Thread.ofPlatform().daemon().start(this::accept);
+    Threads.start(this::accept);
   }
 
   public int port() {
@@ -73,8 +73,8 @@ public final class Wire implements AutoCloseable {
   private void connect(Socket client) throws IOException {
     try {
       Socket server = new Socket(InetAddress.getLoopbackAddress(), targetPort);
-      Thread.ofPlatform().daemon().start(() -> relay(client, server));
-      Thread.ofPlatform().daemon().start(() -> relay(server, client));
+      Threads.start(() -> relay(client, server));
+      Threads.start(() -> relay(server, client));
     } catch (IOException e) {
       client.close();
       throw e;

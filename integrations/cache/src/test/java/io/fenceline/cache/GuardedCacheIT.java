@@ -32,9 +32,11 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("java17")
 class GuardedCacheIT {
   private static TestCluster cluster;
   private static Guard guard;
@@ -127,7 +129,7 @@ class GuardedCacheIT {
           }
           purged.addAndGet(cache.purge());
         };
-    try (var _ = Purger.start(guard, sweep)) {
+    try (var unused = Purger.start(guard, sweep)) {
       await().until(() -> purged.get() == 1);
       cluster.revoke("after", "labs");
       await().until(() -> purged.get() == 2);
@@ -182,7 +184,7 @@ class GuardedCacheIT {
   void anEntryOfAnotherClusterIsLoadedAgain(@TempDir Path directory) throws Exception {
     AtomicReference<Guard> serving = new AtomicReference<>(guard);
     InvocationHandler toServing =
-        (_, method, arguments) -> {
+        (unused, method, arguments) -> {
           try {
             return method.invoke(serving.get(), arguments);
           } catch (InvocationTargetException e) {
@@ -193,7 +195,7 @@ class GuardedCacheIT {
     source.put("key", Ticketed.of(cluster.grant("restored", "labs"), "old"));
     source.put("unused", source.get("key"));
     cache.read("key", handedOver::add);
-    cache.read("unused", _ -> {});
+    cache.read("unused", unused -> {});
     try (var restored = new TestCluster(directory, 1)) {
       serving.set(restored.addHost("host").guard("cache"));
       assertThatThrownBy(() -> cache.read("key", handedOver::add)).hasMessageContaining("cluster");
@@ -211,7 +213,8 @@ class GuardedCacheIT {
     Purger purger = Purger.start(closing, () -> sweeper.set(Thread.currentThread()));
     await().until(() -> sweeper.get() != null);
     closing.close();
-    assertThat(sweeper.get().join(Duration.ofSeconds(30))).isTrue();
+    sweeper.get().join(30_000);
+    assertThat(sweeper.get().isAlive()).isFalse();
     purger.close();
   }
 

@@ -26,9 +26,11 @@ import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("java17")
 class ExportIT {
   /** More than a reader's kernel holds, and less than ours does: every write returns. */
   private static final int FITS_IN_OUR_SOCKET = 1 << 20;
@@ -58,7 +60,7 @@ class ExportIT {
     new Random(1).nextBytes(data);
     var source = Ticketed.of(cluster.grant("whole", "labs"), data);
     ExportServer.Handler handler =
-        (_, response) -> response.transfer(source.map(ByteArrayInputStream::new));
+        (unused, response) -> response.transfer(source.map(ByteArrayInputStream::new));
     try (var own = ExportServer.onLoopback(guard, 0, handler)) {
       HttpResponse<byte[]> response = get(own.port(), "/");
       assertThat(response.body()).isEqualTo(data);
@@ -75,7 +77,8 @@ class ExportIT {
             .map(ticket -> Ticketed.of(Ticket.parse(ticket), new byte[10]))
             .toList();
     cluster.revoke("row777", "labs");
-    try (var own = ExportServer.onLoopback(guard, 0, (_, response) -> response.writeAll(rows))) {
+    try (var own =
+        ExportServer.onLoopback(guard, 0, (unused, response) -> response.writeAll(rows))) {
       assertThat(get(own.port(), "/").body()).hasSize(19_990);
     }
   }
@@ -119,7 +122,7 @@ class ExportIT {
     var data = Ticketed.of(cluster.grant("stuck", "labs"), new byte[100]);
     var unstuck = new CountDownLatch(1);
     ExportServer.Handler handler =
-        (_, response) -> {
+        (unused, response) -> {
           response.write(data);
           unstuck.await();
           response.write(data);
@@ -179,9 +182,7 @@ class ExportIT {
   }
 
   private static HttpResponse<byte[]> get(int port, String path) throws Exception {
-    try (var client = HttpClient.newHttpClient()) {
-      var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path)).build();
-      return client.send(request, HttpResponse.BodyHandlers.ofByteArray());
-    }
+    var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path)).build();
+    return HttpClient.newHttpClient().send(request, HttpResponse.BodyHandlers.ofByteArray());
   }
 }

@@ -14,6 +14,7 @@ import io.fenceline.guard.Permit;
 import io.fenceline.testkit.Child;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestHost;
+import io.fenceline.testkit.Threads;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,7 +24,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterAll;
@@ -99,11 +99,10 @@ class FileExportIT {
     Path path = directory.resolve("export");
     List<Integer> stoppedBeforeTheName = new ArrayList<>();
     var storming = new CountDownLatch(20);
-    try (var export = new FileExport(guard, path);
-        var thread = Executors.newSingleThreadExecutor()) {
+    try (var export = new FileExport(guard, path)) {
       export.writeAll(rows);
       var finished =
-          thread.submit(() -> {
+          Threads.submit(() -> {
             storming.await();
             export.finish();
             return true;

@@ -8,6 +8,7 @@ import io.fenceline.guard.Guard;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestHost;
 import io.fenceline.testkit.TestPostgres;
+import io.fenceline.testkit.Threads;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -106,7 +107,8 @@ abstract class Database {
     String probe = "SELECT pg_logical_emit_message(true, 'probe', '')";
     String waiting = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
     while (!name.isEmpty() && postgres.number(waiting) == 0) {
-      var _ = inBackground(() -> postgres.number("SELECT count(*) FROM (" + probe + ") AS sent"));
+      var unused =
+          inBackground(() -> postgres.number("SELECT count(*) FROM (" + probe + ") AS sent"));
       Thread.sleep(100);
     }
   }
@@ -126,7 +128,7 @@ abstract class Database {
 
   static <T> Future<T> inBackground(Callable<T> call) {
     FutureTask<T> task = new FutureTask<>(call);
-    Thread.ofPlatform().daemon().start(task);
+    Threads.start(task);
     return task;
   }
 }

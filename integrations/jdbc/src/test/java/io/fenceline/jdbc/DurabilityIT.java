@@ -34,7 +34,7 @@ class DurabilityIT extends Database {
   @Test
   void noAcknowledgedWriteIsLostBehindPgBouncerWhenTheServerCrashes() throws Exception {
     int port = FreePorts.one();
-    try (Child _ = postgres.startPgBouncer(port, "component");
+    try (Child unused = postgres.startPgBouncer(port, "component");
         var pool = pool(port, WRITERS, "&prepareThreshold=0")) {
       startWriters(pool);
       for (int crash = 0; crash < 5; crash++) {

@@ -26,6 +26,7 @@ import javax.sql.DataSource;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,6 +37,7 @@ import org.springframework.jdbc.datasource.TransactionAwareDataSourceProxy;
 import org.springframework.transaction.support.TransactionTemplate;
 
 /** Ordinary JDBC code on a guarded data source. The table {@code events} has no tickets. */
+@Tag("java17")
 class GuardedDataSourceIT extends Database {
   private static final String EVENT = "INSERT INTO events DEFAULT VALUES";
 
@@ -64,7 +66,7 @@ class GuardedDataSourceIT extends Database {
     Ticket ticket = cluster.grant(how, "labs");
     try (Connection connection = begin(source)) {
       Statement statement = connection.createStatement();
-      guard.run(ticket, _ -> statement.execute(EVENT));
+      guard.run(ticket, unused -> statement.execute(EVENT));
       ResultSet result = statement.executeQuery("SELECT 1");
       cluster.revoke(how, "labs");
       assertRefused(
@@ -94,7 +96,7 @@ class GuardedDataSourceIT extends Database {
       Future<?> work =
           inBackground(() -> {
             try (Connection connection = begin(source)) {
-              guard.run(ticket, _ -> {});
+              guard.run(ticket, unused -> {});
               connection.createStatement().execute(EVENT);
               connection.commit();
               return null;
@@ -138,17 +140,17 @@ class GuardedDataSourceIT extends Database {
     String patient = "waiting-" + pooler;
     Ticket ticket = cluster.grant(patient, "labs");
     int port = FreePorts.one();
-    try (Child _ = postgres.startPgBouncer(port, "component");
+    try (Child unused = postgres.startPgBouncer(port, "component");
         var own = pool(pooler ? port : postgres.port(), 1, "&prepareThreshold=0")) {
       var jdbc = new JdbcTemplate(new GuardedDataSource(guard, own));
-      try (Connection _ = hold("LOCK TABLE events")) {
-        Future<?> work = runInBackground(ticket, _ -> jdbc.update(EVENT));
+      try (Connection ignored = hold("LOCK TABLE events")) {
+        Future<?> work = runInBackground(ticket, unusedToo -> jdbc.update(EVENT));
         awaitWaiting("relation");
         cluster.revoke(patient, "labs");
         assertThatThrownBy(work::get).cause().hasMessageStartingWith("revoked");
         await().until(() -> postgres.number(sessions() + " AND wait_event = 'relation'") == 0);
       }
-      guard.run(cluster.grant("other", "labs"), _ -> jdbc.update(EVENT));
+      guard.run(cluster.grant("other", "labs"), ignored -> jdbc.update(EVENT));
     }
     assertThat(events()).isOne();
   }
@@ -160,12 +162,12 @@ class GuardedDataSourceIT extends Database {
         var remote = pool(wire.port(), 1, "")) {
       var jdbc = new JdbcTemplate(new GuardedDataSource(guard, remote));
       wire.holdAfter("DEFAULT VAL");
-      Future<?> work = runInBackground(ticket, _ -> jdbc.update(EVENT));
+      Future<?> work = runInBackground(ticket, unused -> jdbc.update(EVENT));
       await().until(wire::isHolding);
       cluster.revoke("silent", "labs");
       assertThatThrownBy(work::get).cause().hasMessageStartingWith("revoked");
       wire.heal();
-      guard.run(cluster.grant("other", "labs"), _ -> jdbc.update(EVENT));
+      guard.run(cluster.grant("other", "labs"), unused -> jdbc.update(EVENT));
     }
     awaitNoComponentSession();
     assertThat(events()).isOne();
@@ -178,7 +180,7 @@ class GuardedDataSourceIT extends Database {
         var remote = pool(wire.port(), 1, "")) {
       var jdbc = new JdbcTemplate(new GuardedDataSource(guard, remote));
       wire.holdAfter("; COMM");
-      Future<?> work = runInBackground(ticket, _ -> jdbc.update(EVENT));
+      Future<?> work = runInBackground(ticket, unused -> jdbc.update(EVENT));
       await().until(wire::isHolding);
       cluster.revoke("held", "labs");
       wire.heal();
@@ -225,10 +227,10 @@ class GuardedDataSourceIT extends Database {
       statement.execute("VACUUM events");
       for (String sql :
           List.of(EVENT + "; /* done */ commit", "DO 'BEGIN " + EVENT + "; COMMIT; END'")) {
-        assertThatThrownBy(() -> guard.run(ticket, _ -> statement.execute(sql)))
+        assertThatThrownBy(() -> guard.run(ticket, unused -> statement.execute(sql)))
             .isInstanceOf(SQLException.class);
       }
-      assertThatThrownBy(() -> guard.run(ticket, _ -> connection.unwrap(PGConnection.class)))
+      assertThatThrownBy(() -> guard.run(ticket, unused -> connection.unwrap(PGConnection.class)))
           .hasMessageContaining("would commit unchecked");
     }
     assertThat(events()).isOne();
@@ -281,12 +283,12 @@ class GuardedDataSourceIT extends Database {
     });
     assertThat(stored() + events()).isZero();
 
-    transactions.executeWithoutResult(_ -> work.run());
+    transactions.executeWithoutResult(unused -> work.run());
     table.put(row("alone", 2));
     assertThat(stored() + events()).isEqualTo(3);
 
     assertThatThrownBy(() ->
-            transactions.executeWithoutResult(_ -> {
+            transactions.executeWithoutResult(unused -> {
               work.run();
               cluster.revoke(patient, "labs");
             }))

@@ -24,7 +24,7 @@ class GuardedTableIT extends Database {
     var labs = Ticketed.of(cluster.grant("ann", "labs"), new Note(1, "labs"));
     var drugs = Ticketed.of(cluster.grant("ann", "drugs"), new Note(2, "drugs"));
     notes.putAll(List.of(labs, drugs));
-    notes.put(Ticketed.combine(notes.fetch("id < ?", 3), _ -> new Note(3, "both")));
+    notes.put(Ticketed.combine(notes.fetch("id < ?", 3), unused -> new Note(3, "both")));
     assertThat(readable()).containsExactly("labs", "drugs", "both");
 
     cluster.revoke("ann", "labs");
@@ -54,7 +54,8 @@ class GuardedTableIT extends Database {
         },
         "true");
     assertThat(seen).hasSize(1_000);
-    assertThatThrownBy(() -> seen.getFirst().use(guard, _ -> {})).hasMessageStartingWith("revoked");
+    assertThatThrownBy(() -> seen.get(0).use(guard, unused -> {}))
+        .hasMessageStartingWith("revoked");
   }
 
   @Test
@@ -64,7 +65,7 @@ class GuardedTableIT extends Database {
     cluster.revoke("cy", "drugs");
     for (int index : List.of(0, 499, 500, 1_199)) {
       rows.set(
-          index, Ticketed.of(List.of(rows.get(1).tickets().getFirst(), dead), new Note(index, "")));
+          index, Ticketed.of(List.of(rows.get(1).tickets().get(0), dead), new Note(index, "")));
     }
     assertThat(notes.putAll(rows).stream()).containsExactly(0, 499, 500, 1_199);
     assertThat(stored()).isEqualTo(1_196);
@@ -77,7 +78,7 @@ class GuardedTableIT extends Database {
     GuardedTable<Note> table = open(alone, postgres.port());
     Ticket ticket = cluster.grant("dee", "labs");
     table.putAll(rows(1, ticket));
-    Ticketed<Note> fetched = table.fetch("true").getFirst();
+    Ticketed<Note> fetched = table.fetch("true").get(0);
     host.cutOff();
     var briefest = EffectOptions.receiverEnforced(Duration.ofMillis(1));
     await().until(() -> !alone.awaitLease(briefest, Duration.ZERO));
@@ -86,10 +87,11 @@ class GuardedTableIT extends Database {
     assertThatThrownBy(() -> table.putAll(rows(500, ticket)))
         .hasMessageStartingWith("lease expired");
     assertThat(postgres.number("SELECT pg_relation_size('notes')")).isEqualTo(heapBytes);
-    assertThatThrownBy(() -> table.read(_ -> {}, "true")).hasMessageStartingWith("lease expired");
+    assertThatThrownBy(() -> table.read(unused -> {}, "true"))
+        .hasMessageStartingWith("lease expired");
     assertThatThrownBy(() -> table.fetch("true")).hasMessageStartingWith("lease expired");
     assertThatThrownBy(() -> table.fetch("false")).hasMessageStartingWith("lease expired");
-    assertThatThrownBy(() -> fetched.map(_ -> fail("it ran")))
+    assertThatThrownBy(() -> fetched.map(unused -> fail("it ran")))
         .hasMessageStartingWith("lease expired");
     assertThat(table.purge()).isZero();
     assertThat(stored()).isEqualTo(1);
@@ -136,7 +138,7 @@ class GuardedTableIT extends Database {
         };
     assertThat(notes.putAll(Ticketed.mapAll(fetched, copy)).stream()).containsExactly(0);
     assertThat(Ticketed.combineBy(fetched, copy, List::size)).hasSize(1);
-    var both = Ticketed.combine(fetched, all -> copy.apply(all.getFirst()));
+    var both = Ticketed.combine(fetched, all -> copy.apply(all.get(0)));
     assertThatThrownBy(() -> notes.put(both)).hasMessageStartingWith("revoked");
     assertThat(seen).containsExactly("kept", "kept");
     assertThat(readable()).containsExactly("kept", "kept");
@@ -153,10 +155,10 @@ class GuardedTableIT extends Database {
     assertThat(seen).containsExactly(0, 1, 2);
 
     cluster.revoke("shared", "viewer");
-    assertThatThrownBy(() -> notes.read(viewer, _ -> fail("read"), "true"))
+    assertThatThrownBy(() -> notes.read(viewer, unused -> fail("read"), "true"))
         .hasMessageStartingWith("revoked");
     assertThatThrownBy(() -> notes.fetch(viewer, "false")).hasMessageStartingWith("revoked");
-    assertThatThrownBy(() -> fetched.getFirst().use(guard, _ -> fail("used")))
+    assertThatThrownBy(() -> fetched.get(0).use(guard, unused -> fail("used")))
         .hasMessageStartingWith("revoked");
     assertThat(notes.fetch(diary, "true")).hasSize(3);
 
@@ -168,7 +170,8 @@ class GuardedTableIT extends Database {
   void aReadThatItsAppsRevokeCutsShortSaysSo() throws Exception {
     notes.putAll(rows(1_500, cluster.grant("midway", "labs")));
     Ticket viewer = cluster.grant("midway", "viewer");
-    assertThatThrownBy(() -> notes.scan(viewer, _ -> cluster.revoke("midway", "viewer"), "true"))
+    assertThatThrownBy(
+            () -> notes.scan(viewer, unused -> cluster.revoke("midway", "viewer"), "true"))
         .hasMessageStartingWith("revoked");
   }
 

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Future;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -192,7 +193,7 @@ class LateCommitIT extends Database {
     try {
       setStandby("absent");
       String notifying = "SELECT pg_logical_emit_message(true, 'x', ''), pg_notify('other', '')";
-      var _ =
+      var unused =
           inBackground(() -> postgres.number("SELECT count(*) FROM (" + notifying + ") AS sent"));
       await().until(() -> postgres.number(NOTIFY_LOCKS + " AND granted") == 1);
       write = inBackground(() -> notes.putAll(rows));
@@ -224,6 +225,7 @@ class LateCommitIT extends Database {
 
   /** The host is cut off too, so that no news of the revoke can come to its aid. */
   @Test
+  @Tag("embedded-servers")
   void aLeaseFromBeforeAPauseThatTheClockMissedIsRefused() throws Exception {
     var clock = new PausableClock();
     TestHost host = cluster.addHostOnClock("paused", clock);

@@ -90,7 +90,7 @@ class LogsIT extends Database {
       fails(() -> notes.putAll(List.of(secret(10), secret(11))));
       fails(() -> notes.fetch("note_text::int = 1"));
       fails(() -> jdbc.queryForList("SELECT * FROM notes WHERE note_text::int = 1"));
-      fails(() -> jdbc.query("SELECT * FROM notes", (row, _) -> row.getInt("note_text")));
+      fails(() -> jdbc.query("SELECT * FROM notes", (row, unused) -> row.getInt("note_text")));
       assertThat(postgres.log()).contains("INSERT INTO");
     }
   }

@@ -157,7 +157,7 @@ class ProtectedTableIT extends Database {
     DataSource source = new GuardedDataSource(alone, pool);
     var unit = new UnitOfWork(alone);
     unit.add(List.of(viewer));
-    try (var _ = unit.makeCurrent()) {
+    try (var unused = unit.makeCurrent()) {
       assertThat(new JdbcTemplate(source).queryForList("TABLE notes")).hasSize(1);
       cluster.revoke("reader", "viewer");
       assertThatThrownBy(() -> new JdbcTemplate(source).queryForList("TABLE notes"))
@@ -249,6 +249,6 @@ class ProtectedTableIT extends Database {
   }
 
   private List<String> texts(String sql) {
-    return guarded.query(sql, (row, _) -> row.getString(1));
+    return guarded.query(sql, (row, unused) -> row.getString(1));
   }
 }

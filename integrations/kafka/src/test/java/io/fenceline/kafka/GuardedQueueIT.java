@@ -18,6 +18,7 @@ import io.fenceline.testkit.PausableClock;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestHost;
 import io.fenceline.testkit.TestKafka;
+import io.fenceline.testkit.Threads;
 import io.fenceline.testkit.Wait;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -31,7 +32,6 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -54,11 +54,13 @@ import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("java17")
 class GuardedQueueIT {
   private static final Duration TICK = Duration.ofMillis(20);
 
@@ -146,8 +148,8 @@ class GuardedQueueIT {
           if (record.value().equals("b")) {
             cluster.revoke("a", topic);
             events.add("b goes on");
-            var _ = cluster.client().revoke(Targets.grant("b", TestCluster.APP, topic));
-            Thread.sleep(Duration.ofMinutes(1));
+            var unused = cluster.client().revoke(Targets.grant("b", TestCluster.APP, topic));
+            Thread.sleep(60_000);
           }
           events.add(record.value() + (Thread.interrupted() ? " interrupted" : ""));
         };
@@ -167,7 +169,7 @@ class GuardedQueueIT {
     Guard alone = host.guard("consumer");
     Ticket ticket = cluster.grant("split", topic);
     List<String> values = IntStream.range(0, 2_000).mapToObj(Integer::toString).toList();
-    producer.send(job(ticket, values.getFirst()));
+    producer.send(job(ticket, values.get(0)));
     try (var consumer = consumer(alone)) {
       pollUntil(consumer, alone, batch, () -> events.size() == 1);
       List<String> members = members();
@@ -220,7 +222,7 @@ class GuardedQueueIT {
             .toList());
     var protocol = Map.of("group.protocol", "consumer");
     GuardedConsumer.BatchHandler<String, String, IOException> interrupted =
-        _ -> {
+        unused -> {
           Thread.currentThread().interrupt();
           throw new InterruptedIOException();
         };
@@ -309,16 +311,15 @@ class GuardedQueueIT {
     var checked = new CompletableFuture<Boolean>();
     var resume = new CompletableFuture<Boolean>();
     Serializer<String> holding =
-        (_, value) -> {
+        (unused, value) -> {
           if (value != null && checked.complete(true)) {
             resume.join();
           }
           return value == null ? null : value.getBytes(US_ASCII);
         };
     var config = Map.of("bootstrap.servers", kafka.address());
-    try (var threads = Executors.newSingleThreadExecutor();
-        var held = new GuardedProducer<>(guard, config, new StringSerializer(), holding)) {
-      Future<BitSet> leftOut = threads.submit(() -> held.sendAll(jobs));
+    try (var held = new GuardedProducer<>(guard, config, new StringSerializer(), holding)) {
+      Future<BitSet> leftOut = Threads.submit(() -> held.sendAll(jobs));
       try {
         checked.get(1, TimeUnit.MINUTES);
         if (stallBroker) {
@@ -360,6 +361,7 @@ class GuardedQueueIT {
 
   /** The host is cut off too, so that no news of the revoke can come to its aid. */
   @Test
+  @Tag("embedded-servers")
   void aLeaseFromBeforeAPauseThatTheClockMissedSendsNothing() throws Exception {
     var clock = new PausableClock();
     TestHost host = cluster.addHostOnClock("paused", clock);
@@ -390,16 +392,16 @@ class GuardedQueueIT {
     Ticket reader = cluster.grant("reader", topic);
     Ticket own = cluster.grant("own", topic);
     var view = producer.asProducer();
-    guard.run(reader, _ -> producer.send(new ProducerRecord<>(topic, "a")));
-    guard.run(reader, _ -> view.send(new ProducerRecord<>(topic, "b")).get());
-    guard.run(reader, _ -> producer.send(job(own, "c")));
+    guard.run(reader, unused -> producer.send(new ProducerRecord<>(topic, "a")));
+    guard.run(reader, unused -> view.send(new ProducerRecord<>(topic, "b")).get());
+    guard.run(reader, unused -> producer.send(job(own, "c")));
     assertThatThrownBy(() -> producer.send(new ProducerRecord<>(topic, "d")))
         .hasMessageContaining("has no ticket");
 
     var unit = new UnitOfWork(guard);
     unit.add(List.of(reader));
     cluster.revoke("reader", topic);
-    try (var _ = unit.makeCurrent()) {
+    try (var unused = unit.makeCurrent()) {
       assertThatThrownBy(() -> producer.sendAll(List.of(job(own, "e"))))
           .hasMessageStartingWith("revoked");
       assertThatThrownBy(view.send(new ProducerRecord<>(topic, "f"))::get)
@@ -464,7 +466,7 @@ class GuardedQueueIT {
         "the consumer",
         Duration.ofSeconds(60),
         () -> {
-          var _ =
+          var unused =
               batch
                   ? consumer.pollBatch(TICK, jobs -> Batches.skippingRevoked(owner, jobs, noteAll))
                   : consumer.poll(TICK, note);

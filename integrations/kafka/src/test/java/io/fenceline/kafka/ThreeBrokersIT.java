@@ -218,7 +218,8 @@ class ThreeBrokersIT {
         senders.add(
             threads.submit(() -> {
               while (!resume.isDone()) {
-                var values = IntStream.range(0, 20).mapToObj(_ -> "" + UUID.randomUUID()).toList();
+                var values =
+                    IntStream.range(0, 20).mapToObj(unused -> "" + UUID.randomUUID()).toList();
                 producer.sendAll(
                     values.stream()
                         .map(v -> Ticketed.of(ticket, new ProducerRecord<>(topic, v, v)))
@@ -268,7 +269,7 @@ class ThreeBrokersIT {
   /** Returns once a job that will be revoked, and a valid one, have passed their check. */
   private Future<BitSet> sendAndHold(GuardedProducer<String, String> producer) throws Exception {
     var jobs = List.of(job("late"), job("valid"));
-    producer.send(jobs.getLast());
+    producer.send(jobs.get(jobs.size() - 1));
     holdNext.set(true);
     Future<BitSet> leftOut = threads.submit(() -> producer.sendAll(jobs));
     checked.get(1, TimeUnit.MINUTES);
@@ -298,7 +299,7 @@ class ThreeBrokersIT {
         Proxy.newProxyInstance(
             Guard.class.getClassLoader(),
             new Class<?>[] {Guard.class},
-            (_, method, arguments) -> {
+            (unused, method, arguments) -> {
               try {
                 Object result = method.invoke(guard, arguments);
                 if (method.getName().equals("begin")

@@ -6,6 +6,7 @@ import io.fenceline.guard.Refused;
 import io.fenceline.receipt.Target;
 import io.fenceline.testkit.Directories;
 import io.fenceline.testkit.TestCluster;
+import io.fenceline.testkit.Threads;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -69,7 +70,7 @@ final class AbortBench {
     for (int i = 0; i < ROUNDS; i++) {
       Ticket ticket = cluster.grant(name + i, "labs");
       CountDownLatch begun = new CountDownLatch(1);
-      Thread worker = Thread.ofPlatform().start(() -> work(guard, ticket, begun, effect));
+      Thread worker = Threads.start(() -> work(guard, ticket, begun, effect));
       begun.await();
       Thread.sleep(20);
       long start = System.nanoTime();

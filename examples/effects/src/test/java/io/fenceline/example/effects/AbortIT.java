@@ -73,7 +73,7 @@ class AbortIT extends OnCluster {
     AtomicBoolean uninterrupted = new AtomicBoolean();
     Future<?> job =
         begin(permit -> {
-          try (Permit.Scope _ = permit.onAbort(cancelled::release)) {
+          try (Permit.Scope unused = permit.onAbort(cancelled::release)) {
             inside.release();
             cancelled.acquire();
             Thread.sleep(20);
@@ -91,7 +91,7 @@ class AbortIT extends OnCluster {
   void threadThatWaitsForALockIsNotInterruptedAtFirst() throws Exception {
     ReentrantLock lock = new ReentrantLock();
     AtomicBoolean interrupted = new AtomicBoolean(true);
-    Thread revoker = Thread.ofPlatform().unstarted(this::revoke);
+    Thread revoker = new Thread(this::revoke);
     Future<?> job;
     lock.lock();
     try {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import io.fenceline.testkit.Threads;
 import io.fenceline.testkit.Wait;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
@@ -34,9 +35,11 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The code that people write first: plain JDK I/O in {@code guard.run}, with default options. */
+@Tag("java17")
 class BareIoIT extends OnCluster {
   @Test
   void buffersHoldNothingOnceTheEffectIsOver() throws Exception {
@@ -155,12 +158,12 @@ class BareIoIT extends OnCluster {
     Path path = directory.resolve("late");
     ExecutorService pool = Executors.newCachedThreadPool(task -> new Thread(() -> task.run()));
     var timer = Executors.newScheduledThreadPool(1);
-    ExecutorService virtual = Executors.newVirtualThreadPerTaskExecutor();
+    ExecutorService virtual = Threads.virtual();
     ForkJoinPool forkJoin = new ForkJoinPool(2);
     List<Executor> ways =
         List.of(
             task -> new Thread(task).start(),
-            Thread::startVirtualThread,
+            task -> startVirtualThread(task),
             pool,
             task -> assertThat(pool.submit(task)).isNotNull(),
             task ->
@@ -196,6 +199,18 @@ class BareIoIT extends OnCluster {
     guard.run(othersTicket, permit -> ways.forEach(way -> way.execute(served::incrementAndGet)));
     Wait.until("the other patient's tasks", PATIENCE, () -> served.get() == ways.size());
     List.of(pool, timer, virtual, forkJoin).forEach(ExecutorService::shutdown);
+  }
+
+  private static void startVirtualThread(Runnable task) {
+    if (Runtime.version().feature() < 21) {
+      Threads.start(task);
+      return;
+    }
+    try {
+      Thread.class.getMethod("startVirtualThread", Runnable.class).invoke(null, task);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("no virtual threads", e);
+    }
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.testkit.Directories;
 import io.fenceline.testkit.TestCluster;
+import io.fenceline.testkit.Threads;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -41,10 +42,10 @@ public final class EffectsBench {
   }
 
   public static void main(String[] args) throws Exception {
+    ExecutorService platform = Executors.newFixedThreadPool(THREADS);
+    ExecutorService virtual = Threads.virtual();
     Path home = Files.createTempDirectory("effects");
-    try (TestCluster cluster = new TestCluster(home, 1);
-        ExecutorService platform = Executors.newFixedThreadPool(THREADS);
-        ExecutorService virtual = Executors.newVirtualThreadPerTaskExecutor()) {
+    try (TestCluster cluster = new TestCluster(home, 1)) {
       Guard guard = cluster.addHost("host").guard("bench");
       Ticket ticket = cluster.grant("patient", "labs");
       for (Kind kind : Kind.values()) {
@@ -59,6 +60,8 @@ public final class EffectsBench {
             medianRate(virtual, THREADS, work) / one);
       }
     } finally {
+      platform.shutdown();
+      virtual.shutdown();
       Directories.delete(home);
     }
   }
@@ -92,11 +95,12 @@ public final class EffectsBench {
 
   private static void batch(Guard guard, Ticket ticket, Kind kind) throws Exception {
     List<Ticket> tickets = List.of(ticket);
-    try (Permit _ = kind == Kind.OVERLAPPED ? guard.begin(ticket, EffectOptions.DEFAULT) : null) {
+    try (Permit unused =
+        kind == Kind.OVERLAPPED ? guard.begin(ticket, EffectOptions.DEFAULT) : null) {
       for (int i = 0; i < BATCH; i++) {
         switch (kind) {
-          case DIRECT, OVERLAPPED -> guard.run(ticket, _ -> {});
-          case RECEIVER -> guard.run(ticket, REMOTE, _ -> {});
+          case DIRECT, OVERLAPPED -> guard.run(ticket, ignored -> {});
+          case RECEIVER -> guard.run(ticket, REMOTE, ignored -> {});
           case CHECK -> guard.check(tickets);
           case CLOCK -> Objects.checkIndex(0, System.nanoTime() | 1);
         }

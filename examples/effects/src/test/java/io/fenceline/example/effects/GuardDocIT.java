@@ -26,9 +26,11 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Runs the examples of docs/guard.md, and checks its table of what receipts claim. */
+@Tag("java17")
 class GuardDocIT extends OnCluster {
   private record Job(String ticket, String record) {}
 

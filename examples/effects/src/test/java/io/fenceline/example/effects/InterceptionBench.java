@@ -6,6 +6,7 @@ import io.fenceline.guard.GuardOptions;
 import io.fenceline.testkit.Child;
 import io.fenceline.testkit.Directories;
 import io.fenceline.testkit.TestCluster;
+import io.fenceline.testkit.Threads;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -34,7 +35,7 @@ final class InterceptionBench {
             Child.java(
                 home.resolve("log"), InterceptionBench.class.getName(), host, ticket, i % 2 == 1)) {
           child.finish();
-          System.out.println(child.output().lines().toList().getLast());
+          System.out.println(child.output().lines().reduce((first, last) -> last).orElseThrow());
         }
       }
     } finally {
@@ -54,7 +55,7 @@ final class InterceptionBench {
       Writer nowhere = new BufferedWriter(Writer.nullWriter());
       Writer file = Files.newBufferedWriter(Path.of("/dev/null"));
       Socket socket = peer.connect();
-      Thread.ofPlatform().daemon().start(() -> discard(peer));
+      Threads.start(() -> discard(peer));
       System.out.printf(
           "intercepted %-5s open %.0f ms, %d MB; ns: a char outside an effect %.1f; an effect: empty %.0f, buffered line %.0f, socket write %.0f%n",
           intercept,

@@ -9,6 +9,7 @@ import io.fenceline.guard.Refused;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestHost;
+import io.fenceline.testkit.Threads;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -75,7 +76,7 @@ abstract class OnCluster {
               });
           return null;
         });
-    Thread.ofPlatform().daemon().start(job);
+    Threads.start(job);
     begun.await();
     return job;
   }

@@ -70,7 +70,7 @@ class SinksIT extends OnCluster {
     Path path = directory.resolve("records");
     UnitOfWork unit = new UnitOfWork(guard);
     try (GuardedFile file = GuardedFile.append(path);
-        Permit.Scope _ = unit.makeCurrent()) {
+        Permit.Scope unused = unit.makeCurrent()) {
       unit.add(List.of(ticket));
       file.write("before");
       revoke();

@@ -11,9 +11,11 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
 import java.util.concurrent.Future;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Plain I/O in a component that cannot answer its abort. */
+@Tag("java17")
 class StuckIT extends OnCluster {
   @Test
   void frozenComponentsChildAndSocketAreStoppedByTheKernel() throws Exception {

@@ -84,6 +84,5 @@ final class App implements AutoCloseable {
   @Override
   public void close() {
     child.close();
-    http.shutdownNow();
   }
 }

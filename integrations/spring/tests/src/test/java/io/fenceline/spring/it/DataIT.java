@@ -12,12 +12,14 @@ import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Transactions, reads and caches, judged by what PostgreSQL holds and what handlers were given. */
+@Tag("java17")
 class DataIT {
   private static final List<String> READS = List.of("jpa", "jdbc", "second-level", "cacheable");
 

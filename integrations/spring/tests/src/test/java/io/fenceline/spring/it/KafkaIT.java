@@ -165,8 +165,8 @@ class KafkaIT {
     List<Patient> valid = new ArrayList<>();
     for (Boot boot : Boot.values()) {
       valid.add(site.patient());
-      queue(boot.id() + "-slow", valid.getLast());
-      site.app(boot).child.awaitOutput("began " + valid.getLast().id());
+      queue(boot.id() + "-slow", valid.get(valid.size() - 1));
+      site.app(boot).child.awaitOutput("began " + valid.get(valid.size() - 1).id());
     }
     Instant end = Instant.now().plus(OUTAGE);
     Patient revoked = site.patient();
@@ -177,13 +177,13 @@ class KafkaIT {
         queue(topic, revoked);
         for (int i = 0; i < 3; i++) {
           valid.add(site.patient());
-          queue(topic, valid.getLast());
+          queue(topic, valid.get(valid.size() - 1));
         }
         site.app(boot).child.awaitOutput("paused at " + topic + "-0@");
       }
       site.app(boot).child.awaitOutput("swallowed ");
     }
-    Thread.sleep(Duration.between(Instant.now(), end));
+    Thread.sleep(Math.max(0, Duration.between(Instant.now(), end).toMillis()));
     for (Patient patient : valid) {
       assertThat(site.rows("note", patient.id())).isZero();
     }
@@ -229,8 +229,8 @@ class KafkaIT {
         new KafkaConsumer<>(config(), new StringDeserializer(), new StringDeserializer())) {
       consumer.assign(partitions);
       consumer.seekToBeginning(partitions);
-      long end = consumer.endOffsets(partitions).get(partitions.getFirst());
-      while (consumer.position(partitions.getFirst()) < end) {
+      long end = consumer.endOffsets(partitions).get(partitions.get(0));
+      while (consumer.position(partitions.get(0)) < end) {
         for (var record : consumer.poll(Duration.ofSeconds(1))) {
           var header = record.headers().lastHeader(Tickets.HEADER);
           tickets.put(

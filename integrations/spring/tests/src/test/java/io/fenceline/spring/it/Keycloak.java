@@ -122,7 +122,6 @@ final class Keycloak implements AutoCloseable {
   @Override
   public void close() {
     child.close();
-    http.shutdownNow();
   }
 
   private String token(String realm, String client, String user) throws Exception {

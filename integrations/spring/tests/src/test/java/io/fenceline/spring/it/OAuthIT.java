@@ -8,6 +8,7 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.GrantState;
 import io.fenceline.client.Targets;
 import io.fenceline.spring.it.Site.Patient;
+import io.fenceline.testkit.Threads;
 import io.fenceline.testkit.Wire;
 import java.io.IOException;
 import java.net.URI;
@@ -15,7 +16,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -111,8 +111,8 @@ class OAuthIT {
     String token = login(leaving, LABS).accessToken();
     Login valid = login(staying, LABS);
     wire.hold();
-    try (var threads = Executors.newCachedThreadPool()) {
-      var refused = threads.submit(() -> login(joining, LABS));
+    try {
+      var refused = Threads.submit(() -> login(joining, LABS));
       assertReads(staying, Login.field(valid.refresh(), "access_token"));
       assertThat(keycloak.account(leaving.id(), "DELETE", CONSENT, "").statusCode()).isEqualTo(204);
       assertThat(refused.get().answer.statusCode()).isEqualTo(503);

@@ -8,6 +8,7 @@ import io.fenceline.data.Tickets;
 import io.fenceline.spring.it.Site.Patient;
 import io.fenceline.testkit.Child;
 import io.fenceline.testkit.SlowReader;
+import io.fenceline.testkit.Threads;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -90,7 +91,7 @@ class ResponsesIT {
     Patient writing = patientWith(LARGE);
     Patient written = patientWith(SMALL);
     var asking = new FutureTask<>(() -> new SlowReader(app.port, way + writing.id()));
-    Thread.startVirtualThread(asking);
+    Threads.start(asking);
     try (var queued = new SlowReader(app.port, way + written.id());
         var blocked = asking.get()) {
       assertNothingArrivesAfterTheReceipt(blocked, writing);

@@ -1,0 +1,83 @@
+package io.fenceline.testkit;
+
+import io.fenceline.agent.Agent;
+import io.fenceline.agent.AgentOptions;
+import io.fenceline.base.Clock;
+import io.fenceline.protocol.Credential;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A host's agent in this JVM, which reaches the log through wires that can be cut. */
+final class EmbeddedAgent {
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+  private final List<Wire> wires = new ArrayList<>();
+  private final AgentOptions options;
+  private Agent agent;
+
+  EmbeddedAgent(
+      Path directory,
+      Credential credential,
+      List<Integer> logPorts,
+      @Nullable InetSocketAddress relay,
+      Clock clock)
+      throws IOException, InterruptedException {
+    List<InetSocketAddress> logs = new ArrayList<>();
+    for (int port : logPorts) {
+      wires.add(new Wire(port));
+      logs.add(
+          new InetSocketAddress(
+              InetAddress.getLoopbackAddress(), wires.get(wires.size() - 1).port()));
+    }
+    options = AgentOptions.of(directory, logs, credential).withRelay(relay).withClock(clock);
+    agent = start(options);
+  }
+
+  String trouble() {
+    return agent.status().trouble();
+  }
+
+  void cutOff() {
+    wires.forEach(Wire::hold);
+  }
+
+  void reachOnly(int node) {
+    cutOff();
+    wires.get(node).heal();
+  }
+
+  void heal() {
+    wires.forEach(Wire::heal);
+  }
+
+  void boot() throws IOException, InterruptedException {
+    agent = start(options);
+  }
+
+  void powerOff() throws IOException {
+    agent.close();
+    Directories.delete(options.directory());
+  }
+
+  void close() throws IOException {
+    powerOff();
+    for (Wire wire : wires) {
+      wire.close();
+    }
+  }
+
+  private static Agent start(AgentOptions options) throws IOException, InterruptedException {
+    Agent agent = Agent.start(options);
+    if (!agent.awaitServing(PATIENCE)) {
+      agent.close();
+      throw new IOException("the agent got no lease: " + agent.status());
+    }
+    return agent;
+  }
+}

@@ -27,8 +27,12 @@ final class Draft implements AutoCloseable {
   private final RandomAccessFile file;
 
   Draft(Path target) throws IOException {
+    this(target, UnnamedFile.in(target.toAbsolutePath().resolveSibling(".")));
+  }
+
+  Draft(Path target, @Nullable UnnamedFile unnamed) throws IOException {
     this.target = target;
-    unnamed = UnnamedFile.in(directory());
+    this.unnamed = unnamed;
     file = unnamed != null ? new RandomAccessFile(unnamed.path().toFile(), "rw") : unlinked();
   }
 

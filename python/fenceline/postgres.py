@@ -53,21 +53,24 @@ class Database:
                 raise Error("the block ended the transaction itself, which nothing checked")
             self._commit(own, protocol)
 
-    def write(self, table: str, statement: str, parameters: Parameters = None) -> int:
+    def write(self, statement: str, parameters: Parameters = None) -> int:
         """Changes a protected table inside `transaction`, and returns the number of rows."""
         if not self._tickets:
             raise Error("write to a protected table inside Database.transaction")
-        with self._admitted(table):
+        with self._admitted(statement, write=True):
             return self._connection.execute(statement, parameters).rowcount
 
-    def select(self, table: str, query: str, parameters: Parameters = None) -> list[dict[str, Any]]:
+    def select(self, query: str, parameters: Parameters = None) -> list[dict[str, Any]]:
         """The rows of a protected table that are not revoked. Select their `tickets` too."""
         self._require_idle()
-        self._api.call("GET", "/v1/ready")
-        with self._connection.transaction(force_rollback=True), self._admitted(table):
+        with self._connection.transaction(force_rollback=True), self._admitted(query, write=False):
             cursor = self._connection.cursor(row_factory=dict_row).execute(query, parameters)
-            if [column.name for column in cursor.description or []].count("tickets") != 1:
-                raise ValueError(f"a query of {table} must select its tickets column, once")
+            names = [column.name for column in cursor.description or []]
+            result = cursor.pgresult
+            # A computed value of that name has no table.
+            once = names.count("tickets") == 1
+            if not (once and result and result.ftable(names.index("tickets"))):
+                raise ValueError("a query must select its table's tickets column, once")
             rows = cursor.fetchall()
         self._api.call("GET", "/v1/ready")
         revoked = self._sidecar.find_revoked(t for row in rows for t in listed(row["tickets"]))
@@ -78,7 +81,9 @@ class Database:
             raise Error("the connection is closed, or has a transaction open already")
 
     @contextmanager
-    def _admitted(self, table: str) -> Iterator[None]:
+    def _admitted(self, sql: str, write: bool) -> Iterator[None]:
+        request = {"sql": sql, "write": write}
+        table = self._api.call("POST", "/v1/postgres/statements", request)["table"]
         admit = "SELECT fenceline_guard.admit(VARIADIC %s::text[]::regclass[])"
         self._connection.execute(admit, [[table]])
         try:

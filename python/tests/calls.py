@@ -69,21 +69,31 @@ class Postgres(unittest.TestCase):
         self.database = Database(sidecar, self.connection)
 
     def stored(self, key: int) -> int:
-        return len(self.database.select("results", "SELECT * FROM results WHERE id = %s", [key]))
+        return len(self.database.select("SELECT * FROM results WHERE id = %s", [key]))
 
     def test_a_protected_table_gives_only_current_rows(self) -> None:
         for autocommit in (False, True):
             self.connection.autocommit = autocommit
             with self.database.transaction(LIVE):
-                self.database.write("results", INSERT, [1, LIVE])
-                self.database.write("results", INSERT, [1, LIVE + DEAD])
+                self.database.write(INSERT, [1, LIVE])
+                self.database.write(INSERT, [1, LIVE + DEAD])
         self.assertEqual(self.stored(1), 2)
-        with self.assertRaisesRegex(ValueError, "tickets column"):
-            self.database.select("results", "SELECT count(*) FROM results")
+
+    def test_nothing_is_worked_out_from_revoked_rows(self) -> None:
+        for query in (
+            "SELECT count(*) FROM results",
+            "SELECT count(*), min(tickets) AS tickets FROM results",
+            "SELECT tickets, count(*) OVER () FROM results",
+            "SELECT tickets, (SELECT max(id) FROM results) FROM results",
+        ):
+            with self.subTest(query), self.assertRaises(ValueError):
+                self.database.select(query)
+        with self.assertRaisesRegex(ValueError, "one table"), self.database.transaction(LIVE):
+            self.database.write("INSERT INTO landed SELECT id FROM results")
 
     def test_a_plain_query_fails_even_after_a_write(self) -> None:
         with self.assertRaisesRegex(psycopg.Error, "not checked"), self.database.transaction(LIVE):
-            self.database.write("results", INSERT, [2, LIVE])
+            self.database.write(INSERT, [2, LIVE])
             self.connection.execute("SELECT * FROM results")
         self.assertEqual(self.stored(2), 0)
 
@@ -91,9 +101,9 @@ class Postgres(unittest.TestCase):
         with self.assertRaises(fenceline.Revoked), self.database.transaction(DEAD):
             self.fail("the block ran")
         with self.assertRaises(psycopg.ProgrammingError), self.database.transaction(LIVE):
-            self.database.write("results", INSERT, [3, LIVE])
+            self.database.write(INSERT, [3, LIVE])
             self.connection.commit()
-        self.assertRaises(fenceline.Error, self.database.write, "results", INSERT, [3, LIVE])
+        self.assertRaises(fenceline.Error, self.database.write, INSERT, [3, LIVE])
         self.assertEqual(self.stored(3), 0)
 
 

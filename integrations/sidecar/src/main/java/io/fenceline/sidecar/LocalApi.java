@@ -12,6 +12,7 @@ import io.fenceline.export.Request;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
 import io.fenceline.jdbc.RemoteCommit;
+import io.fenceline.jdbc.RemoteStatement;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.time.Duration;
@@ -108,6 +109,11 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
       reply(response, Map.of("open_window", RemoteCommit.OPEN_WINDOW, "late", RemoteCommit.LATE));
     } else if (call.equals("POST /v1/postgres/commits")) {
       reply(response, permitCommit(JSON.readTree(request.body())));
+    } else if (call.equals("POST /v1/postgres/statements")) {
+      JsonNode body = JSON.readTree(request.body());
+      String table = RemoteStatement.tableOf(text(body, "sql"), body.path("write").booleanValue());
+      guard.requireLease();
+      reply(response, Map.of("table", table));
     } else if (call.equals("POST /v1/files")) {
       String id = files.create(text(JSON.readTree(request.body()), "name"));
       reply(response.status(201), Map.of("file", id));

@@ -30,7 +30,7 @@ class StuckExporterIT {
       set -e
       truncate -s 16M image && mkfs.ext4 -q image && mount -o loop image disk
       trap 'fsfreeze -u disk || true; umount -l disk' EXIT
-      echo mounted; read -r line; fsfreeze -f disk; echo stalled; cat
+      echo mounted; read -r line || exit 0; fsfreeze -f disk; echo stalled; cat
       """;
 
   @TempDir Path directory;

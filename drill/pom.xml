@@ -69,6 +69,7 @@
       <resource>
         <directory>../bin</directory>
         <includes>
+          <include>agent.options</include>
           <include>log-node.options</include>
         </includes>
       </resource>

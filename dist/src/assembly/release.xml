@@ -13,6 +13,7 @@
         <include>LICENSE</include>
         <include>bin/fenceline</include>
         <include>bin/common.sh</include>
+        <include>bin/agent.options</include>
         <include>bin/log-node.options</include>
         <include>docs/**</include>
         <include>receipt/verifier/**</include>

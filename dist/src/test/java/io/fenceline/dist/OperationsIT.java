@@ -1,5 +1,6 @@
 package io.fenceline.dist;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -9,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,6 +49,22 @@ class OperationsIT {
 
     shell.ok("token withdraw " + id);
     assertThat(shell.fenceline("revoke --dir desk " + GRANT).expect(1).err()).contains("withdrawn");
+  }
+
+  @Test
+  void theAgentNeedsAtMost128MegabytesBesideItsTable() throws Exception {
+    Stream<String> rows = IntStream.range(0, 100_000).mapToObj(i -> "p" + i + ",sleep,labs");
+    Files.write(
+        shell.file("many.csv"), Stream.concat(Stream.of("patient,app,scope"), rows).toList());
+    shell.ok("grant --file many.csv");
+    shell.ok("revoke --file many.csv");
+
+    String pid = Files.readString(shell.file(".fenceline/hosts/local/pid")).split("\\s", -1)[0];
+    String resident =
+        Files.readAllLines(Path.of("/proc", pid, "status")).stream()
+            .filter(line -> line.startsWith("VmHWM:"))
+            .collect(joining());
+    assertThat(Long.parseLong(resident.replaceAll("\\D", ""))).isBetween(30_000L, 128L * 1_024);
   }
 
   @Test

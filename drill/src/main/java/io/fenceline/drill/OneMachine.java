@@ -26,7 +26,7 @@ record OneMachine(Path file, Path out, LeaseTerms lease, TuningOptions tuning) {
 
   /** The parts have little to do, and optimising them would take cores from the product. */
   private static final List<String> PART_JVM =
-      List.of("-XX:+UseZGC", "-Xmx1g", "-XX:SoftMaxHeapSize=256m", QUICK_COMPILER);
+      List.of("-XX:+UseZGC", "-Xms16m", "-Xmx1g", "-XX:SoftMaxHeapSize=96m", QUICK_COMPILER);
 
   /** Left alone, each node's heap grows as if it had the machine to itself. */
   private static final List<String> LOG_JVM = List.of("-Xmx4g");
@@ -40,6 +40,7 @@ record OneMachine(Path file, Path out, LeaseTerms lease, TuningOptions tuning) {
   void run() throws IOException, InterruptedException {
     Workload workload = Workload.read(file);
     DrillCommand.requireNoHistory(out);
+    Footprint.requireRoom(Footprint.ofAll(workload));
     Path data = Files.createTempDirectory(Files.createDirectories(out), "data-");
     List<Address> addresses = freeAddresses(workload.logNodes() + 1);
     List<Process> parts = new CopyOnWriteArrayList<>();

@@ -112,6 +112,7 @@ final class PartCommand implements Callable<Integer> {
       }
       case HOST -> {
         checkIndex(workload.fleet().hosts(), "hosts");
+        Footprint.requireRoom(Footprint.ofHost(workload, index));
         Part.run(site, Names.host(index), (stage, link) -> new HostPart(stage, link, index));
       }
       case DRIVER -> {

@@ -27,9 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One host of the fleet: its agent and components, their queue and sinks, and their faults. */
 public final class HostPart implements Part {
-  /** As {@code bin/fenceline agent} runs. */
-  private static final List<String> AGENT_JVM = List.of("-XX:+UseZGC", "-Xmx512m");
-
   private static final int STARTING_AT_ONCE = 4;
   private static final double START_POLL_S = 0.02;
 
@@ -62,7 +59,7 @@ public final class HostPart implements Part {
             .collect(joining(","));
     Tuning tuning = stage.site().tuning();
     ProcessBuilder command =
-        Jvm.of(AGENT_JVM, AgentMain.class, stage.output("agent.log"))
+        Jvm.of(Jvm.optionsIn("agent.options"), AgentMain.class, stage.output("agent.log"))
             .with(tuning.agentJvm())
             .command(
                 files.agent(),
@@ -71,6 +68,7 @@ public final class HostPart implements Part {
                 logs,
                 tuning.pace().roundSpacing(),
                 tuning.pace().grace());
+    command.environment().put("MALLOC_ARENA_MAX", "2");
     agent = new Supervised(stage, "the agent", () -> command, ending -> {});
   }
 

@@ -1,8 +1,5 @@
 package io.fenceline.drill.log;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.io.Resources;
 import io.fenceline.api.ServerConfig;
 import io.fenceline.checker.IdSet;
 import io.fenceline.checker.Line.Ending;
@@ -70,7 +67,7 @@ public final class LogPart implements Part {
     config.write(configFile);
     restartMark = config.restartMark();
     ProcessBuilder command =
-        Jvm.of(nodeOptions(), LogNodeMain.class, stage.output("node.log"))
+        Jvm.of(Jvm.optionsIn("log-node.options"), LogNodeMain.class, stage.output("node.log"))
             .with(site.tuning().logJvm())
             .command(configFile, skewFile);
     node = new Supervised(stage, "the log node", () -> command, ending -> ended());
@@ -156,13 +153,6 @@ public final class LogPart implements Part {
       case PAUSE_IN_EFFECT, UPGRADE, JOIN, RETIRE ->
           throw new IllegalStateException(strike + " cannot hit a log node");
     };
-  }
-
-  /** Those of {@code bin/fenceline log}, whose file the build copies into this jar. */
-  private static List<String> nodeOptions() throws IOException {
-    return Resources.readLines(Resources.getResource("log-node.options"), UTF_8).stream()
-        .filter(line -> line.startsWith("-"))
-        .toList();
   }
 
   private ServerConfig config(Path data) throws IOException {

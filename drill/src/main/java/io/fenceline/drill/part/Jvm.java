@@ -1,7 +1,9 @@
 package io.fenceline.drill.part;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.io.Resources;
 import io.fenceline.base.Libc;
 import io.fenceline.drill.fault.Signals;
 import java.io.File;
@@ -27,6 +29,13 @@ public record Jvm(List<String> options, String classPath, Class<?> main, Path ou
   /** With all of this process's libraries. */
   public static Jvm of(List<String> options, Class<?> main, Path output) {
     return new Jvm(options, System.getProperty("java.class.path"), main, output);
+  }
+
+  /** The options of {@code bin/fenceline}, from a file that the build copies into this jar. */
+  public static List<String> optionsIn(String file) throws IOException {
+    return Resources.readLines(Resources.getResource(file), UTF_8).stream()
+        .filter(line -> line.startsWith("-"))
+        .toList();
   }
 
   /** Only the jars that hold these classes. */

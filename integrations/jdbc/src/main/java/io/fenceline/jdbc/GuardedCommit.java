@@ -58,24 +58,6 @@ final class GuardedCommit {
       """
           .formatted(WINDOW_MILLIS, NOW_MILLIS);
 
-  /**
-   * Any message stops the server's timer, and the driver may put one of its own first. So the
-   * commit reads the clock too, and makes the time that is left its limit for locks, one of which
-   * NOTIFY takes inside COMMIT. A negative limit is an error, and the odd bit keeps it from being
-   * 0, which means none.
-   *
-   * <p>The second transaction writes to the WAL alone, and its commit makes the first durable. It
-   * is in the same message, since a pooler may give the next message to another server.
-   */
-  private static final String COMMIT_AND_FLUSH =
-      "SELECT set_config('lock_timeout', (least(%d - "
-          + NOW_MILLIS
-          + ", "
-          + WINDOW_MILLIS
-          + ") | 1)::text, true); COMMIT; SELECT pg_logical_emit_message(true, 'fenceline', ''),"
-          + " set_config('synchronous_commit', '%s', true),"
-          + " set_config('client_min_messages', 'warning', true)";
-
   /** The errors of a commit that missed its window: the timer, the clock, and the lock's limit. */
   static final Set<String> LATE =
       Set.of(SqlStates.TOO_LATE, PSQLState.INVALID_PARAMETER_VALUE.getState(), "55P03");
@@ -153,8 +135,26 @@ final class GuardedCommit {
     }
   }
 
+  /**
+   * Any message stops the server's timer, and the driver may put one of its own first. So the
+   * commit reads the clock too, and makes the time that is left its limit for locks, one of which
+   * NOTIFY takes inside COMMIT. A negative limit is an error, and the odd bit keeps it from being
+   * 0, which means none.
+   *
+   * <p>The second transaction writes to the WAL alone, and its commit makes the first durable. It
+   * is in the same message, since a pooler may give the next message to another server.
+   */
   static String message(long openedMillis, String durability) {
-    return COMMIT_AND_FLUSH.formatted(openedMillis + WINDOW_MILLIS, durability);
+    return "SELECT set_config('lock_timeout', (least("
+        + (openedMillis + WINDOW_MILLIS)
+        + " - "
+        + NOW_MILLIS
+        + ", "
+        + WINDOW_MILLIS
+        + ") | 1)::text, true); COMMIT; SET LOCAL synchronous_commit = '"
+        + durability
+        + "'; SET LOCAL client_min_messages = warning;"
+        + " SELECT pg_logical_emit_message(true, 'fenceline', ''::text)";
   }
 
   static boolean isLeasedByServersClock(ReceiverClock clock, long openedMillis) {

@@ -1,5 +1,7 @@
 package io.fenceline.jdbc;
 
+import java.sql.ResultSet;
+import java.sql.Statement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -175,6 +177,34 @@ class LateCommitIT extends Database {
       assertThat(write.get().isEmpty()).isTrue();
     } finally {
       setStandby("");
+    }
+  }
+
+  @Test
+  void theFlushIsAsDurableAsItsTransactionAskedAndLeavesTheSessionAsItWas() throws Exception {
+    Ticket ticket = cluster.grant("asked", "labs");
+    try (var pool = pool(postgres.port(), 1, "&options=-csynchronous_commit=off");
+        Connection connection = new GuardedDataSource(guard, pool).getConnection()) {
+      connection.setAutoCommit(false);
+      connection.unwrap(GuardedConnection.class).join(List.of(ticket));
+      Statement statement = connection.createStatement();
+      statement.execute("SET LOCAL synchronous_commit = on");
+      statement.execute("INSERT INTO notes VALUES (1, 'x', '{" + ticket + "}')");
+      Future<?> commit;
+      try {
+        setStandby("absent");
+        commit =
+            inBackground(() -> {
+              connection.commit();
+              return null;
+            });
+        awaitWaiting("SyncRep");
+      } finally {
+        setStandby("");
+      }
+      commit.get();
+      ResultSet setting = statement.executeQuery("SHOW synchronous_commit");
+      assertThat(setting.next() ? setting.getString(1) : "").isEqualTo("off");
     }
   }
 

@@ -84,11 +84,13 @@ class EndDatesTest extends OnOneNode {
 
   @Test
   void afterAnOutageNoLeaseComesBeforeAnOverdueRevoke() {
-    int grants = 4_500;
-    var request = GrantRequest.newBuilder();
-    IntStream.range(0, grants)
-        .forEach(i -> request.addItems(item(OneNode.target("p" + i, "a", "s"), 0, 1_000 + i % 7)));
-    node.ask(Request.newBuilder().setGrant(request).build());
+    int grants = 45_000;
+    for (int batch = 0; batch < grants; batch += 5_000) {
+      var request = GrantRequest.newBuilder();
+      IntStream.range(batch, batch + 5_000)
+          .forEach(i -> request.addItems(item(OneNode.target("p" + i, "a", "s"), 0, 1_000 + i % 7)));
+      node.ask(Request.newBuilder().setGrant(request).build());
+    }
     OneNode.Agent agent = node.connect("host", 1, 1);
     agent.say(FromAgent.newBuilder().setJoin(Join.getDefaultInstance()));
     node.core.following();
@@ -103,6 +105,20 @@ class EndDatesTest extends OnOneNode {
         .filteredOn(kind -> kind == EXPIRY || kind == RENEWALS)
         .containsExactly(EXPIRY, EXPIRY, EXPIRY, EXPIRY, EXPIRY, RENEWALS);
     assertThat(revoked()).hasSize(grants).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void endsThatComeWithoutAGapDoNotStarveRenewals() {
+    var request = GrantRequest.newBuilder();
+    IntStream.range(0, 900).forEach(i -> request.addItems(item(OneNode.target("p" + i, "a", "s"), 0, 100 + i)));
+    node.ask(Request.newBuilder().setGrant(request).build());
+    OneNode.Agent agent = node.connect("host", 1, 1);
+    agent.say(FromAgent.newBuilder().setJoin(Join.getDefaultInstance()));
+    passUntil(300);
+    agent.say(FromAgent.newBuilder().setRenew(Renew.newBuilder().setRequest(1)));
+    assertThat(node.entries)
+        .map(entry -> LogEntry.parseFrom(entry.data().duplicate()).getKindCase())
+        .containsSequence(EXPIRY, RENEWALS);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.fenceline.log.core;
 
+import io.fenceline.log.Limits;
 import io.fenceline.log.ledger.EndDates;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.Loads;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * is surely past it: a revoke cannot be taken back, so one wrong clock must not bring it early.
  */
 final class Expirer {
-  /** A single revoke waits behind no more than this. */
+  /** A single revoke waits behind no more than this, unless the fleet is waiting for leases. */
   private static final int MOST_IN_AN_ENTRY = 1_000;
 
   /** Ends can come without a gap, so renewals wait only for those that are older than this. */
@@ -59,7 +60,8 @@ final class Expirer {
   }
 
   private void proposeDue(Moment now) {
-    List<Ending> due = ends.take(now.getEarliestMicros(), MOST_IN_AN_ENTRY);
+    boolean overdue = ends.nextMicros() <= now.getEarliestMicros() - OVERDUE_MICROS;
+    List<Ending> due = ends.take(now.getEarliestMicros(), overdue ? Limits.BATCH_ITEMS : MOST_IN_AN_ENTRY);
     if (due.isEmpty()) {
       return;
     }
@@ -82,6 +84,7 @@ final class Expirer {
   private boolean isTooHeavy(List<Ending> due) {
     Request.Builder asRevoke = Request.newBuilder();
     due.forEach(ending -> asRevoke.getRevokeBuilder().addTargets(ending.getTarget()));
-    return Loads.excess(loads.of(asRevoke.build(), Map.of())) != null;
+    Request request = asRevoke.build();
+    return request.getSerializedSize() > Limits.REQUEST_BYTES || Loads.excess(loads.of(request, Map.of())) != null;
   }
 }

@@ -79,7 +79,7 @@ class StorageDocsIT {
     Path self = Path.of("src/test/java/io/fenceline/example/StorageDocsIT.java");
     assertThat(DocExamples.missingFrom(self, POSTGRESQL)).isEmpty();
     assertThat(DocExamples.missingFrom(self, POSTGRESQL.resolveSibling("integrations.md")))
-        .noneMatch(block -> block.contains("cache") || block.contains("Purger"));
+        .isEmpty();
   }
 
   @Test

@@ -1,5 +1,10 @@
 package io.fenceline.fhir;
 
+import org.hl7.fhir.r4.model.IdType;
+import ca.uhn.fhir.rest.api.server.RequestDetails;
+import ca.uhn.fhir.rest.server.interceptor.auth.RuleBuilder;
+import ca.uhn.fhir.rest.server.interceptor.auth.IAuthRule;
+import ca.uhn.fhir.rest.server.interceptor.auth.AuthorizationInterceptor;
 import static io.fenceline.client.FencelineClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -60,6 +65,16 @@ class HapiServerIT {
     RestfulServer server = new RestfulServer(R4);
     server.registerProvider(new HashMapResourceProvider<>(R4, org.hl7.fhir.r4.model.Consent.class));
     server.registerInterceptor(new ConsentInterceptor(client));
+    server.registerInterceptor(
+        new AuthorizationInterceptor() {
+          @Override
+          public List<IAuthRule> buildRuleList(RequestDetails request) {
+            // Such a caller's write is turned down only when the server has read the resource.
+            return request.getHeader("Caller") == null
+                ? new RuleBuilder().allowAll().build()
+                : new RuleBuilder().allow().write().allResources().inCompartment("Patient", new IdType("Patient", request.getHeader("Caller"))).build();
+          }
+        });
     tomcat = new Tomcat();
     tomcat.setBaseDir(directory.toString());
     tomcat.getConnector().setProperty("address", "127.0.0.1");
@@ -150,6 +165,16 @@ class HapiServerIT {
     } finally {
       wire.heal();
     }
+  }
+
+  @Test
+  void aWriteThatIsNotAuthorizedRevokesNothing() throws Exception {
+    put(201);
+    ObjectNode forged = consent("/status='inactive'");
+    forged.putObject("patient").put("reference", "Patient/stranger");
+    var body = HttpRequest.BodyPublishers.ofString(forged.toString());
+    send(request().header("Caller", "stranger").PUT(body), 403);
+    assertThat(state(observations).ticket()).isNotNull();
   }
 
   @Test

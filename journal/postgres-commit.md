@@ -91,3 +91,21 @@ with a clock that leaves the pause out, not on a real guest.
 ## The pool's log
 Redacting the exception was too late: HikariCP sees it first, and logs it with the row's values when it evicts a connection. Statements
 now run on the driver's own objects, so the pool sees no error, and finds the dead connection when it is given back.
+
+## What a row a commit costs
+The aim was 75% of plain JDBC's rate, and it was missed: 55 to 57% in `Throughput`, from 49%. To see what was possible, a throwaway
+client sent each variant's SQL in turn, 6,000 times, with no guard. These are medians on a busy machine, where plain took 370 µs.
+
+| SQL | of plain | |
+| --- | --- | --- |
+| admission alone, and a plain commit | 93% | |
+| the whole protocol | 72% | |
+| with `SET LOCAL` for `set_config` in the flush, and its argument typed | 75%, where the row above gave 71% | kept |
+| without those two settings | 76% | A transaction's own durability, and the warning of a cancelled wait, would be lost. |
+| that, with the time check in a function | 78% | Needs the function in every database. |
+| with no time check either | 84% | Unsafe. |
+| a synchronous commit and no flush | 76% | Unsafe, and no faster. |
+
+The guess had been that the second transaction was the cost. It is not: parsing and planning the commit's message is, and that must be
+one simple message. The library adds another 80 to 100 µs over the bare SQL, spread thin over binding, the pool and three checks, with
+cold caches after each wait. So a warm loop gets about 60%, and the SQL alone would only just meet the aim. Batches are the remedy.

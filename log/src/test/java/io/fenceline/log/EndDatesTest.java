@@ -88,7 +88,8 @@ class EndDatesTest extends OnOneNode {
     for (int batch = 0; batch < grants; batch += 5_000) {
       var request = GrantRequest.newBuilder();
       IntStream.range(batch, batch + 5_000)
-          .forEach(i -> request.addItems(item(OneNode.target("p" + i, "a", "s"), 0, 1_000 + i % 7)));
+          .forEach(
+              i -> request.addItems(item(OneNode.target("p" + i, "a", "s"), 0, 1_000 + i % 7)));
       node.ask(Request.newBuilder().setGrant(request).build());
     }
     OneNode.Agent agent = node.connect("host", 1, 1);
@@ -110,7 +111,8 @@ class EndDatesTest extends OnOneNode {
   @Test
   void endsThatComeWithoutAGapDoNotStarveRenewals() {
     var request = GrantRequest.newBuilder();
-    IntStream.range(0, 900).forEach(i -> request.addItems(item(OneNode.target("p" + i, "a", "s"), 0, 100 + i)));
+    IntStream.range(0, 900)
+        .forEach(i -> request.addItems(item(OneNode.target("p" + i, "a", "s"), 0, 100 + i)));
     node.ask(Request.newBuilder().setGrant(request).build());
     OneNode.Agent agent = node.connect("host", 1, 1);
     agent.say(FromAgent.newBuilder().setJoin(Join.getDefaultInstance()));

@@ -1,15 +1,14 @@
 package io.fenceline.fhir;
 
-import org.hl7.fhir.r4.model.IdType;
-import ca.uhn.fhir.rest.api.server.RequestDetails;
-import ca.uhn.fhir.rest.server.interceptor.auth.RuleBuilder;
-import ca.uhn.fhir.rest.server.interceptor.auth.IAuthRule;
-import ca.uhn.fhir.rest.server.interceptor.auth.AuthorizationInterceptor;
 import static io.fenceline.client.FencelineClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import ca.uhn.fhir.context.FhirContext;
+import ca.uhn.fhir.rest.api.server.RequestDetails;
 import ca.uhn.fhir.rest.server.RestfulServer;
+import ca.uhn.fhir.rest.server.interceptor.auth.AuthorizationInterceptor;
+import ca.uhn.fhir.rest.server.interceptor.auth.IAuthRule;
+import ca.uhn.fhir.rest.server.interceptor.auth.RuleBuilder;
 import ca.uhn.fhir.rest.server.provider.HashMapResourceProvider;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fenceline.client.FencelineClient;
@@ -31,6 +30,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import org.apache.catalina.startup.Tomcat;
+import org.hl7.fhir.r4.model.IdType;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -72,7 +72,12 @@ class HapiServerIT {
             // Such a caller's write is turned down only when the server has read the resource.
             return request.getHeader("Caller") == null
                 ? new RuleBuilder().allowAll().build()
-                : new RuleBuilder().allow().write().allResources().inCompartment("Patient", new IdType("Patient", request.getHeader("Caller"))).build();
+                : new RuleBuilder()
+                    .allow()
+                    .write()
+                    .allResources()
+                    .inCompartment("Patient", new IdType("Patient", request.getHeader("Caller")))
+                    .build();
           }
         });
     tomcat = new Tomcat();

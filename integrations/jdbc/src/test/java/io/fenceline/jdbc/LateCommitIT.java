@@ -1,7 +1,5 @@
 package io.fenceline.jdbc;
 
-import java.sql.ResultSet;
-import java.sql.Statement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -16,7 +14,9 @@ import io.fenceline.testkit.TestHost;
 import io.fenceline.testkit.Wire;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;

@@ -61,7 +61,8 @@ final class Expirer {
 
   private void proposeDue(Moment now) {
     boolean overdue = ends.nextMicros() <= now.getEarliestMicros() - OVERDUE_MICROS;
-    List<Ending> due = ends.take(now.getEarliestMicros(), overdue ? Limits.BATCH_ITEMS : MOST_IN_AN_ENTRY);
+    List<Ending> due =
+        ends.take(now.getEarliestMicros(), overdue ? Limits.BATCH_ITEMS : MOST_IN_AN_ENTRY);
     if (due.isEmpty()) {
       return;
     }
@@ -85,6 +86,7 @@ final class Expirer {
     Request.Builder asRevoke = Request.newBuilder();
     due.forEach(ending -> asRevoke.getRevokeBuilder().addTargets(ending.getTarget()));
     Request request = asRevoke.build();
-    return request.getSerializedSize() > Limits.REQUEST_BYTES || Loads.excess(loads.of(request, Map.of())) != null;
+    return request.getSerializedSize() > Limits.REQUEST_BYTES
+        || Loads.excess(loads.of(request, Map.of())) != null;
   }
 }

@@ -62,7 +62,9 @@ final class Storm {
 
   public static void main(String[] arguments) throws Exception {
     Path directory = Files.createTempDirectory("fenceline-storm");
-    var figures = run(directory, new Size(2_000_000, 400_000, 4), Program.named(arguments));
+    // The Spring service waits for the broker once for each job, and the others once for a batch.
+    Size size = arguments.length == 0 ? new Size(2_000_000, 400_000, 4) : new Size(40_000, 100_000, 2);
+    var figures = run(directory, size, Program.named(arguments));
     figures.forEach((name, value) -> System.out.println(name + ": " + value));
     Directories.delete(directory);
     System.exit(

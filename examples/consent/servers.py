@@ -26,11 +26,11 @@ def free_port() -> int:
 
 
 def java_17() -> Path:
-    named = os.environ.get("JAVA17_HOME")
+    named = os.environ.get("JAVA_17_HOME")
     for home in [Path(named)] if named else sorted(Path("/usr/lib/jvm").glob("*17*")):
         if (home / "bin/java").exists():
             return home / "bin/java"
-    sys.exit("needs Java 17: 'apt-get install openjdk-17-jre-headless', or set JAVA17_HOME.")
+    sys.exit("needs Java 17: 'apt-get install openjdk-17-jre-headless', or set JAVA_17_HOME.")
 
 
 def postgres_programs() -> Path:

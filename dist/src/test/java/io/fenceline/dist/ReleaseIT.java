@@ -104,7 +104,7 @@ class ReleaseIT {
   }
 
   /** Where this build's libraries lie. It has all that Maven needs, so nothing is downloaded. */
-  private static String localRepository() {
+  static String localRepository() {
     String junit = Test.class.getProtectionDomain().getCodeSource().getLocation().toString();
     return junit.substring(0, junit.lastIndexOf("/org/junit/"));
   }

@@ -63,7 +63,8 @@ final class Storm {
   public static void main(String[] arguments) throws Exception {
     Path directory = Files.createTempDirectory("fenceline-storm");
     // The Spring service waits for the broker once for each job, and the others once for a batch.
-    Size size = arguments.length == 0 ? new Size(2_000_000, 400_000, 4) : new Size(40_000, 100_000, 2);
+    Size size =
+        arguments.length == 0 ? new Size(2_000_000, 400_000, 4) : new Size(40_000, 100_000, 2);
     var figures = run(directory, size, Program.named(arguments));
     figures.forEach((name, value) -> System.out.println(name + ": " + value));
     Directories.delete(directory);

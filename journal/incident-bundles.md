@@ -20,7 +20,16 @@ The manifest covers roll calls too, or dropping one would hide its silent compon
 Each seal, roll call and registry version is there once, versions as differences, and a list of exceptions only when it changes. One multi-proof replaces
 the paths, so a run of neighbouring leaves costs a few hashes in all. Salts and random identifiers are then most of a bulk file's bundle.
 
-SIZES
+| 50,000 revokes, 4,000 components | as JSON | in gzip |
+| --- | --- | --- |
+| a bulk file | 9.7 MB | 2.4 MB |
+| single revokes, each with its own seal | 35.8 MB | 4.8 MB |
+| the same, 40 others after each | 46.4 MB | 12.4 MB |
+
+Plain JSON would have met 20 MB only for a bulk file, so the file is compressed. A binary format could save little: the scattered case is mostly hashes.
+
+My first limit counted revokes alone. With scopes of 4,096 bytes, 200,000 of them are 800 MB of names, and one auditor's request would have ended a node. The gathering now
+counts bytes as it reads.
 
 JSON Lines was chosen over one JSON object so that the strict check (parse, write back, compare) holds one line's trees at a time, and `zcat | grep` finds a patient.
 

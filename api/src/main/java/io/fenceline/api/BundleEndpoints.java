@@ -35,6 +35,8 @@ record BundleEndpoints(Receipts receipts, Cosigning cosigning, Executor worker) 
   private static final int ROLL_CALL_WAIT_MILLIS = 2_000;
   private static final int RETRY_MILLIS = 500;
 
+  private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 5;
+
   private record Gathered(Evidence evidence, Evidence.Findings findings) {}
 
   List<Endpoint> all() {
@@ -76,7 +78,7 @@ record BundleEndpoints(Receipts receipts, Cosigning cosigning, Executor worker) 
     Evidence evidence =
         receipts
             .history()
-            .evidence(of, through)
+            .evidence(of, through, MAX_HEAP_BYTES)
             .orElseThrow(() ->
                 UNAVAILABLE.retryAfter(
                     RETRY_MILLIS, "some of these revokes await their seal or their roll call"));

@@ -70,9 +70,9 @@ class AuditorIT {
     }
     sh("""
     fenceline down; mv .fenceline real; mv fork .fenceline; fenceline up
-    fenceline grant --patient padding --app diary --scope labs
-    for run in 1 2; do fenceline revoke --file breach.csv --case other-$run || true; done
-    fenceline revoke --patient padding --case 2027-014
+    (echo patient; seq 51000) > longer.csv
+    fenceline revoke --file longer.csv --whole patients || test $? = 4
+    fenceline revoke --patient patient-7 --case 2027-014
     """)
         .expect(0);
   }

@@ -1,5 +1,6 @@
 package io.fenceline.history;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.fenceline.receipt.Bundle;
 import io.fenceline.receipt.Checkpoint;
@@ -39,7 +40,7 @@ record Bundles(Reading reading) {
             signed.checkpoint(),
             signed.endorsement(),
             null);
-    return new Bundle(header, findings.summary(), evidence, Receipts.base64(hashes));
+    return new Bundle(header, findings.summary(), evidence, Lists.transform(hashes, Receipts::base64));
   }
 
   /** It was logged a moment ago, so it is in the newest era, or seldom the one before. */

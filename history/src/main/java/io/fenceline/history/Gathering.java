@@ -17,6 +17,12 @@ import java.util.function.LongFunction;
 final class Gathering {
   private static final Target ANY = new Target("", "", "");
 
+  // What each part takes on the heap until the bundle is written, with its leaves and hashes.
+  private static final int REQUEST_BYTES = 2_000;
+  private static final int REVOKE_BYTES = 400;
+  private static final int MEMBER_BYTES = 1_000;
+  private static final int EXCEPTION_BYTES = 40;
+
   private final Reading reading;
   private final List<Chunk> chunks = new ArrayList<>();
   private final List<Evidence.RegistryStep> registry = new ArrayList<>();
@@ -24,8 +30,10 @@ final class Gathering {
   private final List<Logged<RollCall.Statement>> rollCalls = new ArrayList<>();
   private Roster roster = Roster.EMPTY;
   private int revokes;
+  private long bytesLeft;
 
-  Gathering(Reading reading) {
+  Gathering(Reading reading, long maxBytes) {
+    this.bytesLeft = maxBytes;
     this.reading = reading;
   }
 
@@ -51,6 +59,7 @@ final class Gathering {
   /** A chunk's revokes have one case and one time, so it is taken whole. */
   private void found(Chunk chunk, Revoke revoke, long through) {
     if (revoke.id() == chunk.first() && chunk.last() <= through) {
+      take(REQUEST_BYTES + chunk.revokes().stream().map(Revoke::target).mapToLong(t -> REVOKE_BYTES + 2L * (t.patient().length() + t.app().length() + t.scope().length())).sum());
       chunks.add(chunk);
       revokes += chunk.revokes().size();
       if (revokes > Evidence.MAX_REVOKES) {
@@ -63,7 +72,10 @@ final class Gathering {
   private void addVersion(long version) {
     if (registry.isEmpty() || registry.getLast().version() != version) {
       RegistryVersion next = reading.registry(version);
-      registry.add(Evidence.RegistryStep.between(roster, next.roster(), version, next.leaf()));
+      var step = Evidence.RegistryStep.between(roster, next.roster(), version, next.leaf());
+      int declared = step.declared() == null ? 0 : step.declared().size();
+      take((long) MEMBER_BYTES * (1 + step.joined().size() + declared));
+      registry.add(step);
       roster = next.roster();
     }
   }
@@ -79,17 +91,13 @@ final class Gathering {
 
   /** Thousands of seals in a row can list the same components, which are then kept once. */
   private Seal sharingLists(Seal seal) {
-    Seal last = seals.isEmpty() ? seal : seals.getLast().statement();
-    return last.fenced().equals(seal.fenced()) && last.expiredTables().equals(seal.expiredTables())
-        ? new Seal(
-            seal.first(),
-            seal.last(),
-            seal.at(),
-            last.fenced(),
-            last.expiredTables(),
-            seal.blockedAtHost(),
-            seal.restored())
-        : seal;
+    Seal last = seals.isEmpty() ? null : seals.getLast().statement();
+    take(REVOKE_BYTES);
+    if (last == null || !last.fenced().equals(seal.fenced()) || !last.expiredTables().equals(seal.expiredTables())) {
+      take((long) EXCEPTION_BYTES * (seal.fenced().size() + seal.expiredTables().size()));
+      return seal;
+    }
+    return new Seal(seal.first(), seal.last(), seal.at(), last.fenced(), last.expiredTables(), seal.blockedAtHost(), seal.restored());
   }
 
   /** False if one is still to come. */
@@ -98,10 +106,20 @@ final class Gathering {
     if (held || !seals.getLast().statement().blockedAtHost()) {
       return true;
     }
-    new RollCalls(reading)
-        .stored(id)
-        .ifPresent(call -> rollCalls.add(new Logged<>(call.leaf(), call.statement())));
+    StoredRollCall stored = new RollCalls(reading).stored(id).orElse(null);
+    if (stored != null) {
+      RollCall.Statement call = stored.statement();
+      take((long) EXCEPTION_BYTES * (call.silent().size() + call.silentTables().size()));
+      rollCalls.add(new Logged<>(stored.leaf(), call));
+    }
     return id <= reading.head.calledThrough();
+  }
+
+  private void take(long bytes) {
+    bytesLeft -= bytes;
+    if (bytesLeft < 0) {
+      throw new IllegalArgumentException("the bundle needs more memory than a node gives one");
+    }
   }
 
   private Evidence.Request request(Chunk chunk) {

@@ -1,5 +1,6 @@
 package io.fenceline.history;
 
+import static io.fenceline.history.Incident.HEAP_BYTES;
 import static io.fenceline.history.Incident.BREACH;
 import static io.fenceline.history.Script.SIGNER;
 import static io.fenceline.history.Script.VERIFIER;
@@ -131,13 +132,13 @@ class BundleTest extends Nodes {
     long id = incident.revoke("later", List.of(grant("eve", "diary")));
     Selection later = new Selection("later", null, null);
     History history = open("n1", incident.script());
-    assertThat(history.evidence(BREACH, id)).isPresent();
-    assertThat(history.evidence(later, id)).isEmpty();
+    assertThat(history.evidence(BREACH, id, HEAP_BYTES)).isPresent();
+    assertThat(history.evidence(later, id, HEAP_BYTES)).isEmpty();
 
     incident.script().seal(range(id, id).setBlockedAtHost(true));
     feed(history, incident.script());
-    assertThat(history.evidence(later, id)).isEmpty();
-    assertThat(history.evidence(later, id - 1).orElseThrow().requests()).isEmpty();
+    assertThat(history.evidence(later, id, HEAP_BYTES)).isEmpty();
+    assertThat(history.evidence(later, id - 1, HEAP_BYTES).orElseThrow().requests()).isEmpty();
   }
 
   @Test
@@ -186,7 +187,7 @@ class BundleTest extends Nodes {
     Incident incident = small("ann");
     History history = open("n1");
     Bundle whole = incident.export(history, BREACH);
-    Evidence less = history.evidence(BREACH, 3).orElseThrow();
+    Evidence less = history.evidence(BREACH, 3, HEAP_BYTES).orElseThrow();
 
     Bundle forged = history.bundle(less, less.examine(), incident.script().events.size(), SIGNER);
 

@@ -24,6 +24,9 @@ import java.util.stream.Stream;
 
 /** Adds to a {@link Script} what bundles need: cases, declarations, roll calls and manifests. */
 record Incident(Script script) {
+  /** What a node with 1 GiB gives a bundle. */
+  static final long HEAP_BYTES = (1 << 30) / 5;
+
   static final Selection BREACH = new Selection("breach", null, null);
 
   /**
@@ -103,7 +106,7 @@ record Incident(Script script) {
   /** Does what the API does. */
   Bundle export(History history, Selection of) {
     Nodes.feed(history, script);
-    Evidence evidence = history.evidence(of, history.position()).orElseThrow();
+    Evidence evidence = history.evidence(of, history.position(), HEAP_BYTES).orElseThrow();
     Evidence.Findings findings = evidence.examine();
     var manifest =
         io.fenceline.protocol.pb.Manifest.newBuilder()

@@ -161,6 +161,15 @@ class ConsoleReceiptsIT {
   }
 
   @Test
+  void aCaseCanBeSearched() {
+    client.revoke(Targets.patient("gil"), "gil", "case 9").await();
+    client.revoke(Targets.patient("hal")).await();
+
+    browser.search(Map.of("case", "case 9"));
+    soon(() -> assertThat(browser.text("#receipts")).contains("gil").doesNotContain("hal"));
+  }
+
+  @Test
   void aDeclaredComponentThatNeverRegisteredShows() {
     await(client.declare(List.of(new Declaration("billing", "", "finance", 1))));
     try {

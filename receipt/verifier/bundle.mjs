@@ -175,7 +175,8 @@ export function verifyBundle(file, trust, kept) {
   same(parts.summary[0], summary, 'the summary');
   if (header.consistency) only(header.consistency, 'from to path');
   if (kept) checkConsistency(openLog(kept, { ...trust, witnesses: [] }, false), log, header.consistency);
-  return `${summary.revokes} revokes ended ${summary.ended} live grants; all ${summary.components} components ` +
+  const uncounted = summary.uncounted ? `, apart from those of ${summary.uncounted} revokes that did not count them` : '';
+  return `${summary.revokes} revokes ended ${summary.ended} live grants${uncounted}; all ${summary.components} components ` +
     `stopped by ${summary.last_stale}; ${summary.not_heard_from.length} not heard from` +
     (summary.without_roll_call ? `; ${summary.without_roll_call} revokes have no roll call` : '') +
     (summary.absent.length ? `; declarations not met: ${summary.absent.length}` : '') +

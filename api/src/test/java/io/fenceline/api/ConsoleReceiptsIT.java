@@ -162,11 +162,11 @@ class ConsoleReceiptsIT {
 
   @Test
   void aCaseCanBeSearched() {
-    client.revoke(Targets.patient("gil"), "gil", "case 9").await();
-    client.revoke(Targets.patient("hal")).await();
+    client.revoke(Targets.patient("filed"), "filed", "case 9").await();
+    client.revoke(Targets.patient("caseless")).await();
 
     browser.search(Map.of("case", "case 9"));
-    soon(() -> assertThat(browser.text("#receipts")).contains("gil").doesNotContain("hal"));
+    soon(() -> assertThat(browser.text("#receipts")).contains("filed").doesNotContain("caseless"));
   }
 
   @Test

@@ -29,18 +29,24 @@ class LargeBundleIT {
       revoke("many", Evidence.MAX_REVOKES / 10_000, 10_000, "labs");
       revoke("long", 30, 900, "s".repeat(4_096));
 
-      assertThat(BundleFile.read(await(client.bundleFile(many))).summary().revokes()).isEqualTo(Evidence.MAX_REVOKES);
+      assertThat(BundleFile.read(await(client.bundleFile(many))).summary().revokes())
+          .isEqualTo(Evidence.MAX_REVOKES);
       revoke("many", 1, 1, "labs");
-      assertThatThrownBy(() -> await(client.bundleFile(many))).hasMessageContaining("at most 200000 revokes");
-      assertThatThrownBy(() -> await(client.bundleFile(new Selection("long", null, null)))).hasMessageContainingAll("more memory", "in parts");
+      assertThatThrownBy(() -> await(client.bundleFile(many)))
+          .hasMessageContaining("at most 200000 revokes");
+      assertThatThrownBy(() -> await(client.bundleFile(new Selection("long", null, null))))
+          .hasMessageContainingAll("more memory", "in parts");
       assertThat(node.process().isAlive()).isTrue();
     }
   }
 
   private void revoke(String caseReference, int batches, int each, String scope) {
     for (int batch = 0; batch < batches; batch++) {
-      var targets = Stream.generate(() -> Targets.grant(UUID.randomUUID().toString(), "app", scope));
-      client.revokeBatch(targets.limit(each).toList(), UUID.randomUUID().toString(), caseReference).await();
+      var targets =
+          Stream.generate(() -> Targets.grant(UUID.randomUUID().toString(), "app", scope));
+      client
+          .revokeBatch(targets.limit(each).toList(), UUID.randomUUID().toString(), caseReference)
+          .await();
     }
   }
 }

@@ -40,7 +40,8 @@ record Bundles(Reading reading) {
             signed.checkpoint(),
             signed.endorsement(),
             null);
-    return new Bundle(header, findings.summary(), evidence, Lists.transform(hashes, Receipts::base64));
+    return new Bundle(
+        header, findings.summary(), evidence, Lists.transform(hashes, Receipts::base64));
   }
 
   /** It was logged a moment ago, so it is in the newest era, or seldom the one before. */

@@ -59,7 +59,14 @@ final class Gathering {
   /** A chunk's revokes have one case and one time, so it is taken whole. */
   private void found(Chunk chunk, Revoke revoke, long through) {
     if (revoke.id() == chunk.first() && chunk.last() <= through) {
-      take(REQUEST_BYTES + chunk.revokes().stream().map(Revoke::target).mapToLong(t -> REVOKE_BYTES + 2L * (t.patient().length() + t.app().length() + t.scope().length())).sum());
+      take(
+          REQUEST_BYTES
+              + chunk.revokes().stream()
+                  .map(Revoke::target)
+                  .mapToLong(t ->
+                      REVOKE_BYTES
+                          + 2L * (t.patient().length() + t.app().length() + t.scope().length()))
+                  .sum());
       chunks.add(chunk);
       revokes += chunk.revokes().size();
       if (revokes > Evidence.MAX_REVOKES) {
@@ -93,11 +100,20 @@ final class Gathering {
   private Seal sharingLists(Seal seal) {
     Seal last = seals.isEmpty() ? null : seals.getLast().statement();
     take(REVOKE_BYTES);
-    if (last == null || !last.fenced().equals(seal.fenced()) || !last.expiredTables().equals(seal.expiredTables())) {
+    if (last == null
+        || !last.fenced().equals(seal.fenced())
+        || !last.expiredTables().equals(seal.expiredTables())) {
       take((long) EXCEPTION_BYTES * (seal.fenced().size() + seal.expiredTables().size()));
       return seal;
     }
-    return new Seal(seal.first(), seal.last(), seal.at(), last.fenced(), last.expiredTables(), seal.blockedAtHost(), seal.restored());
+    return new Seal(
+        seal.first(),
+        seal.last(),
+        seal.at(),
+        last.fenced(),
+        last.expiredTables(),
+        seal.blockedAtHost(),
+        seal.restored());
   }
 
   /** False if one is still to come. */

@@ -238,7 +238,8 @@ public final class History implements AutoCloseable {
    * one.
    *
    * @return empty while one of the revokes awaits its seal or its roll call
-   * @throws IllegalArgumentException if there are more revokes than a bundle holds, or it would take over {@code maxBytes} of heap
+   * @throws IllegalArgumentException if there are more revokes than a bundle holds, or it would
+   *     take over {@code maxBytes} of heap
    */
   public Optional<Evidence> evidence(Manifest.Selection selection, long through, long maxBytes) {
     return read(reading -> new Gathering(reading, maxBytes).gather(selection, through));

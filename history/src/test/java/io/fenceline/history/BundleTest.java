@@ -1,7 +1,7 @@
 package io.fenceline.history;
 
-import static io.fenceline.history.Incident.HEAP_BYTES;
 import static io.fenceline.history.Incident.BREACH;
+import static io.fenceline.history.Incident.HEAP_BYTES;
 import static io.fenceline.history.Script.SIGNER;
 import static io.fenceline.history.Script.VERIFIER;
 import static io.fenceline.history.Script.fence;
@@ -105,6 +105,9 @@ class BundleTest extends Nodes {
         verified(new Incident(script).export(history, new Selection(null, from, until)));
 
     BundleSummary summary = bundle.summary();
+    assertThat(BundleText.render(bundle))
+        .contains("before the log counted")
+        .doesNotContain("ended 0");
     assertThat(receipts.stream().map(Receipt::cluster).distinct())
         .as("it spans a restore")
         .hasSize(2);

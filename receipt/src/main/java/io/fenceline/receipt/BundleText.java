@@ -32,15 +32,20 @@ public final class BundleText {
 
   private static List<String> lead(BundleSummary s) {
     List<String> lead = new ArrayList<>();
-    lead.add(counted(s.revokes(), "revoke") + " ended " + counted(s.ended(), "live grant") + ".");
+    if (s.uncounted() < s.revokes()) {
+      lead.add(
+          counted(s.revokes() - s.uncounted(), "revoke")
+              + " ended "
+              + counted(s.ended(), "live grant")
+              + ".");
+    }
     if (s.endedNothing() > 0) {
       lead.add(counted(s.endedNothing(), "revoke") + " ended no grant.");
     }
     if (s.uncounted() > 0) {
       lead.add(
-          "That leaves out "
-              + counted(s.uncounted(), "revoke")
-              + " from before grants were counted.");
+          counted(s.uncounted(), "revoke")
+              + " came before the log counted the grants that each one ends.");
     }
     lead.add(
         s.components() == 0

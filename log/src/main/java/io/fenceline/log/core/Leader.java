@@ -205,7 +205,7 @@ final class Leader {
     if (nowNanos - lastRenewalsNanos >= RENEWAL_SPACING_NANOS) {
       lastRenewalsNanos = nowNanos;
       samplePosition(nowNanos);
-      if (expirer.step()) {
+      if (ledger.founded() && expirer.step()) {
         proposeRenewals();
       }
     }

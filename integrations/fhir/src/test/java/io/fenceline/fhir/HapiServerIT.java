@@ -33,12 +33,14 @@ import org.apache.catalina.startup.Tomcat;
 import org.hl7.fhir.r4.model.IdType;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 
 /** Each test writes one patient's Consent to a HAPI FHIR server, over HTTP. */
+@Tag("java17")
 class HapiServerIT {
   private static final FhirContext R4 = FhirContext.forR4Cached();
   private static final HttpClient HTTP = HttpClient.newHttpClient();

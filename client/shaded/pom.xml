@@ -51,11 +51,16 @@
               <artifactSet>
                 <includes>
                   <include>io.fenceline:fenceline-client-core</include>
+                  <include>io.fenceline:fenceline-base</include>
                   <include>io.vertx:*</include>
                   <include>io.netty:*</include>
                 </includes>
               </artifactSet>
               <relocations>
+                <relocation>
+                  <pattern>io.fenceline.base</pattern>
+                  <shadedPattern>io.fenceline.client.shaded.base</shadedPattern>
+                </relocation>
                 <relocation>
                   <pattern>io.vertx</pattern>
                   <shadedPattern>io.fenceline.client.shaded.io.vertx</shadedPattern>
@@ -66,6 +71,13 @@
                 </relocation>
               </relocations>
               <filters>
+                <filter>
+                  <!-- The rest of it needs native code, which a client does not. -->
+                  <artifact>io.fenceline:fenceline-base</artifact>
+                  <includes>
+                    <include>io/fenceline/base/WithdrawnNodes*</include>
+                  </includes>
+                </filter>
                 <filter>
                   <artifact>*:*</artifact>
                   <excludes>

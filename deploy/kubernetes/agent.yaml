@@ -48,7 +48,7 @@ spec:
             requests: { cpu: 500m, memory: 1Gi }
           volumeMounts:
             - { name: shared, mountPath: /run/fenceline }
-            - { name: credential, mountPath: /etc/fenceline/agent, readOnly: true }
+            - { name: credential, mountPath: /etc/fenceline/agent }
             - { name: probe, mountPath: /run/probe }
       volumes:
         - name: probe

@@ -42,6 +42,7 @@ tests:
       - { series: 'fenceline_components_absent{instance="n1"}', values: 2x200 }
       - { series: 'fenceline_nodes_in_trouble{instance="n1"}', values: 1x200 }
       - { series: 'fenceline_archive_troubles{instance="n1"}', values: 1x200 }
+      - { series: 'fenceline_credentials_in_trouble{instance="n1"}', values: 1x200 }
       - { series: 'fenceline_node_in_touch{instance="n2"}', values: 0x200 }
       - { series: 'up{job="fenceline", instance="n3"}', values: 0x200 }
       - { series: 'fenceline_api_requests_total{endpoint="POST /v1/revokes", status="503"}', values: 0+1x200 }
@@ -55,4 +56,5 @@ tests:
           - { labels: '{alertname="FencelineNodeClockOrDisk"}', value: 1 }
           - { labels: '{alertname="FencelineNodeCannotConfirm"}', value: 2 }
           - { labels: '{alertname="FencelineRevokesRefused"}', value: 1 }
+          - { labels: '{alertname="FencelineCredentialTrouble"}', value: 1 }
           - { labels: '{alertname="FencelineArchiveTrouble"}', value: 1 }

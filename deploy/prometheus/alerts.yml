@@ -60,6 +60,12 @@ groups:
         labels: { severity: page }
         annotations:
           summary: Revokes are being turned away.
+      - alert: FencelineCredentialTrouble
+        expr: max(fenceline_credentials_in_trouble) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: A credential is near its end, or has been copied. The status names it.
       - alert: FencelineArchiveTrouble
         expr: fenceline_archive_troubles > 0
         for: 15m

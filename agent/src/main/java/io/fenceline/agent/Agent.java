@@ -2,9 +2,7 @@ package io.fenceline.agent;
 
 import io.fenceline.agent.core.Rehearsal;
 import io.fenceline.guard.host.DamagedFileException;
-import io.fenceline.protocol.Tls;
 import io.netty.channel.EventLoop;
-import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.time.Duration;
@@ -36,7 +34,7 @@ public final class Agent implements AutoCloseable {
   }
 
   private final AgentOptions options;
-  private final SslContext tls;
+  private final CredentialKeeper credential;
   private final AgentThreads threads;
   private final EventLoop loop;
   private final AtomicBoolean closed = new AtomicBoolean();
@@ -50,7 +48,7 @@ public final class Agent implements AutoCloseable {
   private Agent(AgentOptions options) throws IOException {
     this.options = options;
     estate = new Estate(OtherRelease.chooseNames(options.directory()));
-    tls = Tls.client(options.credential());
+    credential = new CredentialKeeper(options.credential());
     threads = options.threads() == null ? new AgentThreads(1) : options.threads();
     loop = threads.next();
   }
@@ -76,7 +74,7 @@ public final class Agent implements AutoCloseable {
       throws IOException, InterruptedException {
     Agent agent = new Agent(options);
     try {
-      new Standby(options, agent.tls, agent.loop).awaitVacancy(agent.estate, onReady);
+      new Standby(options, agent.credential, agent.loop).awaitVacancy(agent.estate, onReady);
     } catch (IOException | InterruptedException | RuntimeException e) {
       agent.halt();
       throw e;
@@ -94,7 +92,7 @@ public final class Agent implements AutoCloseable {
   }
 
   private boolean incarnate() throws IOException {
-    running = new Incarnation(options, tls, loop, estate, this::failed);
+    running = new Incarnation(options, credential, loop, estate, this::failed);
     running.tick();
     return true;
   }

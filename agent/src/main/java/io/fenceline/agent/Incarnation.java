@@ -5,7 +5,6 @@ import io.fenceline.guard.host.Table;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.ToAgent;
 import io.netty.channel.EventLoop;
-import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -33,7 +32,7 @@ final class Incarnation implements Links.Listener, AutoCloseable {
   /** After a failure it does nothing more, and waits to be closed. */
   Incarnation(
       AgentOptions options,
-      SslContext tls,
+      CredentialKeeper credential,
       EventLoop loop,
       Estate estate,
       Consumer<Throwable> onFailure)
@@ -42,7 +41,7 @@ final class Incarnation implements Links.Listener, AutoCloseable {
     this.onFailure = onFailure;
     troubles = new TroubleLog(options.directory());
     premises = new Premises(estate.directory(), estate);
-    links = new Links(options, tls, loop, this);
+    links = new Links(options, credential, loop, this);
     core =
         new AgentCore(
             premises.table.writer,

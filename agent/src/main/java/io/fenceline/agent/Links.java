@@ -3,10 +3,12 @@ package io.fenceline.agent;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.fenceline.agent.core.Outbox;
+import io.fenceline.base.WithdrawnNodes;
 import io.fenceline.protocol.Addresses;
 import io.fenceline.protocol.AgentLink;
 import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.Parcel;
+import io.fenceline.protocol.Tls;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.ToAgent;
 import io.fenceline.protocol.pb.ToRelay;
@@ -16,11 +18,11 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +48,8 @@ final class Links implements Outbox, Redial.Dialler, RelayLink.Listener, AutoClo
   }
 
   private final List<InetSocketAddress> addresses;
-  private final SslContext tls;
+  private final CredentialKeeper credential;
+  private final WithdrawnNodes withdrawn = new WithdrawnNodes();
   private final Bootstrap bootstrap;
   private final Listener listener;
   private final Redial redial;
@@ -54,12 +57,12 @@ final class Links implements Outbox, Redial.Dialler, RelayLink.Listener, AutoClo
   private final @Nullable RelayLink relay;
   private String lastFailure = "";
 
-  Links(AgentOptions options, SslContext tls, EventLoop loop, Listener listener) {
+  Links(AgentOptions options, CredentialKeeper credential, EventLoop loop, Listener listener) {
     addresses = options.logs();
     InetSocketAddress relayAddress = options.relay();
     relay =
         relayAddress == null ? null : new RelayLink(relayAddress, options.credential(), loop, this);
-    this.tls = tls;
+    this.credential = credential;
     this.listener = listener;
     links = new Link[addresses.size()];
     redial = new Redial(addresses.size(), this, RandomGenerator.getDefault());
@@ -130,7 +133,11 @@ final class Links implements Outbox, Redial.Dialler, RelayLink.Listener, AutoClo
     ChannelFuture connected =
         bootstrap
             .handler(
-                Framing.pipeline(tls, ToAgent.getDefaultInstance(), MAX_MESSAGE_BYTES, () -> link))
+                Framing.pipeline(
+                    link.renewal.used().tls(),
+                    ToAgent.getDefaultInstance(),
+                    MAX_MESSAGE_BYTES,
+                    () -> link))
             .connect(addresses.get(node));
     link.channel = connected.channel();
     Channels.onFailure(connected, link::fail);
@@ -185,7 +192,10 @@ final class Links implements Outbox, Redial.Dialler, RelayLink.Listener, AutoClo
   private final class Link extends SimpleChannelInboundHandler<ToAgent> implements Inbox.Port {
     private final int node;
     private final Inbox inbox = new Inbox(this);
+    private final LinkRenewal renewal =
+        new LinkRenewal(credential, credential.current(), () -> fail("the credential was renewed"));
     private @Nullable Channel channel;
+    private String peer = "";
     private boolean greeted;
     private boolean unflushed;
     private boolean ended;
@@ -204,10 +214,13 @@ final class Links implements Outbox, Redial.Dialler, RelayLink.Listener, AutoClo
     @Override
     protected void channelRead0(ChannelHandlerContext context, ToAgent message)
         throws InvalidProtocolBufferException {
-      if (ended) {
+      if (ended || isShunned(context, message)) {
         return;
       }
       redial.heard(node, System.nanoTime());
+      if (message.hasWithdrawnNodes() || renewal.handle(context.channel(), message)) {
+        return;
+      }
       if (message.hasNodeState()) {
         redial.toldInTouch(node, message.getNodeState().getInTouch());
       }
@@ -217,6 +230,19 @@ final class Links implements Outbox, Redial.Dialler, RelayLink.Listener, AutoClo
       } else {
         inbox.add(message);
       }
+    }
+
+    /** Notes what the node says of the others, and hangs up if they say that it is withdrawn. */
+    private boolean isShunned(ChannelHandlerContext context, ToAgent message) {
+      if (peer.isEmpty() || message.hasWithdrawnNodes()) {
+        peer = Tls.peer(context.channel()).id();
+        withdrawn.heard(node, peer, Set.copyOf(message.getWithdrawnNodes().getIdsList()));
+        open().stream()
+            .filter(link -> withdrawn.isShunned(link.peer))
+            .forEach(
+                link -> link.fail("the other nodes say that its certificate has been withdrawn"));
+      }
+      return ended;
     }
 
     void take(Parcel parcel) {
@@ -284,6 +310,7 @@ final class Links implements Outbox, Redial.Dialler, RelayLink.Listener, AutoClo
     void end() {
       ended = true;
       links[node] = null;
+      withdrawn.disconnected(node);
       Channels.hangUp(channel);
     }
   }

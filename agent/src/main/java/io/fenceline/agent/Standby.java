@@ -7,7 +7,6 @@ import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.Hello;
 import io.fenceline.protocol.pb.ToAgent;
 import io.netty.channel.EventLoop;
-import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,10 +32,10 @@ final class Standby implements Links.Listener {
   private String refusal = "";
   private OptionalLong cluster = OptionalLong.empty();
 
-  Standby(AgentOptions options, SslContext tls, EventLoop loop) {
+  Standby(AgentOptions options, CredentialKeeper credential, EventLoop loop) {
     this.options = options;
     this.loop = loop;
-    links = new Links(options, tls, loop, this);
+    links = new Links(options, credential, loop, this);
     troubles = new TroubleLog(options.directory());
   }
 

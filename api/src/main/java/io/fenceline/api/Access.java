@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Decides who may use an endpoint. */
-record Access(Tokens tokens, Service service) {
+record Access(Tokens tokens, Service service, CredentialReport report) {
 
   static final int UNAVAILABLE_RETRY_MILLIS = 20;
   private static final String BEARER = "Bearer ";
@@ -32,12 +32,13 @@ record Access(Tokens tokens, Service service) {
     }
     Token token = tokens.check(authorization.substring(BEARER.length()));
     allow(endpoint, token);
+    service.agreedTime().ifPresent(now -> report.sawInUse(token, now));
     return token;
   }
 
   /** Throws a refusal unless a genuine token may use the endpoint now. */
   void allow(Endpoint endpoint, Token token) {
-    refuseIfWithdrawn(token);
+    refuseIfEnded(token);
     if (Collections.disjoint(token.roles(), endpoint.roles())) {
       throw FORBIDDEN.because(
           "this needs the role %s, which the %s lacks"
@@ -70,7 +71,7 @@ record Access(Tokens tokens, Service service) {
     }
     return call.await(service.catchUp())
         .transform(caughtUp -> {
-          refuseIfWithdrawn(call.token());
+          refuseIfEnded(call.token());
           if (caughtUp.failed()) {
             throw UNAVAILABLE.retryAfter(
                 UNAVAILABLE_RETRY_MILLIS, "no majority confirms that the token is good; try again");
@@ -79,7 +80,13 @@ record Access(Tokens tokens, Service service) {
         });
   }
 
-  private void refuseIfWithdrawn(Token token) {
+  private void refuseIfEnded(Token token) {
+    // Only the majority's time counts, so one wrong clock ends no token.
+    if (service.agreedTime().filter(token.ends()::isBefore).isPresent()) {
+      throw UNAUTHENTICATED.because(
+          "the %s expired at %s; an administrator can issue another"
+              .formatted(token, token.ends()));
+    }
     if (service.settings().containsKey(LogNode.WITHDRAWN + token.id())) {
       throw UNAUTHENTICATED.because("the " + token + " has been withdrawn");
     }

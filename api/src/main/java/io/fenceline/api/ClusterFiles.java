@@ -19,8 +19,9 @@ import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -131,12 +132,18 @@ public record ClusterFiles(Path directory) {
 
   /** Issues and saves a host's credential. One that is there already is never replaced. */
   public Credential issueHost(String host) throws IOException {
+    return issueHost(host, Authority.HOST_LIFETIME);
+  }
+
+  /** Its agent renews it, each time for as long again. */
+  public Credential issueHost(String host, Duration lifetime) throws IOException {
     Path home = hostDirectory(host);
     if (Files.exists(home.resolve(Credential.CERTIFICATE_FILE))) {
       throw new FileAlreadyExistsException(
           home.toString(), null, "this host has a credential; withdraw it and move it away first");
     }
-    Credential credential = authority().issueHost(host);
+    Instant now = Instant.now();
+    Credential credential = authority().issueHost(host, now, now.plus(lifetime));
     issued().add(credential.id(), IssueRecord.HOST, host, Set.of());
     credential.save(home);
     return credential;
@@ -144,7 +151,15 @@ public record ClusterFiles(Path directory) {
 
   /** Issues a token, and records all of it but its secret. */
   public Token issueToken(String name, Set<Role> roles) throws IOException {
-    Token token = Tokens.read(secret(NodeKeys.TOKEN_KEY_FILE)).issue(name, roles);
+    return issueToken(name, roles, Tokens.LIFETIME);
+  }
+
+  public Token issueToken(String name, Set<Role> roles, Duration lifetime) throws IOException {
+    if (roles.contains(Role.JOIN)) {
+      throw new IllegalArgumentException("a join token comes from 'fenceline credential invite'");
+    }
+    Token token =
+        Tokens.read(secret(NodeKeys.TOKEN_KEY_FILE)).issue(name, roles, Instant.now(), lifetime);
     issued().add(token.id(), IssueRecord.TOKEN, name, roles);
     return token;
   }
@@ -177,6 +192,13 @@ public record ClusterFiles(Path directory) {
     List<ServerConfig> configs = configs();
     for (ServerConfig config : configs) {
       writeReceiptKeys(config, majorityOf(configs));
+    }
+  }
+
+  /** Gives every node's certificate a new end. A running node takes that file up by itself. */
+  public void renewNodes() throws IOException {
+    for (ServerConfig config : configs()) {
+      authority().renewNode(Credential.load(config.keys()), hostsOf(config)).save(config.keys());
     }
   }
 
@@ -267,14 +289,12 @@ public record ClusterFiles(Path directory) {
   }
 
   private void writeAdminToken() throws IOException {
-    Token admin = issueToken("admin", EnumSet.allOf(Role.class));
+    Token admin = issueToken("admin", Role.ORDINARY);
     writeSecret(directory.resolve(ADMIN_TOKEN_FILE), admin.text() + "\n");
   }
 
   private void writeNode(ServerConfig config, int quorum) throws IOException {
-    String apiHost = Addresses.parse(config.apiListen()).getHostString();
-    List<String> hosts = List.of(Wire.SERVER_NAME, apiHost, "localhost", "127.0.0.1", "::1");
-    Credential credential = authority().issueNode(config.name(), hosts);
+    Credential credential = authority().issueNode(config.name(), hostsOf(config));
     issued().add(credential.id(), IssueRecord.NODE, config.name(), Set.of());
     credential.save(config.keys());
     writeSecret(
@@ -282,6 +302,11 @@ public record ClusterFiles(Path directory) {
         Files.readString(secret(NodeKeys.TOKEN_KEY_FILE)));
     writeReceiptKeys(config, quorum);
     config.write(configFile(config.name()));
+  }
+
+  private static List<String> hostsOf(ServerConfig config) {
+    String apiHost = Addresses.parse(config.apiListen()).getHostString();
+    return List.of(Wire.SERVER_NAME, apiHost, "localhost", "127.0.0.1", "::1");
   }
 
   private void writeReceiptKeys(ServerConfig config, int quorum) throws IOException {

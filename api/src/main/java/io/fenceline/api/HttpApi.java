@@ -5,9 +5,10 @@ import static io.fenceline.api.ApiLimits.STREAM_WINDOW_BYTES;
 
 import io.fenceline.client.Wire;
 import io.fenceline.history.History;
+import io.fenceline.log.CredentialRecords;
 import io.fenceline.log.Service;
 import io.fenceline.protocol.Addresses;
-import io.fenceline.protocol.Credential;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Vertx;
@@ -16,7 +17,6 @@ import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.Http2Settings;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.OpenSSLEngineOptions;
-import io.vertx.core.net.PemKeyCertOptions;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -26,6 +26,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** A node's HTTPS API: its threads, its listeners and its endpoints. */
@@ -46,6 +48,9 @@ final class HttpApi implements AutoCloseable {
               .setEventLoopPoolSize(EVENT_LOOPS)
               .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
   private final List<ExecutorService> pools = new ArrayList<>();
+  private final ScheduledExecutorService chores =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("api-certificate").daemon().factory());
   private final List<Endpoint> endpoints;
   private final Dispatcher dispatcher;
 
@@ -53,11 +58,16 @@ final class HttpApi implements AutoCloseable {
       String node,
       NodeKeys keys,
       Service service,
+      CredentialRecords records,
       History history,
       PrometheusMeterRegistry registry,
       ApiLimits limits) {
     Admission admission = new Admission(limits);
     ApiMeters meters = new ApiMeters(registry, service, history, admission);
+    CredentialReport credentials = new CredentialReport(service, records);
+    Gauge.builder(
+            "fenceline.credentials.in.trouble", () -> credentials.list(List.of(node)).inTrouble())
+        .register(registry);
     Submitter log = new Submitter(service);
     Receipts receipts = new Receipts(log, history, pool("receipts", 2));
     Executor queries = pool("queries", 2);
@@ -65,7 +75,9 @@ final class HttpApi implements AutoCloseable {
     List<Endpoint> plain =
         Stream.of(
                 new RevokeEndpoints(log, receipts, pool("revoke-batches", 2), meters).all(),
-                new MonitorEndpoints(node, service, history, meters, pool("monitor", 1)).all(),
+                new MonitorEndpoints(
+                        node, service, history, credentials, meters, pool("monitor", 1))
+                    .all(),
                 new GrantEndpoints(log, pool("grant-batches", Math.clamp(CORES / 2, 1, 4))).all(),
                 new ReceiptEndpoints(receipts, cosigning, queries).all(),
                 new RollCallEndpoints(receipts, cosigning, queries).all(),
@@ -73,10 +85,11 @@ final class HttpApi implements AutoCloseable {
                 new BundleEndpoints(receipts, cosigning, pool("bundles", 1)).all(),
                 new DeclarationEndpoints(log, queries).all(),
                 new AdminEndpoints(log, receipts).all(),
+                new CredentialEndpoints(log, keys, records, queries).all(),
                 StaticFiles.all())
             .flatMap(List::stream)
             .toList();
-    Access access = new Access(keys.tokens(), service);
+    Access access = new Access(keys.tokens(), service, credentials);
     Endpoint groups = new RevokeGroups(log, receipts, access, meters).endpoint();
     Endpoint calls = new StreamEndpoint(plain, groups, access, meters).endpoint();
     endpoints = Stream.concat(Stream.of(calls), plain.stream()).toList();
@@ -91,16 +104,19 @@ final class HttpApi implements AutoCloseable {
       PrometheusMeterRegistry registry,
       ApiLimits limits)
       throws IOException {
+    CredentialRecords records = new CredentialRecords(service, keys.credential());
+    OwnCertificate certificate = new OwnCertificate(config, keys.credential(), records);
     HttpServerOptions options = options(config);
-    HttpApi api = new HttpApi(config.name(), keys, service, history, registry, limits);
+    HttpApi api = new HttpApi(config.name(), keys, service, records, history, registry, limits);
     try {
       api.vertx
           .deployVerticle(
-              () -> new Listener(options, api.dispatcher, limits),
+              () -> new Listener(options, certificate::forTls, api.dispatcher, limits),
               new DeploymentOptions().setInstances(EVENT_LOOPS))
           .toCompletionStage()
           .toCompletableFuture()
           .join();
+      var _ = api.chores.scheduleWithFixedDelay(certificate::tend, 0, 500, TimeUnit.MILLISECONDS);
       return api;
     } catch (CompletionException e) {
       api.close();
@@ -118,6 +134,7 @@ final class HttpApi implements AutoCloseable {
     // The listeners go first, or a connection could be accepted onto a loop that has stopped.
     List.copyOf(vertx.deploymentIDs()).forEach(id -> vertx.undeploy(id).await());
     vertx.close().await();
+    chores.close();
     pools.forEach(ExecutorService::close);
   }
 
@@ -137,10 +154,6 @@ final class HttpApi implements AutoCloseable {
         .setSsl(true)
         // The JDK's ciphers are slow until the optimising compiler has got round to them.
         .setSslEngineOptions(new OpenSSLEngineOptions())
-        .setKeyCertOptions(
-            new PemKeyCertOptions()
-                .setKeyPath(config.keys().resolve(Credential.KEY_FILE).toString())
-                .setCertPath(config.keys().resolve(Credential.CERTIFICATE_FILE).toString()))
         .setEnabledSecureTransportProtocols(Set.of("TLSv1.3"))
         .setSslHandshakeTimeout(5)
         .setUseAlpn(true)

@@ -4,23 +4,34 @@ import io.fenceline.client.Flushes;
 import io.vertx.core.Future;
 import io.vertx.core.VerticleBase;
 import io.vertx.core.http.HttpConnection;
+import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.net.KeyCertOptions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** One event loop's share of the API's connections. */
 final class Listener extends VerticleBase {
   private final HttpServerOptions options;
+  private final Supplier<KeyCertOptions> certificate;
   private final Dispatcher dispatcher;
   private final ApiLimits limits;
   private final UnsentReplies unsent;
   private final Map<HttpConnection, ApiConnection> connections = new HashMap<>();
+  private KeyCertOptions served;
 
-  Listener(HttpServerOptions options, Dispatcher dispatcher, ApiLimits limits) {
-    this.options = options;
+  Listener(
+      HttpServerOptions options,
+      Supplier<KeyCertOptions> certificate,
+      Dispatcher dispatcher,
+      ApiLimits limits) {
+    this.certificate = certificate;
+    served = certificate.get();
+    this.options = new HttpServerOptions(options).setKeyCertOptions(served);
     this.dispatcher = dispatcher;
     this.limits = limits;
     unsent = new UnsentReplies(limits.unsentBytesPerLoop());
@@ -36,7 +47,18 @@ final class Listener extends VerticleBase {
         .invalidRequestHandler(request -> requested(request, dispatcher::dispatchMalformed))
         // A failed handshake is the peer's trouble, and anyone could fill the log with them.
         .exceptionHandler(_ -> {})
-        .listen();
+        .listen()
+        .onSuccess(server -> vertx.setPeriodic(1_000, _ -> takeUpRenewal(server)));
+  }
+
+  /** Connections that are open keep the certificate that they were made with. */
+  private void takeUpRenewal(HttpServer server) {
+    KeyCertOptions latest = certificate.get();
+    if (!latest.equals(served)) {
+      served = latest;
+      var _ =
+          server.updateSSLOptions(options.getSslOptions().copy().setKeyCertOptions(latest), true);
+    }
   }
 
   private void connected(HttpConnection connection) {

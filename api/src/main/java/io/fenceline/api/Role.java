@@ -1,6 +1,9 @@
 package io.fenceline.api;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.Locale;
 
 /** What a token allows. No role includes another. */
@@ -16,7 +19,13 @@ public enum Role {
   /** Withdraw tokens and credentials, change the membership and compact. */
   ADMIN,
   /** Read the metrics and the status, which name no patient. */
-  MONITOR;
+  MONITOR,
+  /** Enrol the one host that the token names, once. Only a node makes such a token. */
+  JOIN;
+
+  /** Those that an administrator gives out. */
+  public static final ImmutableSet<Role> ORDINARY =
+      Sets.immutableEnumSet(EnumSet.complementOf(EnumSet.of(JOIN)));
 
   /**
    * Reads a role's name.
@@ -28,8 +37,7 @@ public enum Role {
         .filter(role -> role.toString().equals(name))
         .findAny()
         .orElseThrow(() ->
-            new IllegalArgumentException(
-                "unknown role '" + name + "'; the roles are " + Arrays.toString(values())));
+            new IllegalArgumentException("unknown role '" + name + "'; the roles are " + ORDINARY));
   }
 
   @Override

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class Statuses {
   private Statuses() {}
 
-  static Status of(String node, ClusterStatus status, @Nullable Absent absent) {
+  static Status of(
+      String node, ClusterStatus status, @Nullable Absent absent, CredentialReport credentials) {
     int leaseMillis = status.getLeaseMillis();
     return new Status(
         HexFormat.of().toHexDigits(status.getCluster()),
@@ -34,7 +35,8 @@ final class Statuses {
         status.getRegistryVersion(),
         status.getNodesList().stream().map(Statuses::node).toList(),
         status.getHostsList().stream().map(Statuses::host).toList(),
-        absent);
+        absent,
+        credentials.list(status.getNodesList().stream().map(NodeStatus::getName).toList()));
   }
 
   private static Status.Node node(NodeStatus node) {

@@ -1,17 +1,30 @@
 package io.fenceline.api;
 
+import io.fenceline.protocol.CertificateTerms;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Set;
 
 /**
  * Who holds an API token, and what they may do.
  *
- * @param id names this one token, so that it can be withdrawn. It is no secret.
+ * @param id names this token and its renewals, so that they can be withdrawn. It is no secret.
  * @param name the requester in the receipts of its revokes
+ * @param ends {@link CertificateTerms#NO_END} for a token from 0.1.0
  * @param text the secret that its holder sends
  */
-public record Token(String id, String name, Set<Role> roles, String text) {
+public record Token(
+    String id, String name, Set<Role> roles, Instant starts, Instant ends, String text) {
   public Token {
     roles = Set.copyOf(roles);
+  }
+
+  boolean isEndless() {
+    return ends.equals(CertificateTerms.NO_END);
+  }
+
+  Duration lifetime() {
+    return Duration.between(starts, ends);
   }
 
   /** Leaves the secret out. */

@@ -7,21 +7,29 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
+import io.fenceline.protocol.CertificateTerms;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Set;
 
 /**
- * Issues and checks a cluster's API tokens. A token is {@code flt1~id~name~roles~mac}, where the
- * MAC is HMAC-SHA-256 of the rest, so every node knows a new token without being told.
+ * Issues and checks a cluster's API tokens. A token is {@code flt2~id~name~roles~starts~ends~mac},
+ * where the MAC is HMAC-SHA-256 of the rest, so every node knows a new token without being told.
+ * One from 0.1.0 starts {@code flt1}, and has no times.
  */
 public final class Tokens {
-  private static final String VERSION = "flt1";
+  public static final Duration LIFETIME = Duration.ofDays(365);
+
+  private static final String VERSION = "flt2";
+  private static final String ENDLESS_VERSION = "flt1";
   private static final String KEY_HEADING = "fenceline-token-key-1 ";
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -47,6 +55,10 @@ public final class Tokens {
 
   /** Makes a new token. {@link ClusterFiles#issueToken} also records it. */
   public Token issue(String name, Set<Role> roles) {
+    return issue(name, roles, Instant.now(), LIFETIME);
+  }
+
+  Token issue(String name, Set<Role> roles, Instant now, Duration lifetime) {
     if (!name.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,63}")) {
       throw new IllegalArgumentException(
           "a token's name is 1 to 64 letters, digits, dots, dashes and underscores");
@@ -54,20 +66,43 @@ public final class Tokens {
     if (roles.isEmpty()) {
       throw new IllegalArgumentException("a token needs at least one role");
     }
-    String id = randomHex(8);
+    return make(randomHex(8), name, roles, now, lifetime);
+  }
+
+  /** The same token with a later end, once half of its life is over. Until then, itself. */
+  Token renew(Token token, Instant now) {
+    boolean due =
+        !token.isEndless() && now.isAfter(token.starts().plus(token.lifetime().dividedBy(2)));
+    return due ? make(token.id(), token.name(), token.roles(), now, token.lifetime()) : token;
+  }
+
+  private Token make(String id, String name, Set<Role> roles, Instant now, Duration lifetime) {
+    Instant starts = now.truncatedTo(ChronoUnit.SECONDS);
+    Instant ends = starts.plusSeconds(lifetime.toSeconds());
     String roleNames = roles.stream().sorted().map(Role::toString).collect(joining("+"));
-    String claims = String.join("~", VERSION, id, name, roleNames);
-    return new Token(id, name, roles, claims + "~" + sign(claims));
+    String claims =
+        String.join(
+            "~",
+            VERSION,
+            id,
+            name,
+            roleNames,
+            "" + starts.getEpochSecond(),
+            "" + ends.getEpochSecond());
+    return new Token(id, name, roles, starts, ends, claims + "~" + sign(claims));
   }
 
   /**
-   * Reads a token that this key issued. Whether it has been withdrawn is for the caller to ask.
+   * Reads a token that this key issued. Whether it has expired or been withdrawn is for the caller
+   * to ask.
    *
    * @throws io.fenceline.client.FencelineException if it is anything else
    */
   public Token check(String text) {
-    if (!text.startsWith(VERSION + "~")) {
-      throw UNAUTHENTICATED.because("that is not a token of format version 1: those start flt1~");
+    boolean endless = text.startsWith(ENDLESS_VERSION + "~");
+    if (!endless && !text.startsWith(VERSION + "~")) {
+      throw UNAUTHENTICATED.because(
+          "that is not a token of format version 1 or 2: those start flt1~ or flt2~");
     }
     int end = text.lastIndexOf('~');
     String claims = text.substring(0, end);
@@ -77,7 +112,10 @@ public final class Tokens {
     }
     String[] parts = claims.split("~", -1);
     Set<Role> roles = Arrays.stream(parts[3].split("\\+", -1)).map(Role::parse).collect(toSet());
-    return new Token(parts[1], parts[2], roles, text);
+    Instant starts = endless ? Instant.EPOCH : Instant.ofEpochSecond(Long.parseLong(parts[4]));
+    Instant ends =
+        endless ? CertificateTerms.NO_END : Instant.ofEpochSecond(Long.parseLong(parts[5]));
+    return new Token(parts[1], parts[2], roles, starts, ends, text);
   }
 
   private String sign(String claims) {

@@ -516,6 +516,93 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Done" }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/tokens/renewal:
+    post:
+      operationId: renewToken
+      summary: Renew the caller's token
+      description: The renewal has the same id and lasts as long again. Until half of its life is over, the answer is the token itself.
+      security: [token: [grant], token: [lookup], token: [revoke], token: [audit], token: [admin], token: [monitor]]
+      responses:
+        "200":
+          description: The token to use from now on.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/IssuedToken" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/join-tokens:
+    post:
+      operationId: inviteHost
+      summary: Make a token with which one host can enrol once
+      security: [token: [admin]]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [host]
+              properties:
+                host: { type: string }
+                seconds: { type: integer, minimum: 1, maximum: 86400, default: 3600 }
+      responses:
+        "200":
+          description: The join token.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/IssuedToken" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/credentials:
+    get:
+      operationId: knownHosts
+      summary: The hosts' credentials that were enrolled or renewed, or have no end
+      security: [token: [admin]]
+      responses:
+        "200":
+          description: Their ids and names, withdrawn or not.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [hosts]
+                properties:
+                  hosts:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, name]
+                      properties:
+                        id: { type: string }
+                        name: { type: string }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/enrolments:
+    post:
+      operationId: enrol
+      summary: Have a host's key certified
+      description: A retry with the same key succeeds, and another key gets 403.
+      security: [token: [join]]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [public_key]
+              properties:
+                public_key: { type: string, description: "A P-256 SubjectPublicKeyInfo, in DER and then base64." }
+      responses:
+        "200":
+          description: The host's credential.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [certificates, logs]
+                properties:
+                  certificates: { type: string, description: "The host's and the issuing node's, in DER and then base64." }
+                  logs: { type: array, items: { type: string }, description: Where agents reach the log's nodes. }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/nodes/{name}:
     put:
       operationId: addNode
@@ -689,6 +776,10 @@ components:
               node: { type: string }
               state: { type: string, enum: [healthy, cannot-confirm] }
               leads: { type: boolean }
+              withdrawn_nodes:
+                type: array
+                items: { type: string }
+                description: The serial numbers of log nodes' certificates that have been withdrawn.
   schemas:
     Id: { type: integer, format: int64, minimum: 1 }
     Text:
@@ -974,6 +1065,13 @@ components:
           items: { type: object }
         statement: { type: object, description: What the log recorded for this and neighbouring revokes. }
         proof: { type: object, description: What `fenceline verify` checks. }
+    IssuedToken:
+      type: object
+      required: [id, token, ends]
+      properties:
+        id: { type: string }
+        token: { type: string }
+        ends: { type: string, description: An RFC 3339 time. }
     Status:
       type: object
       required:
@@ -990,6 +1088,25 @@ components:
         open_receipts: { type: integer }
         revokes: { type: integer, description: How many there have been. }
         grants: { type: integer, description: How many are live. }
+        credentials:
+          type: object
+          description: The tokens and certificates that have been seen in use, and have no end or are in trouble.
+          required: [endless, in_trouble, listed]
+          properties:
+            endless: { type: integer }
+            in_trouble: { type: integer }
+            listed:
+              type: array
+              maxItems: 200
+              items:
+                type: object
+                required: [id, kind, name]
+                properties:
+                  id: { type: string }
+                  kind: { enum: [token, host, node] }
+                  name: { type: string }
+                  ends: { type: string, description: Absent if it has no end. }
+                  trouble: { type: string }
         registry_version: { type: integer }
         nodes:
           type: array

@@ -19,6 +19,7 @@ import io.fenceline.client.Summary;
 import io.fenceline.client.Targets;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
+import io.fenceline.protocol.HostCertificates;
 import io.fenceline.receipt.Checkpoint;
 import io.fenceline.receipt.Component;
 import io.fenceline.receipt.Outcome;
@@ -30,6 +31,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -276,6 +278,13 @@ class ApiTest {
     List.of("/v1/status", "/v1/registry").forEach(fresh::get);
     fresh.send("PUT", "/v1/declarations", "{'declared':[]}");
     fresh.post("/v1/compactions", "");
+    fresh.post("/v1/tokens/renewal", "");
+    fresh.get("/v1/credentials");
+    String key =
+        Base64.getEncoder().encodeToString(HostCertificates.newKeys().getPublic().getEncoded());
+    fresh
+        .as(fresh.post("/v1/join-tokens", "{'host':'doc'}").json().get("token").asText())
+        .post("/v1/enrolments", "{'public_key':'" + key + "'}");
     fresh.post("/v1/revokes/preview", "{'targets':[{'patient':'hal','app':'doc'}]}");
     fresh.post("/v1/grants/list", "{'patient':'hal'}");
     assertThat(Path.of(fresh.post("/v1/backups", "").json().get("directory").asText()))

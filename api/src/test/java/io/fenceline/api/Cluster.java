@@ -17,6 +17,7 @@ import io.fenceline.guard.GuardOptions;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.protocol.Addresses;
+import io.fenceline.protocol.Credential;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -83,8 +84,12 @@ final class Cluster implements AutoCloseable {
   }
 
   Agent startAgent(String host) throws IOException {
+    return startAgent(host, files.issueHost(host));
+  }
+
+  Agent startAgent(String host, Credential credential) throws IOException {
     var logs = files.configs().stream().map(node -> Addresses.resolve(node.agentListen())).toList();
-    return closing(Agent.start(AgentOptions.of(table(host), logs, files.issueHost(host))));
+    return closing(Agent.start(AgentOptions.of(table(host), logs, credential)));
   }
 
   /** Opens guards that arm no kill timer, since they share the test's process. */

@@ -110,7 +110,7 @@ class FilesTest {
     assertThat(tokens.check(token.text())).isEqualTo(token);
     assertThatThrownBy(() -> tokens.check(other.profile().token()))
         .hasMessageContaining("another cluster");
-    assertThatThrownBy(() -> tokens.check("flt2" + token.text().substring(4)))
+    assertThatThrownBy(() -> tokens.check("flt3" + token.text().substring(4)))
         .hasMessageContaining("version 1");
     assertThatThrownBy(() -> files.issueToken("a~admin", Set.of(Role.GRANT)))
         .hasMessageContaining("name");

@@ -8,8 +8,10 @@ import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.RevokeGroup;
 import io.fenceline.receipt.Checkpoint;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -86,6 +88,11 @@ final class HeldService implements Service {
   @Override
   public boolean inTouch() {
     return inTouch;
+  }
+
+  @Override
+  public Optional<Instant> agreedTime() {
+    return Optional.empty();
   }
 
   @Override

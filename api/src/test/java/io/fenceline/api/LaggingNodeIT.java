@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +46,7 @@ class LaggingNodeIT {
       for (boolean leader : List.of(false, true, false, true)) {
         Status status = await().until(() -> client.status().join(), now -> now.leader() != null);
         String paused = leader ? status.leader() : status.leader().equals("n1") ? "n2" : "n1";
-        Token token = cluster.files.issueToken("lost", EnumSet.allOf(Role.class));
+        Token token = cluster.files.issueToken("lost", Role.ORDINARY);
         Http http = Http.to(cluster.files, paused, HttpClient.Version.HTTP_1_1).as(token.text());
         await().atMost(Cluster.START).until(() -> http.get("/v1/receipts/1").status() == 200);
         List<RawCaller> callers = new ArrayList<>();

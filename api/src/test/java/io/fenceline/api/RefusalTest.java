@@ -61,7 +61,12 @@ class RefusalTest extends OnHeldNode {
         assertThat(http.as("").send(operation.method(), uri, "").status()).as(uri).isEqualTo(401);
       }
       if (!rolesOf(operation).isEmpty() && !others.isEmpty()) {
-        Http wrong = http.as(cluster.files.issueToken("wrong", others).text());
+        Http wrong =
+            http.as(
+                NodeKeys.read(cluster.files.config("n1").keys())
+                    .tokens()
+                    .issue("wrong", others)
+                    .text());
         assertThat(wrong.send(operation.method(), uri, "").status()).as(uri).isEqualTo(403);
       }
     }

@@ -29,6 +29,10 @@ abstract class ClientAction extends Action {
   int timeoutSeconds = 15;
 
   final FencelineClient connect() throws IOException {
+    return FencelineClient.open(profile());
+  }
+
+  final Profile profile() throws IOException {
     Path file = profileFile == null ? directory.layout().profileFile() : profileFile;
     if (profileFile == null && !Files.exists(file)) {
       throw new IllegalArgumentException(
@@ -38,7 +42,6 @@ abstract class ClientAction extends Action {
     if (timeoutSeconds < 1) {
       throw new IllegalArgumentException("--timeout must be at least 1");
     }
-    return FencelineClient.open(
-        Profile.read(file).withPatience(Duration.ofSeconds(timeoutSeconds)));
+    return Profile.read(file).withPatience(Duration.ofSeconds(timeoutSeconds));
   }
 }

@@ -2,9 +2,11 @@ package io.fenceline.cli;
 
 import io.fenceline.api.ClusterFiles;
 import io.fenceline.cli.local.AgentConfig;
+import io.fenceline.protocol.Authority;
 import io.fenceline.protocol.Credential;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -12,8 +14,10 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "credential",
-    description = "Issues, lists, shows and withdraws the credentials of hosts.",
+    description = "Enrols hosts, and issues, lists, shows and withdraws their credentials.",
     subcommands = {
+      EnrolCommands.Invite.class,
+      EnrolCommands.Join.class,
       CredentialCommands.Issue.class,
       ListIssuedCommand.OfCredentials.class,
       CredentialCommands.Show.class,
@@ -39,13 +43,20 @@ final class CredentialCommands {
         description = "Where, on a tmpfs, its guards find the agent. Default: ${DEFAULT-VALUE}.")
     Path shared = Path.of(AgentConfig.USUAL_DIRECTORY);
 
+    @Option(
+        names = "--lifetime",
+        paramLabel = "TIME",
+        converter = Lifetime.class,
+        description = "How long it lasts between renewals. Default: 30d.")
+    Duration lifetime = Authority.HOST_LIFETIME;
+
     @Mixin final DirectoryOption directory = new DirectoryOption();
 
     @Override
     Exit run() throws IOException {
       ClusterFiles files = directory.open();
       AgentConfig config = AgentConfig.of(files, host, shared);
-      Described issued = new Described(files.issueHost(host), files.hostDirectory(host));
+      Described issued = new Described(files.issueHost(host, lifetime), files.hostDirectory(host));
       config.write(AgentConfig.fileOf(files, host));
       print(
           issued,

@@ -3,7 +3,9 @@ package io.fenceline.cli;
 import io.fenceline.api.IssueRecord;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
+import io.fenceline.client.KnownHost;
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,7 +21,10 @@ abstract class ListIssuedCommand extends ClientAction {
     }
   }
 
-  @Command(name = "list", description = "Lists the credentials that this directory has issued.")
+  @Command(
+      name = "list",
+      description =
+          "Lists the credentials that this directory has issued, and the hosts that joined.")
   static final class OfCredentials extends ListIssuedCommand {
     OfCredentials() {
       super(false);
@@ -38,10 +43,11 @@ abstract class ListIssuedCommand extends ClientAction {
 
   @Override
   Exit run() throws IOException {
-    List<IssueRecord.Entry> entries = directory.open().issued().all();
-    Optional<Set<String>> withdrawn = withdrawn();
+    Map<String, IssueRecord.Entry> entries = new LinkedHashMap<>();
+    directory.open().issued().all().forEach(entry -> entries.put(entry.id(), entry));
+    Optional<Set<String>> withdrawn = askCluster(entries);
     List<Row> rows =
-        entries.stream()
+        entries.values().stream()
             .filter(entry -> entry.kind().equals(IssueRecord.TOKEN) == tokens)
             .map(entry -> row(entry, withdrawn))
             .toList();
@@ -49,8 +55,16 @@ abstract class ListIssuedCommand extends ClientAction {
     return Exit.DONE;
   }
 
-  private Optional<Set<String>> withdrawn() throws IOException {
+  /** Adds the hosts that only the log knows, and returns the withdrawn ids. */
+  private Optional<Set<String>> askCluster(Map<String, IssueRecord.Entry> entries)
+      throws IOException {
     try (FencelineClient client = connect()) {
+      for (KnownHost host : FencelineClient.await(client.knownHosts())) {
+        entries.putIfAbsent(
+            host.id(),
+            new IssueRecord.Entry(
+                0, host.id(), IssueRecord.HOST, host.name(), List.of(), "elsewhere"));
+      }
       return Optional.of(Set.copyOf(FencelineClient.await(client.withdrawals())));
     } catch (FencelineException e) {
       note("The cluster did not say which are withdrawn: " + e.getMessage());

@@ -21,6 +21,7 @@ import picocli.CommandLine.Parameters;
       NodeCommands.Issue.class,
       NodeCommands.Add.class,
       NodeCommands.Remove.class,
+      NodeCommands.Renew.class,
       NodeCommands.Compact.class,
       TrustCommand.class
     })
@@ -53,6 +54,23 @@ final class NodeCommands {
               4. If this changes the cluster's size for good: fenceline key rotate
               """
                   .formatted(config.getParent(), node.name(), node.agent(), node.api()));
+      return Exit.DONE;
+    }
+  }
+
+  @Command(name = "renew", description = "Gives each log node's certificate another two years.")
+  static final class Renew extends Action {
+    @Mixin final DirectoryOption directory = new DirectoryOption();
+
+    @Override
+    Exit run() throws IOException {
+      ClusterFiles files = directory.open();
+      files.renewNodes();
+      print(
+          Map.of("renewed", files.configs().stream().map(ServerConfig::name).toList()),
+          () ->
+              "Copy each %s/nodes/NAME/keys/certificate.pem to its machine. No restart is needed."
+                  .formatted(directory.path));
       return Exit.DONE;
     }
   }

@@ -19,7 +19,15 @@ final class StatusCommand extends ClientAction {
   Exit run() throws IOException {
     try (FencelineClient client = connect()) {
       Status status = FencelineClient.await(client.status());
-      print(status, () -> heading(status) + "\n" + nodes(status) + "\n" + hosts(status));
+      print(
+          status,
+          () ->
+              heading(status)
+                  + "\n"
+                  + nodes(status)
+                  + "\n"
+                  + hosts(status)
+                  + credentials(status.credentials()));
       return status.leader() == null ? Exit.REFUSED : Exit.DONE;
     }
   }
@@ -70,6 +78,19 @@ final class StatusCommand extends ClientAction {
           with(state(host), host.trouble()));
     }
     return table;
+  }
+
+  private static String credentials(Status.@Nullable Credentials credentials) {
+    if (credentials == null || credentials.listed().isEmpty()) {
+      return "";
+    }
+    Table table = new Table("CREDENTIAL", "KIND", "NAME", "ENDS");
+    for (Status.Credential each : credentials.listed()) {
+      String ends = each.ends() == null ? "never" : each.ends();
+      table.add(each.id(), each.kind(), each.name(), with(ends, each.trouble()));
+    }
+    return "\nOf the credentials in use, %,d have no end and %,d are in trouble.\n%s"
+        .formatted(credentials.endless(), credentials.inTrouble(), table);
   }
 
   private static String state(Status.Host host) {

@@ -3,11 +3,15 @@ package io.fenceline.cli;
 import io.fenceline.api.ClusterFiles;
 import io.fenceline.api.Role;
 import io.fenceline.api.Token;
+import io.fenceline.api.Tokens;
 import io.fenceline.client.ConfigFile;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.IssuedToken;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,14 +24,31 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "token",
-    description = "Issues, lists and withdraws the tokens of API callers.",
+    description = "Issues, renews, lists and withdraws the tokens of API callers.",
     subcommands = {
       TokenCommands.Issue.class,
+      TokenCommands.Renew.class,
       ListIssuedCommand.OfTokens.class,
       WithdrawCommand.class
     })
 final class TokenCommands {
   private TokenCommands() {}
+
+  @Command(
+      name = "renew",
+      description = "Renews the profile's token in its file, once half of its life is over.")
+  static final class Renew extends ClientAction {
+    @Override
+    Exit run() throws IOException {
+      try (FencelineClient client = connect()) {
+        IssuedToken token = client.renewToken();
+        print(
+            Map.of("id", token.id(), "ends", token.ends()),
+            () -> "The " + token + " ends at " + token.ends());
+        return Exit.DONE;
+      }
+    }
+  }
 
   @Command(name = "issue", description = "Makes a token, and records its id.")
   static final class Issue extends Action {
@@ -48,13 +69,21 @@ final class TokenCommands {
         description = "Do not print it, but make a new directory that works as a client's --dir.")
     @Nullable Path out;
 
+    @Option(
+        names = "--lifetime",
+        paramLabel = "TIME",
+        converter = Lifetime.class,
+        description = "How long it lasts between renewals. Default: 365d.")
+    Duration lifetime = Tokens.LIFETIME;
+
     @Mixin final DirectoryOption directory = new DirectoryOption();
 
     @Override
     Exit run() throws IOException {
       ClusterFiles files = directory.open();
       Token token =
-          files.issueToken(name, roles.stream().map(Role::parse).collect(Collectors.toSet()));
+          files.issueToken(
+              name, roles.stream().map(Role::parse).collect(Collectors.toSet()), lifetime);
       if (out == null) {
         note("Issued " + token);
         print(Map.of("id", token.id(), "token", token.text()), token::text);

@@ -3,6 +3,7 @@ package io.fenceline.cli;
 import io.fenceline.api.ClusterFiles;
 import io.fenceline.api.IssueRecord;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.FencelineException;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
@@ -16,17 +17,17 @@ final class WithdrawCommand extends ClientAction {
 
   @Override
   Exit run() throws IOException {
-    try (FencelineClient client = connect()) {
-      FencelineClient.await(client.withdraw(id));
-    }
     ClusterFiles files =
         profileFile == null ? directory.layout() : new ClusterFiles(profileFile.resolveSibling(""));
     IssueRecord record = files.issued();
-    Optional<IssueRecord.Entry> entry = record.find(id);
+    Optional<String> entry;
+    try (FencelineClient client = connect()) {
+      FencelineClient.await(client.withdraw(id));
+      entry = record.find(id).map(e -> e.kind() + " " + e.name()).or(() -> enrolled(client));
+    }
     print(
         Map.of("withdrawn", id, "known", entry.isPresent()),
-        () ->
-            "Withdrew " + id + entry.map(e -> " (%s %s)".formatted(e.kind(), e.name())).orElse(""));
+        () -> "Withdrew " + id + entry.map(" (%s)"::formatted).orElse(""));
     if (entry.isEmpty()) {
       note(
           ("Warning: %s has no record of that id. If it is mistyped, the one that you meant still"
@@ -35,5 +36,18 @@ final class WithdrawCommand extends ClientAction {
               .formatted(record.directory()));
     }
     return entry.isPresent() ? Exit.DONE : Exit.LOOK_AGAIN;
+  }
+
+  /** A host that joined is on record in the log alone. */
+  private Optional<String> enrolled(FencelineClient client) {
+    try {
+      return FencelineClient.await(client.knownHosts()).stream()
+          .filter(host -> host.id().equals(id))
+          .map(host -> IssueRecord.HOST + " " + host.name())
+          .findAny();
+    } catch (FencelineException e) {
+      note("The cluster did not say which hosts it knows: " + e.getMessage());
+      return Optional.empty();
+    }
   }
 }

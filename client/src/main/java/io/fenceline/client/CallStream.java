@@ -82,6 +82,14 @@ final class CallStream {
     return call.ended.future();
   }
 
+  /** Sends no more calls. Those that are open are still answered. */
+  void finish() {
+    out.flush();
+    if (!hasEnded()) {
+      request.compose(HttpClientRequest::end).onFailure(this::end);
+    }
+  }
+
   /** The lane's window bounds what is queued here. */
   private void write(Buffer lines) {
     if (!hasEnded()) {

@@ -14,6 +14,9 @@ import io.vertx.core.http.HttpMethod;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Path;
+import java.security.PublicKey;
+import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -48,7 +51,9 @@ public final class FencelineClient implements AutoCloseable {
 
   /** Starts to connect, and returns without waiting for any node. */
   public static FencelineClient open(Profile profile) throws IOException {
-    return new FencelineClient(new Transport(profile));
+    FencelineClient client = new FencelineClient(new Transport(profile));
+    client.transport.token.start(client::askForRenewal);
+    return client;
   }
 
   public static FencelineClient open(Path profileFile) throws IOException {
@@ -269,6 +274,40 @@ public final class FencelineClient implements AutoCloseable {
   /** Withdraws a token, or a host's or a node's credential, by its id and for good. */
   public CompletableFuture<Void> withdraw(String id) {
     return act(Exchange.of(HttpMethod.PUT, "/v1/withdrawals/" + segment(id)), Route.HEALTHY);
+  }
+
+  /**
+   * Has this client's token renewed now, if half of its life is over, and saves it in its file. The
+   * client does that by itself while it is open.
+   */
+  public IssuedToken renewToken() throws IOException {
+    String old = transport.token.token();
+    IssuedToken renewed = await(askForRenewal());
+    transport.token.replace(old, renewed.token());
+    return renewed;
+  }
+
+  private CompletableFuture<IssuedToken> askForRenewal() {
+    return quick(query(Exchange.of(HttpMethod.POST, "/v1/tokens/renewal"), IssuedToken.class));
+  }
+
+  /** A join token, with which this one host can {@link #enrol} once. */
+  public CompletableFuture<IssuedToken> inviteHost(String host, Duration lifetime) {
+    byte[] body = Wire.encode(Map.of("host", host, "seconds", lifetime.toSeconds()));
+    return quick(query(Exchange.post("/v1/join-tokens", body), IssuedToken.class));
+  }
+
+  /** Has a host's key certified. The profile's token must be that host's join token. */
+  public CompletableFuture<Enrolment> enrol(PublicKey key) {
+    byte[] body =
+        Wire.encode(Map.of("public_key", Base64.getEncoder().encodeToString(key.getEncoded())));
+    return quick(query(Exchange.post("/v1/enrolments", body), Enrolment.class));
+  }
+
+  /** The hosts' credentials that the log has a record of, withdrawn or not. */
+  public CompletableFuture<List<KnownHost>> knownHosts() {
+    record Listed(List<KnownHost> hosts) {}
+    return bulk(query(Exchange.get("/v1/credentials"), Listed.class)).thenApply(Listed::hosts);
   }
 
   /** The ids of all that has been withdrawn. */

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,7 +109,7 @@ final class Lane {
   private List<Link> wasStranding = List.of();
 
   /** Makes a lane that connects on {@link #warmUp} or its first call. */
-  Lane(Context loop, HttpClientAgent http, Profile profile, Sizing sizing) {
+  Lane(Context loop, HttpClientAgent http, Profile profile, Supplier<String> token, Sizing sizing) {
     this.loop = loop;
     this.patience = profile.patience();
     this.sizing = sizing;
@@ -117,7 +118,7 @@ final class Lane {
         new Links(
             profile.nodes().stream()
                 .map(Address::parse)
-                .map(node -> new Link(loop, node, http, profile.token(), sizing.silence(), changed))
+                .map(node -> new Link(loop, node, http, token, sizing.silence(), changed))
                 .toList());
   }
 

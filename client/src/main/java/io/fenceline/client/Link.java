@@ -15,8 +15,11 @@ import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpConnectOptions;
 import io.vertx.core.http.RequestOptions;
 import io.vertx.core.net.SocketAddress;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /** The warm way to one node, and what that node last said of itself. */
@@ -49,7 +52,7 @@ final class Link {
   private final Context loop;
   private final Address address;
   private final HttpClientAgent http;
-  private final String authorization;
+  private final Supplier<String> token;
   private final long silenceNanos;
   private final Runnable changed;
 
@@ -57,6 +60,9 @@ final class Link {
   private @Nullable CallStream stream;
   private @Nullable Readiness readiness;
   private String trouble = "not connected yet";
+  private String streamToken = "";
+  private String certificateId = "";
+  private boolean tried;
   private boolean asking;
   private long askedNanos = System.nanoTime() - Pace.IDLE.probeNanos;
   private long tendedNanos;
@@ -72,13 +78,13 @@ final class Link {
       Context loop,
       Address address,
       HttpClientAgent http,
-      String token,
+      Supplier<String> token,
       Duration silence,
       Runnable changed) {
     this.loop = loop;
     this.address = address;
     this.http = http;
-    this.authorization = "Bearer " + token;
+    this.token = token;
     this.silenceNanos = silence.toNanos();
     this.changed = changed;
   }
@@ -114,6 +120,20 @@ final class Link {
 
   boolean answersPromptly() {
     return silentNanos <= PROMPT_NANOS;
+  }
+
+  /** Whether it has answered or failed at least once. */
+  boolean wasTried() {
+    return tried;
+  }
+
+  String certificateId() {
+    return certificateId;
+  }
+
+  /** Null unless it has answered on this connection. */
+  @Nullable Readiness readiness() {
+    return readiness;
   }
 
   boolean saysHealthy() {
@@ -167,7 +187,12 @@ final class Link {
   }
 
   private CallStream openStream() {
+    if (stream != null && !streamToken.equals(token.get())) {
+      stream.finish();
+      stream = null;
+    }
     if (stream == null || stream.hasEnded()) {
+      streamToken = token.get();
       Future<HttpClientRequest> unsent =
           prepare(requireNonNull(connections).first(), CallStream.OPENING);
       stream = new CallStream(loop, unsent, () -> silentNanos = 0);
@@ -188,8 +213,11 @@ final class Link {
             .setMethod(exchange.method())
             .setHost(Wire.SERVER_NAME)
             .setPort(address.port())
-            .setURI(exchange.uri())
-            .putHeader("authorization", authorization);
+            .setURI(exchange.uri());
+    // A probe also goes to a node that may turn out to have been withdrawn.
+    if (!exchange.equals(PROBE)) {
+      options.putHeader("authorization", "Bearer " + token.get());
+    }
     exchange.headers().forEach(options::putHeader);
     // Failures reach the reply's future; with no handler they would be logged as well.
     return on.request(options).map(request -> request.exceptionHandler(unused -> {}));
@@ -231,6 +259,7 @@ final class Link {
             first -> {
               Connections opened = new Connections(first, this::connect);
               connections = opened;
+              certificateId = certificateIdOf(first);
               silentNanos = 0;
               first.closeHandler(unused -> drop(opened, "it closed the connection"));
               first.goAwayHandler(unused -> drop(opened, "it is closing"));
@@ -238,8 +267,19 @@ final class Link {
             },
             cause -> {
               asking = false;
+              tried = true;
               trouble = requireNonNullElse(cause.getCause(), cause).toString();
             });
+  }
+
+  private static String certificateIdOf(HttpClientConnection connection) {
+    try {
+      return ((X509Certificate) connection.peerCertificates().get(0))
+          .getSerialNumber()
+          .toString(16);
+    } catch (SSLPeerUnverifiedException e) {
+      throw new IllegalStateException("a handshake succeeded without a certificate", e);
+    }
   }
 
   private void probe(Connections on, long nowNanos) {
@@ -253,6 +293,7 @@ final class Link {
               if (on.equals(connections)) {
                 asking = false;
                 readiness = answer;
+                tried = true;
                 changed.run();
               }
             },
@@ -266,6 +307,7 @@ final class Link {
       readiness = null;
       asking = false;
       leads = false;
+      tried = true;
       trouble = why;
       lost.close();
       changed.run();

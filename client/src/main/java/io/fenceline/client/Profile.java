@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a client needs to reach a cluster.
@@ -13,8 +14,10 @@ import java.util.List;
  * @param authority the PEM certificate of the cluster's authority
  * @param token says who is asking, and what they may do
  * @param patience how long a call goes on trying before it fails
+ * @param tokenFile where the token came from. A client follows it, and saves renewals there.
  */
-public record Profile(List<String> nodes, Path authority, String token, Duration patience) {
+public record Profile(
+    List<String> nodes, Path authority, String token, Duration patience, @Nullable Path tokenFile) {
   public static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(30);
 
   public Profile {
@@ -26,6 +29,10 @@ public record Profile(List<String> nodes, Path authority, String token, Duration
     if (!token.matches("[!-~]+")) {
       throw new IllegalArgumentException("the token is empty, or holds spaces or other damage");
     }
+  }
+
+  public Profile(List<String> nodes, Path authority, String token, Duration patience) {
+    this(nodes, authority, token, patience, null);
   }
 
   public Profile(List<String> nodes, Path authority, String token) {
@@ -45,11 +52,16 @@ public record Profile(List<String> nodes, Path authority, String token, Duration
             List.of("nodes", "authority", "token_file"),
             keys ->
                 new Named(keys.texts("nodes"), keys.path("authority"), keys.path("token_file")));
-    return new Profile(named.nodes(), named.authority(), Files.readString(named.token()).strip());
+    return new Profile(
+        named.nodes(),
+        named.authority(),
+        Files.readString(named.token()).strip(),
+        DEFAULT_PATIENCE,
+        named.token());
   }
 
   public Profile withNodes(List<String> nodes) {
-    return new Profile(nodes, authority, token, patience);
+    return new Profile(nodes, authority, token, patience, tokenFile);
   }
 
   public Profile withToken(String token) {
@@ -57,7 +69,7 @@ public record Profile(List<String> nodes, Path authority, String token, Duration
   }
 
   public Profile withPatience(Duration patience) {
-    return new Profile(nodes, authority, token, patience);
+    return new Profile(nodes, authority, token, patience, tokenFile);
   }
 
   /** Leaves the token out, so that a profile is safe to log. */

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param revokes how many revokes there have been
  * @param grants how many grants are live
  * @param absent the declared components that are not registered, if there are any
+ * @param credentials null from a node of 0.1.0
  */
 public record Status(
     String cluster,
@@ -28,7 +29,8 @@ public record Status(
     long registryVersion,
     List<Node> nodes,
     List<Host> hosts,
-    @Nullable Absent absent) {
+    @Nullable Absent absent,
+    @Nullable Credentials credentials) {
 
   /** A log node, with its peer address. */
   public record Node(String name, String address, boolean reachable, @Nullable String trouble) {}
@@ -58,6 +60,22 @@ public record Status(
    */
   public record Laggard(
       int component, long acknowledgedThrough, @Nullable String cause, List<Long> held) {}
+
+  /**
+   * The tokens and certificates that have been seen in use, and have no end or are in trouble.
+   *
+   * @param listed up to 200 of them, with those in trouble first
+   */
+  public record Credentials(int endless, int inTrouble, List<Credential> listed) {}
+
+  /**
+   * A token or a certificate.
+   *
+   * @param kind {@code token}, {@code host} or {@code node}
+   * @param ends an RFC 3339 time, or null if it has no end
+   */
+  public record Credential(
+      String id, String kind, String name, @Nullable String ends, @Nullable String trouble) {}
 
   /** How many components are in the registry. */
   public int countComponents() {

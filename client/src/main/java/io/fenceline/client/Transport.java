@@ -6,18 +6,13 @@ import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
-import io.vertx.core.buffer.Buffer;
 import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.Http2Settings;
 import io.vertx.core.http.HttpClientAgent;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpVersion;
-import io.vertx.core.net.PemTrustOptions;
+import io.vertx.core.net.TrustOptions;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +25,7 @@ final class Transport implements AutoCloseable {
   private static final int WINDOW_BYTES = 8 << 20;
   private static final int MAX_OPEN = 60_000;
 
+  final TokenKeeper token;
   final Lane quick;
   final Lane bulk;
   final RevokeGatherer revokes;
@@ -38,6 +34,7 @@ final class Transport implements AutoCloseable {
 
   Transport(Profile profile) throws IOException {
     HttpClientOptions options = options(profile);
+    token = new TokenKeeper(profile);
     vertx =
         Vertx.vertx(
             new VertxOptions()
@@ -51,17 +48,23 @@ final class Transport implements AutoCloseable {
             quickLoop,
             http,
             profile,
+            token::token,
             new Lane.Sizing(Duration.ofMillis(250), 512, MAX_OPEN, 32 << 20));
     revokes = new RevokeGatherer(quick, quickLoop, MAX_OPEN);
     // Here a probe may have to queue behind megabytes.
     bulk =
         new Lane(
-            newLoop(), http, profile, new Lane.Sizing(Duration.ofMillis(600), 8, 1_024, 128 << 20));
+            newLoop(),
+            http,
+            profile,
+            token::token,
+            new Lane.Sizing(Duration.ofMillis(600), 8, 1_024, 128 << 20));
     quick.warmUp();
   }
 
   @Override
   public void close() {
+    token.close();
     quick.close();
     revokes.close();
     bulk.close();
@@ -84,15 +87,9 @@ final class Transport implements AutoCloseable {
   }
 
   private static HttpClientOptions options(Profile profile) throws IOException {
-    try (InputStream in = Files.newInputStream(profile.authority())) {
-      CertificateFactory.getInstance("X.509").generateCertificate(in);
-    } catch (CertificateException e) {
-      throw new IOException(profile.authority() + " is not a PEM certificate", e);
-    }
-    Buffer authority = Buffer.buffer(Files.readAllBytes(profile.authority()));
     return new HttpClientOptions()
         .setSsl(true)
-        .setTrustOptions(new PemTrustOptions().addCertValue(authority))
+        .setTrustOptions(TrustOptions.wrap(NodeTrust.of(profile.authority())))
         .setEnabledSecureTransportProtocols(Set.of("TLSv1.3"))
         .setSslHandshakeTimeout(3)
         .setUseAlpn(true)

@@ -2,14 +2,19 @@ package io.fenceline.log;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
+import io.fenceline.log.HostAdmission.Verdict;
 import io.fenceline.log.core.Link;
 import io.fenceline.protocol.Addresses;
 import io.fenceline.protocol.AgentLink;
+import io.fenceline.protocol.CertificateTerms;
 import io.fenceline.protocol.Credential;
 import io.fenceline.protocol.Framing;
+import io.fenceline.protocol.HostCertificates;
 import io.fenceline.protocol.Identity;
 import io.fenceline.protocol.Tls;
 import io.fenceline.protocol.pb.FromAgent;
+import io.fenceline.protocol.pb.NodeIds;
 import io.fenceline.protocol.pb.Refusal;
 import io.fenceline.protocol.pb.ToAgent;
 import io.micrometer.core.instrument.Counter;
@@ -24,6 +29,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.util.EnumMap;
 import java.util.Locale;
@@ -32,12 +38,11 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Listens for agents, and admits those with a host's credential that has not been withdrawn. */
+/** Listens for agents, and admits and renews them as {@link HostAdmission} says. */
 final class AgentServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AgentServer.class);
   private static final int MAX_MESSAGE_BYTES = 1 << 20;
@@ -45,6 +50,8 @@ final class AgentServer implements AutoCloseable {
 
   /** A link is not read while this many of its messages wait for the core. */
   private static final int MAX_WAITING = 16;
+
+  private static final long ASK_AGAIN_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** Where the links' traffic goes. No method blocks. */
   interface Listener {
@@ -58,18 +65,18 @@ final class AgentServer implements AutoCloseable {
       AgentLink.threads(
           "log-agents", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4));
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
-  private final Predicate<String> withdrawn;
+  private final HostAdmission admission;
   private final Listener listener;
   private final Map<FromAgent.KindCase, Counter> messages = new EnumMap<>(FromAgent.KindCase.class);
 
   AgentServer(
       String address,
       Credential credential,
-      Predicate<String> withdrawn,
+      HostAdmission admission,
       Listener listener,
       MeterRegistry meters)
       throws IOException {
-    this.withdrawn = withdrawn;
+    this.admission = admission;
     this.listener = listener;
     Gauge.builder("fenceline.agent.connections", connections::size).register(meters);
     for (FromAgent.KindCase kind : FromAgent.KindCase.values()) {
@@ -96,9 +103,13 @@ final class AgentServer implements AutoCloseable {
     }
   }
 
-  /** Ends the links of credentials that have been withdrawn since they connected. */
-  void dropWithdrawn() {
-    connections.forEach(Connection::refuseIfWithdrawn);
+  /** Has each link judged again, on its own thread. Never blocks. */
+  void review() {
+    for (EventExecutor thread : threads) {
+      if (!thread.isShuttingDown()) {
+        thread.execute(() -> connections.forEach(Connection::reviewIfOwn));
+      }
+    }
   }
 
   @Override
@@ -109,6 +120,17 @@ final class AgentServer implements AutoCloseable {
   private final class Connection extends SimpleChannelInboundHandler<FromAgent> {
     private final AtomicInteger waiting = new AtomicInteger();
     private volatile @Nullable HostLink link;
+
+    /** It had expired when it connected, so the core never hears of it. */
+    private boolean onlyRenews;
+
+    /** Whether the agent is of a version that knows the messages about credentials. */
+    private boolean canRenew;
+
+    private boolean asked;
+    private boolean answeredBefore;
+    private long askedNanos = System.nanoTime() - ASK_AGAIN_NANOS;
+    private Set<String> toldWithdrawn = Set.of();
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
@@ -121,10 +143,12 @@ final class AgentServer implements AutoCloseable {
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
       if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
-        HostLink admitted = new HostLink(context.channel(), Tls.peer(context.channel()));
+        HostLink admitted = new HostLink(context.channel(), Tls.peerTerms(context.channel()));
         if (admitted.identity().role() == Credential.Role.HOST) {
           link = admitted;
-          refuseIfWithdrawn();
+          Verdict verdict = admission.judge(admitted.terms());
+          onlyRenews = verdict != Verdict.SERVE && verdict != Verdict.RENEW;
+          follow(admitted, verdict);
         } else {
           admitted.refuse("an agent needs a host's credential");
         }
@@ -134,9 +158,28 @@ final class AgentServer implements AutoCloseable {
     @Override
     protected void channelRead0(ChannelHandlerContext context, FromAgent message) {
       HostLink from = link;
-      if (from == null || refuseIfWithdrawn()) {
+      if (from == null) {
         return;
       }
+      if (admission.isWithdrawn(from.terms())) {
+        from.refuse(Verdict.WITHDRAWN.refusal);
+        return;
+      }
+      if (message.hasHello()) {
+        canRenew = message.getHello().getVersion() >= 2;
+        if (onlyRenews && !canRenew) {
+          from.refuse("this host's credential has expired, and its agent is too old to renew it");
+        }
+        reviewIfOwn();
+      }
+      if (message.hasNewKey()) {
+        renew(from, message.getNewKey());
+      } else if (!onlyRenews) {
+        passOn(context, from, message);
+      }
+    }
+
+    private void passOn(ChannelHandlerContext context, HostLink from, FromAgent message) {
       requireNonNull(messages.get(message.getKindCase())).increment();
       if (waiting.incrementAndGet() == MAX_WAITING) {
         throttle(context);
@@ -170,25 +213,74 @@ final class AgentServer implements AutoCloseable {
       context.channel().config().setAutoRead(waiting.get() < MAX_WAITING);
     }
 
-    boolean refuseIfWithdrawn() {
-      HostLink checked = link;
-      if (checked == null || !withdrawn.test(checked.identity().id())) {
-        return false;
+    void reviewIfOwn() {
+      HostLink own = link;
+      if (own != null && own.channel().eventLoop().inEventLoop()) {
+        follow(own, admission.judge(own.terms()));
+        Set<String> withdrawn = admission.withdrawnNodes();
+        if (canRenew && !withdrawn.equals(toldWithdrawn)) {
+          toldWithdrawn = withdrawn;
+          own.send(
+              ToAgent.newBuilder()
+                  .setWithdrawnNodes(NodeIds.newBuilder().addAllIds(withdrawn))
+                  .build());
+        }
       }
-      checked.refuse("this host's credential has been withdrawn");
-      return true;
+    }
+
+    private void follow(HostLink own, Verdict verdict) {
+      if (!verdict.refusal.isEmpty()) {
+        own.refuse(verdict.refusal);
+      } else if ((verdict == Verdict.EXPIRED) != onlyRenews) {
+        own.close();
+      } else if (verdict != Verdict.SERVE
+          && canRenew
+          && System.nanoTime() - askedNanos >= ASK_AGAIN_NANOS) {
+        asked = true;
+        askedNanos = System.nanoTime();
+        own.send(ToAgent.newBuilder().setRenewCredential(true).build());
+      }
+    }
+
+    /** One key is taken for each time that it was asked. */
+    private void renew(HostLink own, ByteString key) {
+      if (!asked) {
+        return;
+      }
+      boolean again = answeredBefore;
+      asked = false;
+      answeredBefore = true;
+      var _ =
+          admission
+              .renew(own.terms(), HostCertificates.readKey(key.toByteArray()), again)
+              .thenAcceptAsync(renewal -> answer(own, renewal, again), own.channel().eventLoop());
+    }
+
+    private void answer(HostLink own, HostAdmission.Renewal renewal, boolean again) {
+      if (renewal.chain().isPresent()) {
+        own.send(ToAgent.newBuilder().setCertificates(renewal.chain().get()).build());
+        return;
+      }
+      if (!again) {
+        askedNanos -= ASK_AGAIN_NANOS;
+      }
+      follow(own, renewal.verdict());
     }
   }
 
-  private record HostLink(Channel channel, Identity identity) implements Link {
+  private record HostLink(Channel channel, CertificateTerms terms) implements Link {
+    Identity identity() {
+      return terms.identity();
+    }
+
     @Override
     public String host() {
-      return identity.name();
+      return identity().name();
     }
 
     @Override
     public String credential() {
-      return identity.id();
+      return identity().id();
     }
 
     @Override

@@ -28,12 +28,15 @@ import java.io.UncheckedIOException;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,6 +67,7 @@ public final class LogNode implements Service, AutoCloseable {
   private final ReadBarrier barrier = new ReadBarrier();
   private final AtomicBoolean stopped = new AtomicBoolean();
   private long lastChoresNanos = System.nanoTime();
+  private volatile @Nullable Instant agreedTime;
   private String archiveSetting = "";
 
   /** Starts a node. It answers once its start gate has opened and it knows a leader. */
@@ -101,7 +105,12 @@ public final class LogNode implements Service, AutoCloseable {
     signatures = new PeerSignatures(name, log, state.history(), options.signer());
     parts.register(signatures::close);
     agents =
-        new AgentServer(options.agentAddress(), raft.credential(), this::withdrawn, host, meters);
+        new AgentServer(
+            options.agentAddress(),
+            raft.credential(),
+            new HostAdmission(this, raft.credential()),
+            host,
+            meters);
     parts.register(agents::close);
     gauges.register(meters);
     Gauge.builder("fenceline.archive.troubles", () -> history().archiveTrouble().size())
@@ -191,6 +200,11 @@ public final class LogNode implements Service, AutoCloseable {
   }
 
   @Override
+  public Optional<Instant> agreedTime() {
+    return Optional.ofNullable(agreedTime);
+  }
+
+  @Override
   public boolean leads() {
     return log.leader().filter(name::equals).isPresent();
   }
@@ -270,13 +284,18 @@ public final class LogNode implements Service, AutoCloseable {
     followArchiveSetting();
     catchUp.step(core, state.ledger(), log.leader().isPresent(), clock.bootNanos());
     barrier.step(core, state.ledger(), clock.bootNanos());
-    if (System.nanoTime() - lastChoresNanos < CHORES_NANOS) {
+    boolean due = System.nanoTime() - lastChoresNanos >= CHORES_NANOS;
+    if (due || agreedTime == null) {
+      agreedTime =
+          inTouch() ? Instant.ofEpochSecond(log.now().time().earliestMicros() / 1_000_000) : null;
+    }
+    if (!due) {
       return;
     }
     lastChoresNanos = System.nanoTime();
     gauges.update(core.ownStatus(), core.oldestOpenNanos());
     heap.fit(state.ledger().grantCount());
-    agents.dropWithdrawn();
+    agents.review();
   }
 
   /** After every step, since a snapshot that was just loaded may lack the archived eras. */

@@ -6,8 +6,10 @@ import io.fenceline.protocol.pb.Progress;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.receipt.Checkpoint;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -41,6 +43,12 @@ public interface Service {
   boolean inTouch();
 
   boolean leads();
+
+  /**
+   * A time that most nodes' clocks have passed, up to a second ago. Empty while the node is not
+   * {@link #inTouch}, since it has only its own clock then.
+   */
+  Optional<Instant> agreedTime();
 
   /** Takes a snapshot on this node and drops the log entries that it covers. */
   CompletableFuture<Void> compact();

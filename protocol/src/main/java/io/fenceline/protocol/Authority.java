@@ -12,6 +12,7 @@ import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Date;
@@ -31,18 +32,16 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
-/**
- * A cluster's certificate authority. Its certificates do not expire, so that no wrong wall clock
- * can cut a fleet off; a credential ends when it is withdrawn.
- */
+/** A cluster's certificate authority. Its own certificate does not end. */
 public final class Authority {
   public static final String CERTIFICATE_FILE = Credential.AUTHORITY_FILE;
   public static final String KEY_FILE = "authority-key.pem";
 
-  private static final Instant NOT_BEFORE = Instant.parse("1970-01-01T00:00:00Z");
+  public static final Duration HOST_LIFETIME = Duration.ofDays(30);
+  public static final Duration NODE_LIFETIME = Duration.ofDays(730);
 
-  /** RFC 5280's value for "no well-defined expiration date". */
-  private static final Instant NOT_AFTER = Instant.parse("9999-12-31T23:59:59Z");
+  /** Browsers and curl check a node's dates, and a clock that is behind must not matter. */
+  private static final Instant NOT_BEFORE = Instant.EPOCH;
 
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -59,7 +58,7 @@ public final class Authority {
       KeyPair keys = newKeys();
       X500Name name = new X500Name("CN=Fenceline authority " + Long.toHexString(RANDOM.nextLong()));
       X509v3CertificateBuilder draft =
-          draft(name, name, keys.getPublic())
+          draft(name, name, newSerial(), keys.getPublic(), NOT_BEFORE, CertificateTerms.NO_END)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
       return new Authority(sign(draft, keys.getPrivate()), keys.getPrivate());
@@ -75,8 +74,8 @@ public final class Authority {
 
   /** Writes two PEM files. Only the owner can read the key. */
   public void save(Path directory) throws IOException {
-    Pem.write(directory.resolve(CERTIFICATE_FILE), certificate);
-    Pem.write(directory.resolve(KEY_FILE), key);
+    Pem.write(directory.resolve(CERTIFICATE_FILE), List.of(certificate), null);
+    Pem.write(directory.resolve(KEY_FILE), List.of(), key);
   }
 
   public X509Certificate certificate() {
@@ -89,43 +88,87 @@ public final class Authority {
    * @param hosts the DNS names and IP addresses at which HTTPS clients reach the node
    */
   public Credential issueNode(String name, Collection<String> hosts) {
-    return issue(Credential.Role.NODE, name, hosts);
+    return issueNode(name, hosts, Instant.now().plus(NODE_LIFETIME));
+  }
+
+  public Credential issueNode(String name, Collection<String> hosts, Instant ends) {
+    return issue(
+        newIdentity(Credential.Role.NODE, name),
+        HostCertificates.newKeys(),
+        hosts,
+        NOT_BEFORE,
+        ends);
+  }
+
+  /** A certificate with a later end for the same key and id, which a running node can take up. */
+  public Credential renewNode(Credential node, Collection<String> hosts) {
+    KeyPair keys = new KeyPair(node.certificate().getPublicKey(), node.key());
+    return issue(node.identity(), keys, hosts, NOT_BEFORE, Instant.now().plus(NODE_LIFETIME));
   }
 
   /** Issues the credential of a host's agent. */
   public Credential issueHost(String name) {
-    return issue(Credential.Role.HOST, name, List.of());
+    Instant now = Instant.now();
+    return issueHost(name, now, now.plus(HOST_LIFETIME));
   }
 
-  private Credential issue(Credential.Role role, String name, Collection<String> hosts) {
-    KeyPurposeId[] purposes =
-        switch (role) {
-          case NODE ->
-              new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth, KeyPurposeId.id_kp_serverAuth};
-          case HOST -> new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth};
-        };
+  /** Each renewal lasts as long as this one does. */
+  public Credential issueHost(String name, Instant starts, Instant ends) {
+    return issue(
+        newIdentity(Credential.Role.HOST, name),
+        HostCertificates.newKeys(),
+        List.of(),
+        starts,
+        ends);
+  }
+
+  private Credential issue(
+      Identity identity, KeyPair keys, Collection<String> hosts, Instant starts, Instant ends) {
     try {
-      KeyPair keys = newKeys();
-      X500Name issuer = X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded());
       X509v3CertificateBuilder draft =
-          draft(issuer, Identity.subject(role, name), keys.getPublic())
-              .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
-              .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
-              .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
-              .addExtension(
-                  Extension.authorityKeyIdentifier,
-                  false,
-                  new JcaX509ExtensionUtils()
-                      .createAuthorityKeyIdentifier(certificate.getPublicKey()));
+          leaf(certificate, identity, 0, keys.getPublic(), starts, ends);
       if (!hosts.isEmpty()) {
         GeneralName[] names =
             hosts.stream().distinct().map(Authority::generalName).toArray(GeneralName[]::new);
         draft.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
       }
-      return new Credential(certificate, sign(draft, key), keys.getPrivate());
+      return new Credential(certificate, List.of(sign(draft, key)), keys.getPrivate(), null);
     } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
-      throw new IllegalStateException("cannot issue a credential for " + name, e);
+      throw new IllegalStateException("cannot issue a credential for " + identity.name(), e);
     }
+  }
+
+  static X509v3CertificateBuilder leaf(
+      X509Certificate issuer,
+      Identity holder,
+      int generation,
+      PublicKey key,
+      Instant starts,
+      Instant ends)
+      throws GeneralSecurityException, IOException {
+    KeyPurposeId[] purposes =
+        switch (holder.role()) {
+          case NODE ->
+              new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth, KeyPurposeId.id_kp_serverAuth};
+          case HOST -> new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth};
+        };
+    X500Name by = X500Name.getInstance(issuer.getSubjectX500Principal().getEncoded());
+    return draft(by, holder.subject(generation), new BigInteger(holder.id(), 16), key, starts, ends)
+        .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+        .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+        .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
+        .addExtension(
+            Extension.authorityKeyIdentifier,
+            false,
+            new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(issuer.getPublicKey()));
+  }
+
+  private static Identity newIdentity(Credential.Role role, String name) {
+    return new Identity(role, name, newSerial().toString(16));
+  }
+
+  private static BigInteger newSerial() {
+    return new BigInteger(95, RANDOM).setBit(94);
   }
 
   private static GeneralName generalName(String host) {
@@ -133,24 +176,29 @@ public final class Authority {
     return new GeneralName(literal ? GeneralName.iPAddress : GeneralName.dNSName, host);
   }
 
-  private static X509v3CertificateBuilder draft(X500Name issuer, X500Name subject, PublicKey key)
+  private static X509v3CertificateBuilder draft(
+      X500Name issuer,
+      X500Name subject,
+      BigInteger serial,
+      PublicKey key,
+      Instant starts,
+      Instant ends)
       throws GeneralSecurityException, IOException {
-    BigInteger serial = new BigInteger(95, RANDOM).setBit(94);
     return new JcaX509v3CertificateBuilder(
-            issuer, serial, Date.from(NOT_BEFORE), Date.from(NOT_AFTER), subject, key)
+            issuer, serial, Date.from(starts), Date.from(ends), subject, key)
         .addExtension(
             Extension.subjectKeyIdentifier,
             false,
             new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key));
   }
 
-  private static X509Certificate sign(X509v3CertificateBuilder draft, PrivateKey key)
+  static X509Certificate sign(X509v3CertificateBuilder draft, PrivateKey key)
       throws GeneralSecurityException, OperatorCreationException {
     return new JcaX509CertificateConverter()
         .getCertificate(draft.build(new JcaContentSignerBuilder(Pem.SIGNATURE).build(key)));
   }
 
-  private static KeyPair newKeys() throws GeneralSecurityException {
+  static KeyPair newKeys() throws GeneralSecurityException {
     KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
     generator.initialize(new ECGenParameterSpec("secp256r1"));
     return generator.generateKeyPair();

@@ -1,10 +1,14 @@
 package io.fenceline.protocol;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A log node's or a host's key and certificate, with the certificate of the cluster's authority.
@@ -14,6 +18,9 @@ public final class Credential {
   public static final String CERTIFICATE_FILE = "certificate.pem";
   public static final String KEY_FILE = "key.pem";
 
+  /** The latest renewal's key and certificates, in one file so that they change together. */
+  public static final String RENEWED_FILE = "renewed.pem";
+
   /** What a certificate's holder may be. Only a log node's certificate can serve as the log. */
   public enum Role {
     NODE,
@@ -21,51 +28,98 @@ public final class Credential {
   }
 
   private final X509Certificate authority;
-  private final X509Certificate certificate;
+  private final List<X509Certificate> chain;
   private final PrivateKey key;
-  private final Identity identity;
+  private final CertificateTerms terms;
+  private final @Nullable Path home;
 
-  Credential(X509Certificate authority, X509Certificate certificate, PrivateKey key) {
+  Credential(
+      X509Certificate authority, List<X509Certificate> chain, PrivateKey key, @Nullable Path home) {
     this.authority = authority;
-    this.certificate = certificate;
+    this.chain = List.copyOf(chain);
     this.key = key;
-    this.identity = Identity.of(certificate);
+    this.terms = CertificateTerms.of(chain);
+    this.home = home;
   }
 
-  /** Reads a directory that {@link #save} wrote, and checks that its files belong together. */
+  /** Puts one together, and checks that its parts belong together. */
+  public static Credential of(
+      X509Certificate authority, List<X509Certificate> chain, PrivateKey key) throws IOException {
+    try {
+      HostCertificates.check(authority, chain);
+      Pem.checkPair(key, chain.get(0));
+      return new Credential(authority, chain, key, null);
+    } catch (GeneralSecurityException e) {
+      throw new IOException("the certificate is of no use: " + e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Reads a directory that {@link #save} wrote, and checks that its files belong together. A
+   * renewal beside them takes their place, unless it is left from another credential.
+   */
   public static Credential load(Path directory) throws IOException {
     X509Certificate authority = Pem.readCertificate(directory.resolve(AUTHORITY_FILE));
-    X509Certificate certificate = Pem.readCertificate(directory.resolve(CERTIFICATE_FILE));
-    PrivateKey key = Pem.readKey(directory.resolve(KEY_FILE), certificate);
+    Credential first = read(authority, directory, CERTIFICATE_FILE, KEY_FILE);
+    Path renewed = directory.resolve(RENEWED_FILE);
+    return Files.exists(renewed)
+            && Identity.of(Pem.readCertificate(renewed)).equals(first.identity())
+        ? read(authority, directory, RENEWED_FILE, RENEWED_FILE)
+        : first;
+  }
+
+  private static Credential read(
+      X509Certificate authority, Path directory, String certificates, String keyFile)
+      throws IOException {
+    List<X509Certificate> chain = Pem.readCertificates(directory.resolve(certificates));
+    PrivateKey key = Pem.readKey(directory.resolve(keyFile), chain.get(0));
     try {
-      certificate.verify(authority.getPublicKey());
-      return new Credential(authority, certificate, key);
-    } catch (GeneralSecurityException | IllegalArgumentException e) {
+      HostCertificates.check(authority, chain);
+      return new Credential(authority, chain, key, directory);
+    } catch (GeneralSecurityException e) {
       throw new IOException(
           "%s in %s is not a credential from the authority in %s"
-              .formatted(CERTIFICATE_FILE, directory, AUTHORITY_FILE),
+              .formatted(certificates, directory, AUTHORITY_FILE),
           e);
     }
   }
 
   /** Writes three PEM files. Only the owner can read the key. */
   public void save(Path directory) throws IOException {
-    Pem.write(directory.resolve(AUTHORITY_FILE), authority);
-    Pem.write(directory.resolve(CERTIFICATE_FILE), certificate);
-    Pem.write(directory.resolve(KEY_FILE), key);
+    Pem.write(directory.resolve(AUTHORITY_FILE), List.of(authority), null);
+    Pem.write(directory.resolve(KEY_FILE), List.of(), key);
+    Pem.write(directory.resolve(CERTIFICATE_FILE), chain, null);
+  }
+
+  /** Writes it beside the credential that it renews. */
+  public void saveAsRenewal(Path directory) throws IOException {
+    Pem.write(directory.resolve(RENEWED_FILE), chain, key);
+  }
+
+  /** The directory that it was loaded from. */
+  public Optional<Path> home() {
+    return Optional.ofNullable(home);
+  }
+
+  public CertificateTerms terms() {
+    return terms;
+  }
+
+  public Identity identity() {
+    return terms.identity();
   }
 
   public Role role() {
-    return identity.role();
+    return identity().role();
   }
 
   public String name() {
-    return identity.name();
+    return identity().name();
   }
 
   /** The certificate's serial number in hex, by which it is withdrawn. */
   public String id() {
-    return identity.id();
+    return identity().id();
   }
 
   public X509Certificate authority() {
@@ -73,7 +127,12 @@ public final class Credential {
   }
 
   public X509Certificate certificate() {
-    return certificate;
+    return chain.get(0);
+  }
+
+  /** Its certificate, and then that of the log node that signed it, if one did. */
+  public List<X509Certificate> chain() {
+    return chain;
   }
 
   public PrivateKey key() {
@@ -82,6 +141,6 @@ public final class Credential {
 
   @Override
   public String toString() {
-    return identity.toString();
+    return identity().toString();
   }
 }

@@ -39,10 +39,19 @@ public record Identity(Credential.Role role, String name, String id) {
         certificate.getSerialNumber().toString(16));
   }
 
-  static X500Name subject(Credential.Role role, String name) {
-    return new X500NameBuilder()
-        .addRDN(BCStyle.OU, role.name().toLowerCase(Locale.ROOT))
-        .addRDN(BCStyle.CN, checkName(name))
+  /** How often the credential had been renewed when this certificate was made. */
+  static int generation(X509Certificate certificate) {
+    X500Name subject = X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded());
+    boolean renewed = subject.getRDNs(BCStyle.GENERATION).length > 0;
+    return renewed ? Integer.parseInt(field(subject, BCStyle.GENERATION)) : 0;
+  }
+
+  X500Name subject(int generation) {
+    X500NameBuilder subject =
+        new X500NameBuilder()
+            .addRDN(BCStyle.OU, role.name().toLowerCase(Locale.ROOT))
+            .addRDN(BCStyle.CN, checkName(name));
+    return (generation == 0 ? subject : subject.addRDN(BCStyle.GENERATION, "" + generation))
         .build();
   }
 

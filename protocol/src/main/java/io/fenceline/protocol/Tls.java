@@ -9,20 +9,20 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
-import java.security.GeneralSecurityException;
 import java.security.cert.CertificateEncodingException;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
 /** Mutual TLS 1.3 between holders of one authority's credentials. */
 public final class Tls {
   /** Parsing a certificate would be a fifth of a returning agent's handshake. */
-  private static final Map<ByteString, Identity> IDENTITIES =
+  private static final Map<ByteString, CertificateTerms> TERMS =
       CacheBuilder.newBuilder()
           .maximumSize(Acquaintances.MOST_REMEMBERED)
-          .<ByteString, Identity>build()
+          .<ByteString, CertificateTerms>build()
           .asMap();
 
   private Tls() {}
@@ -30,7 +30,7 @@ public final class Tls {
   /** Accepts any certificate from the authority: the caller checks the {@link #peer}'s role. */
   public static SslContext server(Credential credential) {
     return build(
-        SslContextBuilder.forServer(credential.key(), credential.certificate())
+        SslContextBuilder.forServer(credential.key(), credential.chain())
             .clientAuth(ClientAuth.REQUIRE),
         credential,
         false);
@@ -48,7 +48,7 @@ public final class Tls {
 
   private static SslContextBuilder forClient(Credential credential) {
     return SslContextBuilder.forClient()
-        .keyManager(credential.key(), credential.certificate())
+        .keyManager(credential.key(), credential.chain())
         .endpointIdentificationAlgorithm(null);
   }
 
@@ -58,11 +58,17 @@ public final class Tls {
    * @throws IllegalStateException if the handshake has not succeeded
    */
   public static Identity peer(Channel channel) {
+    return peerTerms(channel).identity();
+  }
+
+  /** All that the {@link #peer}'s certificate says. */
+  public static CertificateTerms peerTerms(Channel channel) {
     try {
       var session = channel.pipeline().get(SslHandler.class).engine().getSession();
-      var certificate = (X509Certificate) session.getPeerCertificates()[0];
-      return IDENTITIES.computeIfAbsent(
-          ByteString.copyFrom(certificate.getEncoded()), unused -> Identity.of(certificate));
+      List<X509Certificate> chain =
+          Stream.of(session.getPeerCertificates()).map(X509Certificate.class::cast).toList();
+      return TERMS.computeIfAbsent(
+          Acquaintances.bytesOf(chain), unused -> CertificateTerms.of(chain));
     } catch (SSLPeerUnverifiedException | CertificateEncodingException e) {
       throw new IllegalStateException(channel.remoteAddress() + " has shown no certificate", e);
     }
@@ -79,7 +85,7 @@ public final class Tls {
           .protocols("TLSv1.3")
           .ciphers(List.of("TLS_AES_128_GCM_SHA256"))
           .build();
-    } catch (GeneralSecurityException | IOException e) {
+    } catch (IOException e) {
       throw new IllegalStateException("cannot set up TLS for " + credential.name(), e);
     }
   }

@@ -8,6 +8,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.KeyPair;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,6 +60,59 @@ class CredentialTest {
       Files.delete(file);
       assertThatThrownBy(() -> Credential.load(directory)).hasMessageContainingAll(name, "missing");
     }
+  }
+
+  @Test
+  void aNodeCanIssueToHostsAloneAndAHostToNobody() throws Exception {
+    Authority authority = Authority.create();
+    Credential node = authority.issueNode("n1", List.of());
+    Credential.Role host = Credential.Role.HOST;
+
+    assertThat(issued(authority, node, host).terms().issuer()).isEqualTo(node.id());
+    assertThatThrownBy(() -> issued(authority, node, Credential.Role.NODE))
+        .isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> issued(authority, authority.issueHost("h2"), host))
+        .isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> issued(Authority.create(), node, host))
+        .isInstanceOf(IOException.class);
+    Credential unsigned = issued(authority, node, host);
+    List<X509Certificate> borrowed =
+        List.of(unsigned.certificate(), authority.issueNode("n2", List.of()).certificate());
+    assertThatThrownBy(() -> Credential.of(authority.certificate(), borrowed, unsigned.key()))
+        .isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void aRenewalIsUsedUntilAnotherCredentialIsCopiedOverIt() throws Exception {
+    Authority authority = Authority.create();
+    Credential first =
+        issued(authority, authority.issueNode("n1", List.of()), Credential.Role.HOST);
+    Credential renewed =
+        issued(authority, authority.issueNode("n2", List.of()), Credential.Role.HOST);
+    first.save(root);
+    renewed.saveAsRenewal(root);
+    assertThat(Credential.load(root).terms()).isEqualTo(renewed.terms());
+    assertThat(Files.getPosixFilePermissions(root.resolve(Credential.RENEWED_FILE)))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+
+    Credential other = authority.issueHost("h1");
+    other.save(root);
+    assertThat(Credential.load(root).terms()).isEqualTo(other.terms());
+  }
+
+  private static Credential issued(Authority authority, Credential issuer, Credential.Role role)
+      throws IOException {
+    KeyPair keys = HostCertificates.newKeys();
+    var chain =
+        HostCertificates.issue(
+            issuer,
+            new Identity(role, "h1", "4abc"),
+            1,
+            keys.getPublic(),
+            Instant.now(),
+            Duration.ofDays(1));
+    return Credential.of(
+        authority.certificate(), HostCertificates.readChain(chain), keys.getPrivate());
   }
 
   @Test

@@ -85,7 +85,7 @@ class FramingTest {
     assertThat(call.client().errors)
         .first(THROWABLE)
         .hasCauseInstanceOf(SSLHandshakeException.class)
-        .hasStackTraceContaining("Extended key usage does not permit use for TLS server");
+        .hasStackTraceContaining("only a log node's certificate may serve");
     assertThat(call.server().heard).isEmpty();
   }
 
@@ -93,7 +93,8 @@ class FramingTest {
   void anotherClustersCredentialCannotCall() throws Exception {
     Credential foreign = Authority.create().issueHost("h1");
     Credential trusting =
-        new Credential(authority.certificate(), foreign.certificate(), foreign.key());
+        new Credential(
+            authority.certificate(), List.of(foreign.certificate()), foreign.key(), null);
 
     Call call = call(authority.issueNode("n1", List.of()), trusting);
 

@@ -88,7 +88,7 @@ final class Agents {
       case JOIN, AMEND, RENEW, REPORT -> forward(session, message);
       case FETCH -> feeder.fetch(link, message.getFetch());
       case CLOCK_ANSWER -> clocks.answered(link.host(), message.getClockAnswer(), nowNanos);
-      case HELLO, KIND_NOT_SET -> refuse(link, "that message has no place here", false);
+      case HELLO, NEW_KEY, KIND_NOT_SET -> refuse(link, "that message has no place here", false);
     }
   }
 

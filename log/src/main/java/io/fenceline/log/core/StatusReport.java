@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.Multimaps;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.protocol.pb.Cause;
 import io.fenceline.protocol.pb.ClusterStatus;
@@ -26,6 +28,9 @@ final class StatusReport {
 
   private static final int HELD_PER_LAGGARD = 16;
   private static final int TROUBLE_CHARACTERS = 500;
+
+  private static final String ON_TWO_MACHINES =
+      "its credential or its name is in use on two machines, which receipts cannot tell apart.";
 
   private StatusReport() {}
 
@@ -53,7 +58,16 @@ final class StatusReport {
             .filter(table -> !table.laggards().isEmpty() || !table.silent().isEmpty())
             .count();
     long share = Math.max(1, LAGGARDS / Math.max(1, lagging));
-    fleet.all().forEach(table -> status.addHosts(host(table, share, nowNanos)));
+    Multimap<String, TableWatch> byHost =
+        Multimaps.index(fleet.all(), table -> table.row().getHost());
+    for (TableWatch table : fleet.all()) {
+      HostStatus.Builder host = host(table, share, nowNanos);
+      if (byHost.get(host.getHost()).stream()
+          .anyMatch(other -> table.runsBeside(other, nowNanos))) {
+        host.setTrouble((ON_TWO_MACHINES + " " + host.getTrouble()).strip());
+      }
+      status.addHosts(host);
+    }
     return status;
   }
 

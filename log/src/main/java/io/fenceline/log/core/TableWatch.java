@@ -17,6 +17,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,6 +102,16 @@ final class TableWatch {
   /** No lease of it is left, and this node has none on its way into the log. */
   boolean lapsed(long nowNanos) {
     return expiredThrough(nowNanos) == Long.MAX_VALUE && renewalsInFlight == 0;
+  }
+
+  /** Both have gone on renewing for longer than a message from before a reboot would take. */
+  boolean runsBeside(TableWatch other, long nowNanos) {
+    long bothSeenNanos =
+        firstSeenNanos - other.firstSeenNanos > 0 ? firstSeenNanos : other.firstSeenNanos;
+    return !other.equals(this)
+        && Stream.of(this, other)
+            .allMatch(each ->
+                !each.lapsed(nowNanos) && each.lastRenewalNanos - bothSeenNanos > fenceWaitNanos);
   }
 
   boolean joinedAfterLastRenewalOf(TableWatch other) {

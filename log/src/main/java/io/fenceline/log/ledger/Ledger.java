@@ -491,6 +491,9 @@ public final class Ledger {
 
   private void set(SettingRequest setting) throws Rejected {
     byte[] key = Rows.key(Rows.SETTING, setting.getKey());
+    if (setting.getIfAbsent() && settings.containsKey(setting.getKey())) {
+      return;
+    }
     if (setting.getValue().isEmpty()) {
       settings.remove(setting.getKey());
       rows.delete(key);

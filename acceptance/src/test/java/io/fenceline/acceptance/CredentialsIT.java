@@ -1,0 +1,81 @@
+package io.fenceline.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.Guard;
+import io.fenceline.protocol.CertificateTerms;
+import io.fenceline.protocol.Credential;
+import io.fenceline.testkit.Child;
+import io.fenceline.testkit.Wait;
+import java.nio.file.Files;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Hosts enrol, renew and are copied, by the commands that the documents give. */
+class CredentialsIT extends OnSite {
+  private void copy(String from, String to) throws Exception {
+    site.start("copy", List.of("cp", "-r", from, to)).finish();
+    site.edit(to + "/agent.json", json -> json.put("directory", site.shared(to).toString()));
+  }
+
+  private CertificateTerms terms(String directory) throws Exception {
+    return Credential.load(site.file(directory)).terms();
+  }
+
+  private void awaitStatus(String text) throws Exception {
+    Wait.until(text, Site.PATIENCE, () -> client.status().get().toString().contains(text));
+    assertThat(site.run(0, "status")).contains(text);
+  }
+
+  @Test
+  void aHostEnrolsOnceWithNoAuthorityAndACopyOfItIsReported() throws Exception {
+    Files.move(site.file(".fenceline/secrets"), site.file("offline"));
+    site.ok("credential invite late --lifetime 1s");
+    site.ok("credential invite h1");
+    String home = ".fenceline/hosts/h1";
+    site.ok("credential join h1.join --out " + home + " --shared " + site.shared("h1"));
+    site.startAgent("h1");
+    assertThat(site.run(1, "credential join h1.join --out again")).contains("has been used");
+    Guard guard = site.guard("h1");
+    Ticket ticket = grant("ada");
+    Wait.until("a job", Site.PATIENCE, () -> job(guard, ticket).equals("RAN"));
+    assertThat(site.run(1, "credential join late.join --out late")).contains("expired");
+    assertThat(site.run(0, "status")).doesNotContain("two machines");
+
+    copy(home, "twin");
+    site.fenceline("twin", "agent --config twin/agent.json");
+    awaitStatus("in use on two machines");
+    String id = terms(home).identity().id();
+    assertThat(site.run(0, "credential list")).containsPattern(id + " +h1 +host");
+    assertThat(site.run(0, "credential withdraw " + id)).contains("(host h1)");
+    site.process("h1").awaitOutput("credential has been withdrawn");
+  }
+
+  @Test
+  void aHostRenewsUnderLoadAndAfterItsEndWhileAnOldCopyDies() throws Exception {
+    String home = ".fenceline/hosts/h1";
+    site.ok("credential issue h1 --lifetime 6s --shared " + site.shared("h1"));
+    copy(home, "old");
+    site.awaitHealthy(FOUNDERS);
+    Wait.until(
+        "its end", Site.PATIENCE, () -> Instant.now().isAfter(terms(home).ends().plusSeconds(2)));
+
+    site.startAgent("h1");
+    Traffic traffic = site.own(new Traffic(client, List.of(site.guard("h1"))));
+    Child standby = site.fenceline("standby", "agent --standby --config " + Site.agentFile("h1"));
+    standby.awaitOutput("Ready to take over");
+    int generation = terms(home).generation();
+    Wait.until("three renewals", Site.PATIENCE, () -> terms(home).generation() >= generation + 3);
+    assertThat(terms(home).key()).isNotEqualTo(terms("old").key());
+    assertThat(terms(home).identity()).isEqualTo(terms("old").identity());
+    assertThat(site.run(0, "status")).doesNotContain("second copy");
+
+    site.fenceline("old", "agent --config old/agent.json")
+        .awaitOutput("another copy has renewed it");
+    awaitStatus("a second copy of it was used");
+    traffic.finish();
+    assertThat(standby.process().isAlive()).isTrue();
+  }
+}

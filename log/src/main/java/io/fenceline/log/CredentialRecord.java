@@ -1,0 +1,59 @@
+package io.fenceline.log;
+
+import com.google.common.base.Splitter;
+import io.fenceline.protocol.CertificateTerms;
+import java.time.Instant;
+import java.util.List;
+
+/**
+ * What the log keeps of a token or a certificate that it has seen in use.
+ *
+ * @param kind {@link #TOKEN}, {@link #HOST} or {@link #NODE}
+ * @param ends {@link CertificateTerms#NO_END} if it never does
+ * @param generation that of a host's latest key
+ * @param detail the digest of a host's latest key, or the address at which agents reach a node
+ */
+public record CredentialRecord(
+    String id, String kind, String name, Instant ends, int generation, String detail) {
+  public static final String TOKEN = "token";
+  public static final String HOST = "host";
+  public static final String NODE = "node";
+  private static final String FORMAT = "1";
+
+  public static CredentialRecord ofHost(CertificateTerms host) {
+    return new CredentialRecord(
+        host.identity().id(),
+        HOST,
+        host.identity().name(),
+        host.ends(),
+        host.generation(),
+        host.key());
+  }
+
+  static CredentialRecord parse(String id, String value) {
+    List<String> parts = Splitter.on(' ').splitToList(value);
+    if (!parts.getFirst().equals(FORMAT)) {
+      throw new IllegalStateException("the record of " + id + " is of a later format");
+    }
+    return new CredentialRecord(
+        id,
+        parts.get(1),
+        parts.get(2),
+        Instant.parse(parts.get(3)),
+        Integer.parseInt(parts.get(4)),
+        parts.get(5));
+  }
+
+  String value() {
+    return String.join(" ", FORMAT, kind, name, ends.toString(), "" + generation, detail);
+  }
+
+  public boolean isEndless() {
+    return ends.equals(CertificateTerms.NO_END);
+  }
+
+  /** Whether the host's credential has been used with a later key than this certificate's. */
+  boolean replaces(CertificateTerms host) {
+    return !detail.equals(host.key()) && generation >= host.generation();
+  }
+}

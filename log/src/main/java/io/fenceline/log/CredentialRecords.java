@@ -1,0 +1,129 @@
+package io.fenceline.log;
+
+import io.fenceline.protocol.Credential;
+import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.SettingRequest;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+
+/** The {@link CredentialRecord}s among the replicated settings. Any thread may call. */
+public final class CredentialRecords {
+  /** The other half of the settings is kept for withdrawals. */
+  public static final int MOST_SETTINGS = Limits.SETTINGS / 2;
+
+  /** A whole fleet may be new to the log at once, and must not crowd out revokes. */
+  private static final int MOST_WRITES = 32;
+
+  private static final Duration COPY_NOTED_EVERY = Duration.ofHours(1);
+
+  private record Withdrawn(int settings, Set<String> nodes) {}
+
+  private final Service service;
+  private final String prefix;
+  private final String copyPrefix;
+  private final Set<String> writing = ConcurrentHashMap.newKeySet();
+  private volatile Withdrawn withdrawn = new Withdrawn(0, Set.of());
+
+  /** A restore keeps the settings and replaces the authority, so the keys name the authority. */
+  public CredentialRecords(Service service, Credential node) {
+    this.service = service;
+    String authority = node.authority().getSerialNumber().toString(16);
+    prefix = "credential." + authority + ".";
+    copyPrefix = "copied." + authority + ".";
+  }
+
+  public Optional<CredentialRecord> find(String id) {
+    return Optional.ofNullable(service.settings().get(prefix + id))
+        .map(value -> CredentialRecord.parse(id, value));
+  }
+
+  /** Those that are not withdrawn, and those that are. */
+  public List<CredentialRecord> all() {
+    return service.settings().entrySet().stream()
+        .filter(setting -> setting.getKey().startsWith(prefix))
+        .map(each ->
+            CredentialRecord.parse(each.getKey().substring(prefix.length()), each.getValue()))
+        .toList();
+  }
+
+  public boolean isWithdrawn(String id) {
+    return service.settings().containsKey(LogNode.WITHDRAWN + id);
+  }
+
+  /** The ids of the log nodes' certificates that have been withdrawn. */
+  public Set<String> withdrawnNodes() {
+    int size = service.settings().size();
+    Withdrawn known = withdrawn;
+    if (known.settings() != size) {
+      Set<String> ids =
+          service.settings().keySet().stream()
+              .filter(key -> key.startsWith(LogNode.WITHDRAWN))
+              .map(key -> key.substring(LogNode.WITHDRAWN.length()))
+              .filter(
+                  id -> find(id).filter(r -> r.kind().equals(CredentialRecord.NODE)).isPresent())
+              .collect(Collectors.toUnmodifiableSet());
+      known = new Withdrawn(size, ids);
+      withdrawn = known;
+    }
+    return known.nodes();
+  }
+
+  /**
+   * Writes a record in the background, if that is needed both now and once this node has caught up.
+   * It may fail, so call again.
+   */
+  public void keep(CredentialRecord record, BooleanSupplier needed) {
+    write(prefix + record.id(), record.value(), needed);
+  }
+
+  /** The request that writes a record unless its id has one. */
+  public Request.Builder claim(CredentialRecord record) {
+    return Request.newBuilder()
+        .setSetting(setting(prefix + record.id(), record.value()).setIfAbsent(true));
+  }
+
+  /** Notes that a key of this credential was used after it had been replaced. */
+  void noteCopy(String id, Instant now) {
+    Instant recent = now.minus(COPY_NOTED_EVERY);
+    write(copyPrefix + id, now.toString(), () -> copySeen(id).filter(recent::isBefore).isEmpty());
+  }
+
+  public Optional<Instant> copySeen(String id) {
+    return Optional.ofNullable(service.settings().get(copyPrefix + id)).map(Instant::parse);
+  }
+
+  private void write(String key, String value, BooleanSupplier needed) {
+    if (!needed.getAsBoolean()) {
+      return;
+    }
+    Map<String, String> settings = service.settings();
+    boolean room = settings.size() < MOST_SETTINGS || settings.containsKey(key);
+    if (room
+        && service.agreedTime().isPresent()
+        && writing.size() < MOST_WRITES
+        && writing.add(key)) {
+      Request request = Request.newBuilder().setSetting(setting(key, value)).build();
+      var _ =
+          service
+              .catchUp()
+              .thenComposeAsync(_ ->
+                  needed.getAsBoolean()
+                      ? service.submit(request, "")
+                      : CompletableFuture.completedFuture(Answer.getDefaultInstance()))
+              .whenComplete((_, _) -> writing.remove(key));
+    }
+  }
+
+  private static SettingRequest.Builder setting(String key, String value) {
+    return SettingRequest.newBuilder().setKey(key).setValue(value);
+  }
+}

@@ -37,6 +37,18 @@ class FrozenWorkerIT extends OnLiveHost {
     await().until(() -> log.components().isEmpty());
   }
 
+  /** Nobody on the host can hear of a revoke, so the kill may need no process to run. */
+  @Test
+  void workerStoppedInsideAnEffectIsDeadByTheBoundThoughItsAgentIsSilentToo() throws Exception {
+    Worker worker = host.worker("w").leased();
+    assertThat(worker.ask("begin " + log.ticket(1))).isEqualTo("ok");
+    worker.signal("STOP");
+    host.agent().halt();
+
+    assertThat(worker.process.waitFor(BOUND_MILLIS, TimeUnit.MILLISECONDS)).isTrue();
+    assertThat(worker.process.exitValue()).isEqualTo(KILLED);
+  }
+
   @Test
   void workerFrozenByItsCgroupPerformsNothingAfterTheThaw() throws Exception {
     Worker worker = host.worker("w").leased();

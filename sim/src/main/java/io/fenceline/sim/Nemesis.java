@@ -99,7 +99,7 @@ final class Nemesis {
       case AGENT_UPGRADE -> host.restartAgentAfter(time.span(MILLIS, SECONDS));
       case CONNECTIONS_RESET -> host.agent().dropConnections();
       case WORKER_PAUSE -> withWorker(worker -> pause(worker.program, nanos));
-      case PAUSE_IN_CHECK -> withWorker(worker -> pauseInCheck(worker, nanos));
+      case PAUSE_IN_CHECK -> withWorker(worker -> pauseInCheck(worker, nanos, 0));
       case WORKER_BUSY -> withWorker(worker -> keepBusy(worker, nanos));
       case WORKER_KILL -> withWorker(worker -> worker.replaceAfter(nanos));
       case WORKER_JOIN -> host.addWorker();
@@ -141,10 +141,11 @@ final class Nemesis {
 
   /** Often with a worker stopped inside its check, and a revoke of that grant to follow. */
   private void stopAgent(Host host, long nanos) {
+    long downNanos = time.chance(0.5) ? time.span(MILLIS, SECONDS) : nanos;
+    time.after(0, () -> host.agent().stopFor(downNanos));
     if (time.chance(0.5) && !host.living().isEmpty()) {
-      pauseInCheck(time.pick(host.living()), time.span(MILLIS, SECONDS));
+      pauseInCheck(time.pick(host.living()), SECONDS, time.span(MILLIS, SECONDS));
     }
-    host.agent().stopFor(time.chance(0.5) ? time.span(MILLIS, SECONDS) : nanos);
   }
 
   private void loseLeader(Node leader) {
@@ -212,10 +213,10 @@ final class Nemesis {
   /**
    * Stops a worker somewhere inside the guard, and meanwhile revokes the grant that it is using.
    */
-  private void pauseInCheck(Worker worker, long nanos) {
+  private void pauseInCheck(Worker worker, long nanos, long revokeAfterNanos) {
     if (!world.client.jobs.isEmpty() && worker.program.awake()) {
       Client.Job job = world.client.jobs.getLast();
-      time.after(0, () -> world.client.revoke(List.of(job.grant())));
+      time.after(revokeAfterNanos, () -> world.client.revoke(List.of(job.grant())));
       worker.program.pauseMidway(time.random.nextInt(1, 8), nanos);
       Effect.Kind kind = time.pick(List.of(Effect.Kind.values()));
       worker.program.run(() -> worker.attempt(List.of(job), kind, 100 * MILLIS));

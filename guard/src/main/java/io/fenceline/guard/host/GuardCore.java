@@ -183,10 +183,10 @@ public final class GuardCore {
       throws Refused {
     long endNanos = lease.endNanos();
     // This first look only spares the agent a stale ticket and the kernel a call.
-    boolean current = check.allCurrent(tickets);
+    boolean ready = check.allCurrent(tickets) && !isHeldUp(lane, null);
     long now = clock.bootNanos();
     requireRoom(options, endNanos - now);
-    if (!current || isHeldUp(lane, null)) {
+    if (!ready) {
       return null;
     }
     OpenEffect effect = new OpenEffect(this, lane, tickets, options);

@@ -28,6 +28,20 @@ final class Checks {
     }
   }
 
+  static <T extends @Nullable Object, X extends Exception> T callAndClose(
+      Guard guard, Permit permit, EffectOptions options, Guard.Call<T, X> effect) throws Refused, X {
+    try (permit) {
+      try {
+        return guard.<T, X>perform(permit, effect);
+      } catch (Exception | Error failure) {
+        if (options.enforcement() != Enforcement.KERNEL_TIMER) {
+          permit.outcomeUnknown();
+        }
+        throw failure;
+      }
+    }
+  }
+
   /** The refusal that an effect's failure comes down to, or null. */
   static @Nullable Refused refusalBehind(Throwable failure, Permit permit) {
     Refused abort = permit.abortedBy();

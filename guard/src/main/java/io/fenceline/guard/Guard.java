@@ -70,16 +70,7 @@ public interface Guard extends AutoCloseable {
    */
   default <T extends @Nullable Object, X extends Exception> T call(
       List<Ticket> tickets, EffectOptions options, Call<T, X> effect) throws Refused, X {
-    try (Permit permit = begin(tickets, options)) {
-      try {
-        return this.<T, X>perform(permit, effect);
-      } catch (Exception | Error failure) {
-        if (options.enforcement() != Enforcement.KERNEL_TIMER) {
-          permit.outcomeUnknown();
-        }
-        throw failure;
-      }
-    }
+    return Checks.<T, X>callAndClose(this, begin(tickets, options), options, effect);
   }
 
   /** As {@link #call}, under a permit that this thread has begun, and that the caller closes. */
@@ -167,6 +158,9 @@ public interface Guard extends AutoCloseable {
    * Opens a permit, for an effect that does not fit in one call, such as a stream. Close it when
    * the effect can no longer land: a direct permit that is left open ends the process once a ticket
    * is revoked or the lease runs out.
+   *
+   * <p>A direct permit with the default abort belongs to the calling thread. While it is the newest
+   * such, it covers that thread's plain I/O and sinks, as {@link #run} would.
    *
    * @throws IllegalStateException if the guard is closed, if too many tickets are open, or if the
    *     effect is direct and the guard was opened for receiver enforcement only

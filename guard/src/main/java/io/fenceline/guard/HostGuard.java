@@ -1,5 +1,6 @@
 package io.fenceline.guard;
 
+import org.jspecify.annotations.Nullable;
 import io.fenceline.base.Clock;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.host.KernelTimer;
@@ -57,11 +58,23 @@ final class HostGuard implements Guard {
   }
 
   @Override
+  public <T extends @Nullable Object, X extends Exception> T call(
+      List<Ticket> tickets, EffectOptions options, Call<T, X> effect) throws Refused, X {
+    return Checks.<T, X>callAndClose(this, open(fix(tickets), options), options, effect);
+  }
+
+  @Override
   public Permit begin(List<Ticket> tickets, EffectOptions options) throws Refused {
+    OpenEffect permit = open(fix(tickets), options);
+    permit.coverThread();
+    return permit;
+  }
+
+  private static List<Ticket> fix(List<Ticket> tickets) {
     if (tickets.isEmpty()) {
       throw new IllegalArgumentException("an effect needs at least one ticket");
     }
-    return open(List.copyOf(tickets), options);
+    return List.copyOf(tickets);
   }
 
   @Override
@@ -69,7 +82,7 @@ final class HostGuard implements Guard {
     return open(List.of(), options);
   }
 
-  private Permit open(List<Ticket> fixed, EffectOptions options) throws Refused {
+  private OpenEffect open(List<Ticket> fixed, EffectOptions options) throws Refused {
     requireAllowed(options.enforcement());
     for (long waited = 0; waited < NEW_TICKET_WAIT_NANOS; ) {
       OpenEffect permit = attached().core.tryBegin(fixed, options);

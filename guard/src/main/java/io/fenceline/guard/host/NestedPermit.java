@@ -25,7 +25,8 @@ public abstract class NestedPermit implements Permit {
   private volatile @Nullable NestedPermit enclosing;
 
   public static @Nullable NestedPermit current() {
-    return CURRENT.get();
+    NestedPermit current = CURRENT.get();
+    return current != null ? current : BegunPermits.newest();
   }
 
   public static Scope addWatcher(Consumer<Permit> watcher) {
@@ -37,7 +38,11 @@ public abstract class NestedPermit implements Permit {
   public static Scope outside() {
     NestedPermit before = CURRENT.get();
     CURRENT.set(null);
-    return () -> CURRENT.set(before);
+    Runnable resume = BegunPermits.suspend();
+    return () -> {
+      CURRENT.set(before);
+      resume.run();
+    };
   }
 
   /** Called once, before anyone else has the permit. */
@@ -82,9 +87,13 @@ public abstract class NestedPermit implements Permit {
       enclosing = before;
       nestedIn(before);
     }
-    WATCHERS.get().forEach(watcher -> watcher.accept(this));
+    announce();
     CURRENT.set(this);
     return () -> CURRENT.set(before);
+  }
+
+  final void announce() {
+    WATCHERS.get().forEach(watcher -> watcher.accept(this));
   }
 
   private boolean isWithin(NestedPermit other) {

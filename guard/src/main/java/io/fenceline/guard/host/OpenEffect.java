@@ -53,6 +53,7 @@ public final class OpenEffect extends NestedPermit {
 
   // Only the beginner uses these.
   private boolean performing;
+  private boolean coversThread;
   private @Nullable Object attachment;
   private @Nullable Deque<Finisher> finishers;
   private @Nullable Deque<Runnable> endings;
@@ -69,6 +70,7 @@ public final class OpenEffect extends NestedPermit {
   /** Runs the effect and its finishers as the current permit. The caller then closes it. */
   public <T extends @Nullable Object, X extends Exception> T perform(Guard.Call<T, X> effect)
       throws X, Refused {
+    uncoverThread();
     Scope scope = makeCurrent();
     performing = true;
     try {
@@ -77,9 +79,7 @@ public final class OpenEffect extends NestedPermit {
       return result;
     } finally {
       try {
-        while (endings != null && !endings.isEmpty()) {
-          endings.remove().run();
-        }
+        end();
       } finally {
         performing = false;
         scope.close();
@@ -87,14 +87,47 @@ public final class OpenEffect extends NestedPermit {
     }
   }
 
+  /**
+   * Has it cover what its thread does until it is closed or performed. Only a direct permit that is
+   * aborted by an interrupt belongs to one thread.
+   */
+  public void coverThread() {
+    if (direct && hook == null) {
+      coversThread = true;
+      BegunPermits.add(this);
+      announce();
+    }
+  }
+
+  private void uncoverThread() {
+    if (coversThread && beginner.equals(Thread.currentThread())) {
+      try {
+        end();
+      } finally {
+        coversThread = false;
+        BegunPermits.remove(this);
+      }
+    }
+  }
+
+  private void end() {
+    while (endings != null && !endings.isEmpty()) {
+      endings.remove().run();
+    }
+  }
+
   /** The innermost open effect that this thread is performing, or null. */
   public static @Nullable OpenEffect inProgress() {
     for (NestedPermit permit = current(); permit != null; permit = permit.enclosing()) {
-      if (permit instanceof OpenEffect effect && effect.isPerformedHere()) {
+      if (permit instanceof OpenEffect effect && (effect.isPerformedHere() || effect.coversThisThread())) {
         return effect;
       }
     }
     return null;
+  }
+
+  private boolean coversThisThread() {
+    return beginner.equals(Thread.currentThread()) && coversThread && !closed;
   }
 
   private boolean isPerformedHere() {
@@ -275,6 +308,14 @@ public final class OpenEffect extends NestedPermit {
 
   @Override
   public void close() {
+    try {
+      uncoverThread();
+    } finally {
+      release();
+    }
+  }
+
+  private void release() {
     core.close(this);
     Abort started = abort;
     if (started != null) {

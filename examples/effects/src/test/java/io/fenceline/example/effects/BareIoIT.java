@@ -1,5 +1,7 @@
 package io.fenceline.example.effects;
 
+import io.fenceline.guard.EffectOptions;
+import io.fenceline.guard.Permit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -67,6 +69,37 @@ class BareIoIT extends OnCluster {
       assertThat(path).hasContent("abcde");
     }
     assertThat(path).hasContent("abcde");
+  }
+
+  @Test
+  void permitFromBeginHoldsItsThreadsBuffersAndSockets() throws Exception {
+    Path path = directory.resolve("records");
+    try (Writer file = Files.newBufferedWriter(path);
+        Peer peer = new Peer();
+        Socket socket = peer.connect()) {
+      try (Permit permit = guard.begin(ticket, EffectOptions.DEFAULT)) {
+        file.write("a");
+        socket.getOutputStream().write(new byte[Peer.BYTES]);
+      }
+      assertThat(Permit.current()).isNull();
+      revoke();
+      assertThat(path).hasContent("a");
+      peer.assertNothingMoreArrives();
+    }
+  }
+
+  @Test
+  void permitThatOverlapsAnothersDoesNotInheritItsTickets() throws Exception {
+    try (Peer peer = new Peer()) {
+      Permit first = guard.begin(ticket, EffectOptions.DEFAULT);
+      try (Socket socket = peer.connect();
+          Permit second = guard.begin(othersTicket, EffectOptions.DEFAULT)) {
+        first.close();
+        socket.getOutputStream().write(new byte[Peer.BYTES]);
+      }
+      revoke();
+      assertThat(peer.in().readAllBytes()).hasSize(Peer.BYTES);
+    }
   }
 
   @Test

@@ -29,7 +29,8 @@ final class Checks {
   }
 
   static <T extends @Nullable Object, X extends Exception> T callAndClose(
-      Guard guard, Permit permit, EffectOptions options, Guard.Call<T, X> effect) throws Refused, X {
+      Guard guard, Permit permit, EffectOptions options, Guard.Call<T, X> effect)
+      throws Refused, X {
     try (permit) {
       try {
         return guard.<T, X>perform(permit, effect);

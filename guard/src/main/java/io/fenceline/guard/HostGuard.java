@@ -1,6 +1,5 @@
 package io.fenceline.guard;
 
-import org.jspecify.annotations.Nullable;
 import io.fenceline.base.Clock;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.host.KernelTimer;
@@ -19,6 +18,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The guard over a host directory. It adds waiting, and the current incarnation, to the core. */
 final class HostGuard implements Guard {

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 public interface Permit extends AutoCloseable {
   /**
    * The permit of this thread's innermost {@code run}, {@code call} or {@link #makeCurrent}; else
-   * the newest that it has {@linkplain Guard#begin begun} for itself; or null. It may be a {@link UnitOfWork}, which holds nothing open.
+   * the newest that it has {@linkplain Guard#begin begun} for itself; or null. It may be a {@link
+   * UnitOfWork}, which holds nothing open.
    */
   static @Nullable Permit current() {
     return NestedPermit.current();

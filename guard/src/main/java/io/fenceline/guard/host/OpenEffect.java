@@ -119,7 +119,8 @@ public final class OpenEffect extends NestedPermit {
   /** The innermost open effect that this thread is performing, or null. */
   public static @Nullable OpenEffect inProgress() {
     for (NestedPermit permit = current(); permit != null; permit = permit.enclosing()) {
-      if (permit instanceof OpenEffect effect && (effect.isPerformedHere() || effect.coversThisThread())) {
+      if (permit instanceof OpenEffect effect
+          && (effect.isPerformedHere() || effect.coversThisThread())) {
         return effect;
       }
     }

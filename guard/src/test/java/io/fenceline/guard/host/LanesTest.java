@@ -4,6 +4,7 @@ import static io.fenceline.guard.host.MemoryHost.MILLIS;
 import static io.fenceline.guard.host.MemoryHost.UNARMED;
 import static io.fenceline.guard.host.MemoryHost.ticket;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.guard.EffectOptions;
@@ -122,6 +123,13 @@ class LanesTest {
     effect.close();
     assertThat(host.guard.isDrained()).isTrue();
     assertThat(host.slot.entriesUsed()).isZero();
+  }
+
+  @Test
+  void recallBetweenTheTwoChecksStartsNothing() throws Exception {
+    host.onArm = () -> assertThatCode(host.writer::recallLeases).doesNotThrowAnyException();
+    assertThat(begin(1)).isNull();
+    assertThat(host.openGrants()).isEmpty();
   }
 
   @Test

@@ -1,7 +1,5 @@
 package io.fenceline.example.effects;
 
-import io.fenceline.guard.EffectOptions;
-import io.fenceline.guard.Permit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -9,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import io.fenceline.guard.EffectOptions;
+import io.fenceline.guard.Permit;
 import io.fenceline.testkit.Threads;
 import io.fenceline.testkit.Wait;
 import java.io.BufferedOutputStream;

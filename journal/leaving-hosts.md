@@ -1,0 +1,47 @@
+# Hosts that leave, and upgrades with no flag day
+
+## The problem
+An agent that was stopped before its components held every receipt for 4.2 s, as a crash does. A hand-over to a
+[standby](agent-restart.md) held them all for 0.28 s, which on 16 hosts in three minutes is 2.5% of receipts. And an agent that gets SIGTERM
+cannot know whether another will follow.
+
+## Giving the lease back
+Only the chosen design was built.
+
+| option | |
+| --- | --- |
+| Stop leasing, and report until every guard's lease is out | No new rule, but a restart refuses jobs and aborts long effects |
+| Ask each guard to release | One frozen guard delays it by a lease, and at 1% paused nearly every host of 250 has one |
+| Start a second table, and move the guards across | No job waits, but each guard needs two live slots, and each upgrade fetches the whole table |
+| Make the hand-over quicker | Still holds every receipt, and does nothing for a host that leaves |
+| **Recall the leases in the table, scan, and leave the registry** | The same argument as for a revoke. One path serves a departure, a restart and an upgrade |
+
+The wait moves from every receipt in the cluster to the jobs of one host, which wait for the next agent and are not refused. The other cost is
+that a receipt from between two agents does not list that host's components, none of which can act then, and that they come back under new numbers.
+
+## What I got wrong
+- I first stopped renewing during a recall. That took the drain out of the 3 s for which jobs can wait. Now guards get leases that
+  are recalled from the start, which keep open effects going and start nothing.
+- I held back every new effect. A commit or a query inside `guard.run` begins one of its own, so it waited for the next agent while the agent
+  waited for it. A thread that is inside an effect may now go on, since its slot is never empty in between.
+- The simulator missed a guard that looks for the recall only before it shows its tickets, in 20,000 seeds. It stopped the agent only after the worker's pause had
+  ended, and had no pause between that look and the showing. It now catches that within 400.
+
+An effect that outlasts the agent's 5.4 s is not aborted, so a host with a long export falls back to the old hand-over.
+
+## Measured
+`small-rollout` upgrades four agents and then replaces four hosts in 20 s of the storm. In three runs no valid job was refused, and the slowest receipt took 165, 190 and
+451 ms. `small-storm`, in turn with the last two, gave 233 and 170 ms. The machine's load average was 38 to 136 on 32 cores, so these show that
+no receipt waited for a lease or a new agent, and say nothing of the p99.
+
+## The cluster's version
+A node writes only its own release's entries, so the first that it proposes ends every older node. Having it write the old ones until all are new would be a
+second path through requests, seals and roll calls. Instead a newer node does not lead while an older one can. It also passes no report or call to an older leader, which would
+take "blocked" for "acknowledged" and ignore fields that it does not know. The one exception is the call that tells it that it has caught up, without
+which it never became ready.
+
+Agents of two slot formats share a directory under different names, with a table each. The log already allowed a host two generations.
+
+One run from 0e5b84c, with three nodes on a loaded machine, always upgrading the leader next, then the agent and the guard side by side: 638 revokes
+all completed, and none of 6,557 jobs was refused. A new node won the second election and handed the lead to the last old one, which stalled revokes for
+0.37 s. When that one stopped they stalled for 1.21 s, since it still counted as reachable.

@@ -29,6 +29,8 @@ final class FailureDetector {
 
   void heard(Member from, long inTerm, long nowMillis) {
     long gapMillis = leader != null && inTerm == term ? nowMillis - heardMillis : 0;
+    // A leader that outlasts the longest silence was heard by others, so the trouble was here.
+    gapMillis = gapMillis > LONGEST_SILENCE_MILLIS ? 0 : gapMillis;
     if (inTerm != term
         || gapMillis >= longestGapMillis
         || nowMillis - longestGapEndMillis > MEMORY_MILLIS) {

@@ -28,6 +28,21 @@ class ElectionTest {
   }
 
   @Test
+  void followersThatWereAwayThemselvesGiveTheLeaderNoLonger() {
+    eachSeed(
+        3,
+        SEEDS,
+        group -> {
+          Node leader = group.leader();
+          Node away = followers(group).getFirst();
+          leader.delayTo(away, 600);
+          group.run(4_000);
+          leader.running = false;
+          assertThat(group.runUntil(() -> group.leader() != null, 1_000)).isLessThanOrEqualTo(280);
+        });
+  }
+
+  @Test
   void aZoneThatIsLostWithTheLeaderTakesNoTurn() {
     replaces(
         5,

@@ -127,6 +127,10 @@ final class SimulatedGroup {
           });
     }
 
+    void delayTo(Node to, int millis) {
+      lastArrivals.put(List.of(this, to, "entries"), nowMillis + millis);
+    }
+
     void resume() {
       running = true;
       whilePaused.forEach(action -> after(1 + random.nextInt(10), action));

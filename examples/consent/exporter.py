@@ -21,7 +21,7 @@ def main(port: str, url: str, path: str) -> None:
         sidecar.await_lease(30)
         database = fenceline.postgres.Database(sidecar, connection)
         rows = database.select(
-            "observations", "SELECT * FROM observations WHERE patient = %s ORDER BY id", [patient]
+            "SELECT * FROM observations WHERE patient = %s ORDER BY id", [patient]
         )
     with open(path, "ab") as file:
         for row in rows:

@@ -40,7 +40,7 @@ record RollCallEndpoints(Receipts receipts, Cosigning cosigning, Executor worker
           return call.offload(workers, () -> read(call.token(), id));
         })
         .compose(own -> cosigning.byMajority(call, own.proof().signed()).map(own::with))
-        .map(signed -> Reply.json(200, ReceiptJson.write(signed)));
+        .compose(signed -> call.offload(workers, () -> Reply.json(200, ReceiptJson.write(signed))));
   }
 
   private RollCall read(Token reader, long id) {

@@ -199,12 +199,12 @@ public final class FencelineClient implements AutoCloseable {
    * receipt from before an upgrade or a restore may have none: {@link Problem.Kind#NOT_FOUND}.
    */
   public CompletableFuture<RollCall> rollCall(long id) {
-    return quick(query(Exchange.waiting("/v1/roll-calls/" + id), RollCall.class));
+    return bulk(query(Exchange.waiting("/v1/roll-calls/" + id), RollCall.class));
   }
 
   /** The roll call as the node wrote it, to keep or to verify. */
   public CompletableFuture<byte[]> rollCallFile(long id) {
-    return quick(new Query<>(Exchange.waiting("/v1/roll-calls/" + id), Function.identity()));
+    return bulk(new Query<>(Exchange.waiting("/v1/roll-calls/" + id), Function.identity()));
   }
 
   /** Completes once every receipt from {@code first} to {@code last} is complete. */

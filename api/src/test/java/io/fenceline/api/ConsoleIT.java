@@ -124,7 +124,7 @@ class ConsoleIT {
     browser.driver.findElement(By.id("filter")).sendKeys(name);
     assertThat(browser.driver.findElements(By.cssSelector("#components tr"))).hasSize(1);
 
-    AGENTS.getFirst().close();
+    AGENTS.getFirst().halt();
     var held = portal.revoke(Targets.patient("patient-9"));
     browser.shows("#holders", "host-0", "agent is silent");
     held.await();

@@ -53,3 +53,17 @@ use a library's shared channel, and half a second on its own patient's receipt i
 - **`Statement.cancel` on a silent server killed the process.** The driver makes the statement wait for its cancel, which waited for the server. The
   guarded data source's test of a silent server found it. The cancel now has its own thread, and leaves a statement to any sink that is already watching it.
 - **An aborted effect still has a `ROLLBACK` to send.** Its socket writes go on under its own permit, which stays open until they have drained.
+
+## A second look, with everyday code
+Twenty-seven small programs used forms that the first hooks had not been written for, and 17 of them leaked after a complete receipt.
+The hooks had followed the tests' examples: a lambda for a task, and a write on the effect's own thread.
+
+| what leaked | options | choice |
+| --- | --- | --- |
+| The JDK's `HttpClient`: 1 MB arrived after the receipt, as its own threads write | Refuse it in an effect, which breaks the commonest client. Or follow the request to its connection | Follow it. HTTP/1.1 is forced, since a reset under HTTP/2 would hit other patients |
+| A named `Runnable`, a subclass of `Thread`, a `TimerTask` | Wrap it, which breaks a priority queue's casts and cannot be done to a thread. Hook the pool's loop, which a running worker never enters again. Or hook the task's own `run` | The last. Its class is rewritten at its first hand-off |
+| Later stages of a future, a parallel `forEach`, Spring's `@Async` | | Wrapped like first stages. A refused `whenComplete` still runs, with a failure, as it often releases a semaphore |
+| `transferTo` and `Files.copy` to a socket, which use `sendfile` | | The socket is hidden behind a plain channel, so the JDK copies by `write` |
+| gzip, zip, `Channels.newWriter` | | Flushed, the first two with `SYNC_FLUSH` |
+
+Left alone: `ObjectOutputStream`'s buffer of primitives, since its flush is not safe beside another thread's write, and the asynchronous channels.

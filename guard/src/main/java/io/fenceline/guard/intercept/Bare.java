@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.zip.DeflaterOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** What one effect has done without a sink. Only its own thread uses it. */
@@ -113,7 +114,12 @@ final class Bare {
     IOException first = null;
     for (Flushable buffer : some) {
       try {
-        if (buffers.remove(buffer)) {
+        if (!buffers.remove(buffer)) {
+          continue;
+        }
+        if (buffer instanceof DeflaterOutputStream compressor) {
+          Compressors.flush(compressor);
+        } else {
           buffer.flush();
         }
       } catch (IOException e) {

@@ -3,7 +3,11 @@ package io.fenceline.guard.intercept;
 import io.fenceline.guard.host.OpenEffect;
 import java.io.Flushable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
+import java.nio.channels.SocketChannel;
+import java.nio.channels.WritableByteChannel;
+import java.util.zip.DeflaterOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +28,15 @@ final class BareFiles {
       bare.buffers.add(flushable);
     }
     return null;
+  }
+
+  static @Nullable Object compressing(@Nullable Object stream, @Nullable Object unused)
+      throws IOException {
+    return stream instanceof DeflaterOutputStream compressor
+            && Bare.current() != null
+            && Compressors.leadsOut(compressor)
+        ? buffering(compressor, null)
+        : null;
   }
 
   static @Nullable Object flushing(@Nullable Object buffer, @Nullable Object unused) {
@@ -51,6 +64,32 @@ final class BareFiles {
       stopIfIgnoring(effect, CHANNEL_GRACE_NANOS);
     }
     return null;
+  }
+
+  /** The kernel would copy the file to a socket by itself, with no write for a hook to see. */
+  static @Nullable Object transferring(@Nullable Object channel, @Nullable Object target)
+      throws IOException {
+    var unused = writingChannel(channel, null);
+    return target instanceof SocketChannel socket && Bare.current() != null
+        ? new PlainChannel(socket)
+        : target;
+  }
+
+  private record PlainChannel(SocketChannel socket) implements WritableByteChannel {
+    @Override
+    public int write(ByteBuffer bytes) throws IOException {
+      return socket.write(bytes);
+    }
+
+    @Override
+    public boolean isOpen() {
+      return socket.isOpen();
+    }
+
+    @Override
+    public void close() throws IOException {
+      socket.close();
+    }
   }
 
   static @Nullable Object blocking(@Nullable Object channel, @Nullable Object unused) {
@@ -83,7 +122,9 @@ final class BareFiles {
                 .map(frame -> frame.getClassName().replace('.', '/'))
                 .dropWhile(type -> type.startsWith("io/fenceline/guard/intercept/"))
                 .skip(1)
-                .anyMatch(
-                    type -> Point.BUFFERS.contains(type) || type.equals("java/io/PrintStream")));
+                .anyMatch(type ->
+                    Point.BUFFERS.contains(type)
+                        || type.equals(Point.COMPRESSOR)
+                        || type.equals("java/io/PrintStream")));
   }
 }

@@ -19,7 +19,22 @@ final class BareSockets {
 
   private static final Map<Object, Held> HELD = new ConcurrentHashMap<>();
 
+  /** Connections that a client's own threads write to, each for one effect at a time. */
+  private static final WeakIdentityMap<Permit> SERVING = new WeakIdentityMap<>();
+
+  /** The write that this thread is making to one of those. */
+  private static final ThreadLocal<Permit.@Nullable Scope> SERVED = new ThreadLocal<>();
+
   private BareSockets() {}
+
+  /** Puts all further writes to the socket under that effect's tickets, or under none. */
+  static void serve(Object socket, @Nullable Permit effect) {
+    if (effect == null) {
+      SERVING.remove(socket);
+    } else {
+      SERVING.put(socket, effect);
+    }
+  }
 
   /** A sink that the effects which write to one socket share. */
   private static final class Held {
@@ -42,6 +57,13 @@ final class BareSockets {
       writers--;
     }
 
+    Permit.Scope leavingAfter(Permit.Scope writing) {
+      return () -> {
+        writing.close();
+        leave();
+      };
+    }
+
     synchronized void closeIfIdle() {
       if (writers > 0 || !sink.isDrained()) {
         Daemons.schedule(this::closeIfIdle, IDLE_NANOS);
@@ -59,17 +81,37 @@ final class BareSockets {
 
   static @Nullable Object writing(@Nullable Object socket, @Nullable Object descriptor)
       throws IOException {
+    if (socket == null || !(descriptor instanceof Integer number)) {
+      return null;
+    }
+    Permit served = SERVING.get(socket);
     Bare bare = Bare.current();
-    if (bare == null || socket == null || !(descriptor instanceof Integer number)) {
+    if (served == null && bare == null) {
       return null;
     }
     try (Permit.Scope own = Permit.outside()) {
       Held held = hold(socket, number);
-      if (held != null) {
+      if (held != null && served != null) {
+        coverFor(served, held);
+      } else if (held != null && bare != null) {
         cover(bare, held, number);
       }
     }
     return null;
+  }
+
+  private static void coverFor(Permit effect, Held held) throws IOException {
+    Permit.Scope writing = null;
+    try {
+      writing = held.sink.writing(effect.guard(), effect.tickets());
+      SERVED.set(held.leavingAfter(writing));
+    } catch (Refused | IllegalStateException noPermit) {
+      throw new IOException(noPermit.getMessage(), noPermit);
+    } finally {
+      if (writing == null) {
+        held.leave();
+      }
+    }
   }
 
   /** Null for a socket with no send queue of its own, or one that is closed. */
@@ -103,12 +145,7 @@ final class BareSockets {
         writing = held.sink.writingUnder(effect);
         bare.borrowers.add(held.sink);
       }
-      Permit.Scope covered = writing;
-      bare.socketCall =
-          () -> {
-            covered.close();
-            held.leave();
-          };
+      bare.socketCall = held.leavingAfter(writing);
     } finally {
       if (writing == null) {
         held.leave();
@@ -117,6 +154,12 @@ final class BareSockets {
   }
 
   static @Nullable Object returned(@Nullable Object result, @Nullable Object unused) {
+    Permit.Scope served = SERVED.get();
+    if (served != null) {
+      SERVED.remove();
+      served.close();
+      return null;
+    }
     Bare bare = Bare.existing();
     if (bare != null && bare.socketCall != null) {
       Permit.Scope call = bare.socketCall;

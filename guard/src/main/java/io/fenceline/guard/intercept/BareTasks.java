@@ -6,8 +6,7 @@ import java.lang.StackWalker.StackFrame;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.Callable;
-import java.util.function.Supplier;
+import java.util.stream.BaseStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,33 +21,57 @@ final class BareTasks {
   /** Beneath these, a thread is being made for a pool or for a class, and not for the effect. */
   private static final Set<String> SHARED_START = Set.of("addWorker", "createWorker", "<clinit>");
 
+  /** A framework's tasks that do nothing but call the application's code, as for {@code @Async}. */
+  private static final List<String> WRAPPERS =
+      List.of(
+          "org.springframework.aop.interceptor.AsyncExecutionInterceptor$",
+          "org.springframework.util.concurrent.FutureUtils$",
+          "org.springframework.scheduling.support.DelegatingErrorHandlingRunnable");
+
   private BareTasks() {}
 
-  /** A pool's queue and subclass may cast its tasks, which they cannot do to a nameless class. */
-  static @Nullable Object queueing(@Nullable Object unused, @Nullable Object task) {
-    boolean nameless =
-        task != null
-            && OpenEffect.inProgress() != null
-            && (task.getClass().isHidden() || task.getClass().isAnonymousClass())
-            && task.getClass().getSuperclass() == Object.class;
-    return nameless ? handingOff(null, task) : task;
+  static @Nullable Object handingOff(@Nullable Object unused, @Nullable Object task) {
+    return task != null && isHandedOff(task) ? Carried.of(task) : task;
   }
 
-  static @Nullable Object handingOff(@Nullable Object unused, @Nullable Object task) {
-    OpenEffect effect = OpenEffect.inProgress();
-    if (effect == null || !effect.isDirect() || task == null || !isEffectsOwn(task.getClass())) {
+  /** A pool's queue and subclass may cast its tasks, which they cannot do to a nameless class. */
+  static @Nullable Object queueing(@Nullable Object pool, @Nullable Object task) {
+    if (task == null || !isHandedOff(task)) {
       return task;
     }
-    // Nothing says which type the caller needs, so a task that has two is left alone.
-    if (task instanceof Runnable runnable) {
-      return task instanceof Callable || task instanceof Supplier
-          ? task
-          : HandOff.runnable(runnable);
+    Class<?> type = task.getClass();
+    if (type.isHidden() || (type.isAnonymousClass() && type.getSuperclass() == Object.class)) {
+      return Carried.of(task);
     }
-    if (task instanceof Callable<?> callable) {
-      return task instanceof Supplier ? task : HandOff.callable(callable);
+    NamedTasks.carry((Runnable) task);
+    return task;
+  }
+
+  static @Nullable Object scheduling(@Nullable Object timer, @Nullable Object task) {
+    if (task instanceof Runnable runnable && isHandedOff(task)) {
+      NamedTasks.carry(runnable);
     }
-    return HandOff.supplier((Supplier<?>) task);
+    return task;
+  }
+
+  /** For a subclass of {@code Thread}, which is its own task. */
+  static @Nullable Object starting(@Nullable Object thread, @Nullable Object unused) {
+    return scheduling(null, thread);
+  }
+
+  static @Nullable Object streaming(@Nullable Object stream, @Nullable Object action) {
+    return stream instanceof BaseStream<?, ?> elements && elements.isParallel()
+        ? handingOff(null, action)
+        : action;
+  }
+
+  static @Nullable Object handling(@Nullable Object future, @Nullable Object handler) {
+    return handler != null && isHandedOff(handler) ? Carried.ofHandler(handler) : handler;
+  }
+
+  private static boolean isHandedOff(Object task) {
+    OpenEffect effect = OpenEffect.inProgress();
+    return effect != null && effect.isDirect() && isEffectsOwn(task.getClass());
   }
 
   private static boolean isEffectsOwn(Class<?> task) {
@@ -65,6 +88,9 @@ final class BareTasks {
       }
       effect = isPlumbing(frame.getDeclaringClass()) ? effect : frame.getDeclaringClass();
     }
+    if (WRAPPERS.stream().anyMatch(task.getName()::startsWith)) {
+      return true;
+    }
     // One jar may hold an application and its libraries, which their package names tell apart.
     return effect != null
         && Objects.equals(
@@ -74,7 +100,9 @@ final class BareTasks {
   }
 
   private static boolean isPlumbing(Class<?> type) {
-    return type.getClassLoader() == null || type.getName().startsWith("io.fenceline.guard.");
+    return type.getClassLoader() == null
+        || ClassLoader.getPlatformClassLoader().equals(type.getClassLoader())
+        || type.getName().startsWith("io.fenceline.guard.");
   }
 
   /** The first two parts of its package's name. */

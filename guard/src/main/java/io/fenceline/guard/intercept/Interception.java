@@ -1,15 +1,18 @@
 package io.fenceline.guard.intercept;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.lang.instrument.UnmodifiableClassException;
 import java.lang.invoke.MethodHandles;
+import java.lang.reflect.Field;
 import java.security.ProtectionDomain;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import javax.management.JMException;
 import org.jspecify.annotations.Nullable;
 
@@ -28,11 +31,11 @@ public final class Interception implements ClassFileTransformer {
   private static final Set<String> OPTIONAL =
       Set.of("java/lang/VirtualThread", "java/util/concurrent/ThreadPerTaskExecutor");
 
-  private static boolean installed;
+  private static volatile @Nullable Interception installed;
 
   private final Instrumentation instrumentation;
   private final Rewriter rewriter;
-  private final Set<String> owners = new HashSet<>();
+  private final Set<String> owners = ConcurrentHashMap.newKeySet();
   private volatile @Nullable RuntimeException failure;
 
   private Interception(Instrumentation instrumentation, Rewriter rewriter) {
@@ -43,14 +46,15 @@ public final class Interception implements ClassFileTransformer {
 
   /** Throws {@code IllegalStateException} if this JVM does not allow it. */
   public static synchronized void install() {
-    if (installed) {
+    if (installed != null) {
       return;
     }
     try {
       // Two class loaders may each have a guard.
       String bridge = HOME + ".FencelineHooks" + Long.toHexString(System.nanoTime());
-      new Interception(AgentLoader.load(), new Rewriter(bridge.replace('.', '/'))).hookIn();
-      installed = true;
+      var made = new Interception(AgentLoader.load(), new Rewriter(bridge.replace('.', '/')));
+      made.hookIn();
+      installed = made;
     } catch (IOException
         | JMException
         | ReflectiveOperationException
@@ -60,10 +64,45 @@ public final class Interception implements ClassFileTransformer {
     }
   }
 
-  private void hookIn() throws ReflectiveOperationException, UnmodifiableClassException {
+  /** Puts the hook into the {@code run} method that an application's class declares. */
+  static void hookTask(Class<?> type) {
+    Interception self = requireNonNull(installed);
+    self.owners.add(type.getName().replace('.', '/'));
+    try {
+      self.instrumentation.retransformClasses(type);
+    } catch (UnmodifiableClassException e) {
+      throw new IllegalStateException("cannot follow a " + type.getName() + "; use a HandOff", e);
+    }
+  }
+
+  /** A field of the JDK that no method gives away. */
+  static Field field(Class<?> type, String name) {
+    requireNonNull(installed).open(type.getModule(), type.getPackageName());
+    try {
+      Field field = type.getDeclaredField(name);
+      field.setAccessible(true);
+      return field;
+    } catch (NoSuchFieldException e) {
+      throw new LinkageError("the guard does not know this JDK's " + type.getName(), e);
+    }
+  }
+
+  static @Nullable Object read(Field field, Object owner) {
+    try {
+      return field.get(owner);
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("cannot read " + field, e);
+    }
+  }
+
+  private void open(Module module, String name) {
     Set<Module> self = Set.of(Interception.class.getModule());
     instrumentation.redefineModule(
-        Object.class.getModule(), Set.of(), Map.of(), Map.of(HOME, self), Set.of(), Map.of());
+        module, Set.of(), Map.of(), Map.of(name, self), Set.of(), Map.of());
+  }
+
+  private void hookIn() throws ReflectiveOperationException, UnmodifiableClassException {
+    open(Object.class.getModule(), HOME);
     Class<?> bridge =
         MethodHandles.privateLookupIn(Class.forName(HOME + ".Event"), MethodHandles.lookup())
             .defineClass(rewriter.bridgeClass());
@@ -73,6 +112,7 @@ public final class Interception implements ClassFileTransformer {
     }
     for (String owner : owners) {
       if (!owner.startsWith("org/")
+          && !owner.startsWith(Point.HTTP)
           && (!OPTIONAL.contains(owner) || Runtime.version().feature() >= 21)) {
         Class.forName(owner.replace('/', '.'), false, null);
       }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * Methods that call a hook. The names are the same in JDK 17 to 25, and installing fails if one is
  * missing.
  *
- * @param owners class names as in class files
+ * @param owners class names as in class files; none for the classes of tasks, met as they come
  * @param methods all overloads are meant
  * @param enter gets the receiver, or null if there is none yet, and the operand
  * @param exit runs however the method ends, unless {@code enter} threw. It gets the object
@@ -26,8 +26,10 @@ record Point(
     NONE,
     /** The number of the receiver's field {@code fd}. */
     DESCRIPTOR,
-    /** The first argument that is a task. The hook's result replaces it. */
-    TASK,
+    /** The first argument that is a task, a channel or a request. The hook's result replaces it. */
+    ARGUMENT,
+    /** Nothing. If the hook gives a result, it has done the method's work, which then returns. */
+    INSTEAD,
     /** The first argument, which the result replaces. The third comes in the receiver's place. */
     COMMAND
   }
@@ -54,9 +56,12 @@ record Point(
   }
 
   static final List<String> BUFFERS =
-      List.of(
-          "java/io/BufferedWriter", "java/io/BufferedOutputStream", "java/io/OutputStreamWriter");
+      List.of("java/io/BufferedWriter", "java/io/BufferedOutputStream", "sun/nio/cs/StreamEncoder");
 
+  static final String COMPRESSOR = "java/util/zip/DeflaterOutputStream";
+  static final String HTTP = "jdk/internal/net/http/";
+
+  private static final String FUTURE = "java/util/concurrent/CompletableFuture";
   private static final String CHANNEL = "sun/nio/ch/FileChannelImpl";
   private static final String SOCKET = "sun/nio/ch/NioSocketImpl";
   private static final String CONCURRENT = "java/util/concurrent/";
@@ -66,6 +71,9 @@ record Point(
           new Point(BUFFERS, List.of("write", "append"), Operand.NONE, BareFiles::buffering, null),
           new Point(BUFFERS, List.of("flush", "close"), Operand.NONE, BareFiles::flushing, null),
           new Point(
+              List.of(COMPRESSOR), List.of("write"), Operand.NONE, BareFiles::compressing, null),
+          new Point(List.of(COMPRESSOR), List.of("close"), Operand.NONE, BareFiles::flushing, null),
+          new Point(
               List.of("java/io/FileOutputStream", "java/io/RandomAccessFile"),
               List.of("write"),
               Operand.NONE,
@@ -73,10 +81,11 @@ record Point(
               null),
           new Point(
               List.of(CHANNEL),
-              List.of("write", "transferTo", "transferFrom"),
+              List.of("write", "transferFrom"),
               Operand.NONE,
               BareFiles::writingChannel,
               null),
+          replacing(CHANNEL, BareFiles::transferring, "transferTo"),
           new Point(
               List.of(CHANNEL), List.of("beginBlocking"), Operand.NONE, BareFiles::blocking, null),
           new Point(
@@ -93,6 +102,13 @@ record Point(
               Operand.DESCRIPTOR,
               BareSockets::reading,
               BareSockets::returned),
+          replacing(HTTP + "HttpClientImpl", BareRequests::sending, "sendAsync"),
+          new Point(
+              List.of(HTTP + "Http1Exchange"),
+              List.of("sendHeadersAsync"),
+              Operand.NONE,
+              BareRequests::exchanging,
+              null),
           new Point(
               List.of("java/lang/ProcessImpl"),
               List.of("start"),
@@ -102,15 +118,46 @@ record Point(
           tasks("java/lang/Thread", "<init>"),
           tasks("java/lang/VirtualThread", "<init>"),
           tasks(CONCURRENT + "FutureTask", "<init>"),
-          tasks(CONCURRENT + "CompletableFuture", "asyncRunStage", "asyncSupplyStage"),
-          tasks(CONCURRENT + "ForkJoinPool", "execute", "submit"),
+          tasks(
+              FUTURE,
+              "asyncRunStage",
+              "asyncSupplyStage",
+              "completeAsync",
+              "uniApplyStage",
+              "uniAcceptStage",
+              "uniRunStage",
+              "uniComposeStage",
+              "biApplyStage",
+              "biAcceptStage",
+              "biRunStage",
+              "orApplyStage",
+              "orAcceptStage",
+              "orRunStage"),
+          replacing(FUTURE, BareTasks::handling, "uniHandleStage", "uniWhenCompleteStage"),
+          replacing(
+              "java/util/stream/ReferencePipeline",
+              BareTasks::streaming,
+              "forEach",
+              "forEachOrdered"),
+          replacing(
+              "java/util/stream/IntPipeline", BareTasks::streaming, "forEach", "forEachOrdered"),
+          tasks(
+              CONCURRENT + "ForkJoinPool",
+              "execute",
+              "submit",
+              "schedule",
+              "scheduleAtFixedRate",
+              "scheduleWithFixedDelay"),
           tasks(CONCURRENT + "ThreadPerTaskExecutor", "execute"),
+          replacing(CONCURRENT + "ThreadPoolExecutor", BareTasks::queueing, "execute"),
+          replacing("java/util/Timer", BareTasks::scheduling, "sched"),
           new Point(
-              List.of(CONCURRENT + "ThreadPoolExecutor"),
-              List.of("execute"),
-              Operand.TASK,
-              BareTasks::queueing,
+              List.of("java/lang/Thread"),
+              List.of("start"),
+              Operand.NONE,
+              BareTasks::starting,
               null),
+          new Point(List.of(), List.of("run"), Operand.INSTEAD, NamedTasks::running, null),
           new Point(
               List.of("org/postgresql/jdbc/PgStatement"),
               List.of("executeInternal", "internalExecuteBatch"),
@@ -119,6 +166,10 @@ record Point(
               BareStatements::executed));
 
   private static Point tasks(String owner, String... methods) {
-    return new Point(List.of(owner), List.of(methods), Operand.TASK, BareTasks::handingOff, null);
+    return replacing(owner, BareTasks::handingOff, methods);
+  }
+
+  private static Point replacing(String owner, Hook hook, String... methods) {
+    return new Point(List.of(owner), List.of(methods), Operand.ARGUMENT, hook, null);
   }
 }

@@ -12,11 +12,14 @@ import static org.objectweb.asm.Opcodes.ATHROW;
 import static org.objectweb.asm.Opcodes.CHECKCAST;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.F_FULL;
+import static org.objectweb.asm.Opcodes.F_SAME;
 import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.GETSTATIC;
+import static org.objectweb.asm.Opcodes.IFNULL;
 import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.IRETURN;
+import static org.objectweb.asm.Opcodes.NOP;
 import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.RETURN;
 import static org.objectweb.asm.Opcodes.SWAP;
@@ -38,8 +41,19 @@ final class Rewriter {
   private static final String FUNCTION = "java/util/function/BiFunction";
   private static final String OBJECT = "Ljava/lang/Object;";
   private static final int VERSION_OFFSET = 7;
-  private static final List<String> TASKS =
-      List.of("java/lang/Runnable", "java/util/concurrent/Callable", "java/util/function/Supplier");
+  private static final List<String> ARGUMENTS =
+      List.of(
+          "java/lang/Runnable",
+          "java/util/TimerTask",
+          "java/util/concurrent/Callable",
+          "java/util/function/Supplier",
+          "java/util/function/Function",
+          "java/util/function/BiFunction",
+          "java/util/function/Consumer",
+          "java/util/function/BiConsumer",
+          "java/util/function/IntConsumer",
+          "java/nio/channels/WritableByteChannel",
+          "java/net/http/HttpRequest");
 
   /** The class whose static fields hold the hooks. */
   private final String bridge;
@@ -82,9 +96,13 @@ final class Rewriter {
             MethodVisitor method = super.visitMethod(access, name, descriptor, signature, thrown);
             for (int i = 0; i < Point.ALL.size(); i++) {
               Point point = Point.ALL.get(i);
-              if (point.owners().contains(owner) && point.methods().contains(name)) {
-                Hooked hooked = new Hooked(method, i, owner, access, descriptor);
-                if (point.operand() != Point.Operand.TASK || hooked.task != null) {
+              boolean meant =
+                  point.owners().isEmpty()
+                      ? descriptor.equals("()V") && !owner.startsWith("java/")
+                      : point.owners().contains(owner);
+              if (meant && point.methods().contains(name)) {
+                Hooked hooked = new Hooked(method, i, owner, access, name, descriptor);
+                if (point.operand() != Point.Operand.ARGUMENT || hooked.argument != null) {
                   met.add(i);
                   return hooked;
                 }
@@ -109,21 +127,23 @@ final class Rewriter {
     private final Point point;
     private final String owner;
     private final Label body = new Label();
-    private @Nullable String task;
-    private int taskSlot;
+    private final int receiverSlot;
+    private @Nullable String argument;
+    private int argumentSlot;
 
-    Hooked(MethodVisitor out, int index, String owner, int access, String descriptor) {
+    Hooked(MethodVisitor out, int index, String owner, int access, String name, String descriptor) {
       super(ASM9, out);
       this.index = index;
       this.owner = owner;
       point = Point.ALL.get(index);
-      taskSlot = (access & ACC_STATIC) == 0 ? 1 : 0;
-      for (Type argument : Type.getArgumentTypes(descriptor)) {
-        if (TASKS.contains(argument.getInternalName())) {
-          task = argument.getInternalName();
+      argumentSlot = (access & ACC_STATIC) == 0 ? 1 : 0;
+      receiverSlot = name.equals("<init>") ? -1 : argumentSlot - 1;
+      for (Type type : Type.getArgumentTypes(descriptor)) {
+        if (ARGUMENTS.contains(type.getInternalName())) {
+          argument = type.getInternalName();
           break;
         }
-        taskSlot += argument.getSize();
+        argumentSlot += type.getSize();
       }
     }
 
@@ -134,7 +154,8 @@ final class Rewriter {
         loadHook(false);
         switch (point.operand()) {
           case NONE, DESCRIPTOR -> observeReceiver();
-          case TASK -> replace(-1, taskSlot, String.valueOf(task));
+          case ARGUMENT -> replace(receiverSlot, argumentSlot, String.valueOf(argument));
+          case INSTEAD -> returnIfDone();
           case COMMAND -> replace(2, 0, "[Ljava/lang/String;");
         }
       }
@@ -161,6 +182,19 @@ final class Rewriter {
       }
       apply();
       super.visitInsn(POP);
+    }
+
+    private void returnIfDone() {
+      Label notDone = new Label();
+      super.visitVarInsn(ALOAD, 0);
+      super.visitInsn(ACONST_NULL);
+      apply();
+      super.visitJumpInsn(IFNULL, notDone);
+      super.visitInsn(RETURN);
+      super.visitLabel(notDone);
+      super.visitFrame(F_SAME, 0, null, 0, null);
+      // The method's own first instruction may have a frame too.
+      super.visitInsn(NOP);
     }
 
     private void replace(int subjectSlot, int slot, String type) {

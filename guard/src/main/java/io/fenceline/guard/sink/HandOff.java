@@ -5,10 +5,12 @@ import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.host.OpenEffect;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +25,11 @@ import org.jspecify.annotations.Nullable;
  * }
  */
 public final class HandOff {
-  private static final Duration LEASE_WAIT = Duration.ofSeconds(1);
+  private static final Duration LEASE_WAIT = Duration.ofMillis(50);
 
   private final Guard guard;
   private final List<Ticket> tickets;
+  private final @Nullable OpenEffect origin = OpenEffect.inProgress();
 
   private HandOff() {
     Permit permit = Sinks.currentPermit("a hand-off");
@@ -55,6 +58,12 @@ public final class HandOff {
     return () -> handOff.<T, Exception>perform(task::call);
   }
 
+  public static <A extends @Nullable Object, T extends @Nullable Object> Function<A, T> function(
+      Function<A, T> task) {
+    HandOff handOff = new HandOff();
+    return argument -> handOff.<T, RuntimeException>perform(() -> task.apply(argument));
+  }
+
   private interface Task<T extends @Nullable Object, X extends Exception> {
     T run() throws X;
   }
@@ -75,12 +84,19 @@ public final class HandOff {
             });
       } catch (Refused refused) {
         // A thread that is inside an effect must not wait, as that effect's deadline is near too.
-        boolean mayWait = !started.get() && Permit.current() == null;
+        boolean mayWait = !started.get() && Permit.current() == null && !isOriginStuck();
         if (!mayWait || refused.reason() == Refused.Reason.REVOKED || !awaitLease()) {
           throw refused.unchecked();
         }
       }
     }
+  }
+
+  /** An aborted effect may be joining this task, which no interrupt ends, and would be killed. */
+  private boolean isOriginStuck() {
+    return origin != null
+        && origin.abortedForNanos() >= origin.graceNanos() / 2
+        && !origin.remaining().isZero();
   }
 
   /** False if the thread was interrupted. */

@@ -2,6 +2,8 @@ package io.fenceline.spring;
 
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
+import io.fenceline.guard.sink.HandOff;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.beans.factory.config.BeanPostProcessor;
@@ -35,16 +37,21 @@ final class TaskWork implements BeanPostProcessor {
   /** Keeps the application's own decorator, for which Spring has no getter. */
   private TaskDecorator around(Object executor) {
     Object own = new DirectFieldAccessor(executor).getPropertyValue(DECORATOR);
-    return task -> carry(own instanceof TaskDecorator decorator ? decorator.decorate(task) : task);
+    return task ->
+        carry(
+            own instanceof TaskDecorator decorator ? decorator.decorate(task) : task,
+            task instanceof Future);
   }
 
   /** A scheduled task is decorated once, so the work is made afresh for each run. */
-  private Runnable carry(Runnable task) {
+  private Runnable carry(Runnable task, boolean isFuture) {
     Work submitter = Work.orNull();
     Permit permit = Permit.current();
+    // The guard has dealt with the code inside a future, which a refusal must complete.
+    Runnable held = Work.isInEffect() && !isFuture ? HandOff.runnable(task) : task;
     return () -> {
       try (Permit.Scope work = Work.ofTask(guard.get(), submitter, permit).enterUntilEnd()) {
-        task.run();
+        held.run();
       }
     };
   }

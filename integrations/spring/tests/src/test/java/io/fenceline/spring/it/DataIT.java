@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.base.Ticket;
 import io.fenceline.spring.it.Site.Patient;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -61,6 +62,23 @@ class DataIT {
       }
       assertThat(site.rows(table, revoked.id())).as(way).isZero();
       assertThat(site.rows(table, valid.id())).as(way).isOne();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anEffectsBackgroundTaskWritesNothingAfterTheReceipt(Boot boot) throws Exception {
+    App app = site.app(boot);
+    for (String way : List.of("async", "async-future", "execute", "submit", "schedule")) {
+      Patient patient = site.patient();
+      Path file = site.directory.resolve(patient.id());
+      String query = "?way=%s&ticket=%s&file=%s".formatted(way, patient.ticket(), file);
+      assertThat(app.post("/background" + query).statusCode()).as(way).isEqualTo(200);
+      app.child.awaitOutput("began " + file);
+      site.revoke(patient);
+      Files.createFile(Path.of(file + ".go"));
+      app.child.awaitOutput("ended " + file);
+      assertThat(file).as(way).doesNotExist();
     }
   }
 

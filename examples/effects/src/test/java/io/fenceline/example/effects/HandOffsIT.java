@@ -1,0 +1,185 @@
+package io.fenceline.example.effects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.guard.Permit;
+import io.fenceline.testkit.Wait;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Timer;
+import java.util.TimerTask;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Tasks that are no plain lambda for an executor: named ones, and the later stages of futures. */
+@Tag("java17")
+@SuppressWarnings("FutureReturnValueIgnored")
+class HandOffsIT extends OnCluster {
+  /** A priority queue casts it. */
+  private record Job(Runnable body) implements Runnable, Comparable<Job> {
+    @Override
+    public void run() {
+      body.run();
+    }
+
+    @Override
+    public int compareTo(Job other) {
+      return 0;
+    }
+  }
+
+  private static final class Worker extends Thread {
+    private final Runnable body;
+
+    Worker(Runnable body) {
+      this.body = body;
+    }
+
+    @Override
+    public void run() {
+      body.run();
+    }
+  }
+
+  private static TimerTask timed(Runnable body) {
+    return new TimerTask() {
+      @Override
+      public void run() {
+        body.run();
+      }
+    };
+  }
+
+  private static CompletableFuture<String> soon() {
+    return new CompletableFuture<String>().completeOnTimeout("", 100, TimeUnit.MILLISECONDS);
+  }
+
+  private static String ran(Runnable task) {
+    task.run();
+    return "";
+  }
+
+  @Test
+  void noneOutlivesTheReceiptAndTheirThreadsServeOn() throws Exception {
+    var pool = new ThreadPoolExecutor(1, 1, 1, TimeUnit.HOURS, new PriorityBlockingQueue<>());
+    pool.prestartAllCoreThreads();
+    Timer timer = new Timer(true);
+    Map<String, Executor> ways =
+        Map.of(
+            "named", task -> pool.execute(new Job(task)),
+            "thread", task -> new Worker(task).start(),
+            "timer", task -> timer.schedule(timed(task), 1),
+            "thenAccept", task -> soon().thenAccept(result -> task.run()),
+            "thenApplyAsync", task -> soon().thenApplyAsync(result -> ran(task)),
+            "thenRunAsync", task -> soon().thenRunAsync(() -> task.run()),
+            "thenCombine", task -> soon().thenCombine(soon(), (a, b) -> ran(task)),
+            "whenComplete", task -> soon().whenComplete((result, failure) -> task.run()),
+            "completeAsync", task -> new CompletableFuture<>().completeAsync(() -> ran(task)));
+    for (var way : ways.entrySet()) {
+      grant();
+      CountDownLatch running = new CountDownLatch(1);
+      CountDownLatch receipt = new CountDownLatch(1);
+      CompletableFuture<String> outcome = new CompletableFuture<>();
+      Runnable late =
+          () -> {
+            try {
+              running.countDown();
+              receipt.await();
+              outcome.complete("ran on");
+            } catch (InterruptedException e) {
+              outcome.complete("aborted");
+            }
+          };
+      guard.run(ticket, permit -> way.getValue().execute(late));
+      running.await();
+      revoke();
+      receipt.countDown();
+      assertThat(outcome.get()).as(way.getKey()).isEqualTo("aborted");
+
+      CompletableFuture<Permit> served = new CompletableFuture<>();
+      guard.run(
+          othersTicket, permit -> way.getValue().execute(() -> served.complete(Permit.current())));
+      assertThat(served.get().tickets()).as(way.getKey()).containsExactly(othersTicket);
+    }
+    pool.shutdown();
+    timer.cancel();
+  }
+
+  @Test
+  void revokedTimerTaskStopsAndTheTimerGoesOn() throws Exception {
+    Timer timer = new Timer(true);
+    AtomicInteger revoked = new AtomicInteger();
+    AtomicInteger other = new AtomicInteger();
+    guard.run(ticket, permit -> timer.schedule(timed(revoked::incrementAndGet), 0, 5));
+    guard.run(othersTicket, permit -> timer.schedule(timed(other::incrementAndGet), 0, 5));
+    Wait.until("repeats", PATIENCE, () -> revoked.get() > 2);
+    revoke();
+    int atReceipt = revoked.get();
+    int othersAtReceipt = other.get();
+    Wait.until("the other's repeats", PATIENCE, () -> other.get() > othersAtReceipt + 10);
+    assertThat(revoked).hasValue(atReceipt);
+    timer.cancel();
+  }
+
+  @Test
+  void refusedStageIsSkippedAndAHandlerGetsTheRefusalWithoutTheResult() throws Exception {
+    CompletableFuture<String> source = new CompletableFuture<>();
+    List<CompletableFuture<?>> stages = new CopyOnWriteArrayList<>();
+    AtomicBoolean sawResult = new AtomicBoolean();
+    CompletableFuture<Throwable> told = new CompletableFuture<>();
+    guard.run(
+        ticket,
+        permit -> {
+          stages.add(source.thenAccept(result -> sawResult.set(true)));
+          stages.add(
+              source.whenComplete((result, failure) -> {
+                sawResult.compareAndSet(false, result != null);
+                told.complete(failure);
+              }));
+        });
+    revoke();
+    source.complete("secret");
+    stages.forEach(OnCluster::assertRevoked);
+    assertRevoked(told.get());
+    assertThat(sawResult).isFalse();
+  }
+
+  @Test
+  void parallelStreamLeavesNothingInABuffer() throws Exception {
+    Path path = directory.resolve("rows");
+    try (Writer out = Files.newBufferedWriter(path)) {
+      Thread own = Thread.currentThread();
+      AtomicInteger written = new AtomicInteger();
+      Runnable write =
+          () -> {
+            try {
+              Thread.sleep(5);
+              if (!own.equals(Thread.currentThread())) {
+                out.write('x');
+                written.incrementAndGet();
+              }
+            } catch (Exception e) {
+              throw new IllegalStateException(e);
+            }
+          };
+      guard.run(ticket, permit -> IntStream.range(0, 64).parallel().forEach(i -> write.run()));
+      assertThat(path).hasSize(written.get());
+      guard.run(
+          ticket, permit -> IntStream.range(0, 64).boxed().parallel().forEach(i -> write.run()));
+      assertThat(path).isNotEmptyFile().hasSize(written.get());
+    }
+  }
+}

@@ -114,6 +114,7 @@ public sealed interface Line {
    *
    * @param problem what the offline verifier found wrong; empty if it accepted the receipt
    * @param blocked those among the fenced that were blocked at their hosts
+   * @param twice those among the blocked that an older table of their host lists with another cause
    */
   record FullReceipt(
       long at,
@@ -122,7 +123,8 @@ public sealed interface Line {
       IdSet fenced,
       IdSet pending,
       String problem,
-      @Added IdSet blocked)
+      @Added IdSet blocked,
+      @Added IdSet twice)
       implements Line {}
 
   /** How a grant request ended. */

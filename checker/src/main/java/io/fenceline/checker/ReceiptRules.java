@@ -138,7 +138,9 @@ final class ReceiptRules {
       return Optional.of("does not verify offline: " + full.problem());
     } else if (full.pending().size() > 0) {
       return Optional.of("is marked complete with " + full.pending() + " pending");
-    } else if (!IdSet.of(full.fenced().stream().filter(c -> !full.blocked().contains(c)))
+    } else if (!IdSet.of(
+                full.fenced().stream()
+                    .filter(c -> !full.blocked().contains(c) || full.twice().contains(c)))
             .equals(fenced)
         || full.blocked().size() != receipt.blocked()
         || full.acknowledged().size() != receipt.acknowledged()) {

@@ -221,8 +221,24 @@ class PromisesTest {
                 s.instead(blocked(3, 2, IdSet.of(2)))
                     .add(
                         firstSilent,
-                        new FullReceipt(at(60_000), 0, NONE, all, NONE, "", IdSet.of(0, 1)))
+                        new FullReceipt(at(60_000), 0, NONE, all, NONE, "", IdSet.of(0, 1), NONE))
                     .fault("split", "host", 5_000, 11_000, 0)),
+        tale(
+            "one has expired in its host's old table and is blocked in the new",
+            HELD,
+            s ->
+                s.instead(blocked(4, 3, first))
+                    .add(
+                        rollCall(3, first),
+                        new FullReceipt(at(60_000), 0, NONE, all, NONE, "", all, first))),
+        tale(
+            "a sample no longer shows it as expired",
+            FALSE,
+            s ->
+                s.instead(blocked(4, 3, first))
+                    .add(
+                        rollCall(3, first),
+                        new FullReceipt(at(60_000), 0, NONE, all, NONE, "", all, NONE))),
         tale(
             "a sample shows a blocked one as acknowledged",
             FALSE,
@@ -230,7 +246,14 @@ class PromisesTest {
                 scanned(s, rollCall(3, NONE))
                     .add(
                         new FullReceipt(
-                            at(60_000), 0, first, IdSet.of(1, 2), NONE, "", IdSet.of(1, 2)))));
+                            at(60_000),
+                            0,
+                            first,
+                            IdSet.of(1, 2),
+                            NONE,
+                            "",
+                            IdSet.of(1, 2),
+                            NONE))));
   }
 
   static Stream<Arguments> rollCalls() {
@@ -258,7 +281,7 @@ class PromisesTest {
             FALSE,
             s ->
                 scanned(s, rollCall(2, IdSet.of(2)))
-                    .add(new FullReceipt(at(60_000), 0, NONE, all, NONE, "", all))
+                    .add(new FullReceipt(at(60_000), 0, NONE, all, NONE, "", all, NONE))
                     .fault("pause", "component", 9_000, 11_000, 0)),
         tale(
             "one that it shows as gone works on",
@@ -322,7 +345,7 @@ class PromisesTest {
   }
 
   private static Line full(IdSet acknowledged, IdSet fenced, IdSet pending, String problem) {
-    return new FullReceipt(at(60_000), 0, acknowledged, fenced, pending, problem, NONE);
+    return new FullReceipt(at(60_000), 0, acknowledged, fenced, pending, problem, NONE, NONE);
   }
 
   private static Arguments tale(String name, String violations, UnaryOperator<Story> change) {

@@ -62,6 +62,8 @@ final class Receipts {
 
   static Line inFull(long at, Request request, Receipt receipt, String problem) {
     List<Component> all = componentsOf(receipt);
+    IdSet blocked = numbers(all, c -> c.cause() == Cause.BLOCKED_AT_HOST);
+    IdSet otherwise = numbers(all, c -> c.cause() != null && c.cause() != Cause.BLOCKED_AT_HOST);
     return new Line.FullReceipt(
         at,
         request.number(),
@@ -69,7 +71,8 @@ final class Receipts {
         numbers(all, c -> c.outcome() == Outcome.FENCED),
         numbers(all, c -> c.outcome() == Outcome.PENDING),
         problem,
-        numbers(all, c -> c.cause() == Cause.BLOCKED_AT_HOST));
+        blocked,
+        IdSet.of(blocked.stream().filter(otherwise::contains)));
   }
 
   static Line missing(long at, Request request) {
@@ -80,6 +83,7 @@ final class Receipts {
         IdSet.EMPTY,
         IdSet.EMPTY,
         "the log no longer has it",
+        IdSet.EMPTY,
         IdSet.EMPTY);
   }
 

@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.fenceline.api.HeldService.Held;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Grant;
 import io.fenceline.client.Profile;
 import io.fenceline.client.Revocation;
 import io.fenceline.client.Targets;
@@ -26,6 +27,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
@@ -144,6 +146,18 @@ class ClientTest {
     revocations.forEach(revocation -> await(revocation.accepted()));
     // The window of 512 calls, of which four grouped revokes take one.
     assertThat(first.service().held).hasSizeLessThan(4 * 512 + Wire.MAX_GROUP);
+  }
+
+  @Test
+  void aNodeGetsNoMoreThanTheWindowOfCallsThatAreNotGrouped() throws Exception {
+    FencelineClient client = cluster.client(profile);
+    var grants =
+        IntStream.range(0, 3_000).mapToObj(i -> client.grant(Grant.of("p" + i, "a", "s"))).toList();
+
+    Awaitility.await().until(() -> first.service().held.size() >= 512);
+    Thread.sleep(500);
+    assertThat(first.service().held).hasSize(512);
+    assertThat(grants).noneMatch(CompletableFuture::isDone);
   }
 
   @Test

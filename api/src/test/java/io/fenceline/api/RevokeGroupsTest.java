@@ -117,6 +117,27 @@ class RevokeGroupsTest {
   }
 
   @Test
+  void whatAGroupsReceiptsShareCrossesOnce() {
+    String reply =
+        post(
+            String.join(
+                ",",
+                IntStream.range(0, Wire.MAX_GROUP)
+                    .mapToObj(n -> "{'patient':'shared" + n + "'}")
+                    .toList()));
+
+    assertThat(reply).containsOnlyOnce("\"fenced\":[").containsOnlyOnce("\"expired_hosts\"");
+    List<GroupReplies.Run> runs =
+        reply
+            .lines()
+            .skip(1)
+            .map(line -> line.split(" ", 3)[2].getBytes(UTF_8))
+            .flatMap(json -> Wire.decode(json, GroupReplies.Receipts.class).runs().stream())
+            .toList();
+    assertThat(runs).singleElement().matches(run -> run.alike().size() == Wire.MAX_GROUP - 1);
+  }
+
+  @Test
   void anOpenEffectHoldsBackOnlyItsOwnReceipt() throws Exception {
     Ticket ticket = Ticket.parse(await(client.grant(Grant.of("o100", "app", "labs"))));
     List<Revocation<Receipt>> burst;

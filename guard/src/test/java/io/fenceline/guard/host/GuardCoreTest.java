@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.EffectOptions;
+import io.fenceline.guard.GuardOptions;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import java.io.IOException;
@@ -286,7 +287,9 @@ class GuardCoreTest {
           .as("a running thread is asked first")
           .isFalse();
       for (long start = System.nanoTime(); !Thread.currentThread().isInterrupted(); ) {
-        assertThat(System.nanoTime() - start).isLessThan(10_000 * MILLIS);
+        assertThat(Duration.ofNanos(System.nanoTime() - start))
+            .as("a thread that is aborted ahead of its deadline is killed after this")
+            .isLessThan(GuardOptions.DEFAULT_ABORT_LEAD);
       }
     }
     Thread.sleep(250);

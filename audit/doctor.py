@@ -413,6 +413,26 @@ def batch_that_left_another_epoch(record: Record) -> None:
     record.events["cohort"].append(cohort | {"round": 0, "tickets": [None, *cohort["tickets"][1:]]})
 
 
+@breaks("withdrawals")
+def token_that_a_lagging_node_still_takes(record: Record) -> None:
+    token = pick(record, "withdrawn", lambda each: not each["host"])
+    use = pick(record, "token-use", lambda u: u["id"] == token["id"] and u["sent"] > token["got"])
+    use["status"] = 200
+
+
+@breaks("withdrawals")
+def withdrawn_host_that_works_on(record: Record) -> None:
+    effect = pick(record, "effect")
+    withdrawal = {"is": "withdrawn", "id": "", "host": host_of(effect), "got": record.start["at"]}
+    record.events["withdrawn"].append(withdrawal)
+
+
+@breaks("once")
+def burst_that_the_client_sent_twice(record: Record) -> None:
+    call = pick(record, "revoke", lambda each: "java" in each and each["status"] == 200)
+    record.events["revoke"].append(call | {"first": call["first"] - 1, "last": call["last"] - 1})
+
+
 def main() -> int:
     original = json.dumps(read(Path(sys.argv[1])))
     if violations(Record(json.loads(original))):

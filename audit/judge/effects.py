@@ -40,14 +40,18 @@ def accepted_by(record: Record) -> dict[int, int]:
     return dict(zip(ids, accumulate((record.accepted.get(i, NEVER) for i in ids), min)))
 
 
+def bound_us(record: Record) -> int:
+    return min(PROMISED_US, int(record.events["status"][0]["bound_millis"]) * 1000)
+
+
 def in_time(record: Record) -> Iterator[Violation]:
-    bound_us = min(PROMISED_US, record.events["status"][0]["bound_millis"] * 1000)
+    bound = bound_us(record)
     last_stale = {
         i: record.local(receipt["last_stale"]) + WALL_SLACK_US
         for i, receipt in record.receipts.items()
     }
     limits = {
-        "deadline": Earliest(record, {i: at + bound_us for i, at in accepted_by(record).items()}),
+        "deadline": Earliest(record, {i: at + bound for i, at in accepted_by(record).items()}),
         "stopped": Earliest(record, seen_complete(record)),
         "last-stale": Earliest(record, last_stale),
     }
@@ -87,6 +91,7 @@ def recovers(record: Record) -> Iterator[Violation]:
     end = record.start["at"] + record.start["seconds"] * 1e6
     working = {host_of(effect) for effect in record.effects if effect["at"] > end}
     hosts = {host_of(each) for each in record.effects + record.refusals}
+    hosts -= {each["host"] for each in record.events["withdrawn"]}
     if not working or hosts - working:
         yield Violation("recovers", f"at the end only {working} of {hosts} did any work")
 

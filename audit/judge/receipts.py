@@ -5,12 +5,15 @@ import hashlib
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterator
+from fnmatch import fnmatchcase
 
 from .effects import seen_complete
 from .record import NEVER, WALL_SLACK_US, Json, Record, Violation
 
 # A lease outlasts this, so work on both sides of a revoke and so near it means a place on its list.
 NEAR_US = 1_000_000
+# An agent that stops in order gives its lease back within this, and its heir then enrols anew.
+HAND_OVER_US = 7_000_000
 
 
 def stable(record: Record) -> Iterator[Violation]:
@@ -107,8 +110,16 @@ class Witness:
         if accepted - sent < NEAR_US:
             for name in self._by_second[sent // 1_000_000] - listed:
                 before = self._worked(name, sent - NEAR_US, sent)
-                if before and self._worked(name, accepted, accepted + NEAR_US):
+                after = self._worked(name, accepted, accepted + NEAR_US)
+                if before and after and not self._between_agents(name, sent):
                     yield Violation("accounted", f"{name} is missing from receipt {i}")
+
+    def _between_agents(self, name: str, at: int) -> bool:
+        return any(
+            fnmatchcase(name.rpartition(".")[0], each["hosts"])
+            and -NEAR_US < at - each["at"] < HAND_OVER_US
+            for each in self._record.events["hand-over"]
+        )
 
     def _worked(self, name: str, start: int, end: int) -> bool:
         times = self._work.get(name, [])

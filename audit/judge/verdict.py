@@ -4,7 +4,7 @@ from collections import Counter
 from itertools import pairwise
 from statistics import median
 
-from . import effects, ended, epochs, receipts, returns, roll_calls
+from . import effects, ended, epochs, receipts, returns, roll_calls, withdrawals
 from .record import Json, Record, Violation
 
 CHECKS = (
@@ -29,6 +29,7 @@ CHECKS = (
     roll_calls.truthful,
     returns.granted,
     returns.swept,
+    withdrawals.for_good,
 )
 
 
@@ -55,6 +56,7 @@ def coverage(record: Record) -> Json:
             },
             "revoke calls on streams": sum(call["streamed"] for call in events["revoke"]),
             "of those, in groups": sum("grouped" in call for call in events["revoke"]),
+            "of those, through the Java client": sum("java" in call for call in events["revoke"]),
             "grants ended": sum(receipt.get("ended", 0) for receipt in events["receipt"]),
             "forged tickets": len(record.forged),
             "replayed revokes": sum(bool(call.get("repeated")) for call in events["revoke"]),
@@ -77,4 +79,5 @@ def coverage(record: Record) -> Json:
         }
         | returns.coverage(record)
         | roll_calls.coverage(record)
+        | withdrawals.coverage(record)
     )

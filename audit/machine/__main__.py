@@ -17,6 +17,7 @@ from .machine import Machine, Setting
 from .relay import Relay
 
 TICK_S = 0.02
+WHOLE_MACHINE = ("rate", "wall", "forget-mark")
 
 
 def arguments() -> argparse.Namespace:
@@ -35,7 +36,7 @@ def arguments() -> argparse.Namespace:
         "--be-relay", metavar="HOST:PORT", help="listen there, and as a go-between on the next port"
     )
     parser.add_argument(
-        "--spare-machine", action="store_true", help="the plan may change this machine's clocks"
+        "--spare-machine", action="store_true", help="the plan may change its clocks and /dev/shm"
     )
     return parser.parse_args()
 
@@ -58,8 +59,8 @@ def main() -> None:
     setting = Setting(args.name, args.cluster, args.checkout, args.data, args.out, clock)
     is_node = (args.cluster / "nodes" / args.name).is_dir()
     steps = [step for step in plan.read(args.plan) if step.is_for(args.name, is_node)]
-    if not args.spare_machine and any(step.action in ("rate", "wall") for step in steps):
-        raise SystemExit(f"{args.plan} changes this machine's clocks, which needs --spare-machine")
+    if not args.spare_machine and any(step.action in WHOLE_MACHINE for step in steps):
+        raise SystemExit(f"{args.plan} changes this whole machine, which needs --spare-machine")
     machine: Machine
     if is_node:
         machine = LogNode(setting)

@@ -10,6 +10,7 @@ from pathlib import Path
 from .machine import Machine, Setting
 
 ZEROED_BYTES = 32 << 10
+STANDBY_AGAIN_S = 2
 JVM = (
     "-Xmx64m",
     "-XX:+UseSerialGC",
@@ -60,6 +61,13 @@ class Host(Machine):
 
     def do_kill_agent(self, down_s: str) -> None:
         self._agent.kill(float(down_s))
+
+    def do_stop_agent(self, down_s: str) -> None:
+        self._agent.stop(float(down_s))
+
+    def do_hand_over(self) -> None:
+        """To a standby. That is so quick that the judge has to be told of it."""
+        self._agent.stop(STANDBY_AGAIN_S)
 
     def do_pause_agent(self, seconds: str) -> None:
         self._agent.pause(float(seconds))

@@ -5,6 +5,7 @@ import os
 import shutil
 import time
 from contextlib import suppress
+from pathlib import Path
 
 from recorder.api import Api, NoAnswer
 
@@ -50,6 +51,11 @@ class LogNode(Machine):
         self.do_empty()
         shutil.copytree(self._kept, self._data)
         os.sync()
+
+    def do_forget_mark(self) -> None:
+        """What a reboot does to a node that is down."""
+        for mark in Path("/dev/shm").glob("fenceline-mark-*"):
+            mark.unlink()
 
     def do_empty(self) -> None:
         self.do_kill("0")

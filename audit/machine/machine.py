@@ -57,6 +57,11 @@ class Machine:
         for program in self._programs:
             program.kill(float(down_s))
 
+    def do_stop(self, down_s: str) -> None:
+        """In order, by SIGTERM."""
+        for program in self._programs:
+            program.stop(float(down_s))
+
     def do_pause(self, seconds: str) -> None:
         for program in self._programs:
             program.pause(float(seconds))

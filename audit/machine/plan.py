@@ -2,7 +2,7 @@
 
 WHO is a shell pattern for machines' names, or 'leader'. Steps that no machine can do to itself,
 such as a split, are for 'outside'. Each action is a method of the machine, with '-' for '_'.
-The steps for 'recorder' are in recorder/cohort.py.
+The steps for 'recorder' are in recorder/cohort.py and recorder/withdrawals.py.
 """
 
 from fnmatch import fnmatchcase

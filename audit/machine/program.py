@@ -18,6 +18,7 @@ class Program:
         self._process: subprocess.Popen[bytes] | None = None
         self._start_at = clock.second()
         self._resume_at: float | None = None
+        self._down_after_stop_s: float | None = None
 
     def tend(self) -> None:
         now = self._clock.second()
@@ -26,8 +27,10 @@ class Program:
                 with self._log.open("ab") as log:
                     self._process = subprocess.Popen(self._command, stdout=log, stderr=log)
         elif self._process.poll() is not None:
-            self._clock.say(self._log.stem, "ended with", self._process.returncode)
-            self.kill(RESTART_S)
+            down_s = self._down_after_stop_s
+            how = "ended with" if down_s is None else "stopped with"
+            self._clock.say(self._log.stem, how, self._process.returncode)
+            self.kill(RESTART_S if down_s is None else down_s)
         elif self._resume_at is not None and now >= self._resume_at:
             self._resume_at = None
             self._process.send_signal(signal.SIGCONT)
@@ -41,8 +44,13 @@ class Program:
         if self._process is not None:
             self._process.kill()
             self._process.wait()
-        self._process, self._resume_at = None, None
+        self._process, self._resume_at, self._down_after_stop_s = None, None, None
         self._start_at = self._clock.second() + down_s
+
+    def stop(self, down_s: float) -> None:
+        if self._process is not None:
+            self._process.terminate()
+            self._down_after_stop_s = down_s
 
     def pause(self, seconds: float) -> None:
         if self._process is not None:

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from machine import plan
 
-from . import cohort, fetches, load
+from . import bursts, cohort, fetches, load, withdrawals
 from .api import Api
 from .collect import collect
 from .sink import Sink
@@ -29,7 +29,7 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--sink-port", type=int, default=7500)
     parser.add_argument("--start", type=float, default=0, help="of the load, as Unix time")
     parser.add_argument("--grants", type=int, default=500_000, help="to make before the load")
-    parser.add_argument("--rate", type=float, default=667, help="revoke requests a second")
+    parser.add_argument("--rate", type=float, default=667, help="revoke requests a second, and the largest burst")
     parser.add_argument("--seconds", type=float, default=240)
     parser.add_argument("--seed", required=True)
     return parser.parse_args()
@@ -41,7 +41,12 @@ def main() -> None:
     profile = args.cluster / "client.json"
     tickets: multiprocessing.SimpleQueue[str] = multiprocessing.SimpleQueue()
     orders: multiprocessing.SimpleQueue[Order] = multiprocessing.SimpleQueue()
-    steps = [step for step in plan.read(args.plan) if step.who == plan.RECORDER]
+    whole_plan = plan.read(args.plan)
+    own = [step for step in whole_plan if step.who == plan.RECORDER]
+    steps = [step for step in own if step.action not in withdrawals.ACTIONS]
+    to_withdraw = withdrawals.prepare(
+        args.launcher, args.cluster, args.out, [step for step in own if step not in steps]
+    )
     load.fill(profile, args.grants)
     start = clocks(ahead_s=max(0, args.start - time.time()))
     share = (start["at"], args.rate / PROCESSES, args.seconds, tickets.put)
@@ -53,11 +58,20 @@ def main() -> None:
     ]
     rounds = (f"{args.seed}.cohort", start["at"], args.seconds, args.grants, steps, orders.put)
     loads.append(multiprocessing.Process(target=cohort.run, args=(profile, args.out, *rounds)))
+    span = (start["at"], args.seconds)
+    java = (f"{args.seed}.java", *span, round(args.rate), args.launcher)
+    loads.append(multiprocessing.Process(target=bursts.run, args=(profile, args.out, *java)))
+    loads.append(
+        multiprocessing.Process(target=withdrawals.run, args=(profile, args.out, *span, to_withdraw))
+    )
     for process in loads:
         process.start()
 
     tape = Tape(args.out, "sink")
     tape.write("start", format=FORMAT, seconds=args.seconds, **start)
+    for step in whole_plan:
+        if step.action == "hand-over":
+            tape.write("hand-over", hosts=step.who, at=start["at"] + round(step.second * 1e6))
     sink = Sink(tape, args.seed)
 
     def pass_tickets_on() -> None:

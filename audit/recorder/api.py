@@ -36,7 +36,13 @@ class Api:
 
     @contextmanager
     def open(
-        self, node: str, path: str, body: Json | None, headers: dict[str, str], timeout_s: float
+        self,
+        node: str,
+        path: str,
+        body: Json | None,
+        headers: dict[str, str],
+        timeout_s: float,
+        method: str = "",
     ) -> Iterator[http.client.HTTPResponse]:
         try:
             connection = self._idle[node].pop()
@@ -49,7 +55,7 @@ class Api:
             headers = headers | self.authorization | {"Content-Type": "application/json"}
             data = None if body is None else json.dumps(body).encode()
             with self.occupying(node):
-                connection.request("GET" if data is None else "POST", path, data, headers)
+                connection.request(method or ("GET" if data is None else "POST"), path, data, headers)
                 response = connection.getresponse()
                 yield response
                 response.read()
@@ -68,23 +74,23 @@ class Api:
             self._busy[node].discard(call)
 
     def call(
-        self, node: str, path: str, body: Json | None = None, timeout_s: float = 3
+        self, node: str, path: str, body: Json | None = None, timeout_s: float = 3, method: str = ""
     ) -> tuple[int, Json]:
         """The status and the reply. The status is 0 if there was no answer."""
         try:
-            with self.open(node, path, body, {}, timeout_s) as response:
+            with self.open(node, path, body, {}, timeout_s, method) as response:
                 return response.status, json.loads(response.read())
         except NoAnswer as failure:
             return 0, {"detail": str(failure)}
 
 
 def insist(
-    api: Api, node: str | None, path: str, body: Json | None = None, also: int = 200
+    api: Api, node: str | None, path: str, body: Json | None = None, also: int = 200, method: str = ""
 ) -> Json:
     """Asks until the status is 200 or `also`. With no node, each attempt goes to any."""
     deadline = time.monotonic() + PATIENCE_S
     while True:
-        status, reply = api.call(node or random.choice(api.nodes), path, body, 35)
+        status, reply = api.call(node or random.choice(api.nodes), path, body, 35, method)
         if status in (200, also):
             return reply
         if time.monotonic() > deadline:

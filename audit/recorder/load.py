@@ -58,12 +58,12 @@ class Load:
         with ThreadPoolExecutor(THREADS) as pool:
             for turn in range(int(revokes_per_s * self._seconds)):
                 time.sleep(max(0, self._start_us + turn * 1e6 / revokes_per_s - now_us()) / 1e6)
-                calls.append(pool.submit(self.revoke, f"{self.name}/{turn}", self._targets()))
+                calls.append(pool.submit(self.revoke, f"{self.name}/{turn}", self.any_targets()))
                 if turn % 2 == 0:
                     other = (self._grant, self._look_up, self._grant)[turn % 3]
                     calls.append(pool.submit(other, self._any_grant()))
                 if turn % GROUP_EVERY == 0:
-                    group = {f"{self.name}/{turn}.{i}": self._targets()[0] for i in range(GROUP)}
+                    group = {f"{self.name}/{turn}.{i}": self.any_targets()[0] for i in range(GROUP)}
                     calls.append(pool.submit(self._revoke_group, group))
                 if turn % BULK_EVERY == bulk_turn:
                     targets = [self._any_grant() for _ in range(BULK_TARGETS)]
@@ -79,7 +79,7 @@ class Load:
         app, scope = self._rng.randrange(APPS), self._rng.choice(SCOPES)
         return {"patient": f"p{patient}", "app": f"a{app}", "scope": scope}
 
-    def _targets(self) -> list[Json]:
+    def any_targets(self) -> list[Json]:
         grant, draw = self._any_grant(), self._rng.random()
         if draw < 0.001:
             return [{"app": grant["app"]}]

@@ -50,3 +50,4 @@ one method takes 6.6 MB of arena (`-XX:CompileCommand=memstat`), which `malloc` 
 
 The guard could call `malloc_trim` itself. It does not: that locks the allocator of a process that is not ours, exists only
 in glibc, and would still miss the target. Only JNI would meet it, at the price of native code in the jar.
+The guard has since moved to a JNI binding, for [another reason](java-17.md).

@@ -30,6 +30,8 @@ The JVM loads the agent into itself through its diagnostic MBean, so it needs no
 | an effect that writes a line to a buffer | 1.4 to 1.9 µs | 2.2 to 2.9 µs, with the flush |
 | an effect that writes to a socket | 3.3 to 4.4 µs | 8.0 to 10.7 µs |
 
+Once the host's watchdog held a copy of each socket, the socket write rose to 15 to 20 µs.
+
 The drill's components opt out, as hundreds share a machine and their effects are over when they return. A guard that opts out
 registers as `kernel-timer-sinks-only`, because the receipt would otherwise claim what only the component knows.
 
@@ -67,3 +69,7 @@ The hooks had followed the tests' examples: a lambda for a task, and a write on 
 | gzip, zip, `Channels.newWriter` | | Flushed, the first two with `SYNC_FLUSH` |
 
 Left alone: `ObjectOutputStream`'s buffer of primitives, since its flush is not safe beside another thread's write, and the asynchronous channels.
+- **Killing a child's descendants first made a shell run its next command.** `sleep 7; echo secret >file` wrote the file, before the receipt
+  but because of the abort. The process group now dies first.
+- **`try (Permit p = guard.begin(...))` leaked exactly as `run` had.** Making such a permit current would nest each in the one before, so that a
+  loop of overlapping permits inherited every earlier patient's ticket. A thread's newest covers it, and none is nested.

@@ -142,8 +142,10 @@ public final class GuardedProcess {
         if (permit.abortedBy() == null) {
           awaitAbort();
         } else {
-          process.descendants().forEach(ProcessHandle::destroyForcibly);
+          List<ProcessHandle> descendants = process.descendants().toList();
+          // The group goes first, or a shell would take its child's death as a cue to go on.
           SystemCalls.kill(-process.pid());
+          descendants.forEach(ProcessHandle::destroyForcibly);
           left.forEach(SystemCalls::kill);
           Thread.sleep(1);
         }

@@ -187,6 +187,18 @@ class BareIoIT extends OnCluster {
   }
 
   @Test
+  void shellThatIsKilledRunsNoFurtherCommand() throws Exception {
+    Path path = directory.resolve("late");
+    String script = "sleep 30 & sleep 30 & sleep 30; echo secret >\"$0\"";
+    var builder = new ProcessBuilder("sh", "-c", script, path.toString());
+    Process shell = guard.call(List.of(ticket), EffectOptions.DEFAULT, permit -> builder.start());
+    Wait.until("its children", PATIENCE, () -> shell.children().count() == 3);
+    revoke();
+    assertThat(shell.waitFor()).as("ended by SIGKILL").isEqualTo(137);
+    assertThat(path).doesNotExist();
+  }
+
+  @Test
   void noHandOffWritesAfterTheReceiptAndThePoolsServeOn() throws Exception {
     Path path = directory.resolve("late");
     ExecutorService pool = Executors.newCachedThreadPool(task -> new Thread(() -> task.run()));

@@ -16,7 +16,8 @@ All figures are from `EffectsBench` on a shared 32-core AMD EPYC virtual machine
 
 † Against a stand-in for the log that sends no tags, and under the profiler.
 
-Three later runs, with a load average of 94 to 169, gave factors of 3.0 to 5.8, where threads that only read the clock got 4.5 to 6.0.
+Three later runs, with a load average of 94 to 169, gave factors of 3.0 to 6.1, where threads that only read the clock got 4.0 to 6.2.
+Three more at 27 to 36 are the [manual's](../docs/guard.md#cost): direct 1.23 to 1.49 µs, overlapped 0.20 to 0.26 µs, and every factor 6.4 or more.
 
 ## Lanes
 A lane is a lock, a timer and a few entries of the slot. Only a guard that is already too busy to be scanned unasked opens more than one, so an
@@ -44,7 +45,7 @@ Arming and disarming a timer takes 770 ns from C on this machine; two calls of `
 
 The last three were weighed on paper. A cache hit hands its value to arbitrary code as a direct effect, so it has the same floor, against 25 ns for a
 plain hit: 1% was measured, and the target is 20%. A queue with a permit a job already overlaps its permits, and ran at 83 to 85% against a target of 95%. Its
-profile is led by reading the table's cell and the first touch of each ticket. Both ratios are from two runs with a load average near 100.
+profile is led by reading the table's cell and the first touch of each ticket. Both ratios are from three runs with a load average of 76 to 116.
 
 ## A wrong guess
 With lanes, even the read-only `check` did not scale. I blamed the binding's array argument and replaced it, which gained 10 to 45 ns and no

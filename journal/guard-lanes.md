@@ -47,6 +47,8 @@ The last three were weighed on paper. A cache hit hands its value to arbitrary c
 plain hit: 1% was measured, and the target is 20%. A queue with a permit a job already overlaps its permits, and ran at 83 to 85% against a target of 95%. Its
 profile is led by reading the table's cell and the first touch of each ticket. Both ratios are from three runs with a load average of 76 to 116.
 
+On one thread the cache gained nothing: 427,000 to 475,000 hits a second, against 488,000 in one run before this work (955ddb8).
+
 ## A wrong guess
 With lanes, even the read-only `check` did not scale. I blamed the binding's array argument and replaced it, which gained 10 to 45 ns and no
 scaling. The cause was one line: a table without tags stored `null` into its cache of them on every check, so all threads wrote to one object.

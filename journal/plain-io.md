@@ -55,6 +55,10 @@ use a library's shared channel, and half a second on its own patient's receipt i
 - **`Statement.cancel` on a silent server killed the process.** The driver makes the statement wait for its cancel, which waited for the server. The
   guarded data source's test of a silent server found it. The cancel now has its own thread, and leaves a statement to any sink that is already watching it.
 - **An aborted effect still has a `ROLLBACK` to send.** Its socket writes go on under its own permit, which stays open until they have drained.
+- **Killing a child's descendants first made a shell run its next command.** `sleep 7; echo secret >file` wrote the file, before the receipt
+  but because of the abort. The process group now dies first.
+- **`try (Permit p = guard.begin(...))` leaked exactly as `run` had.** Making such a permit current would nest each in the one before, so that a
+  loop of overlapping permits inherited every earlier patient's ticket. A thread's newest covers it, and none is nested.
 
 ## A second look, with everyday code
 Twenty-seven small programs used forms that the first hooks had not been written for, and 17 of them leaked after a complete receipt.
@@ -69,7 +73,3 @@ The hooks had followed the tests' examples: a lambda for a task, and a write on 
 | gzip, zip, `Channels.newWriter` | | Flushed, the first two with `SYNC_FLUSH` |
 
 Left alone: `ObjectOutputStream`'s buffer of primitives, since its flush is not safe beside another thread's write, and the asynchronous channels.
-- **Killing a child's descendants first made a shell run its next command.** `sleep 7; echo secret >file` wrote the file, before the receipt
-  but because of the abort. The process group now dies first.
-- **`try (Permit p = guard.begin(...))` leaked exactly as `run` had.** Making such a permit current would nest each in the one before, so that a
-  loop of overlapping permits inherited every earlier patient's ticket. A thread's newest covers it, and none is nested.

@@ -70,6 +70,7 @@ The hooks had followed the tests' examples: a lambda for a task, and a write on 
 | A named `Runnable`, a subclass of `Thread`, a `TimerTask` | Wrap it, which breaks a priority queue's casts and cannot be done to a thread. Hook the pool's loop, which a running worker never enters again. Or hook the task's own `run` | The last. Its class is rewritten at its first hand-off |
 | Later stages of a future, a parallel `forEach`, Spring's `@Async` | | Wrapped like first stages. A refused `whenComplete` still runs, with a failure, as it often releases a semaphore |
 | `transferTo` and `Files.copy` to a socket, which use `sendfile` | | The socket is hidden behind a plain channel, so the JDK copies by `write` |
+| A plain connection's `commit` or `executeBatch` after the effects that filled it | Leave it to `GuardedDataSource`, which an old program has not heard of. Or note the tickets on the connection | Note them, and make the call an effect. The guarded source had the batch's leak too, in auto-commit mode |
 | gzip, zip, `Channels.newWriter` | | Flushed, the first two with `SYNC_FLUSH` |
 
 Left alone: `ObjectOutputStream`'s buffer of primitives, since its flush is not safe beside another thread's write, and the asynchronous channels.

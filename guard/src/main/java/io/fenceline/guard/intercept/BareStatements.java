@@ -17,7 +17,11 @@ final class BareStatements {
 
   private BareStatements() {}
 
-  static @Nullable Object executing(@Nullable Object statement, @Nullable Object unused) {
+  static @Nullable Object executing(@Nullable Object statement, @Nullable Object unused)
+      throws SQLException, ReflectiveOperationException {
+    if (statement instanceof Statement any) {
+      BareCommits.executing(any);
+    }
     Bare bare = Bare.current();
     if (bare != null
         && bare.statement == null

@@ -28,7 +28,9 @@ record Point(
     DESCRIPTOR,
     /** The first argument that is a task, a channel or a request. The hook's result replaces it. */
     ARGUMENT,
-    /** Nothing. If the hook gives a result, it has done the method's work, which then returns. */
+    /**
+     * Nothing. If the hook gives a result, it has done the method's work, which then returns it.
+     */
     INSTEAD,
     /** The first argument, which the result replaces. The third comes in the receiver's place. */
     COMMAND
@@ -63,6 +65,7 @@ record Point(
 
   private static final String FUTURE = "java/util/concurrent/CompletableFuture";
   private static final String CHANNEL = "sun/nio/ch/FileChannelImpl";
+  private static final String STATEMENT = "org/postgresql/jdbc/PgStatement";
   private static final String SOCKET = "sun/nio/ch/NioSocketImpl";
   private static final String CONCURRENT = "java/util/concurrent/";
 
@@ -158,8 +161,19 @@ record Point(
               BareTasks::starting,
               null),
           new Point(List.of(), List.of("run"), Operand.INSTEAD, NamedTasks::running, null),
+          instead("org/postgresql/jdbc/PgConnection", BareCommits::committing, "commit"),
+          instead(STATEMENT, BareCommits::sendingBatch, "executeBatch"),
+          instead(STATEMENT, BareCommits::sendingLargeBatch, "executeLargeBatch"),
           new Point(
-              List.of("org/postgresql/jdbc/PgStatement"),
+              List.of(STATEMENT, "org/postgresql/jdbc/PgPreparedStatement"),
+              List.of("addBatch"),
+              Operand.NONE,
+              BareCommits::filling,
+              null),
+          new Point(
+              List.of(STATEMENT), List.of("clearBatch"), Operand.NONE, BareCommits::clearing, null),
+          new Point(
+              List.of(STATEMENT),
               List.of("executeInternal", "internalExecuteBatch"),
               Operand.NONE,
               BareStatements::executing,
@@ -167,6 +181,10 @@ record Point(
 
   private static Point tasks(String owner, String... methods) {
     return replacing(owner, BareTasks::handingOff, methods);
+  }
+
+  private static Point instead(String owner, Hook hook, String method) {
+    return new Point(List.of(owner), List.of(method), Operand.INSTEAD, hook, null);
   }
 
   private static Point replacing(String owner, Hook hook, String... methods) {

@@ -12,14 +12,13 @@ import static org.objectweb.asm.Opcodes.ATHROW;
 import static org.objectweb.asm.Opcodes.CHECKCAST;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.F_FULL;
-import static org.objectweb.asm.Opcodes.F_SAME;
+import static org.objectweb.asm.Opcodes.F_SAME1;
 import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.GETSTATIC;
 import static org.objectweb.asm.Opcodes.IFNULL;
 import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.IRETURN;
-import static org.objectweb.asm.Opcodes.NOP;
 import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.RETURN;
 import static org.objectweb.asm.Opcodes.SWAP;
@@ -127,6 +126,7 @@ final class Rewriter {
     private final Point point;
     private final String owner;
     private final Label body = new Label();
+    private final Type returned;
     private final int receiverSlot;
     private @Nullable String argument;
     private int argumentSlot;
@@ -136,6 +136,7 @@ final class Rewriter {
       this.index = index;
       this.owner = owner;
       point = Point.ALL.get(index);
+      returned = Type.getReturnType(descriptor);
       argumentSlot = (access & ACC_STATIC) == 0 ? 1 : 0;
       receiverSlot = name.equals("<init>") ? -1 : argumentSlot - 1;
       for (Type type : Type.getArgumentTypes(descriptor)) {
@@ -189,12 +190,17 @@ final class Rewriter {
       super.visitVarInsn(ALOAD, 0);
       super.visitInsn(ACONST_NULL);
       apply();
+      super.visitInsn(DUP);
       super.visitJumpInsn(IFNULL, notDone);
-      super.visitInsn(RETURN);
+      if (returned.equals(Type.VOID_TYPE)) {
+        super.visitInsn(RETURN);
+      } else {
+        super.visitTypeInsn(CHECKCAST, returned.getInternalName());
+        super.visitInsn(ARETURN);
+      }
       super.visitLabel(notDone);
-      super.visitFrame(F_SAME, 0, null, 0, null);
-      // The method's own first instruction may have a frame too.
-      super.visitInsn(NOP);
+      super.visitFrame(F_SAME1, 0, null, 1, new Object[] {"java/lang/Object"});
+      super.visitInsn(POP);
     }
 
     private void replace(int subjectSlot, int slot, String type) {

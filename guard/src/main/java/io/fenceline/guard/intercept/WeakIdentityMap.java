@@ -25,8 +25,8 @@ final class WeakIdentityMap<V> {
     return values.computeIfAbsent(storedKey(key), unused -> value.get());
   }
 
-  void remove(Object key) {
-    values.remove(new Key(key, null));
+  @Nullable V remove(Object key) {
+    return values.isEmpty() ? null : values.remove(new Key(key, null));
   }
 
   private Key storedKey(Object key) {

@@ -1,7 +1,9 @@
 package io.fenceline.jdbc;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.UnitOfWork;
 import java.lang.reflect.Method;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -10,8 +12,10 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseStatement;
@@ -27,6 +31,10 @@ final class StatementProxy extends Forwarder {
   private final SqlText prepared;
   private final Map<Object, Object> parameters = new HashMap<>();
   private final List<Ticket> batchTickets = new ArrayList<>();
+
+  /** Of the effects that added to the batch, which may be over by the time that it is sent. */
+  private final Set<Ticket> batchEffects = new LinkedHashSet<>();
+
   private final List<String> batchSql = new ArrayList<>();
 
   /** The protected tables whose tickets the last statement's results must show. */
@@ -62,6 +70,14 @@ final class StatementProxy extends Forwarder {
           batchSql.add((String) arguments[0]);
         }
         batchTickets.addAll(boundTickets());
+        Permit effect = Permit.current();
+        if (effect != null && !(effect instanceof UnitOfWork)) {
+          batchEffects.addAll(effect.tickets());
+        }
+        // The session checks the batch, so the guard must not take it for plain JDBC.
+        try (Permit.Scope own = Permit.outside()) {
+          return forwardQuietly(method, arguments);
+        }
       }
       case "clearBatch" -> clearBatch();
       case "clearParameters" -> parameters.clear();
@@ -103,6 +119,9 @@ final class StatementProxy extends Forwarder {
             ? new SqlText((String) arguments[0])
             : batch && !batchSql.isEmpty() ? new SqlText(String.join("\n;", batchSql)) : prepared;
     List<Ticket> bound = batch ? List.copyOf(batchTickets) : boundTickets();
+    if (batch) {
+      session.transaction().join(List.copyOf(batchEffects));
+    }
     try {
       return session.await(
           text.writes ? "a write" : "a query",
@@ -214,5 +233,6 @@ final class StatementProxy extends Forwarder {
   private void clearBatch() {
     batchSql.clear();
     batchTickets.clear();
+    batchEffects.clear();
   }
 }

@@ -88,6 +88,43 @@ class GuardedDataSourceIT extends Database {
     }
   }
 
+  @Test
+  void aBatchThatAutoCommitsAfterItsEffectIsChecked() throws Exception {
+    Ticket ticket = cluster.grant("batched", "labs");
+    Ticket other = cluster.grant("batched", "drugs");
+    try (Connection connection = source.getConnection();
+        Statement statement = connection.createStatement()) {
+      guard.run(ticket, unused -> statement.addBatch(EVENT));
+      cluster.revoke("batched", "labs");
+      assertRefused(SqlStates.REVOKED, statement::executeBatch);
+      assertThat(events()).isZero();
+
+      guard.run(other, unused -> statement.addBatch(EVENT));
+      assertThat(statement.executeBatch()).containsExactly(1);
+      assertThat(events()).isOne();
+    }
+  }
+
+  @Test
+  void aSavepointLetsTheOthersCommitPastAJobThatWasRevokedBeforeItBegan() throws Exception {
+    Ticket valid = cluster.grant("saved", "labs");
+    Ticket revoked = cluster.grant("saved", "drugs");
+    cluster.revoke("saved", "drugs");
+    try (Connection connection = begin(source);
+        Statement statement = connection.createStatement()) {
+      for (Ticket ticket : List.of(valid, revoked, valid)) {
+        Savepoint before = connection.setSavepoint();
+        try {
+          guard.run(ticket, unused -> statement.execute(EVENT));
+        } catch (Refused refused) {
+          connection.rollback(before);
+        }
+      }
+      connection.commit();
+    }
+    assertThat(events()).isEqualTo(2);
+  }
+
   /** An ORM notes the write during the effect, and sends it when the transaction ends. */
   @Test
   void aWriteThatIsSentAfterItsEffectAndWaitsForALockDoesNotLand() throws Exception {

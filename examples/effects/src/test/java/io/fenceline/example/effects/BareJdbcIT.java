@@ -1,0 +1,132 @@
+package io.fenceline.example.effects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.testkit.TestPostgres;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Statement;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** The driver's own connection, whose commit or batch comes after the effects that filled it. */
+@Tag("java17")
+class BareJdbcIT extends OnCluster {
+  private static TestPostgres postgres;
+
+  private Connection connection;
+  private PreparedStatement insert;
+
+  @BeforeAll
+  static void startDatabase() throws Exception {
+    postgres = new TestPostgres();
+    postgres.execute("CREATE TABLE notes (body text)");
+  }
+
+  @AfterAll
+  static void stopDatabase() throws Exception {
+    postgres.close();
+  }
+
+  @BeforeEach
+  void connect() throws SQLException {
+    postgres.execute("TRUNCATE notes");
+    connection = DriverManager.getConnection(postgres.url());
+    insert = connection.prepareStatement("INSERT INTO notes VALUES ('a note')");
+  }
+
+  @AfterEach
+  void disconnect() throws SQLException {
+    connection.close();
+  }
+
+  private void write(Ticket under) throws Exception {
+    guard.run(under, permit -> insert.executeUpdate());
+  }
+
+  private static long rows() throws SQLException {
+    return postgres.number("SELECT count(*) FROM notes");
+  }
+
+  private static void assertRefused(ThrowingCallable call) throws SQLException {
+    assertThatThrownBy(call).isInstanceOf(SQLException.class).satisfies(OnCluster::assertRevoked);
+    assertThat(rows()).isZero();
+  }
+
+  @Test
+  void commitAfterTheReceiptRollsBackAndTheConnectionServesOn() throws Exception {
+    connection.setAutoCommit(false);
+    write(ticket);
+    write(othersTicket);
+    revoke();
+    assertRefused(connection::commit);
+    write(othersTicket);
+    connection.commit();
+    assertThat(rows()).isOne();
+  }
+
+  @Test
+  void soDoesTheCommitThatEndsManualMode() throws Exception {
+    connection.setAutoCommit(false);
+    write(ticket);
+    revoke();
+    assertRefused(() -> connection.setAutoCommit(true));
+  }
+
+  @Test
+  void batchThatIsSentAfterTheReceiptIsDropped() throws Exception {
+    guard.run(ticket, permit -> insert.addBatch());
+    revoke();
+    assertRefused(insert::executeBatch);
+    guard.run(othersTicket, permit -> insert.addBatch());
+    assertThat(insert.executeBatch()).containsExactly(1);
+  }
+
+  @Test
+  void batchPassesItsTicketsToItsTransaction() throws Exception {
+    connection.setAutoCommit(false);
+    guard.run(ticket, permit -> insert.addBatch());
+    assertThat(insert.executeLargeBatch()).containsExactly(1);
+    revoke();
+    assertRefused(connection::commit);
+  }
+
+  @Test
+  void ticketsEndWithTheirTransactionHoweverItEnds() throws Exception {
+    connection.setAutoCommit(false);
+    try (Statement plain = connection.createStatement()) {
+      write(ticket);
+      connection.rollback();
+      write(ticket);
+      plain.execute("COMMIT");
+      guard.run(ticket, permit -> insert.addBatch());
+      insert.clearBatch();
+      revoke();
+      insert.addBatch();
+      insert.executeBatch();
+      connection.commit();
+    }
+    assertThat(rows()).isEqualTo(2);
+  }
+
+  @Test
+  void transactionThatOnlyReadEndsQuietly() throws Exception {
+    connection.setAutoCommit(false);
+    try (Statement query = connection.createStatement()) {
+      guard.run(ticket, permit -> query.execute("SELECT * FROM notes"));
+    }
+    revoke();
+    connection.commit();
+    assertThat(postgres.number("SELECT count(*) FROM pg_locks WHERE relation = 'notes'::regclass"))
+        .isZero();
+  }
+}

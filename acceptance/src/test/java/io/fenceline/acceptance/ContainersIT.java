@@ -44,6 +44,7 @@ class ContainersIT extends OnSite {
     assertThat(isReady("next")).isTrue();
     init(agent).destroy();
     next.awaitOutput("serves the guards");
+    awaitComponents(2);
     Receipt both = client.revoke(Targets.patient("nobody")).await();
     assertThat(both.counts().total()).isEqualTo(2);
     assertThat(both.expiredHosts()).isEmpty();

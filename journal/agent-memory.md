@@ -24,7 +24,7 @@ compiled loops.
 ## What did not help
 I expected the heap to be most of it. It is 25 MiB. Classes and symbols take 31, compiled code 12, the JDK's archive of classes 14 and its
 libraries 27. Mapping that archive without relocating it moved 4 MiB from private to shared pages, and added 2. Raising the threshold that sets off
-one full collection at the start cost 2 to 5 MiB, since that collection also clears the start's garbage.
+one full collection at the start cost 2 to 5 MiB, since that collection also clears the start's garbage. It is brought forward instead, to before the agent serves.
 
 Not measured: a whole table of 100 million grants arriving, and hosts with thousands of guards. The heap may grow to 256 MB for those.
 

@@ -34,6 +34,17 @@ An effect that outlasts the agent's 5.4 s is not aborted, so a host with a long 
 451 ms. `small-storm`, in turn with the last two, gave 233 and 170 ms. The machine's load average was 38 to 136 on 32 cores, so these show that
 no receipt waited for a lease or a new agent, and say nothing of the p99.
 
+On ten real machines `medium-rollout` kept every promise, but its p99 was 146 ms against about 15 for the storm. No receipt waited for a lease: the agent was starved. A host that is replaced
+stops and starts a hundred JVMs at once, and the agent ran at their priority. A standby's start, and a full collection as it loaded its last classes, did the same on a smaller scale.
+The agent now takes nice -20, and has that collection before it serves. With two hosts of 100 components, each pinned to four cores, one run each at load averages of 91 and 58:
+
+| time from acceptance to completion, p99 of the worst second (ms) | before | after |
+| --- | --- | --- |
+| an upgrade | 141 | 26 |
+| a host stops | 589 | 32 |
+| it starts again | 2,291 | 27 |
+| request to completion, p99 of the whole run | 1,854 | 24 |
+
 ## The cluster's version
 A node writes only its own release's entries, so the first that it proposes ends every older node. Having it write the old ones until all are new would be a
 second path through requests, seals and roll calls. Instead a newer node does not lead while an older one can. It also passes no report or call to an older leader, which would

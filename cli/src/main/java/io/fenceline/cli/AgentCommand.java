@@ -3,6 +3,7 @@ package io.fenceline.cli;
 import io.fenceline.agent.Agent;
 import io.fenceline.agent.AgentOptions;
 import io.fenceline.cli.local.AgentConfig;
+import io.fenceline.guard.host.Priority;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -44,6 +45,9 @@ final class AgentCommand extends Action {
     if (check) {
       print(Map.of("valid", true), () -> file + " is valid.");
       return Exit.DONE;
+    }
+    if (!Priority.raise()) {
+      note("The agent may not raise its priority, so a busy host will delay every receipt.");
     }
     if (readyFile != null) {
       Files.deleteIfExists(readyFile);

@@ -8,6 +8,7 @@ import io.fenceline.drill.fault.Signals;
 import io.fenceline.drill.fault.SkewFile;
 import io.fenceline.drill.part.Site;
 import io.fenceline.drill.part.Supervised;
+import io.fenceline.guard.host.Priority;
 import io.fenceline.protocol.Credential;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -26,6 +27,7 @@ public final class AgentMain {
 
   public static void main(String[] args) throws IOException, InterruptedException {
     Signals.dieWithParent();
+    Priority.raise();
     List<InetSocketAddress> logs =
         Stream.of(args[3].split(",")).map(Address::parse).map(Site::socket).toList();
     AgentOptions options =

@@ -42,3 +42,14 @@ The cache fits one JDK build, so it cannot be shipped. The JVM records one only 
 ## Returning
 A cut-off agent dials one node every 240 ms. Of three nodes, one was held by the patient attempt and each other was tried only every 550 ms, so a dead one could cost over a second. Dialling faster would break
 the limit of four dials a second. Instead, a dial that is refused, or that finds a node with no leader, is followed at once by one more, and an unanswered one may be replaced after 200 ms.
+
+## On real machines
+[log-nodes.md](../docs/log-nodes.md#measured) has the figures. On one busy machine, `FailoverIT` went from 277 ms to 140 and 164 after a kill, and from 525 ms to 335 and 360 after a pause, before the client was changed.
+
+- **A kill is not always under 150 ms.** The followers took their new leader 95 to 125 ms after the signal. The kernel probably frees a process's memory before it closes
+  its sockets, which we did not measure. If so, a larger heap is slower, up to the 250 ms of silence.
+- **One real partition of five stalled for 458 ms** in the first run; the others took 288 to 332. Followers that had themselves been cut off just before took that gap for a slow leader, and allowed it 400 ms.
+  Such gaps no longer count. The second run still had one of 395 ms, the first of its nodes' lives, where the new leader was in office after about 300.
+- **The client's faster search was not measured by itself.** With it, accepts resumed about 20 ms after the new leader's first commit. Its old probes were 50 ms apart.
+- **A full restart took 2.1 to 3.3 s from SIGTERM.** In the slow one, the leader waited a second to hand over, and its successor replayed for a second. A snapshot at an orderly stop might cure that, and was not tried.
+- The return after a cut-off was not run on these machines with the old dialling, so the gain there rests on `RedialTest`.

@@ -47,5 +47,10 @@ a lineage as it was at another time.
 | 3 nodes, two of them restart, 2 starts in all | 0.4 million | yes |
 | 5 nodes, two of them move between machines, 4 starts in all | 4.8 million | yes |
 | one of three is replaced, 2 starts | 7.0 million | yes |
+| the same, 3 starts | 174 million | no |
 
 Six nodes with a change did not finish in four minutes. The gate's model has one entry a term, so each step of a change needs an election there.
+
+## On real machines
+[log-nodes.md](../docs/log-nodes.md#measured) has the figures. The reboots there are a SIGTERM and the loss of the mark in memory, on a machine that stays up. The power cuts
+dropped unsynced writes, and the mark was removed by hand. In one more, the mark was left: the disk held all that it said, and the node came back by itself.

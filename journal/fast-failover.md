@@ -46,10 +46,11 @@ the limit of four dials a second. Instead, a dial that is refused, or that finds
 ## On real machines
 [log-nodes.md](../docs/log-nodes.md#measured) has the figures. On one busy machine, `FailoverIT` went from 277 ms to 140 and 164 after a kill, and from 525 ms to 335 and 360 after a pause, before the client was changed.
 
-- **A kill is not always under 150 ms.** The followers took their new leader 95 to 125 ms after the signal. The kernel probably frees a process's memory before it closes
+- **A kill is not always under 150 ms.** The followers took their new leader 85 to 125 ms after the signal. The kernel probably frees a process's memory before it closes
   its sockets, which we did not measure. If so, a larger heap is slower, up to the 250 ms of silence.
 - **One real partition of five stalled for 458 ms** in the first run; the others took 288 to 332. Followers that had themselves been cut off just before took that gap for a slow leader, and allowed it 400 ms.
   Such gaps no longer count. The second run still had one of 395 ms, the first of its nodes' lives, where the new leader was in office after about 300.
-- **The client's faster search was not measured by itself.** With it, accepts resumed about 20 ms after the new leader's first commit. Its old probes were 50 ms apart.
+- **The client's faster search** was lost in the noise of real failovers on a busy machine. Against nodes whose lead a test moved, 40 times each, a call reached the new leader
+  after 9 ms at the median and 14 at most, against 33 and 57 without it.
 - **A full restart took 2.1 to 3.3 s from SIGTERM.** In the slow one, the leader waited a second to hand over, and its successor replayed for a second. A snapshot at an orderly stop might cure that, and was not tried.
-- The return after a cut-off was not run on these machines with the old dialling, so the gain there rests on `RedialTest`.
+- The return after a cut-off was not run on these machines with the old dialling, so its gain is known only from `RedialTest`'s simulated network. The slowest of 1,000 returns fell from 850 to 400 ms with one of three nodes dead, and from 1,100 to 450 with one that had no leader.

@@ -74,3 +74,7 @@ The hooks had followed the tests' examples: a lambda for a task, and a write on 
 | gzip, zip, `Channels.newWriter` | | Flushed, the first two with `SYNC_FLUSH` |
 
 Left alone: `ObjectOutputStream`'s buffer of primitives, since its flush is not safe beside another thread's write, and the asynchronous channels.
+
+Under load the abort's own interrupt harmed others: with eight threads on one `HttpClient`, two of them revoked all the time, 5 of 89,000
+valid requests failed, four traced to "connection closed locally". None did when no `send` was interrupted, and the client alone, with no guard, failed one
+bystander in 56,000 under interrupts. So a `send` now counts as a sink, and is interrupted only after half the lead: 0 of 108,800.

@@ -34,6 +34,7 @@ final class Bare {
   // What an entry hook leaves for its exit hook.
   Permit.@Nullable Scope socketCall;
   Permit.@Nullable Scope statement;
+  Permit.@Nullable Scope request;
   @Nullable GuardedProcess process;
 
   private boolean refused;

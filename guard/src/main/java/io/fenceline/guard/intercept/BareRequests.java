@@ -32,6 +32,27 @@ final class BareRequests {
     return own;
   }
 
+  /**
+   * Puts off an abort's interrupt, as any sink's hook does. One that meets the answer can make the
+   * client close a connection that it has already given to another request.
+   */
+  static @Nullable Object waiting(@Nullable Object client, @Nullable Object unused) {
+    Bare bare = Bare.current();
+    if (bare != null && bare.request == null) {
+      bare.request = bare.effect.onAbort(() -> {});
+    }
+    return null;
+  }
+
+  static @Nullable Object answered(@Nullable Object response, @Nullable Object unused) {
+    Bare bare = Bare.existing();
+    if (bare != null && bare.request != null) {
+      bare.request.close();
+      bare.request = null;
+    }
+    return null;
+  }
+
   /** Runs before a request's first byte, on each connection that a retry or redirect uses. */
   static @Nullable Object exchanging(@Nullable Object exchange, @Nullable Object unused)
       throws ReflectiveOperationException {

@@ -105,6 +105,12 @@ record Point(
               Operand.DESCRIPTOR,
               BareSockets::reading,
               BareSockets::returned),
+          new Point(
+              List.of(HTTP + "HttpClientImpl"),
+              List.of("send"),
+              Operand.NONE,
+              BareRequests::waiting,
+              BareRequests::answered),
           replacing(HTTP + "HttpClientImpl", BareRequests::sending, "sendAsync"),
           new Point(
               List.of(HTTP + "Http1Exchange"),

@@ -61,7 +61,7 @@ use a library's shared channel, and half a second on its own patient's receipt i
   loop of overlapping permits inherited every earlier patient's ticket. A thread's newest covers it, and none is nested.
 
 ## A second look, with everyday code
-Twenty-seven small programs used forms that the first hooks had not been written for, and 17 of them leaked after a complete receipt.
+Twenty-seven small programs used forms that the first hooks had not been written for, and 18 of them leaked after a complete receipt.
 The hooks had followed the tests' examples: a lambda for a task, and a write on the effect's own thread.
 
 | what leaked | options | choice |

@@ -80,7 +80,7 @@ record CsvHeader(
     return somePlaces.stream().filter(this::isNamed).map(this::name).toList();
   }
 
-  private boolean isNamed(int place) {
+  boolean isNamed(int place) {
     return !Cells.at(cells, place).isEmpty();
   }
 

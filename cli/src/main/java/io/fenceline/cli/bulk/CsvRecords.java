@@ -4,7 +4,6 @@ import com.google.common.base.CharMatcher;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.List;
@@ -137,21 +136,25 @@ final class CsvRecords {
 
   private void take(long line, List<String> values) throws IOException {
     int width = header.cells().size();
+    List<Integer> filled =
+        unknownPlaces.stream().filter(place -> !Cells.at(values, place).isEmpty()).toList();
+    List<String> headless =
+        filled.stream().filter(place -> !header.isNamed(place)).map(header::name).toList();
     if (values.size() > width && !Cells.allEmpty(values.subList(width, values.size()))) {
       records.bad(
           line,
           "it has %d cells and the header has %d; quote any value that holds the delimiter"
               .formatted(values.size(), width));
+    } else if (!headless.isEmpty()) {
+      records.bad(
+          line,
+          ("it has text under no heading, in %s. Give a second table a file of its own; or if"
+                  + " this is a note, give its column a heading, or --ignore %s")
+              .formatted(Headings.quote(headless), Headings.quote(headless.getFirst())));
     } else if (!isAnotherHeader(line, values)) {
       Map<Column, String> cells = new EnumMap<>(Column.class);
       header.places().forEach((column, place) -> cells.put(column, Cells.at(values, place)));
-      List<String> unknown = new ArrayList<>();
-      for (int place : unknownPlaces) {
-        if (!Cells.at(values, place).isEmpty()) {
-          unknown.add(header.name(place));
-        }
-      }
-      records.found(line, cells, unknown);
+      records.found(line, cells, header.names(filled));
     }
   }
 

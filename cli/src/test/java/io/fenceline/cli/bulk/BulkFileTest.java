@@ -132,6 +132,26 @@ class BulkFileTest {
     assertThat(targets(",app,\n,steps,\n", whole("apps"))).hasSize(1);
   }
 
+  @Test
+  void aSecondTableBesideTheFirstIsNeverDropped() throws IOException {
+    String text =
+        """
+        patient,app,scope,,,,
+        al,steps,labs,,bo,sleep,all
+        cy,steps,labs,, ,,
+        patient,app,scope,,di,sleep,all
+        ,,,,ed,sleep,all
+        """;
+    for (RowRules rules : List.of(REVOKES, GRANTS)) {
+      assertThat(refusal(text, rules))
+          .containsSubsequence("line 2:", "'column 5', 'column 6', 'column 7'", "3 bad rows");
+      assertThat(findings).map(Finding::line).containsExactly(2L, 4L, 5L);
+    }
+    assertThat(targets("patient,app,scope,,\nal,steps,labs,,\n", REVOKES)).hasSize(1);
+    var noted = new RowRules(false, Reach.GRANTS, new Headings(List.of(), List.of("column 4")));
+    assertThat(targets("patient,app,scope,\nal,steps,labs,rang\n", noted)).hasSize(1);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

@@ -73,7 +73,11 @@ The hooks had followed the tests' examples: a lambda for a task, and a write on 
 | A plain connection's `commit` or `executeBatch` after the effects that filled it | Leave it to `GuardedDataSource`, which an old program has not heard of. Or note the tickets on the connection | Note them, and make the call an effect. The guarded source had the batch's leak too, in auto-commit mode |
 | gzip, zip, `Channels.newWriter` | | Flushed, the first two with `SYNC_FLUSH` |
 
-Left alone: `ObjectOutputStream`'s buffer of primitives, since its flush is not safe beside another thread's write, and the asynchronous channels.
+`ObjectOutputStream` has no lock, so a flush at the effect's end is not safe beside another thread's write. Each primitive is instead drained within
+its own call, under whatever lock the writer holds. That adds a block header of two bytes to each; the time was not measured.
+
+Writes to the asynchronous channels are refused. Holding them was considered and not built: a completion handler writes the rest from a thread outside
+the effect, and a wait for a file's write would never end on the channel's own executor, so that the timer would kill the process.
 
 Under load the abort's own interrupt harmed others: with eight threads on one `HttpClient`, two of them revoked all the time, 5 of 89,000
 valid requests failed, four traced to "connection closed locally". None did when no `send` was interrupted, and the client alone, with no guard, failed one

@@ -1,8 +1,11 @@
 package io.fenceline.guard.intercept;
 
 import io.fenceline.guard.host.OpenEffect;
+import java.io.ByteArrayOutputStream;
+import java.io.FilterOutputStream;
 import java.io.Flushable;
 import java.io.IOException;
+import java.io.ObjectOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.SocketChannel;
@@ -37,6 +40,29 @@ final class BareFiles {
             && Compressors.leadsOut(compressor)
         ? buffering(compressor, null)
         : null;
+  }
+
+  static @Nullable Object wrotePrimitive(@Nullable Object stream, @Nullable Object unused)
+      throws IOException {
+    Bare bare = Bare.current();
+    if (bare != null
+        && stream instanceof ObjectOutputStream objects
+        && ObjectStreams.needsDrain(objects)) {
+      ObjectStreams.drain(objects);
+      stopIfIgnoring(bare.effect, bare.effect.graceNanos());
+    }
+    return null;
+  }
+
+  /**
+   * False for a stream that fills memory, or a library's own buffer, which that library may finish
+   * from another thread.
+   */
+  static boolean leadsOut(@Nullable Object out) {
+    return out instanceof FilterOutputStream
+        || (out != null
+            && out.getClass().getClassLoader() == null
+            && !(out instanceof ByteArrayOutputStream));
   }
 
   static @Nullable Object flushing(@Nullable Object buffer, @Nullable Object unused) {
@@ -125,6 +151,7 @@ final class BareFiles {
                 .anyMatch(type ->
                     Point.BUFFERS.contains(type)
                         || type.equals(Point.COMPRESSOR)
+                        || type.equals("io/fenceline/guard/intercept/ObjectStreams")
                         || type.equals("java/io/PrintStream")));
   }
 }

@@ -2,7 +2,6 @@ package io.fenceline.guard.intercept;
 
 import static java.util.Objects.requireNonNull;
 
-import java.io.ByteArrayOutputStream;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -17,16 +16,8 @@ final class Compressors {
 
   private Compressors() {}
 
-  /**
-   * False for one that fills memory, or a library's own buffer, which that library may finish from
-   * another thread.
-   */
   static boolean leadsOut(DeflaterOutputStream stream) {
-    Object out = Interception.read(OUT, stream);
-    return out instanceof FilterOutputStream
-        || (out != null
-            && out.getClass().getClassLoader() == null
-            && !(out instanceof ByteArrayOutputStream));
+    return BareFiles.leadsOut(Interception.read(OUT, stream));
   }
 
   static void flush(DeflaterOutputStream stream) throws IOException {

@@ -24,6 +24,8 @@ record Point(
   /** What the entry hook is given besides the receiver. */
   enum Operand {
     NONE,
+    /** Nothing, and the hook is called last, as a void method returns normally. */
+    AFTERWARDS,
     /** The number of the receiver's field {@code fd}. */
     DESCRIPTOR,
     /** The first argument that is a task, a channel or a request. The hook's result replaces it. */
@@ -87,6 +89,32 @@ record Point(
               List.of("write", "transferFrom"),
               Operand.NONE,
               BareFiles::writingChannel,
+              null),
+          new Point(
+              List.of("java/io/ObjectOutputStream"),
+              List.of(
+                  "write",
+                  "writeBoolean",
+                  "writeByte",
+                  "writeShort",
+                  "writeChar",
+                  "writeInt",
+                  "writeLong",
+                  "writeFloat",
+                  "writeDouble",
+                  "writeBytes",
+                  "writeChars",
+                  "writeUTF"),
+              Operand.AFTERWARDS,
+              BareFiles::wrotePrimitive,
+              null),
+          new Point(
+              List.of(
+                  "sun/nio/ch/AsynchronousSocketChannelImpl",
+                  "sun/nio/ch/AsynchronousFileChannelImpl"),
+              List.of("write"),
+              Operand.NONE,
+              AsynchronousChannels::writing,
               null),
           replacing(CHANNEL, BareFiles::transferring, "transferTo"),
           new Point(

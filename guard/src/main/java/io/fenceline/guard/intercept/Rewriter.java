@@ -151,10 +151,10 @@ final class Rewriter {
     @Override
     public void visitCode() {
       super.visitCode();
-      if (point.enter() != null) {
+      if (point.enter() != null && point.operand() != Point.Operand.AFTERWARDS) {
         loadHook(false);
         switch (point.operand()) {
-          case NONE, DESCRIPTOR -> observeReceiver();
+          case NONE, AFTERWARDS, DESCRIPTOR -> observeReceiver();
           case ARGUMENT -> replace(receiverSlot, argumentSlot, String.valueOf(argument));
           case INSTEAD -> returnIfDone();
           case COMMAND -> replace(2, 0, "[Ljava/lang/String;");
@@ -217,6 +217,10 @@ final class Rewriter {
 
     @Override
     public void visitInsn(int opcode) {
+      if (point.operand() == Point.Operand.AFTERWARDS && opcode == RETURN) {
+        loadHook(false);
+        observeReceiver();
+      }
       if (point.exit() != null && opcode >= IRETURN && opcode <= RETURN) {
         super.visitInsn(opcode == ARETURN ? DUP : ACONST_NULL);
         callExit();

@@ -4,12 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.testkit.Wait;
+import java.io.BufferedOutputStream;
 import java.io.InputStream;
+import java.io.ObjectInputStream;
+import java.io.ObjectOutputStream;
+import java.io.OutputStream;
 import java.io.Writer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -20,6 +25,9 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.ByteBuffer;
+import java.nio.channels.AsynchronousFileChannel;
+import java.nio.channels.AsynchronousSocketChannel;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.channels.SocketChannel;
@@ -132,6 +140,52 @@ class TransfersIT extends OnCluster {
         assertThat(soFar.readNBytes(3)).asString(UTF_8).isEqualTo("one");
       }
       assertThat(plain).hasContent("two");
+    }
+  }
+
+  @Test
+  void objectStreamHoldsNoPrimitivesOnceTheEffectIsOver() throws Exception {
+    for (boolean buffered : List.of(false, true)) {
+      Path path = directory.resolve("objects-" + buffered);
+      try (OutputStream file = Files.newOutputStream(path);
+          var out = new ObjectOutputStream(buffered ? new BufferedOutputStream(file) : file)) {
+        guard.run(
+            ticket,
+            permit -> {
+              out.writeInt(7);
+              out.writeObject(List.of("labs"));
+              out.writeUTF("result");
+              out.writeDouble(1.5);
+            });
+        try (var soFar = new ObjectInputStream(Files.newInputStream(path))) {
+          assertThat(soFar.readInt()).isEqualTo(7);
+          assertThat(soFar.readObject()).isEqualTo(List.of("labs"));
+          assertThat(soFar.readUTF()).isEqualTo("result");
+          assertThat(soFar.readDouble()).isEqualTo(1.5);
+        }
+      }
+    }
+  }
+
+  @Test
+  void asynchronousChannelsAreRefusedInsideAnEffectOnly() throws Exception {
+    Path path = directory.resolve("records");
+    ByteBuffer secret = ByteBuffer.wrap("secret".getBytes(UTF_8));
+    try (Peer peer = new Peer();
+        var socket = AsynchronousSocketChannel.open();
+        var file = AsynchronousFileChannel.open(path, CREATE, WRITE)) {
+      socket.connect(peer.address()).get();
+      assertThatThrownBy(() -> guard.<Exception>run(ticket, permit -> socket.write(secret).get()))
+          .isInstanceOf(UnsupportedOperationException.class)
+          .hasMessageContaining("Use a SocketChannel");
+      assertThatThrownBy(() -> guard.<Exception>run(ticket, permit -> file.write(secret, 0).get()))
+          .isInstanceOf(UnsupportedOperationException.class)
+          .hasMessageContaining("Use a FileChannel");
+      socket.write(ByteBuffer.wrap("open".getBytes(UTF_8))).get();
+      file.write(ByteBuffer.wrap("open".getBytes(UTF_8)), 0).get();
+      socket.shutdownOutput();
+      assertThat(peer.in()).hasContent("open");
+      assertThat(path).hasContent("open");
     }
   }
 

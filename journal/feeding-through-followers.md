@@ -32,7 +32,7 @@ and 8.0 / 9.8 / 14.4 from the followers.
 Followers feed any fleet of more than 16 hosts, where it used to be 64. Spacing only trades a queue for a wait. To save some of the CPU, only the commit
 of a revoke is announced at once, and only to a fleet that is fed so.
 
-The price is that a frozen follower now holds receipts until its hosts move, about half a second. The crossing point belongs to this network: where a packet
+The price is that receipts now depend on every follower, which [hedging](receipt-tail.md) has to make up for. The crossing point belongs to this network: where a packet
 costs less against a round trip it lies higher, and the followers' way then costs up to one round trip too much.
 
 ## Wrong guess

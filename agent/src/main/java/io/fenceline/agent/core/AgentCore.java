@@ -41,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AgentCore {
   private static final long CHORES_NANOS = 50 * MILLIS;
+  private static final long HEDGED_NANOS = 100 * MILLIS;
   private static final long RESEND_NANOS = 500 * MILLIS;
   private static final long REFUSED_NANOS = 2_000 * MILLIS;
 
@@ -64,6 +65,11 @@ public final class AgentCore {
   private Report reported = Report.getDefaultInstance();
   private long reportSequence;
   private boolean reportWanted;
+
+  /** A node that has sent a feed unasked, since the feeder's reports reach it late. */
+  private int hedging = Nodes.NONE;
+
+  private long hedgingUntilNanos = LONG_AGO;
   private long amendAtNanos = LONG_AGO;
   private long choresAtNanos = LONG_AGO;
   private long subscribedNanos = LONG_AGO;
@@ -179,6 +185,11 @@ public final class AgentCore {
         subscribe(now);
       }
       return;
+    }
+    if (node != nodes.feeder()) {
+      hedging = node;
+      hedgingUntilNanos = now + HEDGED_NANOS;
+      reportWanted = true;
     }
     long before = table.position();
     if (TableFeed.apply(feed, table)) {
@@ -345,7 +356,7 @@ public final class AgentCore {
     // Requests to a silent node would pile up on the way, and all arrive stale at once.
     boolean mayAsk = table.position() >= catchUpTo && nodes.hearsFeeder(now);
     boolean renew = mayAsk && now >= lease.renewAtNanos();
-    report(renew);
+    report(renew, now);
     if (renew) {
       nodes.asked(now);
       Renew.Builder request = lease.request(now, table.position(), table.digest());
@@ -358,12 +369,17 @@ public final class AgentCore {
     return mayAsk ? lease.renewAtNanos() : Times.NEVER;
   }
 
-  private void report(boolean evenIfUnchanged) {
+  private void report(boolean evenIfUnchanged, long now) {
     Report report = tenants.report(roster.getVersion());
     if (evenIfUnchanged || reportWanted || !report.equals(reported)) {
       reported = report;
       reportWanted = false;
-      send(FromAgent.newBuilder().setReport(report.toBuilder().setSequence(++reportSequence)));
+      FromAgent.Builder message =
+          FromAgent.newBuilder().setReport(report.toBuilder().setSequence(++reportSequence));
+      send(message);
+      if (now < hedgingUntilNanos && hedging != nodes.feeder() && nodes.isIntroduced(hedging)) {
+        outbox.send(hedging, message.build());
+      }
     }
   }
 

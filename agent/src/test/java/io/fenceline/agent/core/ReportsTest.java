@@ -60,6 +60,26 @@ class ReportsTest extends OnMemoryHost {
   }
 
   @Test
+  void aNodeThatFeedsUnaskedGetsReportsForAWhile() throws Exception {
+    Component component = enrolled();
+    inbound = (_, message) -> !message.hasFeed();
+    outbound = (node, message) -> node == 1 || !message.hasReport();
+    long revoke = log.revoke(1);
+    run(5);
+    assertThat(component.receipt(revoke)).isEqualTo(PENDING);
+
+    inbound = (_, _) -> true;
+    withheld.forEach(feed -> deliver(1, feed));
+    run(1);
+    assertThat(component.receipt(revoke)).isEqualTo(BLOCKED_AT_HOST);
+
+    run(110);
+    long later = log.revoke(2);
+    run(5);
+    assertThat(component.receipt(later)).isEqualTo(PENDING);
+  }
+
+  @Test
   void guardsAcknowledgeEvenWhileNoLeaseIsOffered() throws Exception {
     Component component = enrolled();
     log.setLeasing(false);

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +75,15 @@ final class Agents {
   /** The links that have said Hello. */
   Set<Link> links() {
     return sessions.keySet();
+  }
+
+  /** Visits the links of agents that take no feed from this node. */
+  void forEachFedElsewhere(BiConsumer<Link, TableKey> visitor) {
+    for (Session session : sessions.values()) {
+      if (session.subscriber == null) {
+        visitor.accept(session.link, session.table);
+      }
+    }
   }
 
   void received(Link link, FromAgent message, long nowNanos) {

@@ -79,6 +79,7 @@ public final class Core {
   private final Fleet fleet;
   private final ClockPoll clocks;
   private final Agents agents;
+  private final Hedger hedger;
   private final Calls calls;
   private final Stages stages;
   private final long clockId;
@@ -102,6 +103,7 @@ public final class Core {
     clockId = setting.random().nextLong();
     clocks = new ClockPoll(setting.witnesses(), clockId, setting.random(), this::toPeers, nowNanos);
     agents = new Agents(ledger, this::toLeader, clocks, nowNanos);
+    hedger = new Hedger(ledger, fleet);
     calls = new Calls(setting.random().nextLong());
     versions = new PeerVersions(setting.node(), log);
     stages = new Stages(clock, setting.meters());
@@ -236,6 +238,7 @@ public final class Core {
     }
     if (leader != null) {
       leader.step(nowNanos);
+      hedger.step(agents, nowNanos);
     }
     if (nanosUntilForward(nowNanos) <= 0) {
       forwardedNanos = nowNanos;

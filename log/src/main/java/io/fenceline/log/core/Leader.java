@@ -188,7 +188,9 @@ final class Leader {
     if (incarnation != table.row().getIncarnation()) {
       return;
     }
-    if (ledger.recent().contradicts(renew.getPosition(), renew.getDigest())) {
+    boolean contradicts = ledger.recent().contradicts(renew.getPosition(), renew.getDigest());
+    table.sharesHistory(!contradicts && ledger.recent().reaches(renew.getPosition()));
+    if (contradicts) {
       table.trouble("its table holds another history");
     } else if (renew.getPosition() < positionDueAtAgents) {
       table.trouble("its table is more than a second behind the log");

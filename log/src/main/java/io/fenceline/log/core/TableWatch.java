@@ -47,6 +47,7 @@ final class TableWatch {
   private long answeredThrough;
   private String trouble = "";
   private int deadlineKills;
+  private boolean sharesHistory;
 
   /** Counts from now, as if the table had renewed just before every revoke that is still open. */
   TableWatch(TableRow row, long fenceWaitNanos, long nowNanos) {
@@ -79,6 +80,15 @@ final class TableWatch {
     unexpired.addLast(new Renewal(position, nowNanos));
     lastRenewalNanos = nowNanos;
     dropExpired(nowNanos);
+  }
+
+  /** Whether its last request for a lease showed that it holds a part of this log. */
+  boolean sharesHistory() {
+    return sharesHistory;
+  }
+
+  void sharesHistory(boolean shown) {
+    sharesHistory = shown;
   }
 
   void renewalProposed() {

@@ -14,8 +14,8 @@ Nothing waits for company, so there is no timer and no threshold to tune.
 - A group's receipts come as they complete, so an open effect holds back only its own.
 - Receipts that share an entry and a seal differ in five fields, so the rest crosses once.
 
-Gathering came with 2034cd2. The pacers and list deltas of [receipt-bursts.md](receipt-bursts.md) went with it: since slots are
-[scanned](scanning-slots.md), a frozen component is no longer listed in every receipt, so the long lists are rare.
+Gathering came with 2034cd2. The pacers and list deltas of [receipt-bursts.md](receipt-bursts.md) went with it.
+That was a mistake, and [the pacers are back](#acceptances-behind-receipts-again).
 
 ## Step by step
 Eight-core VMs about 1.5 ms apart, one run a row, in this order. Times are ms to the complete receipt. "A burst" is the
@@ -44,7 +44,30 @@ against the last 16,384 keys at its turn, so the outcome does not depend on when
 replies and the leader 12 to write them, against 3 and 2 later. The code had been compiled for groups of one. The drill's warm-up now has bursts,
 which changes the measurement and not the product: **a process's first burst is still two to three times slower than later ones.**
 
+## Acceptances behind receipts, again
+On real machines, a cut-off of 40 hosts ended about 3,000 receipts at once, each a group of one that named 32 expired hosts.
+Acceptances on the same Java client stalled for 400 ms, where 0e5b84c stalled for 58.
+
+A throwaway rig had the real API, history and client in one process, over a stand-in log. 3,000 waiting revokes completed together, each with
+40 expired hosts, while another was sent every 1.5 ms. The machine was overloaded (a load of 40 to 100 on 32 cores), so only the ratios count.
+
+| option | slowest acceptance in ms, five runs in one process, from cold to warm |
+| --- | --- |
+| No pacing, two processes | 865, 441, 578, 277, 258 and 1,093, 568, 401, 263, 213 |
+| The old pacer at both ends, measured earlier | 285, 359, 271, 168, 185; beside 1,145, 392, 253, 166, 190 without it |
+| The same, and the node never stops reading, measured earlier | 434, 86, 80, 152, 155 |
+| **The pacers, and a stream builds receipts only while at most 64 kB is unsent,** at the same time as the first row | 56, 61, 35, 29, 22 and 137, 68, 35, 28, 22 |
+
+The pacer alone gained nothing once warm. Without the list deltas, the node built receipts faster than they left: up to 3.7 MB was unsent.
+Past 128 kB it stops reading the stream, and an acceptance would have queued behind those bytes anyway.
+The deltas stay out, since holding receipts back needs no change to the format. The backlog itself takes longer: 417 and 543 ms when warm, against 325 and 334.
+
+A loop's first slice is now 12 ms, and later ones 2, so that an ordinary burst meets no rest. The median of 100 bursts of 1,000 was 24 and 23 ms
+without pacing, and 21 and 23 with it. Receipts that are already in a socket's buffer still go first.
+
 ## Wrong guesses
+- **That long lists had become rare, so that the pacers could go.** Since slots are [scanned](scanning-slots.md), a frozen component is no longer listed
+  in every receipt. But a cut-off still lists its expired hosts in each, and revokes that came one by one share no line.
 - **That one entry for many revokes would be the whole gain.** It was two thirds. The reads were hidden behind the other costs.
 - **That the client's JSON was the next limit.** A CPU profile gave it about 3 µs a revoke, with no hot spot.
 - **That a group should take one place in admission.** Then 64 times as many revokes could queue before grants gave way to them. A test caught it.

@@ -7,6 +7,7 @@ import io.fenceline.base.Clock;
 import io.fenceline.client.FencelineException;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
+import io.vertx.core.Promise;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -149,6 +150,14 @@ final class Call {
   /** Brings a result from another thread. */
   <T> Future<T> await(CompletableFuture<T> result) {
     return Future.fromCompletionStage(result, loop);
+  }
+
+  /** Runs the rest of a call when it is its receipts' turn. */
+  Future<Reply> paced(Supplier<Future<Reply>> rest) {
+    Promise<Void> turn = Promise.promise();
+    Future<Reply> reply = turn.future().compose(_ -> rest.get());
+    incoming.receiptTurns().execute(turn::complete);
+    return reply;
   }
 
   /** Does heavy work off the event loops. */

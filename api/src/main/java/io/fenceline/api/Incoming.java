@@ -1,7 +1,9 @@
 package io.fenceline.api;
 
+import io.fenceline.client.ReceiptPacer;
 import io.vertx.core.Future;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
 
 /** How a call came and how it is answered: as an HTTP request, or as a line of a call stream. */
@@ -26,4 +28,9 @@ interface Incoming {
 
   /** Says that a revoke is accepted, if the caller wants to hear of that before the reply. */
   void announce(Object acceptance);
+
+  /** Runs work on receipts in such a way that acceptances overtake a backlog of it. */
+  default Executor receiptTurns() {
+    return ReceiptPacer.of(connection().loop());
+  }
 }

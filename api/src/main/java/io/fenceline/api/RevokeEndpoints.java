@@ -57,7 +57,10 @@ record RevokeEndpoints(Submitter log, Receipts receipts, Executor workers, ApiMe
         .compose(answer -> {
           Accepted accepted = Tallies.accepted(answer, request.getTargetsList());
           return announce(call, accepted, waitMillis, false)
-              .compose(complete -> reply(call, answer, accepted, complete));
+              .compose(complete ->
+                  complete
+                      ? call.paced(() -> reply(call, answer, accepted, true))
+                      : reply(call, answer, accepted, false));
         });
   }
 

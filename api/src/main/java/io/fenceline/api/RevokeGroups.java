@@ -106,13 +106,15 @@ record RevokeGroups(Submitter log, Receipts receipts, Access access, ApiMeters m
       return Receipts.within(call, leftMillis, progress)
           .compose(came -> {
             progress.cancel(false);
-            // A new receipt is in memory, but a repeated key may name one of any age.
-            Future<List<Receipt>> complete =
-                repeated.isEmpty()
-                    ? Future.succeededFuture(history.complete(open))
-                    : call.offload(api.receipts.workers(), () -> history.complete(open));
-            return complete.compose(found -> send(found, came));
+            return call.paced(() -> read().compose(complete -> send(complete, came)));
           });
+    }
+
+    /** A new receipt is in memory, but a repeated key may name one of any age. */
+    private Future<List<Receipt>> read() {
+      return repeated.isEmpty()
+          ? Future.succeededFuture(history.complete(open))
+          : call.offload(api.receipts.workers(), () -> history.complete(open));
     }
 
     private Future<Reply> send(List<Receipt> complete, boolean waitOn) {

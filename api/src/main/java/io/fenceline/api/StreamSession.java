@@ -10,6 +10,7 @@ import io.vertx.core.Timer;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerResponse;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ final class StreamSession {
   private final HttpServerResponse response;
   private final Lines.Reader in = new Lines.Reader(MAX_LINE_BYTES, this::received);
   private final Lines.Writer out;
+  private final ReceiptQueue receipts;
   private final Promise<Reply> ended = Promise.promise();
   private int open;
   private long unsentBytes;
@@ -45,6 +47,7 @@ final class StreamSession {
     http = (HttpIncoming) opening.incoming();
     response = http.request().response();
     out = new Lines.Writer(http.loop(), this::write);
+    receipts = new ReceiptQueue(http.loop(), this::hasRoom, this::drop);
   }
 
   /** Completes once the caller has no more to say, and every call has had its answer. */
@@ -136,13 +139,18 @@ final class StreamSession {
         .onComplete(_ -> {
           opening.account().giveBack(bytes);
           unsentBytes -= lines.length();
-          if (unsentBytes <= PAUSE_BYTES / 2) {
+          if (hasRoom()) {
             unblock();
+            receipts.advance();
           }
         });
     if (blocked == null && unsentBytes > PAUSE_BYTES) {
       block();
     }
+  }
+
+  private boolean hasRoom() {
+    return unsentBytes <= PAUSE_BYTES / 2;
   }
 
   /** The library goes on receiving for a paused stream, until its window is full. */
@@ -226,6 +234,11 @@ final class StreamSession {
     @Override
     public void announce(Object acceptance) {
       tell(Wire.LINE_ACCEPTED, acceptance);
+    }
+
+    @Override
+    public Executor receiptTurns() {
+      return receipts;
     }
 
     /** Sends a line of this call's ahead of its reply. */

@@ -18,19 +18,27 @@ import java.io.OutputStream;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Calls as lines of one request, from a plain HTTPS client and from the Java client. */
 @Timeout(60)
 class CallStreamTest extends OnHeldNode {
+  private static final String REVOKE = "revoke key {'patient':'p'}";
+
   @BeforeEach
   void lead() {
     node.service().leads = true;
@@ -147,10 +155,55 @@ class CallStreamTest extends OnHeldNode {
       assertThat(receipt.expiredHosts()).hasSize(expired.applyAsInt(id));
     }
 
-    assertThat(answeredTogether(count))
+    assertThat(answeredTogether(count, REVOKE))
         .filteredOn(line -> line.contains("host-30"))
         .hasSize(90)
         .allMatch(line -> line.contains(" done "));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {REVOKE, "revokes {'revokes':[{'patient':'p'}]}"})
+  void theNodeLetsAcceptancesOvertakeABacklogOfReceipts(String call) throws Exception {
+    int count = 3_000;
+    node.applyRevokesThatExpireHosts(count, 40, _ -> 40);
+
+    List<String> kinds =
+        answeredTogether(count, call).stream().map(line -> line.split(" ", 3)[1]).toList();
+
+    assertThat(Collections.frequency(kinds, "done")).isEqualTo(count);
+    List<String> afterwards = kinds.subList(kinds.lastIndexOf("accepted"), kinds.size());
+    assertThat(Collections.frequency(afterwards, "done")).isGreaterThan(count / 2);
+  }
+
+  @Test
+  void theClientLetsAnAcceptanceOvertakeABacklogOfReceipts() throws Exception {
+    int count = 200;
+    node.applyRevokes(count + 1);
+    FencelineClient client = cluster.client(cluster.files.profile());
+    List<Revocation<Receipt>> backlog = new ArrayList<>();
+    for (int id = 1; id <= count; id++) {
+      backlog.add(client.revoke(Targets.patient("p")));
+      node.service().held.take().answer().complete(accepted(id));
+      await(backlog.getLast().accepted());
+    }
+    Revocation<Receipt> late = client.revoke(Targets.patient("p"));
+    HeldService.Held held = node.service().held.take();
+    AtomicInteger read = new AtomicInteger();
+    CompletableFuture<Integer> readBefore = late.accepted().thenApply(_ -> read.get());
+    // These run on the client's loop, and make each receipt slow until the acceptance is there.
+    Runnable slowly =
+        () -> {
+          LockSupport.parkNanos(late.accepted().isDone() ? 0 : 100_000_000);
+          if (read.incrementAndGet() == 5) {
+            held.answer().complete(accepted(count + 1));
+          }
+        };
+    var allRead = backlog.stream().map(each -> each.complete().thenRun(slowly)).toList();
+
+    node.applySeal(count);
+
+    assertThat(readBefore.get()).isLessThan(count / 2);
+    allRead.forEach(CompletableFuture::join);
   }
 
   @Test
@@ -174,7 +227,7 @@ class CallStreamTest extends OnHeldNode {
   }
 
   /** The reply's lines, when the log answers so many revokes in one turn of the node's loop. */
-  private List<String> answeredTogether(int count) throws Exception {
+  private List<String> answeredTogether(int count, String call) throws Exception {
     HeldService service = node.service();
     service.onSubmit =
         () -> {
@@ -185,7 +238,7 @@ class CallStreamTest extends OnHeldNode {
         };
     String lines =
         IntStream.rangeClosed(1, count)
-            .mapToObj(id -> id + " revoke key {'patient':'p'}\n")
+            .mapToObj(id -> id + " " + call + "\n")
             .collect(Collectors.joining());
     return http.sendAsync("POST", "/v1/calls?wait=10s", lines).get().raw().body().lines().toList();
   }

@@ -33,6 +33,7 @@ final class CallStream {
     final Runnable answered;
     final Consumer<Document> reader;
     boolean begun;
+    boolean accepted;
 
     Waiting(Runnable answered, Consumer<Document> reader) {
       this.answered = answered;
@@ -49,6 +50,7 @@ final class CallStream {
 
   private final Future<HttpClientRequest> request;
   private final Runnable heard;
+  private final ReceiptPacer receipts;
   private final Lines.Writer out;
   private final Lines.Reader in = new Lines.Reader(MAX_LINE_BYTES, this::received);
   private final Map<Long, Waiting> waiting = new HashMap<>();
@@ -58,6 +60,7 @@ final class CallStream {
   /** Runs {@code heard} whenever the node says something. */
   CallStream(Context loop, Future<HttpClientRequest> unsent, Runnable heard) {
     this.heard = heard;
+    receipts = ReceiptPacer.of(loop);
     request = unsent.map(opened -> opened.setChunked(true));
     out = new Lines.Writer(loop, this::write);
     request
@@ -122,20 +125,38 @@ final class CallStream {
     }
     call.begin();
     switch (line.word()) {
-      case Wire.LINE_ACCEPTED, Wire.LINE_RECEIPTS -> call.reader.accept(new Document(line.rest()));
+      case Wire.LINE_ACCEPTED, Wire.LINE_RECEIPTS -> {
+        Document part = new Document(line.rest());
+        inTurn(call, () -> call.reader.accept(part));
+        call.accepted = true;
+      }
       case Wire.LINE_DONE -> {
         waiting.remove(number);
-        call.reader.accept(new Document(line.rest()));
-        call.ended.complete();
+        Document reply = new Document(line.rest());
+        inTurn(
+            call,
+            () -> {
+              call.reader.accept(reply);
+              call.ended.complete();
+            });
       }
       case Wire.LINE_PROBLEM -> {
         FencelineException refusal = Replies.refusal(line.rest());
         waiting.remove(number);
-        call.ended.fail(refusal);
+        inTurn(call, () -> call.ended.fail(refusal));
       }
       default -> {
         // A newer node may say more.
       }
+    }
+  }
+
+  /** All that follows a call's acceptance is paced, which keeps its lines in order. */
+  private void inTurn(Waiting call, Runnable step) {
+    if (call.accepted) {
+      receipts.execute(step);
+    } else {
+      step.run();
     }
   }
 
@@ -149,7 +170,7 @@ final class CallStream {
     waiting.clear();
     for (Waiting call : stranded) {
       call.begin();
-      call.ended.fail(cause);
+      inTurn(call, () -> call.ended.fail(cause));
     }
   }
 }

@@ -70,6 +70,7 @@ public final class AgentCore {
   private int hedging = Nodes.NONE;
 
   private long hedgingUntilNanos = LONG_AGO;
+  private long feederPosition;
   private long amendAtNanos = LONG_AGO;
   private long choresAtNanos = LONG_AGO;
   private long subscribedNanos = LONG_AGO;
@@ -190,6 +191,8 @@ public final class AgentCore {
       hedging = node;
       hedgingUntilNanos = now + HEDGED_NANOS;
       reportWanted = true;
+    } else {
+      feederPosition = feed.getThrough();
     }
     long before = table.position();
     if (TableFeed.apply(feed, table)) {
@@ -313,7 +316,9 @@ public final class AgentCore {
 
   private void chooseFeeder(long now) {
     int before = nodes.feeder();
-    if (nodes.choose(now, table.position())) {
+    // Leases come through the feeder, so a hedge must not hide that it lags.
+    long fedThrough = now < hedgingUntilNanos ? feederPosition : table.position();
+    if (nodes.choose(now, fedThrough)) {
       if (before != Nodes.NONE) {
         outbox.send(
             before,
@@ -326,6 +331,7 @@ public final class AgentCore {
 
   private void subscribe(long now) {
     subscribedNanos = now;
+    feederPosition = table.position();
     catchUpTo = nodes.feederState().getPosition();
     send(
         FromAgent.newBuilder()

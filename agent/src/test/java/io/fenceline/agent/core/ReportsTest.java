@@ -14,6 +14,7 @@ import io.fenceline.protocol.CellPacker;
 import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.TablePart;
 import io.fenceline.protocol.pb.ToAgent;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -77,6 +78,23 @@ class ReportsTest extends OnMemoryHost {
     long later = log.revoke(2);
     run(5);
     assertThat(component.receipt(later)).isEqualTo(PENDING);
+  }
+
+  @Test
+  void aFeederThatLagsIsLeftThoughAnotherNodeKeepsTheTableCurrent() throws Exception {
+    enrolled();
+    List<Integer> subscribed = new ArrayList<>();
+    nodeStates = (node, state) -> state.setPosition(node == 0 ? 0 : state.getPosition());
+    inbound = (node, message) -> node != 0 || !message.hasFeed();
+    outbound = (node, message) -> !message.hasSubscribe() || subscribed.add(node);
+    for (int i = 1; i <= 60; i++) {
+      log.revoke(i);
+      run(5);
+      withheld.forEach(feed -> deliver(1, feed));
+      withheld.clear();
+      run(5);
+    }
+    assertThat(subscribed).isNotEmpty().doesNotContain(0);
   }
 
   @Test

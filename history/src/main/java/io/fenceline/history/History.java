@@ -151,7 +151,7 @@ public final class History implements AutoCloseable {
   /**
    * Completes once the receipts from {@code first} to {@code last} all exist and are complete.
    * Cancel the future, or time it out, to give up. With 65,536 waiting already, it fails with a
-   * {@link RejectedExecutionException}.
+   * {@link java.util.concurrent.RejectedExecutionException}.
    */
   public CompletableFuture<Void> completion(long first, long last) {
     checkArgument(

@@ -74,3 +74,12 @@ points to the path up to acceptance rather than to the guards. These runs did no
   Its figures describe a crowded machine, not a deployment.
 - The VM's CPUs waited for the host's for 11.7, 22.3 and 10.2 s in the baseline's runs, and for 50.7, 26.4 and 38.4 s
   in the candidate's, against 5,200 to 6,100 CPU seconds a run.
+
+## Again, at 0.2.0
+bf8c0ce against 1dc3ba4, which scans slots and gathers revokes: `small-storm` with a new seed, three runs each in turn, on a 32-core EPYC VM that ran nothing else.
+All six held and refused no valid job. The baseline's receipt waited for each guard's own answer. Its drill cannot run on several machines, so there is no larger comparison.
+
+| ms | complete, p50 | complete, p99 | accepted, p99 | roll call, p99 | cores |
+| --- | --- | --- | --- | --- | --- |
+| baseline | 11.7, 10.1, 11.0 | 62.9, 30.9, 34.3 | 33.8, 13.2, 15.3 | | 11.1, 9.0, 10.4 |
+| 1dc3ba4 | 6.8, 7.5, 6.7 | 25.7, 26.2, 20.7 | 13.3, 14.1, 12.1 | 662, 664, 657 | 8.2, 9.0, 8.1 |

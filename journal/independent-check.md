@@ -217,3 +217,52 @@ acknowledged is itself a finding. The recorder reads every roll call from every 
 A revoke's count of ended grants is held between two numbers: the epochs that it ended for which a ticket was seen, and those
 plus the grants whose answer was lost. Without faults they are equal. The load had one scope, under which a revoke of a patient and an app
 could not be told from a revoke of one grant, so it now has two. Three jobs in a hundred carry a ticket whose stamp was raised.
+
+## A second reading of 0.2.0's tests
+A reader who wrote none of the product read every change to an existing test, model, checker rule or audit rule from 0e5b84c to f0d04be3,
+benchmarks and the patches of planted bugs aside.
+
+| finding | now |
+| --- | --- |
+| `GuardCoreTest` gave the default abort 10 s, longer than a lease | Less than the abort lead, 1 s (c4a2f9c5) |
+| `ClientTest` held only grouped revokes to a window | Other calls are held to 512 again (c4a2f9c5) |
+| The tests of a reply's size went with the deltas, and nothing replaced them | A group's receipts must cross as one run (c4a2f9c5) |
+| The two tests that acceptances overtake receipts went with the pacers. **I passed that as a change of design, and was wrong** | Real machines showed accepts stalling behind 2,600 receipts. Pacers and tests are back (8be06d4e) |
+| `RestartIT` lets a receipt lack a component during a hand-over, and `ContainersIT` waits for that to end | Weaker by design: between two agents it holds no lease |
+| `GuardedQueueIT`'s hold-up now comes before the deciding check | `ThreeBrokersIT` holds a send up after it |
+| The drill's warm-up has bursts and its agent a raised priority, and 0e5b84c's have neither | Comparisons must say so |
+
+## Run 11
+Commit a82c8e08, plan `lost-minority`, seed `minority-7306`; the only run of it on real machines. Five log nodes and the recorder had an 8-core
+virtual machine apiece. Twenty hosts of two component processes shared four more, so the followers fed them. 667 revoke requests a second were offered for 270 s,
+with groups, batches and the Java client's bursts on top.
+
+| | |
+| --- | --- |
+| revokes; calls in `revokes` lines; calls through the Java client | 347,428; 43,224; 30,520 |
+| grants and lookups answered, all in one order with the revokes | 130,467 |
+| effects; those after their revoke's acceptance | 968,241; 113,779 |
+| latest of those on a host at rate 0.9; on the others | 3.78 s; 3.45 s |
+| refusals as revoked; as lease expired; forged tickets, of which none ran | 184,875; 45,773; 9,056 |
+| tickets tried in sweeps: allowed; refused as revoked | 125,303; 119,712 |
+| roll calls; full receipts verified offline; checkpoints extended | 553; 600; 782 |
+| uses of three withdrawn tokens: refused; 503; unanswered; served | 11,400; 230; 6,094; 0 |
+| gap in acceptance with two nodes gone, when a third crashed; stopped; was down 4 s for a reboot | 1.7 s; 1.6 s; 5.9 s |
+| with a stale majority, until nodes that had the revokes returned after 16 s; after 14 s | 18.5 s; 16.2 s |
+| when all log nodes lost power, one after another over 3 s; in a three-way split of 5 s | 5.5 s; 5.1 s |
+| receipts whose `accepted` was narrower than a second | 153,512 |
+| **violations** | **30 of *ended*, in two replies; none of any other promise** |
+
+The faults: four splits, one of them one way; ten kills, three orderly stops, two pauses, two old disks and an empty one among the log nodes; power lost on all
+of them and on two hosts; three slow disks and three bad links; all log nodes' clocks fast and two hosts' slow, two nodes an hour ahead and two hosts a minute back;
+a hand-over and 15 other orderly stops of hosts or their agents; two agents and two hosts' components paused; cells zeroed; a host withdrawn. 134 components ended by `SIGKILL`.
+
+**The fault.** A repeated key's `live_again` came from a preview, which counts a grant only for the first target that covers it. So in a batch with duplicate or
+overlapping targets, the later ones were not named, though they were live. Each such grant was still under some named target. No earlier run had repeated
+such a batch just after a new grant.
+
+**Wide times.** For about a minute from the first kill of the leader, `accepted` was mostly 6 s wide with every clock right, as in run 8. I did not find the cause.
+It was wide again from the first wrong clock on, so more than half of the receipts test *last-stale* little.
+
+Not in this run: a fleet that the leader feeds, which had only one-machine runs before the last changes; relays; membership changes, an upgrade or a restore; bundles, witnesses and end dates;
+interception, the sinks, the starter, Python and the other integrations; 4,000 processes, a queue of 2 million jobs, and a late import.

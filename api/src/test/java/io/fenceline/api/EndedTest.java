@@ -181,6 +181,26 @@ class EndedTest {
   }
 
   @Test
+  void aRepeatedBatchNamesEveryTargetThatCoversANewGrant() {
+    Target grant = Targets.grant("overlap", "overlap", "labs");
+    List<Target> targets =
+        List.of(
+            grant,
+            grant,
+            Targets.app("overlap"),
+            Targets.patientAndApp("overlap", "overlap"),
+            Targets.patient("overlap"),
+            Targets.patient("bystander"));
+    grant("overlap", "overlap", "labs", 0);
+    client.revokeBatch(targets, "overlap").await();
+    grant("overlap", "overlap", "labs", 5);
+
+    assertThat(await(client.revokeBatch(targets, "overlap").accepted()).liveAgain())
+        .containsExactlyElementsOf(
+            IntStream.range(0, 5).mapToObj(i -> new LiveAgain(i, targets.get(i), 1)).toList());
+  }
+
+  @Test
   void aPlainReplyToARepeatedKeyNamesWhatIsLiveAgain() {
     grant("eve", "plain", "labs", 0);
     http.post("/v1/revokes?wait=30s", "{'patient':'eve'}", "Idempotency-Key", "eve");

@@ -414,7 +414,7 @@ public final class Ledger {
     if (key != null && earlier != null) {
       answer.mergeFrom(RevokeGroups.repeated(key.requireOwn(earlier)).build());
       if (answered) {
-        revokes.preview(targets).forEach(item -> answer.addLive(item.getEnded()));
+        answer.addAllLive(revokes.liveUnder(targets));
       }
       return;
     }

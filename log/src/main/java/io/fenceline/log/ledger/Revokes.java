@@ -88,6 +88,24 @@ final class Revokes {
     return items;
   }
 
+  /** How many live grants each target covers, whether or not an earlier one covers them too. */
+  List<Integer> liveUnder(List<Target> targets) {
+    Patients patients = new Patients(rows, targets);
+    List<Integer> counts = new ArrayList<>(targets.size());
+    for (int i = 0; i < targets.size(); i++) {
+      Target target = targets.get(i);
+      int live = 0;
+      if (target.getPatient().isEmpty()) {
+        live = apps.named(target.getApp()).stream().mapToInt(app -> app.liveGrants).sum();
+      }
+      for (int place : epochs.find(patients.of(i), target)) {
+        live += epochs.isLive(patients.of(i).get(place)) ? 1 : 0;
+      }
+      counts.add(live);
+    }
+    return counts;
+  }
+
   static Tally tally(List<RevokedItem> items) {
     long ended = 0;
     BitSet endedNothing = new BitSet(0);

@@ -259,7 +259,7 @@ a hand-over and 15 other orderly stops of hosts or their agents; two agents and 
 
 **The fault.** A repeated key's `live_again` came from a preview, which counts a grant only for the first target that covers it. So in a batch with duplicate or
 overlapping targets, the later ones were not named, though they were live. Each such grant was still under some named target. No earlier run had repeated
-such a batch just after a new grant.
+such a batch just after a new grant. df5731a counts each target by itself. It changes only that reply, and the run on real machines was not repeated after it.
 
 **Wide times.** For about a minute from the first kill of the leader, `accepted` was mostly 6 s wide with every clock right, as in run 8. I did not find the cause.
 It was wide again from the first wrong clock on, so more than half of the receipts test *last-stale* little.

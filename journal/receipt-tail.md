@@ -43,7 +43,7 @@ the paths to one log node, and by then another might lead. Accepts also stall wh
   its table falls behind, and the hedge kept the table current while the leases, which come through the feeder, stopped. That is the cause by reading; the run's logs do not show it.
   The agent now judges a feeder by what that feeder sent (a82c8e0).
 - **Choosing the followers from 60 s on calm machines.** Those runs had no stall, so they showed the gain and none of the price.
-- **A stall of 55 ms in each one-machine run,** probably from loading the roll call's classes on the threads that carry revokes. They moved to other threads.
+- **A stall of 55 ms in each one-machine run,** probably from loading the roll call's classes on the threads that carry revokes. They moved to other threads, and the one calm run since still had an acceptance of 41 ms.
 
 ## Not known
 Whether our packet rate provokes the stalls. 0e5b84c's runs met fewer, but one of its storms had a worst 10 s of 424 ms, and etcd met them in all four of its runs.

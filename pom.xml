@@ -13,21 +13,18 @@
     </license>
   </licenses>
   <modules>
-    <module>base</module>
-    <module>guard</module>
-    <module>protocol</module>
-    <module>agent</module>
-    <module>raft</module>
+    <module>common/base</module>
+    <module>common/protocol</module>
     <module>receipt</module>
-    <module>history</module>
-    <module>log</module>
-    <module>client</module>
-    <module>client/shaded</module>
-    <module>api</module>
-    <module>checker</module>
-    <module>sim</module>
-    <module>drill</module>
-    <module>testkit</module>
+    <module>server/raft</module>
+    <module>server/history</module>
+    <module>server/log</module>
+    <module>server/api</module>
+    <module>host/guard</module>
+    <module>host/agent</module>
+    <module>clients/java</module>
+    <module>clients/java/shaded</module>
+    <module>clients/cli</module>
     <module>integrations/data</module>
     <module>integrations/cache</module>
     <module>integrations/jdbc</module>
@@ -44,10 +41,13 @@
     <module>examples/pipeline</module>
     <module>examples/spring</module>
     <module>examples/consent/service</module>
-    <module>cli</module>
-    <module>dist</module>
-    <module>acceptance</module>
-    <module>bench</module>
+    <module>deploy/dist</module>
+    <module>verification/checker</module>
+    <module>verification/sim</module>
+    <module>verification/drill</module>
+    <module>verification/testkit</module>
+    <module>verification/acceptance</module>
+    <module>verification/bench</module>
   </modules>
   <properties>
     <maven.compiler.release>25</maven.compiler.release>

@@ -26,7 +26,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The Python package, through a real sidecar to files, readers and PostgreSQL. */
 class PythonIT {
-  private static final Path PACKAGE = Path.of(System.getProperty("fenceline.home"), "python");
+  private static final Path PACKAGE =
+      Path.of(System.getProperty("fenceline.home"), "clients/python");
 
   @TempDir static Path directory;
   private static TestCluster cluster;

@@ -1,0 +1,46 @@
+package io.fenceline.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SimulatorTest {
+  @Test
+  void everyPromiseHoldsAndEveryOutcomeIsMet() {
+    Tally tally = new Tally();
+    assertThat(Simulator.run(0, 400, tally)).as("replay with verification/sim/run SEED").isEmpty();
+    assertThat(
+            List.of(
+                "effects that met a revoke",
+                "killed at a deadline",
+                "refused as revoked",
+                "refused as lease expired",
+                "shown as acknowledged",
+                "shown as CAUSE_BLOCKED_AT_HOST",
+                "shown as CAUSE_BARRED",
+                "shown as CAUSE_EXITED",
+                "shown as CAUSE_RELEASED",
+                "shown as CAUSE_LEASE_EXPIRED"))
+        .allMatch(what -> tally.count(what) > 100);
+  }
+
+  @Test
+  void aSeedReplaysExactlyWithOrWithoutATrace() {
+    for (long seed = 0; seed < 5; seed++) {
+      List<String> first = new ArrayList<>();
+      List<String> second = new ArrayList<>();
+      assertThat(fingerprint(new Simulation(seed, first::add)))
+          .isEqualTo(fingerprint(new Simulation(seed, second::add)))
+          .isEqualTo(fingerprint(new Simulation(seed, null)))
+          .isNotEqualTo(fingerprint(new Simulation(seed + 1, null)));
+      assertThat(first.equals(second)).as("the traces of seed %d match", seed).isTrue();
+    }
+  }
+
+  private static long fingerprint(Simulation simulation) {
+    simulation.run();
+    return simulation.time.fingerprint();
+  }
+}

@@ -1,0 +1,85 @@
+"""Prints the end of a test run: a short block for each failed job, then the counts.
+
+CI shows only the last 2,000 characters of its output, so the blocks share that space.
+Usage: report.py LOGS, where each job has left NAME.log, and a test class also NAME/TEST-*.xml.
+"""
+
+import re
+import sys
+from pathlib import Path
+from xml.etree import ElementTree
+
+BUDGET = 1850
+FRAME = re.compile(r"\s+at (?:\S*/)?([\w.$]+)\.[\w$<>]+\((\w+\.java:\d+)\)")
+
+
+def cases(log: Path) -> list[ElementTree.Element]:
+    reports = sorted(log.with_suffix("").glob("TEST-*.xml"))
+    return [case for report in reports for case in ElementTree.parse(report).iter("testcase")]
+
+
+def trace(case: ElementTree.Element) -> str | None:
+    """The stack trace of a test that failed."""
+    return next((child.text or "" for child in case if child.tag in ("failure", "error")), None)
+
+
+def squeeze(text: str) -> str:
+    """One line, with the packages left out of exceptions' names."""
+    return " ".join(re.sub(r"\b(?:[a-z]\w*\.)+(?=\w+(?:Exception|Error)\b)", "", text).split())
+
+
+def shorten(text: str, room: int) -> str:
+    """Keeps both ends, as a message often has what was expected last."""
+    if len(text) <= room:
+        return text
+    tail = max(room - 3, 0) // 3
+    return text[: 2 * tail] + "..." + text[len(text) - tail:]
+
+
+def place(case: ElementTree.Element, stack: str) -> str:
+    """The method, and the line in the test's own class, or else in the project's code."""
+    frames = FRAME.findall(stack)
+    own = [line for owner, line in frames if owner.split("$")[0] == case.get("classname")]
+    ours = [line for owner, line in frames if owner.startswith("io.fenceline.")]
+    method = re.sub(r"\(.*\)", "", case.get("name", ""))
+    return " ".join([method, *(own or ours)[:1]])
+
+
+def message(stack: str) -> str:
+    """What was thrown, and its deepest cause if that adds something."""
+    thrown = squeeze(re.split(r"\n\tat ", stack)[0])
+    causes = [squeeze(cause) for cause in re.findall(r"^Caused by: (.*)", stack, re.MULTILINE)]
+    return " <- ".join([thrown, *(cause for cause in causes[-1:] if cause not in thrown)])
+
+
+def block(log: Path, room: int) -> str:
+    """At most that many characters about one failed job."""
+    heading = f"FAILED {log.stem}"
+    failures = [(case, stack) for case in cases(log) if (stack := trace(case)) is not None]
+    if not failures:
+        # A script, or a JVM that crashed or ran out of time.
+        end = squeeze(" | ".join(log.read_text(errors="replace").strip().splitlines()[-12:]))
+        return f"{heading}\n  {end[max(len(end) - room + len(heading) + 3, 0):]}"[:room]
+    shown = failures[: max(room // 450, 1)]
+    if len(failures) > len(shown):
+        heading += f" ({len(failures)} tests)"
+    lines = [heading]
+    for case, stack in shown:
+        start = f"  {place(case, stack)}: "
+        share = (room - len(heading)) // len(shown) - len(start) - 1
+        lines.append(start + shorten(message(stack), share))
+    return "\n".join(lines)[:room]
+
+
+def report(logs: Path, failed: list[Path]) -> str:
+    tests = [case for log in logs.glob("*.log") for case in cases(log)]
+    skipped = sum(case.find("skipped") is not None for case in tests)
+    passed = sum(trace(case) is None for case in tests) - skipped
+    blocks = [block(log, max(BUDGET // len(failed) - 1, 70)) for log in failed]
+    return "\n".join([*blocks, f"{passed} passed, {len(failed)} failed, {skipped} skipped"])
+
+
+if __name__ == "__main__":
+    directory = Path(sys.argv[1])
+    names = directory / "failed"
+    print(report(directory, [*map(Path, names.read_text().splitlines())] if names.exists() else []))

@@ -44,7 +44,7 @@ A cut-off agent dials one node every 240 ms. Of three nodes, one was held by the
 the limit of four dials a second. Instead, a dial that is refused, or that finds a node with no leader, is followed at once by one more, and an unanswered one may be replaced after 200 ms.
 
 ## On real machines
-[log-nodes.md](../docs/log-nodes.md#measured) has the figures. On one busy machine, `FailoverIT` went from 277 ms to 140 and 164 after a kill, and from 525 ms to 335 and 360 after a pause, before the client was changed.
+[performance.md](../docs/performance.md) has the figures. On one busy machine, `FailoverIT` went from 277 ms to 140 and 164 after a kill, and from 525 ms to 335 and 360 after a pause, before the client was changed.
 
 - **A kill is not always under 150 ms.** The followers took their new leader 85 to 125 ms after the signal. The kernel probably frees a process's memory before it closes
   its sockets, which we did not measure. If so, a larger heap is slower, up to the 250 ms of silence.

@@ -17,7 +17,7 @@ All figures are from `EffectsBench` on a shared 32-core AMD EPYC virtual machine
 † Against a stand-in for the log that sends no tags, and under the profiler.
 
 Three later runs, with a load average of 94 to 169, gave factors of 3.0 to 6.1, where threads that only read the clock got 4.0 to 6.2.
-Three more at 27 to 36 are the [manual's](../docs/guard.md#cost): direct 1.23 to 1.49 µs, overlapped 0.20 to 0.26 µs, and every factor 6.4 or more.
+Three more at 27 to 36 are the [manual's](../docs/performance.md): direct 1.23 to 1.49 µs, overlapped 0.20 to 0.26 µs, and every factor 6.4 or more.
 
 ## Lanes
 A lane is a lock, a timer and a few entries of the slot. Only a guard that is already too busy to be scanned unasked opens more than one, so an

@@ -52,5 +52,5 @@ a lineage as it was at another time.
 Six nodes with a change did not finish in four minutes. The gate's model has one entry a term, so each step of a change needs an election there.
 
 ## On real machines
-[log-nodes.md](../docs/log-nodes.md#measured) has the figures. The reboots there are a SIGTERM and the loss of the mark in memory, on a machine that stays up. The power cuts
+[performance.md](../docs/performance.md) has the figures. The reboots there are a SIGTERM and the loss of the mark in memory, on a machine that stays up. The power cuts
 dropped unsynced writes, and the mark was removed by hand. In one more, the mark was left: the disk held all that it said, and the node came back by itself.

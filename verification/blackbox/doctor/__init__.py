@@ -1,0 +1,1 @@
+"""Faults to plant in a clean record, to show that the judge finds each."""

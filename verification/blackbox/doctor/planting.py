@@ -1,0 +1,27 @@
+"""The list of faults, to which each module of this package adds its own."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+from judge.record import Json, Record
+
+Doctoring = Callable[[Record], object]
+
+
+class Case(NamedTuple):
+    promise: str
+    needs: str
+    doctoring: Doctoring
+
+
+CASES: list[Case] = []
+
+
+def breaks(promise: str, needs: str = "start") -> Callable[[Doctoring], None]:
+    """`needs` is a kind of line that only some plans leave. A record without it skips the case."""
+    return lambda doctoring: CASES.append(Case(promise, needs, doctoring))
+
+
+def pick(record: Record, kind: str, wanted: Callable[[Json], object] = bool) -> Json:
+    matches = [event for event in record.events[kind] if wanted(event)]
+    return matches[len(matches) // 2]

@@ -6,8 +6,8 @@ import io.fenceline.agent.core.Outbox;
 import io.fenceline.base.WithdrawnNodes;
 import io.fenceline.protocol.Addresses;
 import io.fenceline.protocol.AgentLink;
+import io.fenceline.protocol.Chunk;
 import io.fenceline.protocol.Framing;
-import io.fenceline.protocol.Parcel;
 import io.fenceline.protocol.Tls;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.ToAgent;
@@ -74,11 +74,11 @@ final class Links implements Outbox, Redial.Dialler, RelayLink.Listener, AutoClo
     long now = System.nanoTime();
     if (relay != null) {
       for (Link link : open()) {
-        if (link.inbox.isOverdue(now)) {
-          relay.shun("it sent nothing in time");
+        if (link.assembler.isOverdue(now)) {
+          relay.backOff("it sent nothing in time");
         }
-        // What the node has sent since is of no use without the parcels, so start afresh.
-        if (link.inbox.isWaiting() && !relay.isUp()) {
+        // What the node has sent since is of no use without the chunks, so start afresh.
+        if (link.assembler.isWaiting() && !relay.isUp()) {
           link.fail(relay.trouble());
         }
       }
@@ -93,9 +93,9 @@ final class Links implements Outbox, Redial.Dialler, RelayLink.Listener, AutoClo
   }
 
   @Override
-  public void parcel(Parcel parcel) {
+  public void chunk(Chunk chunk) {
     for (Link link : open()) {
-      link.take(parcel);
+      link.take(chunk);
       link.passedOn();
     }
   }
@@ -103,7 +103,7 @@ final class Links implements Outbox, Redial.Dialler, RelayLink.Listener, AutoClo
   @Override
   public void lacks(ByteString name) {
     for (Link link : open()) {
-      if (link.inbox.startsFetching(name)) {
+      if (link.assembler.startsFetching(name)) {
         send(link.node, FromAgent.newBuilder().setFetch(name).build());
         flush();
         return;
@@ -189,9 +189,10 @@ final class Links implements Outbox, Redial.Dialler, RelayLink.Listener, AutoClo
     }
   }
 
-  private final class Link extends SimpleChannelInboundHandler<ToAgent> implements Inbox.Port {
+  private final class Link extends SimpleChannelInboundHandler<ToAgent>
+      implements ChunkAssembler.Port {
     private final int node;
-    private final Inbox inbox = new Inbox(this);
+    private final ChunkAssembler assembler = new ChunkAssembler(this);
     private final LinkRenewal renewal =
         new LinkRenewal(credential, credential.current(), () -> fail("the credential was renewed"));
     private @Nullable Channel channel;
@@ -224,11 +225,11 @@ final class Links implements Outbox, Redial.Dialler, RelayLink.Listener, AutoClo
       if (message.hasNodeState()) {
         redial.toldInTouch(node, message.getNodeState().getInTouch());
       }
-      if (message.hasParcel()) {
-        tellRelay(ToRelay.newBuilder().setParcel(message.getParcel()));
-        parcel(new Parcel(message.getParcel()));
+      if (message.hasChunk()) {
+        tellRelay(ToRelay.newBuilder().setChunk(message.getChunk()));
+        chunk(new Chunk(message.getChunk()));
       } else {
-        inbox.add(message);
+        assembler.add(message);
       }
     }
 
@@ -245,11 +246,11 @@ final class Links implements Outbox, Redial.Dialler, RelayLink.Listener, AutoClo
       return ended;
     }
 
-    void take(Parcel parcel) {
+    void take(Chunk chunk) {
       try {
-        inbox.add(parcel);
+        assembler.add(chunk);
       } catch (InvalidProtocolBufferException e) {
-        fail("it named a parcel that is no message");
+        fail("it named a chunk that is no message");
       }
     }
 
@@ -297,9 +298,9 @@ final class Links implements Outbox, Redial.Dialler, RelayLink.Listener, AutoClo
     void fail(String why) {
       if (!ended) {
         end();
-        // The node may no longer have the parcel, and the next attempt could end the same way.
-        if (relay != null && inbox.isFetching()) {
-          relay.shun("a fetch for it failed");
+        // The node may no longer have the chunk, and the next attempt could end the same way.
+        if (relay != null && assembler.isFetching()) {
+          relay.backOff("a fetch for it failed");
         }
         lastFailure = Addresses.format(addresses.get(node)) + ": " + why;
         redial.ended(node);

@@ -4,9 +4,9 @@ import com.google.protobuf.ByteString;
 import io.fenceline.agent.relay.Relay;
 import io.fenceline.protocol.Addresses;
 import io.fenceline.protocol.AgentLink;
+import io.fenceline.protocol.Chunk;
 import io.fenceline.protocol.Credential;
 import io.fenceline.protocol.Framing;
-import io.fenceline.protocol.Parcel;
 import io.fenceline.protocol.Tls;
 import io.fenceline.protocol.pb.FromRelay;
 import io.fenceline.protocol.pb.ToRelay;
@@ -30,11 +30,11 @@ final class RelayLink implements AutoCloseable {
   private static final long REDIAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** After letting the agent down, a relay is not used for this long, or up to twice that. */
-  private static final long SHUN_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long BACK_OFF_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   /** Who hears from the relay. */
   interface Listener {
-    void parcel(Parcel parcel);
+    void chunk(Chunk chunk);
 
     void lacks(ByteString name);
   }
@@ -84,22 +84,22 @@ final class RelayLink implements AutoCloseable {
       return;
     }
     if (connection.channel.bytesBeforeWritable() > Relay.MAX_MESSAGE_BYTES) {
-      shun("it takes no more messages");
+      backOff("it takes no more messages");
     } else {
       connection.answersOwed += message.hasWant() ? 1 : 0;
       var _ = connection.channel.writeAndFlush(message.build());
     }
   }
 
-  void shun(String why) {
+  void backOff(String why) {
     if (connection != null) {
-      connection.fail(why, SHUN_NANOS);
+      connection.fail(why, BACK_OFF_NANOS);
     }
   }
 
   @Override
   public void close() {
-    shun("the agent has stopped");
+    backOff("the agent has stopped");
   }
 
   private final class Connection extends SimpleChannelInboundHandler<FromRelay> {
@@ -117,11 +117,11 @@ final class RelayLink implements AutoCloseable {
         trouble = "";
       } else if (!welcomed) {
         String versions = "it speaks version %d, and this agent version %d";
-        fail(versions.formatted(message.getVersion(), Relay.VERSION), SHUN_NANOS);
+        fail(versions.formatted(message.getVersion(), Relay.VERSION), BACK_OFF_NANOS);
       } else if (--answersOwed < 0) {
-        fail("it sent more than it was asked for", SHUN_NANOS);
-      } else if (message.hasParcel()) {
-        listener.parcel(new Parcel(message.getParcel()));
+        fail("it sent more than it was asked for", BACK_OFF_NANOS);
+      } else if (message.hasChunk()) {
+        listener.chunk(new Chunk(message.getChunk()));
       } else if (message.hasLacks()) {
         listener.lacks(message.getLacks());
       }

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.fenceline.log.HostAdmission.Verdict;
-import io.fenceline.log.core.Link;
+import io.fenceline.log.feed.AgentConnection;
 import io.fenceline.protocol.Addresses;
 import io.fenceline.protocol.AgentLink;
 import io.fenceline.protocol.CertificateTerms;
@@ -56,9 +56,9 @@ final class AgentServer implements AutoCloseable {
   /** Where the links' traffic goes. No method blocks. */
   interface Listener {
     /** Runs {@code handled} once the message has been dealt with. */
-    void received(Link link, FromAgent message, Runnable handled);
+    void received(AgentConnection link, FromAgent message, Runnable handled);
 
-    void closed(Link link);
+    void closed(AgentConnection link);
   }
 
   private final EventLoopGroup threads =
@@ -268,7 +268,7 @@ final class AgentServer implements AutoCloseable {
     }
   }
 
-  private record HostLink(Channel channel, CertificateTerms terms) implements Link {
+  private record HostLink(Channel channel, CertificateTerms terms) implements AgentConnection {
     Identity identity() {
       return terms.identity();
     }

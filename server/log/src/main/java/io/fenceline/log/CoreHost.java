@@ -3,7 +3,7 @@ package io.fenceline.log;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.fenceline.log.core.Committed;
 import io.fenceline.log.core.Core;
-import io.fenceline.log.core.Link;
+import io.fenceline.log.feed.AgentConnection;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.PeerMessage;
 import io.fenceline.raft.Replica;
@@ -155,7 +155,7 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
   }
 
   @Override
-  public void received(Link link, FromAgent message, Runnable handled) {
+  public void received(AgentConnection link, FromAgent message, Runnable handled) {
     thread.execute(() -> {
       core().received(link, message);
       handled.run();
@@ -163,7 +163,7 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
   }
 
   @Override
-  public void closed(Link link) {
+  public void closed(AgentConnection link) {
     thread.execute(() -> core().closed(link));
   }
 

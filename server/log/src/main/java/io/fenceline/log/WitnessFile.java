@@ -1,8 +1,8 @@
 package io.fenceline.log;
 
 import io.fenceline.base.Clock;
-import io.fenceline.log.core.Witnesses;
 import io.fenceline.log.ledger.Ledger;
+import io.fenceline.log.time.Witnesses;
 import io.fenceline.protocol.pb.SavedTestimony;
 import java.io.IOException;
 import java.nio.file.Files;

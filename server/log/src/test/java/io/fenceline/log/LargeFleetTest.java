@@ -4,7 +4,7 @@ import static io.fenceline.log.OneNode.target;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.fenceline.protocol.Parcel;
+import io.fenceline.protocol.Chunk;
 import io.fenceline.protocol.RunReader;
 import io.fenceline.protocol.pb.Event;
 import io.fenceline.protocol.pb.Feed;
@@ -148,7 +148,7 @@ class LargeFleetTest {
   /** The feed reaches 100,000 changes back, so the longer outage needs the whole table. */
   @ParameterizedTest
   @ValueSource(ints = {3, 11})
-  void parcelsCompleteTheMessagesThatAnAgentWithoutARelayGets(int batches) throws IOException {
+  void chunksCompleteTheMessagesThatAnAgentWithoutARelayGets(int batches) throws IOException {
     IntStream.range(0, batches).forEach(batch -> revoke(batch * 10_000, 10_000));
     OneNode.Agent direct = resume("direct", Subscribe.newBuilder().setTakesPacked(true));
     OneNode.Agent relayed =
@@ -159,9 +159,9 @@ class LargeFleetTest {
       ToAgent.Builder whole = message.toBuilder().clearRest();
       if (!message.getRest().isEmpty()) {
         relayed.say(FromAgent.newBuilder().setFetch(message.getRest()));
-        Parcel parcel = new Parcel(relayed.heard(ToAgent::hasParcel, ToAgent::getParcel).getLast());
-        assertThat(parcel.name()).isEqualTo(message.getRest());
-        whole.mergeFrom(parcel.content());
+        Chunk chunk = new Chunk(relayed.heard(ToAgent::hasChunk, ToAgent::getChunk).getLast());
+        assertThat(chunk.name()).isEqualTo(message.getRest());
+        whole.mergeFrom(chunk.content());
       }
       completed.add(whole.build());
     }
@@ -173,9 +173,9 @@ class LargeFleetTest {
   }
 
   @Test
-  void aFetchOfAnUnknownParcelEndsTheLink() {
+  void aFetchOfAnUnknownChunkEndsTheLink() {
     OneNode.Agent agent = subscribe(1).getFirst();
-    agent.say(FromAgent.newBuilder().setFetch(new Parcel(ByteString.EMPTY).name()));
+    agent.say(FromAgent.newBuilder().setFetch(new Chunk(ByteString.EMPTY).name()));
     assertThat(agent.closed).isTrue();
   }
 

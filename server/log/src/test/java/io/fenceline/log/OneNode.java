@@ -5,10 +5,10 @@ import io.fenceline.base.LeaseTerms;
 import io.fenceline.base.TicketTags;
 import io.fenceline.log.core.Committed;
 import io.fenceline.log.core.Core;
-import io.fenceline.log.core.Link;
-import io.fenceline.log.core.Witnesses;
+import io.fenceline.log.feed.AgentConnection;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.Requests;
+import io.fenceline.log.time.Witnesses;
 import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Call;
@@ -192,7 +192,7 @@ final class OneNode implements ReplicatedLog, Clock {
   }
 
   /** The test's end of a link. */
-  final class Agent implements Link {
+  final class Agent implements AgentConnection {
     final List<ToAgent> heard = new ArrayList<>();
     final List<List<ToAgent>> packets = new ArrayList<>();
     final String host;

@@ -2,7 +2,7 @@ package io.fenceline.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fenceline.log.core.Witnesses;
+import io.fenceline.log.time.Witnesses;
 import io.fenceline.protocol.pb.ClockAnswer;
 import io.fenceline.protocol.pb.ClockQuestion;
 import io.fenceline.protocol.pb.FromAgent;

@@ -1,12 +1,12 @@
 package io.fenceline.sim;
 
-import io.fenceline.log.core.Link;
+import io.fenceline.log.feed.AgentConnection;
 import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.ToAgent;
 
 /** A connection between an agent and a log node. Each end hears late that the other has closed. */
-final class Connection implements Link {
+final class Connection implements AgentConnection {
   private static final int WRITABLE_BACKLOG = 32;
 
   private final World world;

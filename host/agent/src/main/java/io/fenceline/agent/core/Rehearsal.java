@@ -4,7 +4,7 @@ import io.fenceline.guard.host.Memory;
 import io.fenceline.guard.host.TableLayout;
 import io.fenceline.guard.host.TableWriter;
 import io.fenceline.protocol.CellPacker;
-import io.fenceline.protocol.Parcel;
+import io.fenceline.protocol.Chunk;
 import io.fenceline.protocol.pb.Feed;
 import java.io.IOException;
 import java.util.SplittableRandom;
@@ -32,8 +32,8 @@ public final class Rehearsal {
           packer.add(cell, block + Integer.numberOfTrailingZeros(random.nextInt()));
         }
         Feed.Builder feed = Feed.newBuilder().setThrough(block).setGrantCount(GRANTS);
-        Parcel parcel = new Parcel(feed.setPacked(packer.pack()).build().toByteString());
-        TableFeed.apply(Feed.parseFrom(parcel.content()), table);
+        Chunk chunk = new Chunk(feed.setPacked(packer.pack()).build().toByteString());
+        TableFeed.apply(Feed.parseFrom(chunk.content()), table);
         table.scrub(GRANTS / MEAN_GAP);
       }
     } catch (IOException | BadMessage e) {

@@ -2,9 +2,9 @@ package io.fenceline.agent.relay;
 
 import io.fenceline.protocol.Addresses;
 import io.fenceline.protocol.AgentLink;
+import io.fenceline.protocol.Chunk;
 import io.fenceline.protocol.Credential;
 import io.fenceline.protocol.Framing;
-import io.fenceline.protocol.Parcel;
 import io.fenceline.protocol.Tls;
 import io.fenceline.protocol.pb.FromRelay;
 import io.fenceline.protocol.pb.ToRelay;
@@ -40,7 +40,7 @@ public final class Relay implements AutoCloseable {
 
   private final EventLoopGroup threads =
       AgentLink.threads("fenceline-relay", Math.min(4, Runtime.getRuntime().availableProcessors()));
-  private final Shelf shelf = new Shelf();
+  private final ChunkCache cache = new ChunkCache();
   private final AtomicInteger connections = new AtomicInteger();
   private final InetSocketAddress address;
 
@@ -68,7 +68,7 @@ public final class Relay implements AutoCloseable {
     address = (InetSocketAddress) bound.channel().localAddress();
     var _ =
         threads.scheduleWithFixedDelay(
-            () -> shelf.tend(System.nanoTime()), TEND_MILLIS, TEND_MILLIS, TimeUnit.MILLISECONDS);
+            () -> cache.tend(System.nanoTime()), TEND_MILLIS, TEND_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   public InetSocketAddress address() {
@@ -80,7 +80,7 @@ public final class Relay implements AutoCloseable {
     threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
-  private record Agent(Channel channel) implements Shelf.Customer {
+  private record Agent(Channel channel) implements ChunkCache.Requester {
     @Override
     public void send(byte[] frame) {
       var _ =
@@ -101,10 +101,10 @@ public final class Relay implements AutoCloseable {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ToRelay message) {
-      if (message.hasParcel()) {
-        shelf.add(new Parcel(message.getParcel()));
+      if (message.hasChunk()) {
+        cache.add(new Chunk(message.getChunk()));
       } else if (message.getWant().size() == NAME_BYTES) {
-        shelf.want(new Agent(context.channel()), message.getWant(), System.nanoTime());
+        cache.want(new Agent(context.channel()), message.getWant(), System.nanoTime());
       } else {
         var _ = context.close();
       }

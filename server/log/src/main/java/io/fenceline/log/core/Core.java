@@ -4,9 +4,18 @@ import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import io.fenceline.base.Clock;
 import io.fenceline.base.LeaseTerms;
+import io.fenceline.log.feed.AgentConnection;
+import io.fenceline.log.feed.AgentSessions;
+import io.fenceline.log.feed.Hedger;
+import io.fenceline.log.feed.Placement;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.ReadAhead;
 import io.fenceline.log.ledger.Registry.TableKey;
+import io.fenceline.log.seal.HostState;
+import io.fenceline.log.seal.HostStates;
+import io.fenceline.log.seal.Sealer;
+import io.fenceline.log.time.ClockPoll;
+import io.fenceline.log.time.Witnesses;
 import io.fenceline.protocol.pb.AgentMessage;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Call;
@@ -76,9 +85,9 @@ public final class Core {
   private final ReplicatedLog log;
   private final Clock clock;
   private final Ledger ledger;
-  private final Fleet fleet;
+  private final HostStates hosts;
   private final ClockPoll clocks;
-  private final Agents agents;
+  private final AgentSessions agents;
   private final Hedger hedger;
   private final Calls calls;
   private final Stages stages;
@@ -99,11 +108,11 @@ public final class Core {
     this.clock = setting.clock();
     this.ledger = ledger;
     long nowNanos = clock.bootNanos();
-    fleet = new Fleet(ledger, nowNanos);
+    hosts = new HostStates(ledger, nowNanos);
     clockId = setting.random().nextLong();
     clocks = new ClockPoll(setting.witnesses(), clockId, setting.random(), this::toPeers, nowNanos);
-    agents = new Agents(ledger, this::toLeader, clocks, nowNanos);
-    hedger = new Hedger(ledger, fleet);
+    agents = new AgentSessions(ledger, this::toLeader, clocks, nowNanos);
+    hedger = new Hedger(ledger, hosts);
     calls = new Calls(setting.random().nextLong());
     versions = new PeerVersions(setting.node(), log);
     stages = new Stages(clock, setting.meters());
@@ -139,7 +148,7 @@ public final class Core {
     election = null;
     leader =
         new Leader(
-            term, log, setting.time(), setting.reader(), ledger, fleet, stages, clock.bootNanos());
+            term, log, setting.time(), setting.reader(), ledger, hosts, stages, clock.bootNanos());
     if (!ledger.founded()) {
       byte[] secret = new byte[32];
       setting.random().nextBytes(secret);
@@ -189,11 +198,11 @@ public final class Core {
     }
   }
 
-  public void received(Link link, FromAgent message) {
+  public void received(AgentConnection link, FromAgent message) {
     agents.received(link, message, clock.bootNanos());
   }
 
-  public void closed(Link link) {
+  public void closed(AgentConnection link) {
     agents.closed(link);
   }
 
@@ -270,7 +279,7 @@ public final class Core {
 
   /** The cluster as this node alone sees it. */
   public ClusterStatus ownStatus() {
-    return StatusReport.of(log, ledger, fleet, clock.bootNanos()).build();
+    return StatusReport.of(log, ledger, hosts, clock.bootNanos()).build();
   }
 
   /** How long the oldest open receipt has been open. */
@@ -308,7 +317,7 @@ public final class Core {
   private void renewed(Renewals renewals, long nowNanos) {
     for (int i = 0; i < renewals.getTablesCount(); i++) {
       TableRow row = ledger.registry().table(renewals.getTables(i));
-      TableWatch table = row == null ? null : fleet.get(TableKey.of(row));
+      HostState table = row == null ? null : hosts.get(TableKey.of(row));
       if (table != null && table.row().getIncarnation() == renewals.getIncarnations(i)) {
         table.renewed(ledger.position(), nowNanos);
         agents.sendLease(
@@ -326,7 +335,7 @@ public final class Core {
   }
 
   private void rosterChanged(TableKey table, long nowNanos) {
-    fleet.refresh(table, nowNanos);
+    hosts.refresh(table, nowNanos);
     agents.sendRoster(table);
   }
 
@@ -344,7 +353,7 @@ public final class Core {
 
   private long nanosUntilForward(long nowNanos) {
     long spacingNanos =
-        Math.min(fleet.all().size() * FORWARD_SPACING_PER_TABLE_NANOS, MAX_FORWARD_SPACING_NANOS);
+        Math.min(hosts.all().size() * FORWARD_SPACING_PER_TABLE_NANOS, MAX_FORWARD_SPACING_NANOS);
     return forLeader.isEmpty() ? Long.MAX_VALUE : forwardedNanos + spacingNanos - nowNanos;
   }
 
@@ -368,7 +377,7 @@ public final class Core {
       return;
     }
     FromAgent message = from.getMessage();
-    TableWatch table = fleet.get(TableKey.of(from));
+    HostState table = hosts.get(TableKey.of(from));
     if (message.hasReport() && table != null) {
       table.reported(from.getIncarnation(), message.getReport());
     } else if (message.hasRenew() && table != null && leader != null) {
@@ -452,7 +461,7 @@ public final class Core {
               .setTerm(knownTerm)
               .build();
       // In a cold start the agents are connected long before they are in the registry.
-      int size = Math.max(fleet.all().size(), agents.links().size());
+      int size = Math.max(hosts.all().size(), agents.links().size());
       List<String> followers = Placement.liveFollowers(knownLeader, log.nodes());
       agents.feeder().sharedAmong(followers.size());
       var preferred = Placement.on(setting.node(), knownLeader, followers, size);

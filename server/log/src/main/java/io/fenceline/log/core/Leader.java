@@ -2,10 +2,19 @@ package io.fenceline.log.core;
 
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import io.fenceline.log.feed.Placement;
+import io.fenceline.log.intake.Expirer;
+import io.fenceline.log.intake.Intake;
+import io.fenceline.log.intake.RevokeGatherer;
+import io.fenceline.log.intake.Scale;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.ReadAhead;
 import io.fenceline.log.ledger.Registry.TableKey;
 import io.fenceline.log.ledger.Requests;
+import io.fenceline.log.seal.HostState;
+import io.fenceline.log.seal.HostStates;
+import io.fenceline.log.seal.RollCaller;
+import io.fenceline.log.seal.Sealer;
 import io.fenceline.protocol.pb.AgentMessage;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Founded;
@@ -74,7 +83,7 @@ final class Leader {
   private final Supplier<Moment> time;
   private final Function<LogEntry, CompletableFuture<ReadAhead>> reader;
   private final Ledger ledger;
-  private final Fleet fleet;
+  private final HostStates hosts;
   private final Sealer sealer;
   private final RollCaller rollCaller;
   private final Expirer expirer;
@@ -83,7 +92,7 @@ final class Leader {
   private final Scale scale;
   private final RevokeGatherer gatherer = new RevokeGatherer(this::order);
   private final RangeSet<Long> sealing = TreeRangeSet.create();
-  private final Map<TableWatch, Asked> renewals = new LinkedHashMap<>();
+  private final Map<HostState, Asked> renewals = new LinkedHashMap<>();
   private final Set<TableKey> amending = new HashSet<>();
   private final Deque<Sample> samples = new ArrayDeque<>();
   private long positionDueAtAgents;
@@ -97,7 +106,7 @@ final class Leader {
       Supplier<Moment> time,
       Function<LogEntry, CompletableFuture<ReadAhead>> reader,
       Ledger ledger,
-      Fleet fleet,
+      HostStates hosts,
       Stages stages,
       long nowNanos) {
     this.term = term;
@@ -105,12 +114,12 @@ final class Leader {
     this.time = time;
     this.reader = reader;
     this.ledger = ledger;
-    this.fleet = fleet;
-    this.sealer = new Sealer(ledger, fleet);
-    this.rollCaller = new RollCaller(ledger, fleet, nowNanos);
+    this.hosts = hosts;
+    this.sealer = new Sealer(ledger, hosts);
+    this.rollCaller = new RollCaller(ledger, hosts, nowNanos);
     this.expirer = new Expirer(ledger, time, this::propose);
     this.stages = stages;
-    this.intake = new Intake(this::admit, this::refuse, fleet::keepsUp, nowNanos);
+    this.intake = new Intake(this::admit, this::refuse, hosts::keepsUp, nowNanos);
     this.scale = new Scale(ledger.loads(), intake);
     this.lastRenewalsNanos = nowNanos - RENEWAL_SPACING_NANOS;
     this.lastEvictionNanos = nowNanos;
@@ -184,7 +193,7 @@ final class Leader {
   }
 
   /** An agent that can send but not hear falls behind, is turned down, and so gets fenced. */
-  void renew(TableWatch table, int incarnation, Renew renew) {
+  void renew(HostState table, int incarnation, Renew renew) {
     if (incarnation != table.row().getIncarnation()) {
       return;
     }
@@ -258,7 +267,7 @@ final class Leader {
     Seal last = seals.isEmpty() ? Seal.getDefaultInstance() : seals.getLast();
     int exceptions = last.getFencedCount() + last.getExpiredTablesCount();
     long forExceptions = exceptions * SEAL_SPACING_PER_EXCEPTION_NANOS;
-    long forTables = TimeUnit.MILLISECONDS.toNanos(fleet.all().size() / TABLES_PER_MILLI);
+    long forTables = TimeUnit.MILLISECONDS.toNanos(hosts.all().size() / TABLES_PER_MILLI);
     return Math.min(Math.max(forExceptions, forTables), MAX_SEAL_SPACING_NANOS);
   }
 
@@ -279,10 +288,10 @@ final class Leader {
       batch.addTables(table.row().getNumber());
       batch.addIncarnations(asked.incarnation()).addRequests(asked.request());
     });
-    List<TableWatch> tables = List.copyOf(renewals.keySet());
+    List<HostState> tables = List.copyOf(renewals.keySet());
     renewals.clear();
     propose(
-        LogEntry.newBuilder().setRenewals(batch), _ -> tables.forEach(TableWatch::renewalSettled));
+        LogEntry.newBuilder().setRenewals(batch), _ -> tables.forEach(HostState::renewalSettled));
   }
 
   /**
@@ -290,7 +299,7 @@ final class Leader {
    * eviction finds no table. So no lease outlives the eviction.
    */
   private void evict(long nowNanos) {
-    for (TableWatch table : fleet.evictable(nowNanos)) {
+    for (HostState table : hosts.evictable(nowNanos)) {
       TableKey key = TableKey.of(table.row());
       if (amending.add(key)) {
         propose(
@@ -303,7 +312,7 @@ final class Leader {
   private void propose(LogEntry.Builder builder, Consumer<@Nullable Answer> then) {
     LogEntry entry = builder.setVersion(Ledger.FORMAT_VERSION).build();
     boolean revokes = Requests.revokes(entry.getRequest().getRequest());
-    boolean fedByFollowers = revokes && Placement.isSpread(fleet.all().size());
+    boolean fedByFollowers = revokes && Placement.isSpread(hosts.all().size());
     CompletableFuture<ReadAhead> ahead =
         revokes ? reader.apply(entry) : CompletableFuture.completedFuture(ReadAhead.NONE);
     log.propose(term, entry.toByteArray(), new Proposal(entry, ahead, fedByFollowers, then));

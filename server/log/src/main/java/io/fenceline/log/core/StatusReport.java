@@ -8,6 +8,8 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Multimaps;
 import io.fenceline.log.ledger.Ledger;
+import io.fenceline.log.seal.HostState;
+import io.fenceline.log.seal.HostStates;
 import io.fenceline.protocol.pb.Cause;
 import io.fenceline.protocol.pb.ClusterStatus;
 import io.fenceline.protocol.pb.HostStatus;
@@ -34,7 +36,8 @@ final class StatusReport {
 
   private StatusReport() {}
 
-  static ClusterStatus.Builder of(ReplicatedLog log, Ledger ledger, Fleet fleet, long nowNanos) {
+  static ClusterStatus.Builder of(
+      ReplicatedLog log, Ledger ledger, HostStates hosts, long nowNanos) {
     ClusterStatus.Builder status =
         ClusterStatus.newBuilder()
             .setCluster(ledger.cluster())
@@ -54,13 +57,13 @@ final class StatusReport {
               .setTrouble(requireNonNullElse(node.trouble(), "")));
     }
     long lagging =
-        fleet.all().stream()
+        hosts.all().stream()
             .filter(table -> !table.laggards().isEmpty() || !table.silent().isEmpty())
             .count();
     long share = Math.max(1, LAGGARDS / Math.max(1, lagging));
-    Multimap<String, TableWatch> byHost =
-        Multimaps.index(fleet.all(), table -> table.row().getHost());
-    for (TableWatch table : fleet.all()) {
+    Multimap<String, HostState> byHost =
+        Multimaps.index(hosts.all(), table -> table.row().getHost());
+    for (HostState table : hosts.all()) {
       HostStatus.Builder host = host(table, share, nowNanos);
       if (byHost.get(host.getHost()).stream()
           .anyMatch(other -> table.runsBeside(other, nowNanos))) {
@@ -71,7 +74,7 @@ final class StatusReport {
     return status;
   }
 
-  private static HostStatus.Builder host(TableWatch table, long share, long nowNanos) {
+  private static HostStatus.Builder host(HostState table, long share, long nowNanos) {
     HostStatus.Builder host =
         HostStatus.newBuilder()
             .setHost(table.row().getHost())
@@ -92,7 +95,7 @@ final class StatusReport {
   }
 
   /** The components that are silent or hold a receipt. */
-  private static List<LaggardStatus.Builder> behind(TableWatch table) {
+  private static List<LaggardStatus.Builder> behind(HostState table) {
     Map<Integer, LaggardStatus.Builder> behind = new TreeMap<>();
     for (Silence silence : table.silent()) {
       behind.put(

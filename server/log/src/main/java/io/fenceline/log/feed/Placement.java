@@ -1,4 +1,4 @@
-package io.fenceline.log.core;
+package io.fenceline.log.feed;
 
 import com.google.common.hash.Hashing;
 import io.fenceline.raft.ReplicatedLog.NodeView;
@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.function.LongPredicate;
 
 /** Which node an agent should take its feed from. It is advice: any node serves any agent. */
-final class Placement {
+public final class Placement {
   /**
    * Up to here the leader feeds everyone, which saves a hop each way. Beyond, its feeds and their
    * reports would queue with the log's own packets for longer than those hops take.
@@ -16,11 +16,11 @@ final class Placement {
 
   private Placement() {}
 
-  static boolean isSpread(int tables) {
+  public static boolean isSpread(int tables) {
     return tables > TABLES_FED_BY_LEADER;
   }
 
-  static List<String> liveFollowers(String leader, List<NodeView> nodes) {
+  public static List<String> liveFollowers(String leader, List<NodeView> nodes) {
     return nodes.stream()
         .filter(NodeView::reachable)
         .map(NodeView::name)
@@ -32,7 +32,7 @@ final class Placement {
    * Whether a generation belongs on {@code self}. A large fleet is spread over the followers by
    * rendezvous hashing, so that an election moves only the agents that it must.
    */
-  static LongPredicate on(String self, String leader, List<String> followers, int tables) {
+  public static LongPredicate on(String self, String leader, List<String> followers, int tables) {
     if (!isSpread(tables) || followers.isEmpty()) {
       return _ -> self.equals(leader);
     }

@@ -1,10 +1,10 @@
-package io.fenceline.log.core;
+package io.fenceline.log.feed;
 
 import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.pb.ToAgent;
 
 /** A connection from an agent. No method blocks. */
-public interface Link {
+public interface AgentConnection {
   /** The host that its certificate names. */
   String host();
 
@@ -21,6 +21,6 @@ public interface Link {
   /** False while earlier messages are backed up. */
   boolean writable();
 
-  /** Ends the connection. {@link Core#closed} follows later. */
+  /** Ends the connection. {@code Core.closed} follows later. */
   void close();
 }

@@ -1,10 +1,11 @@
-package io.fenceline.log.core;
+package io.fenceline.log.feed;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Multimap;
 import io.fenceline.log.Limits;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.Registry.TableKey;
+import io.fenceline.log.time.ClockPoll;
 import io.fenceline.protocol.AgentLink;
 import io.fenceline.protocol.pb.AgentMessage;
 import io.fenceline.protocol.pb.Cause;
@@ -26,7 +27,7 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The agents that are connected to this node. */
-final class Agents {
+public final class AgentSessions {
   private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /**
@@ -37,14 +38,14 @@ final class Agents {
   private static final long QUIET_HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
 
   private static final class Session {
-    final Link link;
+    final AgentConnection link;
     final TableKey table;
     final int incarnation;
     long announcedNanos;
     @Nullable Subscriber subscriber;
     boolean toldQuiet;
 
-    Session(Link link, Hello hello, long nowNanos) {
+    Session(AgentConnection link, Hello hello, long nowNanos) {
       this.link = link;
       this.table = new TableKey(link.host(), hello.getGeneration());
       this.incarnation = hello.getIncarnation();
@@ -56,29 +57,30 @@ final class Agents {
   private final Consumer<AgentMessage> toLeader;
   private final ClockPoll clocks;
   private final Feeder feeder;
-  private final Map<Link, Session> sessions = new LinkedHashMap<>();
+  private final Map<AgentConnection, Session> sessions = new LinkedHashMap<>();
 
   /** A late Subscribe on a link that the agent has given up must not displace the live one. */
   private final Multimap<TableKey, Subscriber> subscribed = ArrayListMultimap.create(0, 1);
 
-  Agents(Ledger ledger, Consumer<AgentMessage> toLeader, ClockPoll clocks, long nowNanos) {
+  public AgentSessions(
+      Ledger ledger, Consumer<AgentMessage> toLeader, ClockPoll clocks, long nowNanos) {
     this.ledger = ledger;
     this.clocks = clocks;
     this.toLeader = toLeader;
     this.feeder = new Feeder(ledger, (link, reason) -> refuse(link, reason, true), nowNanos);
   }
 
-  Feeder feeder() {
+  public Feeder feeder() {
     return feeder;
   }
 
   /** The links that have said Hello. */
-  Set<Link> links() {
+  public Set<AgentConnection> links() {
     return sessions.keySet();
   }
 
   /** Visits the links of agents that take no feed from this node. */
-  void forEachFedElsewhere(BiConsumer<Link, TableKey> visitor) {
+  void forEachFedElsewhere(BiConsumer<AgentConnection, TableKey> visitor) {
     for (Session session : sessions.values()) {
       if (session.subscriber == null) {
         visitor.accept(session.link, session.table);
@@ -86,7 +88,7 @@ final class Agents {
     }
   }
 
-  void received(Link link, FromAgent message, long nowNanos) {
+  public void received(AgentConnection link, FromAgent message, long nowNanos) {
     Session session = sessions.get(link);
     if (session == null) {
       greet(link, message, nowNanos);
@@ -102,18 +104,18 @@ final class Agents {
     }
   }
 
-  void closed(Link link) {
+  public void closed(AgentConnection link) {
     Session session = sessions.remove(link);
     if (session != null) {
       unsubscribe(session);
     }
   }
 
-  void closeAll() {
-    List.copyOf(sessions.keySet()).forEach(Link::close);
+  public void closeAll() {
+    List.copyOf(sessions.keySet()).forEach(AgentConnection::close);
   }
 
-  void sendRoster(TableKey table) {
+  public void sendRoster(TableKey table) {
     for (Subscriber subscriber : subscribed.get(table)) {
       Roster roster = ledger.registry().roster(table);
       subscriber.link().send(ToAgent.newBuilder().setRoster(roster).build());
@@ -121,7 +123,7 @@ final class Agents {
   }
 
   /** A lease is of no use before the feed has reached its position, so the two go together. */
-  void sendLease(TableKey table, Lease lease) {
+  public void sendLease(TableKey table, Lease lease) {
     for (Subscriber subscriber : subscribed.get(table)) {
       if (subscriber.link().writable()) {
         feeder.sendLease(subscriber, ToAgent.newBuilder().setLease(lease).build());
@@ -134,7 +136,7 @@ final class Agents {
    *
    * @param preferred whether the agent of a generation should take its feed from this node
    */
-  void announce(NodeState state, boolean changed, LongPredicate preferred, long nowNanos) {
+  public void announce(NodeState state, boolean changed, LongPredicate preferred, long nowNanos) {
     for (Session session : sessions.values()) {
       boolean quiet = sessions.size() > QUIET_ABOVE && session.subscriber == null;
       long intervalNanos = quiet && session.toldQuiet ? QUIET_HEARTBEAT_NANOS : HEARTBEAT_NANOS;
@@ -163,7 +165,7 @@ final class Agents {
     }
   }
 
-  private void greet(Link link, FromAgent message, long nowNanos) {
+  private void greet(AgentConnection link, FromAgent message, long nowNanos) {
     Hello hello = message.getHello();
     if (!message.hasHello() || hello.getIncarnation() <= 0) {
       refuse(link, "a connection starts with a Hello that names an incarnation", false);
@@ -231,7 +233,7 @@ final class Agents {
     }
   }
 
-  private void refuse(Link link, String reason, boolean otherHistory) {
+  private void refuse(AgentConnection link, String reason, boolean otherHistory) {
     closed(link);
     Refusal.Builder refusal = Refusal.newBuilder().setReason(reason).setOtherHistory(otherHistory);
     link.send(ToAgent.newBuilder().setRefusal(refusal).build());

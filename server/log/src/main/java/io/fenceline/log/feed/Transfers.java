@@ -1,4 +1,4 @@
-package io.fenceline.log.core;
+package io.fenceline.log.feed;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -27,7 +27,7 @@ final class Transfers {
 
   private static final int MOST_ROOM = 16 << 20;
 
-  /** An agent with a relay is sent little more than the names of its parcels. */
+  /** An agent with a relay is sent little more than the names of its chunks. */
   private static final int RELAYED_ROOM = 16 << 10;
 
   private static final int PACKETS_PER_ROUND = 128;
@@ -57,7 +57,7 @@ final class Transfers {
   }
 
   private final Ledger ledger;
-  private final Backlog backlog;
+  private final CatchUpEncoder encoder;
   private final Consumer<Subscriber> onDone;
   private final SequencedMap<Subscriber, Place> waiting = new LinkedHashMap<>();
   private final SequencedMap<Subscriber, Place> sending = new LinkedHashMap<>();
@@ -69,14 +69,14 @@ final class Transfers {
   Transfers(Ledger ledger, Consumer<Subscriber> onDone, long nowNanos) {
     this.ledger = ledger;
     this.onDone = onDone;
-    backlog = new Backlog(ledger, nowNanos);
+    encoder = new CatchUpEncoder(ledger, nowNanos);
     roundNanos = nowNanos - ROUND_NANOS;
     remindedNanos = nowNanos;
   }
 
   void add(Subscriber subscriber, long nowNanos) {
     confirm(subscriber);
-    waiting.put(subscriber, new Place(new Transfer(ledger, backlog, subscriber), nowNanos));
+    waiting.put(subscriber, new Place(new Transfer(ledger, encoder, subscriber), nowNanos));
   }
 
   void remove(Subscriber subscriber) {
@@ -90,18 +90,18 @@ final class Transfers {
     release(unconfirmed, subscriber);
   }
 
-  /** Sends a parcel that an agent's relay lacks. Without it, the link is of no more use. */
-  void fetch(Link link, ByteString name) {
-    ByteString parcel = backlog.parcel(name);
-    if (parcel != null && link.writable()) {
-      link.send(ToAgent.newBuilder().setParcel(parcel).build());
+  /** Sends a chunk that an agent's relay lacks. Without it, the link is of no more use. */
+  void fetch(AgentConnection link, ByteString name) {
+    ByteString chunk = encoder.chunk(name);
+    if (chunk != null && link.writable()) {
+      link.send(ToAgent.newBuilder().setChunk(chunk).build());
     } else {
       link.close();
     }
   }
 
   void prepare(long nowNanos) {
-    backlog.prepare(nowNanos);
+    encoder.prepare(nowNanos);
   }
 
   long nanosUntilDue(long nowNanos) {
@@ -150,14 +150,14 @@ final class Transfers {
 
   /** Goes round the transfers, which keeps them near enough to each other to share encodings. */
   private void send(long nowNanos) {
-    long workLimit = backlog.work() + WORK_PER_ROUND;
+    long workLimit = encoder.work() + WORK_PER_ROUND;
     int sent = 0;
     int blocked = 0;
     int packets = 0;
     while (blocked < sending.size()
         && packets < PACKETS_PER_ROUND
         && sent < SENT_BYTES_PER_ROUND
-        && backlog.work() < workLimit) {
+        && encoder.work() < workLimit) {
       Place place = sending.pollFirstEntry().getValue();
       Subscriber subscriber = place.transfer.subscriber();
       if (subscriber.link().writable()) {

@@ -1,9 +1,9 @@
-package io.fenceline.log.core;
+package io.fenceline.log.feed;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
-import io.fenceline.log.core.Subscriber.Extent;
+import io.fenceline.log.feed.Subscriber.Extent;
 import io.fenceline.log.ledger.Cells;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.RecentRevokes;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Encodes what subscribers that are far behind need: blocks of the feed, and pages of the whole
  * table. A returning fleet all needs the same ones, so the latest are kept.
  */
-final class Backlog {
+final class CatchUpEncoder {
   private static final int MOST_STEP_REVOKES = 4_096;
 
   /** A longer block packs better, and holds up the core's thread for longer. */
@@ -32,12 +32,12 @@ final class Backlog {
   private static final long KEPT_BYTES = 32 << 20;
 
   /** Transfers that start within this time of each other share their pages. */
-  private static final long EDITION_NANOS = SECONDS.toNanos(2);
+  private static final long SNAPSHOT_NANOS = SECONDS.toNanos(2);
 
   private static final long PREPARATION_NANOS = SECONDS.toNanos(1);
 
   /** The whole table as of a position. Its pages may hold later revokes too. */
-  record Edition(Extent extent, long digest) {
+  record TableSnapshot(Extent extent, long digest) {
     ToAgent label(TablePart.Builder part) {
       part.setPosition(extent.position()).setDigest(digest);
       part.setGrantCount(extent.grantCount()).setAppCount(extent.appCount());
@@ -47,18 +47,19 @@ final class Backlog {
 
   private record Block(long after, long through, boolean packed) {}
 
-  private record Page(Edition edition, int number, boolean packed) {}
+  private record Page(TableSnapshot snapshot, int number, boolean packed) {}
 
   private final Ledger ledger;
-  private final Map<Record, Encoded> kept = Latest.weighing(KEPT_BYTES, Encoded::bytes);
-  private final Map<ByteString, ByteString> parcels = Latest.weighing(KEPT_BYTES, ByteString::size);
-  private @Nullable Edition edition;
-  private long editionNanos;
+  private final Map<Record, CatchUpMessage> kept =
+      Latest.weighing(KEPT_BYTES, CatchUpMessage::bytes);
+  private final Map<ByteString, ByteString> chunks = Latest.weighing(KEPT_BYTES, ByteString::size);
+  private @Nullable TableSnapshot snapshot;
+  private long snapshotNanos;
   private long work;
   private long prepared;
   private long preparedNanos;
 
-  Backlog(Ledger ledger, long nowNanos) {
+  CatchUpEncoder(Ledger ledger, long nowNanos) {
     preparedNanos = nowNanos;
     this.ledger = ledger;
   }
@@ -128,33 +129,33 @@ final class Backlog {
     return ToAgent.newBuilder().setFeed(Extent.of(ledger).label(feed)).build();
   }
 
-  /** An edition that the feed can go on from. */
-  Edition edition(long nowNanos) {
-    if (edition == null
-        || nowNanos - editionNanos > EDITION_NANOS
-        || !ledger.recent().reaches(edition.extent().position())) {
-      edition = new Edition(Extent.of(ledger), ledger.recent().digest());
-      editionNanos = nowNanos;
+  /** A snapshot that the feed can go on from. */
+  TableSnapshot snapshot(long nowNanos) {
+    if (snapshot == null
+        || nowNanos - snapshotNanos > SNAPSHOT_NANOS
+        || !ledger.recent().reaches(snapshot.extent().position())) {
+      snapshot = new TableSnapshot(Extent.of(ledger), ledger.recent().digest());
+      snapshotNanos = nowNanos;
     }
-    return edition;
+    return snapshot;
   }
 
-  /** The first page from this one on that the edition needs, or -1. */
-  int nextPage(Edition of, int page) {
+  /** The first page from this one on that the snapshot needs, or -1. */
+  int nextPage(TableSnapshot of, int page) {
     int next = ledger.cells().nextPage(page);
     return (long) next * Cells.PAGE_CELLS < of.extent().grantCount() ? next : -1;
   }
 
-  void addPage(Subscriber subscriber, Edition of, int number) {
+  void addPage(Subscriber subscriber, TableSnapshot of, int number) {
     Page page = new Page(of, number, subscriber.request().getTakesPacked());
     subscriber.hold(frame(subscriber, page, () -> encode(page)));
   }
 
   private ToAgent encode(Page page) {
-    int grants = page.edition().extent().grantCount();
+    int grants = page.snapshot().extent().grantCount();
     work += Math.min(Cells.PAGE_CELLS, grants);
     Cells cells = ledger.cells();
-    return page.edition()
+    return page.snapshot()
         .label(
             page.packed()
                 ? cells.packed(page.number(), grants)
@@ -164,7 +165,7 @@ final class Backlog {
   /**
    * The apps' cells from {@code first} on, a page of them at most. The last page ends the table.
    */
-  byte[] apps(Edition of, int first) {
+  byte[] apps(TableSnapshot of, int first) {
     int end = Math.min(of.extent().appCount(), first + Cells.PAGE_CELLS);
     TablePart.Builder part = TablePart.newBuilder().setApps(true).setFirst(first);
     for (int app = first; app < end; app++) {
@@ -174,17 +175,17 @@ final class Backlog {
     return Framing.frame(of.label(part.setLast(end == of.extent().appCount())));
   }
 
-  /** A parcel that a subscriber was lately told the name of. */
-  @Nullable ByteString parcel(ByteString name) {
-    return parcels.get(name);
+  /** A chunk that a subscriber was lately told the name of. */
+  @Nullable ByteString chunk(ByteString name) {
+    return chunks.get(name);
   }
 
-  private byte[] frame(Subscriber subscriber, Record key, Supplier<ToAgent> encoder) {
-    Encoded encoded = encoded(key, encoder);
-    return subscriber.request().getHasRelay() ? encoded.brief(parcels) : encoded.whole();
+  private byte[] frame(Subscriber subscriber, Record key, Supplier<ToAgent> encode) {
+    CatchUpMessage encoded = encoded(key, encode);
+    return subscriber.request().getHasRelay() ? encoded.brief(chunks) : encoded.whole();
   }
 
-  private Encoded encoded(Record key, Supplier<ToAgent> encoder) {
-    return kept.computeIfAbsent(key, _ -> new Encoded(encoder.get()));
+  private CatchUpMessage encoded(Record key, Supplier<ToAgent> encode) {
+    return kept.computeIfAbsent(key, _ -> new CatchUpMessage(encode.get()));
   }
 }

@@ -1,4 +1,4 @@
-package io.fenceline.log.core;
+package io.fenceline.log.time;
 
 import static java.util.Comparator.comparingLong;
 
@@ -97,7 +97,7 @@ public final class Witnesses {
             .toList();
   }
 
-  boolean isEmpty(long nowNanos) {
+  public boolean isEmpty(long nowNanos) {
     return current(nowNanos).findAny().isEmpty();
   }
 

@@ -1,7 +1,7 @@
-package io.fenceline.log.core;
+package io.fenceline.log.feed;
 
 import com.google.protobuf.ByteString;
-import io.fenceline.log.core.Subscriber.Extent;
+import io.fenceline.log.feed.Subscriber.Extent;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.protocol.pb.ToAgent;
 import java.util.HashMap;
@@ -17,7 +17,7 @@ import java.util.function.BiConsumer;
  * Brings each subscriber's table up to the ledger. Nothing is queued for a slow one: it keeps a
  * cursor, and is sent more when its link has room.
  */
-final class Feeder {
+public final class Feeder {
   /**
    * A larger fleet is served in turns. That caps this node's messages a second, and spares the
    * network a burst of a thousand packets, some of which it would drop.
@@ -46,7 +46,7 @@ final class Feeder {
   private static final long UNANSWERED_NANOS = 4_000_000;
 
   private final Ledger ledger;
-  private final BiConsumer<Link, String> otherHistory;
+  private final BiConsumer<AgentConnection, String> otherHistory;
 
   // A subscriber is in one of these three.
   private final Set<Subscriber> unchecked = new LinkedHashSet<>();
@@ -66,7 +66,7 @@ final class Feeder {
 
   private long retryNanos;
 
-  Feeder(Ledger ledger, BiConsumer<Link, String> otherHistory, long nowNanos) {
+  Feeder(Ledger ledger, BiConsumer<AgentConnection, String> otherHistory, long nowNanos) {
     this.ledger = ledger;
     this.otherHistory = otherHistory;
     nextRoundNanos = nowNanos;
@@ -91,14 +91,14 @@ final class Feeder {
     transfers.confirm(subscriber);
   }
 
-  void reported(Subscriber subscriber, long through) {
+  public void reported(Subscriber subscriber, long through) {
     subscriber.reported(through);
     if (retrying && subscriber.position() < ledger.position()) {
       ledgerChanged();
     }
   }
 
-  void fetch(Link link, ByteString name) {
+  void fetch(AgentConnection link, ByteString name) {
     transfers.fetch(link, name);
   }
 
@@ -111,12 +111,12 @@ final class Feeder {
   }
 
   /** A large fleet is spread over so many nodes. */
-  void sharedAmong(int nodes) {
+  public void sharedAmong(int nodes) {
     feedingNodes = Math.max(1, nodes);
   }
 
   /** An agent that has just caught up has no lease yet, so its first does not wait for a turn. */
-  void sendLease(Subscriber subscriber, ToAgent lease) {
+  public void sendLease(Subscriber subscriber, ToAgent lease) {
     sendWithFeed(subscriber, lease);
     if (caughtUp.remove(subscriber)
         && turns.contains(subscriber)
@@ -126,18 +126,18 @@ final class Feeder {
     }
   }
 
-  void ledgerChanged() {
+  public void ledgerChanged() {
     turnsOwed = turns.size() + unchecked.size();
   }
 
   /** Zero or less if a round is due. */
-  long nanosUntilDue(long nowNanos) {
+  public long nanosUntilDue(long nowNanos) {
     long forTurns = turnsOwed > 0 ? 0 : retrying ? retryNanos - nowNanos : Long.MAX_VALUE;
     return Math.min(
         Math.max(forTurns, nextRoundNanos - nowNanos), transfers.nanosUntilDue(nowNanos));
   }
 
-  void step(long nowNanos) {
+  public void step(long nowNanos) {
     // A small fleet has little to wait for on its return, and its receipts would feel the work.
     if (ledger.registry().tables().size() > SUBSCRIBERS_PER_ROUND) {
       transfers.prepare(nowNanos);
@@ -196,7 +196,7 @@ final class Feeder {
     int busiest = Math.max(own, fleet > SUBSCRIBERS_PER_ROUND ? fleet / feedingNodes : 0);
     int rounds = Math.min(Math.ceilDiv(busiest, SUBSCRIBERS_PER_ROUND), MOST_ROUNDS_PER_LAP);
     Extent whole = Extent.of(ledger);
-    Map<Long, Stretch> encoded = new HashMap<>();
+    Map<Long, FeedBatch> encoded = new HashMap<>();
     int bytes = 0;
     int feeds = 0;
     for (int left = Math.ceilDiv(turns.size(), rounds);
@@ -220,7 +220,7 @@ final class Feeder {
 
   /** Returns the bytes sent. */
   private int serve(
-      Subscriber subscriber, Extent whole, Map<Long, Stretch> encoded, long nowNanos) {
+      Subscriber subscriber, Extent whole, Map<Long, FeedBatch> encoded, long nowNanos) {
     if (subscriber.has(whole)) {
       return 0;
     }
@@ -235,13 +235,13 @@ final class Feeder {
     return bytes;
   }
 
-  private int send(Subscriber subscriber, Extent whole, Map<Long, Stretch> encoded) {
-    Stretch stretch =
-        encoded.computeIfAbsent(subscriber.position(), after -> new Stretch(ledger, after));
-    stretch.sendTo(subscriber);
+  private int send(Subscriber subscriber, Extent whole, Map<Long, FeedBatch> encoded) {
+    FeedBatch batch =
+        encoded.computeIfAbsent(subscriber.position(), after -> new FeedBatch(ledger, after));
+    batch.sendTo(subscriber);
     if (!subscriber.has(whole)) {
       ledgerChanged();
     }
-    return stretch.bytes();
+    return batch.bytes();
   }
 }

@@ -1,8 +1,8 @@
-package io.fenceline.log.core;
+package io.fenceline.log.feed;
 
 import com.google.protobuf.ByteString;
+import io.fenceline.protocol.Chunk;
 import io.fenceline.protocol.Framing;
-import io.fenceline.protocol.Parcel;
 import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.TablePart;
 import io.fenceline.protocol.pb.ToAgent;
@@ -10,16 +10,16 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One message of a catch-up, ready for any number of subscribers. */
-final class Encoded {
+final class CatchUpMessage {
   /** A shorter message is not worth the detour. */
-  private static final int LEAST_PARCEL_BYTES = 2 << 10;
+  private static final int LEAST_CHUNK_BYTES = 2 << 10;
 
   private final byte[] whole;
   private final byte[] brief;
-  private final @Nullable Parcel parcel;
+  private final @Nullable Chunk chunk;
 
-  /** The parcel holds only the cells, so it is the same whichever node made it, and when. */
-  Encoded(ToAgent message) {
+  /** The chunk holds only the cells, so it is the same whichever node made it, and when. */
+  CatchUpMessage(ToAgent message) {
     ToAgent.Builder head = message.toBuilder();
     ToAgent.Builder rest = ToAgent.newBuilder();
     if (message.getFeed().hasPacked()) {
@@ -31,8 +31,8 @@ final class Encoded {
     }
     ByteString content = rest.build().toByteString();
     whole = Framing.frame(message);
-    parcel = content.size() < LEAST_PARCEL_BYTES ? null : new Parcel(content);
-    brief = parcel == null ? whole : Framing.frame(head.setRest(parcel.name()).build());
+    chunk = content.size() < LEAST_CHUNK_BYTES ? null : new Chunk(content);
+    brief = chunk == null ? whole : Framing.frame(head.setRest(chunk.name()).build());
   }
 
   int bytes() {
@@ -43,10 +43,10 @@ final class Encoded {
     return whole;
   }
 
-  /** For an agent with a relay. It may name a parcel, which is then put among the others. */
-  byte[] brief(Map<ByteString, ByteString> parcels) {
-    if (parcel != null) {
-      parcels.put(parcel.name(), parcel.content());
+  /** For an agent with a relay. It may name a chunk, which is then put among the others. */
+  byte[] brief(Map<ByteString, ByteString> chunks) {
+    if (chunk != null) {
+      chunks.put(chunk.name(), chunk.content());
     }
     return brief;
   }

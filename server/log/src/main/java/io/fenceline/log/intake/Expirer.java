@@ -1,4 +1,4 @@
-package io.fenceline.log.core;
+package io.fenceline.log.intake;
 
 import io.fenceline.log.Limits;
 import io.fenceline.log.ledger.EndDates;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Revokes grants as their ends come, one entry at a time. An end has come once the cluster's time
  * is surely past it: a revoke cannot be taken back, so one wrong clock must not bring it early.
  */
-final class Expirer {
+public final class Expirer {
   /** A single revoke waits behind no more than this, unless the fleet is waiting for leases. */
   private static final int MOST_IN_AN_ENTRY = 1_000;
 
@@ -35,7 +35,7 @@ final class Expirer {
   private final BiConsumer<LogEntry.Builder, Consumer<@Nullable Answer>> propose;
   private @Nullable Ending firstProposed;
 
-  Expirer(
+  public Expirer(
       Ledger ledger,
       Supplier<Moment> time,
       BiConsumer<LogEntry.Builder, Consumer<@Nullable Answer>> propose) {
@@ -46,7 +46,7 @@ final class Expirer {
   }
 
   /** Proposes what is due, and returns whether leases may be renewed after it. */
-  boolean step() {
+  public boolean step() {
     if (firstProposed == null && ends.nextMicros() == Long.MAX_VALUE) {
       return true;
     }

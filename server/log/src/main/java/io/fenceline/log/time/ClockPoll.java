@@ -1,5 +1,6 @@
-package io.fenceline.log.core;
+package io.fenceline.log.time;
 
+import io.fenceline.log.feed.AgentConnection;
 import io.fenceline.protocol.pb.ClockAnswer;
 import io.fenceline.protocol.pb.ClockQuestion;
 import io.fenceline.protocol.pb.PeerMessage;
@@ -19,7 +20,7 @@ import java.util.random.RandomGenerator;
  * Keeps the {@link Witnesses} up to date. It asks the connected hosts one at a time, in random
  * order, so its cost does not grow with the fleet, and asks the other nodes what they have heard.
  */
-final class ClockPoll {
+public final class ClockPoll {
   private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
   private static final long PEERS_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -28,12 +29,12 @@ final class ClockPoll {
   private final long clockId;
   private final RandomGenerator random;
   private final Consumer<PeerMessage.Builder> toPeers;
-  private final List<Link> round = new ArrayList<>();
+  private final List<AgentConnection> round = new ArrayList<>();
   private long turnNanos;
   private long roundNanos;
   private long peersNanos;
 
-  ClockPoll(
+  public ClockPoll(
       Witnesses witnesses,
       long clockId,
       RandomGenerator random,
@@ -48,7 +49,7 @@ final class ClockPoll {
     peersNanos = nowNanos - PEERS_NANOS;
   }
 
-  void step(Set<Link> connected, long nowNanos) {
+  public void step(Set<AgentConnection> connected, long nowNanos) {
     if (nowNanos - turnNanos < TURN_NANOS) {
       return;
     }
@@ -67,26 +68,26 @@ final class ClockPoll {
     }
   }
 
-  void answered(String host, ClockAnswer answer, long nowNanos) {
+  public void answered(String host, ClockAnswer answer, long nowNanos) {
     Interval time = new Interval(answer.getWallMicros(), answer.getWallMicros());
     Witness witness = Witness.newBuilder().setHost(host).setTime(time.toMoment()).build();
     add(answer.getQuestion(), List.of(witness), nowNanos);
   }
 
-  void answered(Testimony testimony, long nowNanos) {
+  public void answered(Testimony testimony, long nowNanos) {
     add(testimony.getQuestion(), testimony.getWitnessesList(), nowNanos);
   }
 
-  Testimony answer(ClockQuestion question, long nowNanos) {
+  public Testimony answer(ClockQuestion question, long nowNanos) {
     return Testimony.newBuilder()
         .setQuestion(question)
         .addAllWitnesses(witnesses.testify(nowNanos))
         .build();
   }
 
-  private void askNextHost(Set<Link> connected, ClockQuestion question) {
+  private void askNextHost(Set<AgentConnection> connected, ClockQuestion question) {
     while (!round.isEmpty()) {
-      Link link = round.removeLast();
+      AgentConnection link = round.removeLast();
       if (connected.contains(link) && link.writable()) {
         link.send(ToAgent.newBuilder().setClockQuestion(question).build());
         return;

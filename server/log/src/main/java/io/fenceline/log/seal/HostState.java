@@ -1,4 +1,4 @@
-package io.fenceline.log.core;
+package io.fenceline.log.seal;
 
 import io.fenceline.protocol.pb.Cause;
 import io.fenceline.protocol.pb.Fenced;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * What this node knows about one table that the ledger does not hold: when it saw each renewal, and
  * the agent's latest report. Losing it only delays receipts.
  */
-final class TableWatch {
+public final class HostState {
   private record Renewal(long position, long seenNanos) {}
 
   private final long fenceWaitNanos;
@@ -50,7 +50,7 @@ final class TableWatch {
   private boolean sharesHistory;
 
   /** Counts from now, as if the table had renewed just before every revoke that is still open. */
-  TableWatch(TableRow row, long fenceWaitNanos, long nowNanos) {
+  public HostState(TableRow row, long fenceWaitNanos, long nowNanos) {
     this.row = row;
     this.fenceWaitNanos = fenceWaitNanos;
     this.firstSeenNanos = nowNanos;
@@ -58,7 +58,7 @@ final class TableWatch {
     changed(row);
   }
 
-  TableRow row() {
+  public TableRow row() {
     return row;
   }
 
@@ -76,36 +76,36 @@ final class TableWatch {
   }
 
   /** A renewal has been applied, after the revoke at this position. */
-  void renewed(long position, long nowNanos) {
+  public void renewed(long position, long nowNanos) {
     unexpired.addLast(new Renewal(position, nowNanos));
     lastRenewalNanos = nowNanos;
     dropExpired(nowNanos);
   }
 
   /** Whether its last request for a lease showed that it holds a part of this log. */
-  boolean sharesHistory() {
+  public boolean sharesHistory() {
     return sharesHistory;
   }
 
-  void sharesHistory(boolean shown) {
+  public void sharesHistory(boolean shown) {
     sharesHistory = shown;
   }
 
-  void renewalProposed() {
+  public void renewalProposed() {
     renewalsInFlight++;
   }
 
-  void renewalSettled() {
+  public void renewalSettled() {
     renewalsInFlight--;
   }
 
   /** Every lease that lacks a revoke up to here has run out. */
-  long expiredThrough(long nowNanos) {
+  public long expiredThrough(long nowNanos) {
     dropExpired(nowNanos);
     return unexpired.isEmpty() ? Long.MAX_VALUE : unexpired.getFirst().position();
   }
 
-  long nanosSinceRenewal(long nowNanos) {
+  public long nanosSinceRenewal(long nowNanos) {
     return nowNanos - lastRenewalNanos;
   }
 
@@ -115,7 +115,7 @@ final class TableWatch {
   }
 
   /** Both have gone on renewing for longer than a message from before a reboot would take. */
-  boolean runsBeside(TableWatch other, long nowNanos) {
+  public boolean runsBeside(HostState other, long nowNanos) {
     long bothSeenNanos =
         firstSeenNanos - other.firstSeenNanos > 0 ? firstSeenNanos : other.firstSeenNanos;
     return !other.equals(this)
@@ -124,7 +124,7 @@ final class TableWatch {
                 !each.lapsed(nowNanos) && each.lastRenewalNanos - bothSeenNanos > fenceWaitNanos);
   }
 
-  boolean joinedAfterLastRenewalOf(TableWatch other) {
+  boolean joinedAfterLastRenewalOf(HostState other) {
     return firstSeenNanos - other.lastRenewalNanos > 0;
   }
 
@@ -132,7 +132,7 @@ final class TableWatch {
    * Takes a report if it is the newest. One from a roster that this node has not applied yet is
    * dropped: it may be silent about a component that has departed without acknowledging.
    */
-  void reported(int incarnation, Report next) {
+  public void reported(int incarnation, Report next) {
     if (incarnation == row.getIncarnation()
         && next.getRosterVersion() <= row.getVersion()
         && (incarnation != reportIncarnation || next.getSequence() > report.getSequence())) {
@@ -142,7 +142,7 @@ final class TableWatch {
     }
   }
 
-  long reportedThrough() {
+  public long reportedThrough() {
     return report.getThrough();
   }
 
@@ -152,16 +152,16 @@ final class TableWatch {
   }
 
   /** The members that are not simply blocked for all that the report covers. */
-  List<Laggard> laggards() {
+  public List<Laggard> laggards() {
     return laggards;
   }
 
   /** Up to here every member has acknowledged, but for the {@link #silent}. */
-  long answeredThrough() {
+  public long answeredThrough() {
     return answeredThrough;
   }
 
-  List<Silence> silent() {
+  public List<Silence> silent() {
     return silent;
   }
 
@@ -236,19 +236,19 @@ final class TableWatch {
     return through < first ? 0 : through;
   }
 
-  String trouble() {
+  public String trouble() {
     return trouble;
   }
 
-  void trouble(String text) {
+  public void trouble(String text) {
     trouble = text;
   }
 
-  int deadlineKills() {
+  public int deadlineKills() {
     return deadlineKills;
   }
 
-  void deadlineKills(int count) {
+  public void deadlineKills(int count) {
     deadlineKills = count;
   }
 

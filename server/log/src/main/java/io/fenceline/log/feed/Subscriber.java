@@ -1,4 +1,4 @@
-package io.fenceline.log.core;
+package io.fenceline.log.feed;
 
 import com.google.common.primitives.Bytes;
 import io.fenceline.log.ledger.Ledger;
@@ -26,7 +26,7 @@ final class Subscriber {
     }
   }
 
-  private final Link link;
+  private final AgentConnection link;
   private final Subscribe request;
   private Extent sent;
   private byte[] held = NOTHING;
@@ -37,13 +37,13 @@ final class Subscriber {
   private long reported;
   private long lastTurnNanos;
 
-  Subscriber(Link link, Subscribe subscribe) {
+  Subscriber(AgentConnection link, Subscribe subscribe) {
     this.link = link;
     request = subscribe;
     sent = new Extent(subscribe.getPosition(), -1, -1);
   }
 
-  Link link() {
+  AgentConnection link() {
     return link;
   }
 

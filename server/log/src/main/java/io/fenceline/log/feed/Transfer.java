@@ -1,6 +1,6 @@
-package io.fenceline.log.core;
+package io.fenceline.log.feed;
 
-import io.fenceline.log.core.Backlog.Edition;
+import io.fenceline.log.feed.CatchUpEncoder.TableSnapshot;
 import io.fenceline.log.ledger.Cells;
 import io.fenceline.log.ledger.Ledger;
 import org.jspecify.annotations.Nullable;
@@ -11,25 +11,25 @@ final class Transfer {
   private static final int PACKET_BYTES = 16 << 10;
 
   private final Ledger ledger;
-  private final Backlog backlog;
+  private final CatchUpEncoder encoder;
   private final Subscriber subscriber;
 
   /** Set while the whole table is being sent. */
-  private @Nullable Edition edition;
+  private @Nullable TableSnapshot snapshot;
 
   private int nextPage;
   private int nextApp;
 
-  Transfer(Ledger ledger, Backlog backlog, Subscriber subscriber) {
+  Transfer(Ledger ledger, CatchUpEncoder encoder, Subscriber subscriber) {
     this.ledger = ledger;
-    this.backlog = backlog;
+    this.encoder = encoder;
     this.subscriber = subscriber;
   }
 
   /** Whether a subscriber at this position needs a transfer, and not just its turn at the feed. */
   static boolean isNeeded(Ledger ledger, long position) {
     return !ledger.recent().reaches(position)
-        || ledger.recent().changesAfter(position) > Backlog.stepRevokes(ledger);
+        || ledger.recent().changesAfter(position) > CatchUpEncoder.stepRevokes(ledger);
   }
 
   Subscriber subscriber() {
@@ -46,49 +46,49 @@ final class Transfer {
   }
 
   boolean isDone() {
-    return edition == null && subscriber.position() == ledger.position();
+    return snapshot == null && subscriber.position() == ledger.position();
   }
 
   /**
-   * Sends a packet, and returns its bytes. It is a short one if the backlog's work reaches the
+   * Sends a packet, and returns its bytes. It is a short one if the encoder's work reaches the
    * limit.
    */
   int sendNext(long workLimit, long nowNanos) {
     do {
       addNext(nowNanos);
-    } while (!isDone() && subscriber.heldBytes() < PACKET_BYTES && backlog.work() < workLimit);
+    } while (!isDone() && subscriber.heldBytes() < PACKET_BYTES && encoder.work() < workLimit);
     int bytes = subscriber.heldBytes();
     subscriber.flush();
     return bytes;
   }
 
   private void addNext(long nowNanos) {
-    if (edition == null && ledger.recent().reaches(subscriber.position())) {
-      backlog.addBlock(subscriber);
+    if (snapshot == null && ledger.recent().reaches(subscriber.position())) {
+      encoder.addBlock(subscriber);
       return;
     }
-    if (edition == null) {
-      edition = backlog.edition(nowNanos);
+    if (snapshot == null) {
+      snapshot = encoder.snapshot(nowNanos);
       nextPage = 0;
       nextApp = 0;
     }
-    int page = nextApp > 0 ? -1 : backlog.nextPage(edition, nextPage);
+    int page = nextApp > 0 ? -1 : encoder.nextPage(snapshot, nextPage);
     if (page < 0) {
-      addApps(edition);
+      addApps(snapshot);
     } else {
       nextPage = page + 1;
-      backlog.addPage(subscriber, edition, page);
+      encoder.addPage(subscriber, snapshot, page);
     }
   }
 
-  private void addApps(Edition of) {
-    byte[] frame = backlog.apps(of, nextApp);
+  private void addApps(TableSnapshot of) {
+    byte[] frame = encoder.apps(of, nextApp);
     nextApp += Cells.PAGE_CELLS;
     if (nextApp < of.extent().appCount()) {
       subscriber.hold(frame);
     } else {
       subscriber.hold(frame, of.extent());
-      edition = null;
+      snapshot = null;
     }
   }
 }

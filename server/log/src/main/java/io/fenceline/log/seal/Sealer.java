@@ -1,4 +1,4 @@
-package io.fenceline.log.core;
+package io.fenceline.log.seal;
 
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
@@ -18,24 +18,24 @@ import java.util.TreeSet;
  * Works out which revokes have no component left pending. All that it relies on stays true once it
  * is true, so a seal is right however late it commits, and whichever leader proposed it.
  */
-final class Sealer {
+public final class Sealer {
   /** Keeps one log entry small when thousands of tables expire together. */
   private static final int EXCEPTIONS_PER_ENTRY = 100_000;
 
   private final Ledger ledger;
-  private final Fleet fleet;
+  private final HostStates hosts;
 
-  Sealer(Ledger ledger, Fleet fleet) {
+  public Sealer(Ledger ledger, HostStates hosts) {
     this.ledger = ledger;
-    this.fleet = fleet;
+    this.hosts = hosts;
   }
 
   /** Seals for those of the candidates that are complete. It consumes the set. */
-  List<Seal> seal(RangeSet<Long> candidates, long nowNanos) {
+  public List<Seal> seal(RangeSet<Long> candidates, long nowNanos) {
     long first = candidates.span().lowerEndpoint();
     long through = ledger.position();
     NavigableSet<Long> cuts = new TreeSet<>();
-    for (TableWatch table : fleet.all()) {
+    for (HostState table : hosts.all()) {
       // Reading a table's leases is half of this loop's cost, and few tables need it.
       boolean holdsNothing = table.accountedThrough() >= through && table.laggards().isEmpty();
       long expired = holdsNothing ? 0 : table.expiredThrough(nowNanos);
@@ -62,12 +62,12 @@ final class Sealer {
   }
 
   /** Only for a revoke that the ledger holds. */
-  Progress progress(long position, long nowNanos) {
+  public Progress progress(long position, long nowNanos) {
     Progress.Builder progress = Progress.newBuilder().setEvent(ledger.event());
     if (!ledger.open().contains(position)) {
       return progress.setSealed(true).build();
     }
-    for (TableWatch table : fleet.all()) {
+    for (HostState table : hosts.all()) {
       table.explain(position, position <= table.expiredThrough(nowNanos), progress);
     }
     departures(ledger, position, position)
@@ -86,7 +86,7 @@ final class Sealer {
         long end = cut == null ? range.upperEndpoint() : Math.min(cut, range.upperEndpoint());
         Seal.Builder seal =
             Seal.newBuilder().setFirst(first).setLast(end - 1).setBlockedAtHost(true);
-        fleet.all().forEach(table -> table.explain(seal));
+        hosts.all().forEach(table -> table.explain(seal));
         seal.addAllFenced(departures(ledger, first, end - 1));
         exceptions += 1 + seal.getFencedCount() + seal.getExpiredTablesCount();
         seals.add(seal.build());
@@ -106,7 +106,7 @@ final class Sealer {
         left.add(
             Fenced.newBuilder()
                 .setComponent(departure.getComponent())
-                .setAfter(TableWatch.after(first, departure.getAcknowledgedThrough()))
+                .setAfter(HostState.after(first, departure.getAcknowledgedThrough()))
                 .setCause(departure.getCause())
                 .build());
       }

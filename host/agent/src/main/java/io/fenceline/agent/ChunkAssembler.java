@@ -2,7 +2,7 @@ package io.fenceline.agent;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.fenceline.protocol.Parcel;
+import io.fenceline.protocol.Chunk;
 import io.fenceline.protocol.pb.ToAgent;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -12,21 +12,21 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Completes the messages from one node that name a parcel. What comes out is what the node would
+ * Completes the messages from one node that name a chunk. What comes out is what the node would
  * have sent to an agent without a relay, and the cells come in the same order: a table's last part
  * says that all before it have been written.
  */
-final class Inbox {
+final class ChunkAssembler {
   private static final long MILLIS = 1_000_000;
   private static final long MOST_PATIENCE_NANOS = 1_000 * MILLIS;
 
-  /** So a relay that drips its parcels is given up too. */
-  private static final long PATIENCE_PER_PARCEL_NANOS = 10 * MILLIS;
+  /** So a relay that drips its chunks is given up too. */
+  private static final long PATIENCE_PER_CHUNK_NANOS = 10 * MILLIS;
 
   /** More than this between two calls of {@link #isOverdue} was this process's own pause. */
   private static final long MOST_COUNTED_NANOS = 100 * MILLIS;
 
-  /** Where things go. No method calls back into the inbox. */
+  /** Where things go. No method calls back into the assembler. */
   interface Port {
     void wantFromRelay(ByteString name);
 
@@ -42,7 +42,7 @@ final class Inbox {
   private long patienceNanos = MOST_PATIENCE_NANOS;
   private long checkedNanos;
 
-  Inbox(Port port) {
+  ChunkAssembler(Port port) {
     this.port = port;
   }
 
@@ -60,17 +60,17 @@ final class Inbox {
     }
   }
 
-  /** A parcel that is not wanted is ignored, as one that has been changed is. */
-  void add(Parcel parcel) throws InvalidProtocolBufferException {
-    if (wanted.remove(parcel.name())) {
-      fetching.remove(parcel.name());
-      arrived.put(parcel.name(), parcel.content());
-      patienceNanos = Math.min(patienceNanos + PATIENCE_PER_PARCEL_NANOS, MOST_PATIENCE_NANOS);
+  /** A chunk that is not wanted is ignored, as one that has been changed is. */
+  void add(Chunk chunk) throws InvalidProtocolBufferException {
+    if (wanted.remove(chunk.name())) {
+      fetching.remove(chunk.name());
+      arrived.put(chunk.name(), chunk.content());
+      patienceNanos = Math.min(patienceNanos + PATIENCE_PER_CHUNK_NANOS, MOST_PATIENCE_NANOS);
       release();
     }
   }
 
-  /** Whether to fetch a parcel that the relay lacks from this node, which is done once at most. */
+  /** Whether to fetch a chunk that the relay lacks from this node, which is done once at most. */
   boolean startsFetching(ByteString name) {
     return wanted.contains(name) && fetching.add(name);
   }
@@ -88,7 +88,7 @@ final class Inbox {
     }
     // A name that comes twice is asked for again once its first message has gone.
     while (!unasked.isEmpty()
-        && wanted.size() + arrived.size() < Parcel.MOST_WANTED
+        && wanted.size() + arrived.size() < Chunk.MOST_WANTED
         && !arrived.containsKey(unasked.getFirst())
         && wanted.add(unasked.getFirst())) {
       port.wantFromRelay(unasked.removeFirst());

@@ -1,4 +1,4 @@
-package io.fenceline.log.core;
+package io.fenceline.log.seal;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Works out which components have themselves seen the latest revokes. It counts a component as
  * having done so only on its agent's report, so a roll call is right however late it commits.
  */
-final class RollCaller {
+public final class RollCaller {
   private static final long SPACING_NANOS = MILLISECONDS.toNanos(400);
   private static final long LOOK_NANOS = MILLISECONDS.toNanos(20);
 
@@ -22,7 +22,7 @@ final class RollCaller {
   private record Sample(long position, long nanos) {}
 
   private final Ledger ledger;
-  private final Fleet fleet;
+  private final HostStates hosts;
   private final Deque<Sample> samples = new ArrayDeque<>();
 
   /** No host is waited for any longer up to here. A new leader counts from its own start. */
@@ -32,15 +32,15 @@ final class RollCaller {
   private long nextCallNanos;
   private boolean proposed;
 
-  RollCaller(Ledger ledger, Fleet fleet, long nowNanos) {
+  public RollCaller(Ledger ledger, HostStates hosts, long nowNanos) {
     this.ledger = ledger;
-    this.fleet = fleet;
+    this.hosts = hosts;
     nextLookNanos = nowNanos;
     nextCallNanos = nowNanos;
   }
 
   /** The roll call to propose now, without its time. There is no other until {@link #settled}. */
-  RollCall.@Nullable Builder next(long nowNanos) {
+  public RollCall.@Nullable Builder next(long nowNanos) {
     if (nowNanos - nextLookNanos < 0 || ledger.calledThrough() >= ledger.position()) {
       return null;
     }
@@ -61,17 +61,17 @@ final class RollCaller {
     nextCallNanos = last < ready ? nowNanos : nowNanos + SPACING_NANOS;
     proposed = true;
     RollCall.Builder call = RollCall.newBuilder().setFirst(first).setLast(last);
-    fleet.all().forEach(table -> table.explain(call));
+    hosts.all().forEach(table -> table.explain(call));
     return call.addAllSilent(Sealer.departures(ledger, first, last));
   }
 
-  void settled() {
+  public void settled() {
     proposed = false;
   }
 
   private long readyThrough() {
     long ready = ledger.position();
-    for (TableWatch table : fleet.all()) {
+    for (HostState table : hosts.all()) {
       ready = Math.min(ready, Math.max(table.answeredThrough(), overdueThrough));
     }
     return ready;
@@ -82,7 +82,7 @@ final class RollCaller {
    */
   private long firstCut(long first, long ready) {
     long last = ready;
-    for (TableWatch table : fleet.all()) {
+    for (HostState table : hosts.all()) {
       last = table.answeredThrough() >= first ? Math.min(last, table.answeredThrough()) : last;
     }
     return last;

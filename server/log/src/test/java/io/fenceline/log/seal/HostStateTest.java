@@ -1,4 +1,4 @@
-package io.fenceline.log.core;
+package io.fenceline.log.seal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,7 +10,7 @@ import io.fenceline.protocol.pb.TableRow;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class TableWatchTest {
+class HostStateTest {
   @Test
   void aMemberHoldsBackNoRevokeFromBeforeItJoined() {
     TableRow row =
@@ -19,7 +19,7 @@ class TableWatchTest {
             .addMembers(member(1, 10))
             .addMembers(member(2, 54))
             .build();
-    TableWatch watch = new TableWatch(row, 4_400_000_000L, 0);
+    HostState watch = new HostState(row, 4_400_000_000L, 0);
     Laggard pending =
         Laggard.newBuilder()
             .setComponent(2)

@@ -1,8 +1,10 @@
-package io.fenceline.log.core;
+package io.fenceline.log.feed;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fenceline.log.ledger.Ledger;
+import io.fenceline.log.seal.HostState;
+import io.fenceline.log.seal.HostStates;
 import io.fenceline.protocol.pb.Subscribe;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -13,7 +15,7 @@ import java.util.Map;
  * Has the leader itself feed a host whose report is late through a follower. A majority hides one
  * stalled path between log nodes from a commit, but not from the hosts behind it.
  */
-final class Hedger {
+public final class Hedger {
   /** A larger fleet is fed in laps that take longer than this waits. */
   private static final int MOST_TABLES = 4 * Feeder.SUBSCRIBERS_PER_ROUND;
 
@@ -31,27 +33,27 @@ final class Hedger {
   private record Hedge(Subscriber subscriber, long untilNanos) {}
 
   private final Ledger ledger;
-  private final Fleet fleet;
+  private final HostStates hosts;
   private final Deque<Sample> notYetLate = new ArrayDeque<>();
   private final Deque<Sample> late = new ArrayDeque<>();
-  private final Map<Link, Hedge> hedges = new HashMap<>();
+  private final Map<AgentConnection, Hedge> hedges = new HashMap<>();
   private long sampled;
   private long dueThrough;
   private long hopelessBelow;
 
-  Hedger(Ledger ledger, Fleet fleet) {
+  public Hedger(Ledger ledger, HostStates hosts) {
     this.ledger = ledger;
-    this.fleet = fleet;
+    this.hosts = hosts;
   }
 
-  void step(Agents agents, long nowNanos) {
-    if (fleet.all().size() > MOST_TABLES || !advance(nowNanos)) {
+  public void step(AgentSessions agents, long nowNanos) {
+    if (hosts.all().size() > MOST_TABLES || !advance(nowNanos)) {
       return;
     }
     hedges.values().removeIf(hedge -> nowNanos - hedge.untilNanos > 0);
-    Map<Long, Stretch> encoded = new HashMap<>();
+    Map<Long, FeedBatch> encoded = new HashMap<>();
     agents.forEachFedElsewhere((link, key) -> {
-      TableWatch table = fleet.get(key);
+      HostState table = hosts.get(key);
       // No Subscribe has vouched for its history, and a log that went back must not extend it.
       if (table != null && table.sharesHistory()) {
         hedgeIfLate(link, table.reportedThrough(), nowNanos);
@@ -78,7 +80,7 @@ final class Hedger {
     return changed;
   }
 
-  private void hedgeIfLate(Link link, long reported, long nowNanos) {
+  private void hedgeIfLate(AgentConnection link, long reported, long nowNanos) {
     if (reported < dueThrough && reported >= hopelessBelow) {
       Hedge earlier = hedges.get(link);
       Subscriber subscriber =
@@ -89,7 +91,7 @@ final class Hedger {
     }
   }
 
-  private void feed(Link link, Map<Long, Stretch> encoded) {
+  private void feed(AgentConnection link, Map<Long, FeedBatch> encoded) {
     Hedge hedge = hedges.get(link);
     if (hedge == null || !link.writable()) {
       return;
@@ -97,7 +99,7 @@ final class Hedger {
     long position = hedge.subscriber.position();
     if (position < ledger.position() && !Transfer.isNeeded(ledger, position)) {
       encoded
-          .computeIfAbsent(position, after -> new Stretch(ledger, after))
+          .computeIfAbsent(position, after -> new FeedBatch(ledger, after))
           .sendTo(hedge.subscriber);
     }
   }

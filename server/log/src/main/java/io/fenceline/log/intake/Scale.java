@@ -1,4 +1,4 @@
-package io.fenceline.log.core;
+package io.fenceline.log.intake;
 
 import io.fenceline.log.Limits;
 import io.fenceline.log.ledger.Loads;
@@ -16,7 +16,7 @@ import java.util.function.Consumer;
  * node to apply at once. The unit is the time and memory that an ordinary item takes. A request
  * weighs as much as its items, its bytes or the grants that it goes through, whichever is most.
  */
-final class Scale {
+public final class Scale {
   /** What an entry costs beside its items. */
   static final int ENTRY_WEIGHT = 10;
 
@@ -28,12 +28,12 @@ final class Scale {
   /** What unanswered grant requests may add to patients' rows, which the ledger does not show. */
   private final Map<String, Integer> growing = new HashMap<>();
 
-  Scale(Loads loads, Intake intake) {
+  public Scale(Loads loads, Intake intake) {
     this.loads = loads;
     this.intake = intake;
   }
 
-  void offer(Request request, Consumer<Reply> reply, long nowNanos) {
+  public void offer(Request request, Consumer<Reply> reply, long nowNanos) {
     Rejection excess = Loads.excess(loads.of(request, Map.of()));
     if (excess != null) {
       reply.accept(Reply.newBuilder().setRejection(excess).build());

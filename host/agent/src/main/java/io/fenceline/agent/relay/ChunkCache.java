@@ -3,9 +3,9 @@ package io.fenceline.agent.relay;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
+import io.fenceline.protocol.Chunk;
 import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.Latest;
-import io.fenceline.protocol.Parcel;
 import io.fenceline.protocol.pb.FromRelay;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -15,46 +15,47 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A relay's parcels, and the agents that wait for those that it lacks. One of them at a time is
- * sent to fetch each. Any thread may call it.
+ * A relay's chunks, and the agents that wait for those that it lacks. One of them at a time is sent
+ * to fetch each. Any thread may call it.
  */
-final class Shelf {
+final class ChunkCache {
   private static final long KEPT_BYTES = 64 << 20;
 
   /** An agent gives its relay up after a second, so two more get a turn before then. */
-  private static final long ERRAND_NANOS = MILLISECONDS.toNanos(300);
+  private static final long FETCH_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
 
   private static final int MOST_LACKING = 10_000;
 
   /** An agent's connection. No method blocks or calls back. */
-  interface Customer {
+  interface Requester {
     void send(byte[] frame);
   }
 
   private static final class Queue {
-    final Deque<Customer> notSent = new ArrayDeque<>();
+    final Deque<Requester> notSent = new ArrayDeque<>();
     long sentNanos;
   }
 
   private final Map<ByteString, byte[]> frames = Latest.weighing(KEPT_BYTES, frame -> frame.length);
   private final Map<ByteString, Queue> lacking = new HashMap<>();
 
-  void want(Customer customer, ByteString name, long nowNanos) {
-    byte[] answer = answer(customer, name, nowNanos);
+  void want(Requester requester, ByteString name, long nowNanos) {
+    byte[] answer = answer(requester, name, nowNanos);
     if (answer != null) {
-      customer.send(answer);
+      requester.send(answer);
     }
   }
 
-  /** Returns null if the customer has to wait. */
-  private synchronized byte @Nullable [] answer(Customer customer, ByteString name, long nowNanos) {
+  /** Returns null if the requester has to wait. */
+  private synchronized byte @Nullable [] answer(
+      Requester requester, ByteString name, long nowNanos) {
     byte[] frame = frames.get(name);
     if (frame != null) {
       return frame;
     }
     Queue queue = lacking.get(name);
     if (queue != null && queue.notSent.size() < Relay.MAX_CONNECTIONS) {
-      queue.notSent.addLast(customer);
+      queue.notSent.addLast(requester);
       return null;
     }
     if (queue == null && lacking.size() < MOST_LACKING) {
@@ -65,24 +66,24 @@ final class Shelf {
     return lacks(name);
   }
 
-  void add(Parcel parcel) {
-    byte[] frame = Framing.frame(FromRelay.newBuilder().setParcel(parcel.content()).build());
-    keep(parcel.name(), frame).forEach(customer -> customer.send(frame));
+  void add(Chunk chunk) {
+    byte[] frame = Framing.frame(FromRelay.newBuilder().setChunk(chunk.content()).build());
+    keep(chunk.name(), frame).forEach(requester -> requester.send(frame));
   }
 
   /** Returns those who were waiting for it. */
-  private synchronized List<Customer> keep(ByteString name, byte[] frame) {
+  private synchronized List<Requester> keep(ByteString name, byte[] frame) {
     frames.put(name, frame);
     Queue queue = lacking.remove(name);
     return queue == null ? List.of() : List.copyOf(queue.notSent);
   }
 
-  /** Sends the next in line for each parcel that is overdue. */
+  /** Sends the next in line for each chunk that is overdue. */
   synchronized void tend(long nowNanos) {
     for (var entries = lacking.entrySet().iterator(); entries.hasNext(); ) {
       var entry = entries.next();
       Queue queue = entry.getValue();
-      if (nowNanos - queue.sentNanos < ERRAND_NANOS) {
+      if (nowNanos - queue.sentNanos < FETCH_TIMEOUT_NANOS) {
         continue;
       }
       queue.sentNanos = nowNanos;

@@ -1,4 +1,4 @@
-package io.fenceline.log.core;
+package io.fenceline.log.intake;
 
 import io.fenceline.log.ledger.Requests;
 import io.fenceline.protocol.pb.Reply;
@@ -17,7 +17,7 @@ import java.util.function.Consumer;
  * last ones: a large fleet takes them in more slowly than the log does, and would fall so far
  * behind as to lose its leases. Every other request goes in at once or is refused.
  */
-final class Intake {
+public final class Intake {
   /** Work in flight above which revokes are refused. */
   private static final int REVOKE_ROOM = 60_000;
 
@@ -46,12 +46,12 @@ final class Intake {
   private static final long FLEET_LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** Whether the hosts can take more, with that many items on their way into the log already. */
-  interface Hosts {
+  public interface Hosts {
     boolean keepUp(int itemsInFlight, long nowNanos);
   }
 
   /** A request, and where its one reply goes. */
-  record Asking(Request request, int weight, Consumer<Reply> reply, long sinceNanos) {
+  public record Asking(Request request, int weight, Consumer<Reply> reply, long sinceNanos) {
 
     boolean isLarge() {
       return weight() > BULK_ABOVE;
@@ -74,7 +74,7 @@ final class Intake {
   private long noSmallRevokesFromNanos;
 
   /** Whatever is admitted must later be {@link #settled}. */
-  Intake(Consumer<Asking> admit, Consumer<Asking> refuse, Hosts hosts, long nowNanos) {
+  public Intake(Consumer<Asking> admit, Consumer<Asking> refuse, Hosts hosts, long nowNanos) {
     this.hosts = hosts;
     this.lookedNanos = nowNanos;
     this.admit = admit;
@@ -83,7 +83,7 @@ final class Intake {
     this.noSmallRevokesFromNanos = nowNanos;
   }
 
-  void offer(Asking asking) {
+  public void offer(Asking asking) {
     boolean revoke = Requests.revokes(asking.request());
     if (revoke) {
       quietFromNanos = asking.sinceNanos() + QUIET_NANOS;
@@ -118,7 +118,7 @@ final class Intake {
     }
   }
 
-  void settled(Asking asking) {
+  public void settled(Asking asking) {
     if (asking.isBulk()) {
       bulkInFlight -= asking.weight();
     } else {
@@ -126,7 +126,7 @@ final class Intake {
     }
   }
 
-  void step(long nowNanos) {
+  public void step(long nowNanos) {
     if (nowNanos - lookedNanos >= FLEET_LOOK_NANOS) {
       lookedNanos = nowNanos;
       while (hasWaiting(waitingForHosts, nowNanos) && hosts.keepUp(otherInFlight, nowNanos)) {

@@ -1,4 +1,4 @@
-package io.fenceline.log.core;
+package io.fenceline.log.seal;
 
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.Registry.TableKey;
@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A watch on each table of the registry. Every replica keeps one, so a new leader has it. */
-final class Fleet {
+public final class HostStates {
   /** Long enough that no cut-off worth riding out makes a whole fleet enrol again. */
   private static final long EVICT_AFTER_NANOS = TimeUnit.HOURS.toNanos(1);
 
@@ -27,38 +27,38 @@ final class Fleet {
   private static final long SILENT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Ledger ledger;
-  private final Map<TableKey, TableWatch> watches = new LinkedHashMap<>();
+  private final Map<TableKey, HostState> watches = new LinkedHashMap<>();
 
-  Fleet(Ledger ledger, long nowNanos) {
+  public HostStates(Ledger ledger, long nowNanos) {
     this.ledger = ledger;
     ledger.registry().tables().forEach(table -> refresh(TableKey.of(table), nowNanos));
   }
 
-  Collection<TableWatch> all() {
+  public Collection<HostState> all() {
     return watches.values();
   }
 
-  @Nullable TableWatch get(TableKey key) {
+  public @Nullable HostState get(TableKey key) {
     return watches.get(key);
   }
 
   /** Follows a change of the registry. */
-  void refresh(TableKey key, long nowNanos) {
+  public void refresh(TableKey key, long nowNanos) {
     TableRow row = ledger.registry().table(key);
-    TableWatch watch = watches.get(key);
+    HostState watch = watches.get(key);
     if (row == null) {
       watches.remove(key);
     } else if (watch == null) {
-      watches.put(key, new TableWatch(row, ledger.terms().fenceWaitNanos(), nowNanos));
+      watches.put(key, new HostState(row, ledger.terms().fenceWaitNanos(), nowNanos));
     } else {
       watch.changed(row);
     }
   }
 
   /** Whether the agents that renew have reported nearly all revokes, counting some yet to come. */
-  boolean keepsUp(int coming, long nowNanos) {
+  public boolean keepsUp(int coming, long nowNanos) {
     long unreported = 0;
-    for (TableWatch watch : watches.values()) {
+    for (HostState watch : watches.values()) {
       if (watch.nanosSinceRenewal(nowNanos) < SILENT_NANOS) {
         unreported += Math.min(unreportedBy(watch) + coming, MOST_COUNTED);
       }
@@ -67,18 +67,18 @@ final class Fleet {
   }
 
   /** In revokes or in cells, whichever is more: one revoke can change thousands of cells. */
-  private long unreportedBy(TableWatch watch) {
+  private long unreportedBy(HostState watch) {
     long reported = watch.reportedThrough();
     long cells = ledger.recent().reaches(reported) ? ledger.recent().changesAfter(reported) : 0;
     return Math.max(ledger.position() - reported, cells);
   }
 
   /** Tables with no lease left that have been silent for long, or that their host has replaced. */
-  List<TableWatch> evictable(long nowNanos) {
-    Map<String, TableWatch> newest = new HashMap<>();
+  public List<HostState> evictable(long nowNanos) {
+    Map<String, HostState> newest = new HashMap<>();
     watches.values().forEach(watch -> newest.put(watch.row().getHost(), watch));
-    List<TableWatch> evictable = new ArrayList<>();
-    for (TableWatch watch : watches.values()) {
+    List<HostState> evictable = new ArrayList<>();
+    for (HostState watch : watches.values()) {
       if (watch.lapsed(nowNanos)
           && (watch.nanosSinceRenewal(nowNanos) > EVICT_AFTER_NANOS
               || newest

@@ -366,6 +366,7 @@
             <version>3.12.0</version>
             <configuration>
               <doclint>none</doclint>
+              <excludePackageNames>*.internal.*:io.fenceline.agent.*</excludePackageNames>
               <quiet>true</quiet>
               <detectOfflineLinks>false</detectOfflineLinks>
             </configuration>

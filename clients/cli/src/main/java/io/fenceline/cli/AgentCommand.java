@@ -3,7 +3,7 @@ package io.fenceline.cli;
 import io.fenceline.agent.Agent;
 import io.fenceline.agent.AgentOptions;
 import io.fenceline.cli.local.AgentConfig;
-import io.fenceline.guard.host.Priority;
+import io.fenceline.guard.internal.linux.Priority;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -1,7 +1,7 @@
 package io.fenceline.agent;
 
 import io.fenceline.agent.core.Rehearsal;
-import io.fenceline.guard.host.DamagedFileException;
+import io.fenceline.guard.internal.shm.DamagedFileException;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
@@ -40,14 +40,14 @@ public final class Agent implements AutoCloseable {
   private final AtomicBoolean closed = new AtomicBoolean();
 
   // The loop's thread owns these.
-  private final Estate estate;
+  private final FdRecovery recovery;
   private @Nullable Incarnation running;
   private String whyStopped = "";
   private long failedNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(RETRY_MILLIS);
 
   private Agent(AgentOptions options) throws IOException {
     this.options = options;
-    estate = new Estate(OtherRelease.chooseNames(options.directory()));
+    recovery = new FdRecovery(OtherRelease.chooseNames(options.directory()));
     credential = new CredentialKeeper(options.credential());
     threads = options.threads() == null ? new AgentThreads(1) : options.threads();
     loop = threads.next();
@@ -74,7 +74,7 @@ public final class Agent implements AutoCloseable {
       throws IOException, InterruptedException {
     Agent agent = new Agent(options);
     try {
-      new Standby(options, agent.credential, agent.loop).awaitVacancy(agent.estate, onReady);
+      new Standby(options, agent.credential, agent.loop).awaitLock(agent.recovery, onReady);
     } catch (IOException | InterruptedException | RuntimeException e) {
       agent.halt();
       throw e;
@@ -92,7 +92,7 @@ public final class Agent implements AutoCloseable {
   }
 
   private boolean incarnate() throws IOException {
-    running = new Incarnation(options, credential, loop, estate, this::failed);
+    running = new Incarnation(options, credential, loop, recovery, this::failed);
     running.tick();
     return true;
   }
@@ -136,7 +136,7 @@ public final class Agent implements AutoCloseable {
 
   /** Whether guards of another release are on this host, so that their agent must keep running. */
   public boolean isBesideOtherGuards() throws IOException {
-    return OtherRelease.hasGuards(estate.directory());
+    return OtherRelease.hasGuards(recovery.directory());
   }
 
   /** Waits until the agent holds a lease, and returns false if it has none in time. */
@@ -179,7 +179,7 @@ public final class Agent implements AutoCloseable {
       running.close();
       running = null;
     }
-    estate.close();
+    recovery.close();
     return true;
   }
 

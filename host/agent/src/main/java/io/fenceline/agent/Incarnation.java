@@ -1,7 +1,7 @@
 package io.fenceline.agent;
 
 import io.fenceline.agent.core.AgentCore;
-import io.fenceline.guard.host.Table;
+import io.fenceline.guard.internal.shm.Table;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.ToAgent;
 import io.netty.channel.EventLoop;
@@ -18,7 +18,7 @@ final class Incarnation implements Links.Listener, AutoCloseable {
 
   private final EventLoop loop;
   private final Consumer<Throwable> onFailure;
-  private final Premises premises;
+  private final HostResources resources;
   private final Links links;
   private final AgentCore core;
   private final TroubleLog troubles;
@@ -34,18 +34,18 @@ final class Incarnation implements Links.Listener, AutoCloseable {
       AgentOptions options,
       CredentialKeeper credential,
       EventLoop loop,
-      Estate estate,
+      FdRecovery recovery,
       Consumer<Throwable> onFailure)
       throws IOException {
     this.loop = loop;
     this.onFailure = onFailure;
     troubles = new TroubleLog(options.directory());
-    premises = new Premises(estate.directory(), estate);
+    resources = new HostResources(recovery.directory(), recovery);
     links = new Links(options, credential, loop, this);
     core =
         new AgentCore(
-            premises.table.writer,
-            premises.slots,
+            resources.table.writer,
+            resources.slots,
             links,
             options.logs().size(),
             options.clock(),
@@ -64,7 +64,7 @@ final class Incarnation implements Links.Listener, AutoCloseable {
       }
       if (now - verifiedNanos >= VERIFY_NANOS) {
         verifiedNanos = now;
-        premises.verify();
+        resources.verify();
         troubles.note(status());
       }
     });
@@ -145,15 +145,15 @@ final class Incarnation implements Links.Listener, AutoCloseable {
   }
 
   void retireTable() {
-    premises.table.writer.setState(Table.State.RETIRED);
-    premises.slots.wakeAll();
+    resources.table.writer.setState(Table.State.RETIRED);
+    resources.slots.wakeAll();
   }
 
   @Override
   public void close() {
     stopped = true;
     links.close();
-    premises.close();
+    resources.close();
   }
 
   private interface Step {

@@ -1,12 +1,12 @@
 package io.fenceline.agent;
 
-import io.fenceline.guard.host.Descriptor;
-import io.fenceline.guard.host.Descriptor.Access;
-import io.fenceline.guard.host.Handout;
-import io.fenceline.guard.host.HostDirectory;
-import io.fenceline.guard.host.SharedMemory;
-import io.fenceline.guard.host.Table;
-import io.fenceline.guard.host.TableLayout;
+import io.fenceline.guard.internal.linux.Descriptor;
+import io.fenceline.guard.internal.linux.Descriptor.Access;
+import io.fenceline.guard.internal.linux.SharedMemory;
+import io.fenceline.guard.internal.shm.FdBundle;
+import io.fenceline.guard.internal.shm.HostDirectory;
+import io.fenceline.guard.internal.shm.Table;
+import io.fenceline.guard.internal.shm.TableLayout;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,24 +21,24 @@ final class OtherRelease {
   /** The names for an agent that starts now. */
   static HostDirectory chooseNames(Path root) throws IOException {
     HostDirectory found = HostDirectory.find(root);
-    Handout running = Handout.fetch(found);
+    FdBundle running = FdBundle.fetch(found);
     if (running == null) {
       return found;
     }
     running.slot().close();
-    running.vault().close();
+    running.fdStore().close();
     try (var mapped = new SharedMemory(running.table(), TableLayout.HEADER_BYTES, false)) {
       return new Table(mapped.memory()).servesThisRelease() ? found : HostDirectory.beside(root);
     }
   }
 
   static boolean hasGuards(HostDirectory own) throws IOException {
-    Path theirs = new HostDirectory(own.root()).notice();
-    if (theirs.equals(own.notice()) || Files.notExists(theirs)) {
+    Path theirs = new HostDirectory(own.root()).generationFile();
+    if (theirs.equals(own.generationFile()) || Files.notExists(theirs)) {
       return false;
     }
-    try (Descriptor notice = Descriptor.open(theirs, Access.READ)) {
-      return notice.isLockedByOthers();
+    try (Descriptor generationFile = Descriptor.open(theirs, Access.READ)) {
+      return generationFile.isLockedByOthers();
     }
   }
 }

@@ -1,16 +1,16 @@
 package io.fenceline.agent;
 
 import io.fenceline.agent.core.Slots;
-import io.fenceline.guard.host.AgentSlot;
-import io.fenceline.guard.host.Bell;
-import io.fenceline.guard.host.DamagedFileException;
-import io.fenceline.guard.host.Descriptor;
-import io.fenceline.guard.host.Descriptor.Access;
-import io.fenceline.guard.host.Handout;
-import io.fenceline.guard.host.LocalSocket;
-import io.fenceline.guard.host.Notice;
-import io.fenceline.guard.host.SharedMemory;
-import io.fenceline.guard.host.SlotLayout;
+import io.fenceline.agent.shm.AgentSlot;
+import io.fenceline.guard.internal.linux.Descriptor;
+import io.fenceline.guard.internal.linux.Descriptor.Access;
+import io.fenceline.guard.internal.linux.LocalSocket;
+import io.fenceline.guard.internal.linux.SharedMemory;
+import io.fenceline.guard.internal.shm.DamagedFileException;
+import io.fenceline.guard.internal.shm.FdBundle;
+import io.fenceline.guard.internal.shm.GenerationFile;
+import io.fenceline.guard.internal.shm.SlotLayout;
+import io.fenceline.guard.internal.shm.WakeFutex;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -24,7 +24,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The slots of one generation. The door's thread makes them, and the agent's does the rest. */
+/** The slots of one generation. The listener's thread makes them, and the agent's does the rest. */
 final class SharedSlots implements Slots, AutoCloseable {
   static final int MAX_SLOTS = 8_192;
 
@@ -34,35 +34,35 @@ final class SharedSlots implements Slots, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SharedSlots.class);
 
   private final SharedTable table;
-  private final Notice notice;
-  private final Vault vault;
+  private final GenerationFile generationFile;
+  private final FdStore fdStore;
   private final SecureRandom ids = new SecureRandom();
   private final Set<Slot> all = ConcurrentHashMap.newKeySet();
 
   /** Those of all that the core has not been given yet. */
   private final Queue<Slot> undiscovered = new ConcurrentLinkedQueue<>();
 
-  private final AtomicBoolean vaultIsStale = new AtomicBoolean(true);
-  private volatile String doorTrouble = "";
-  private String vaultTrouble = "";
+  private final AtomicBoolean fdStoreIsStale = new AtomicBoolean(true);
+  private volatile String listenerError = "";
+  private String fdStoreError = "";
 
-  SharedSlots(SharedTable table, Vault vault) {
+  SharedSlots(SharedTable table, FdStore fdStore) {
     this.table = table;
-    this.vault = vault;
-    notice = table.notice();
+    this.fdStore = fdStore;
+    generationFile = table.generationFile();
   }
 
   /** Takes over an earlier agent's slots. Those of another generation are dropped when read. */
   void adopt(Map<String, Descriptor> kept) throws IOException {
     for (Map.Entry<String, Descriptor> each : kept.entrySet()) {
-      if (each.getKey().startsWith(Handout.SLOT_LABEL)) {
-        Slot slot = new Slot(Handout.slotId(each.getKey()), each.getValue());
+      if (each.getKey().startsWith(FdBundle.SLOT_LABEL)) {
+        Slot slot = new Slot(FdBundle.slotId(each.getKey()), each.getValue());
         // At once, so that a restart needs no more descriptors than serving did.
         each.getValue().close();
-        if (Notice.isDismissed(slot.shared.memory())) {
+        if (GenerationFile.isDismissed(slot.shared.memory())) {
           slot.close();
         } else {
-          notice.admit(slot.shared.memory());
+          generationFile.admit(slot.shared.memory());
           add(slot);
         }
       }
@@ -70,9 +70,9 @@ final class SharedSlots implements Slots, AutoCloseable {
   }
 
   /** Makes a slot for whoever has connected. If there can be none, the guard tries again. */
-  void welcome(LocalSocket guard) {
+  void serveGuard(LocalSocket guard) {
     long id = ids.nextLong();
-    try (Descriptor fresh = Descriptor.anonymous(Handout.label(Handout.SLOT_LABEL, id));
+    try (Descriptor fresh = Descriptor.anonymous(FdBundle.label(FdBundle.SLOT_LABEL, id));
         Descriptor readOnly = table.handle.reopen(Access.READ)) {
       if (all.size() >= MAX_SLOTS) {
         throw new IOException("a host may have " + MAX_SLOTS + " at most");
@@ -84,22 +84,22 @@ final class SharedSlots implements Slots, AutoCloseable {
         slot.close();
         throw new IOException("the agent has too few file descriptors left; raise its ulimit -n");
       }
-      notice.admit(slot.shared.memory());
-      if (new Handout(vault.descriptor(), readOnly, fresh).sendTo(guard)) {
+      generationFile.admit(slot.shared.memory());
+      if (new FdBundle(fdStore.descriptor(), readOnly, fresh).sendTo(guard)) {
         add(slot);
       } else {
         slot.close();
       }
-      doorTrouble = "";
+      listenerError = "";
     } catch (IOException e) {
-      doorTrouble = "cannot serve a component: " + e.getMessage();
+      listenerError = "cannot serve a component: " + e.getMessage();
     }
   }
 
   private void add(Slot slot) {
     all.add(slot);
     undiscovered.add(slot);
-    vaultIsStale.set(true);
+    fdStoreIsStale.set(true);
   }
 
   @Override
@@ -116,43 +116,44 @@ final class SharedSlots implements Slots, AutoCloseable {
         slot.remove();
       }
     }
-    updateVault();
+    updateFdStore();
     return found;
   }
 
   private void read(Slot slot, List<Found> found) {
     try {
       SharedMemory shared = slot.shared;
-      var contents = new AgentSlot(shared.memory(), shared::length, slot.id, notice.generation());
+      var contents =
+          new AgentSlot(shared.memory(), shared::length, slot.id, generationFile.generation());
       found.add(new Filled(slot, contents));
     } catch (IOException e) {
       LOG.info("Dropping a slot: {}", e.getMessage());
       if (!(e instanceof DamagedFileException)) {
-        doorTrouble = "a component needs this release's guard: " + e.getMessage();
+        listenerError = "a component needs this release's guard: " + e.getMessage();
       }
       slot.remove();
     }
   }
 
-  void updateVault() {
-    if (vaultIsStale.getAndSet(false) || !vaultTrouble.isEmpty()) {
+  void updateFdStore() {
+    if (fdStoreIsStale.getAndSet(false) || !fdStoreError.isEmpty()) {
       List<Descriptor> handles = new ArrayList<>(List.of(table.handle));
       all.forEach(slot -> handles.add(slot.handle));
-      vaultTrouble =
-          vault.store(handles) ? "" : "the next agent would miss some slots; raise ulimit -n";
+      fdStoreError =
+          fdStore.store(handles) ? "" : "the next agent would miss some slots; raise ulimit -n";
     }
   }
 
   void wakeAll() {
-    all.forEach(slot -> slot.bell.ring());
+    all.forEach(slot -> slot.futex.wake());
   }
 
   @Override
   public String trouble() {
-    return doorTrouble.isEmpty() ? vaultTrouble : doorTrouble;
+    return listenerError.isEmpty() ? fdStoreError : listenerError;
   }
 
-  /** Only once the door is closed. The slots live on in the vault. */
+  /** Only once the listener is closed. The slots live on in the descriptor store. */
   @Override
   public void close() {
     all.forEach(Slot::close);
@@ -163,12 +164,12 @@ final class SharedSlots implements Slots, AutoCloseable {
     final long id;
     final SharedMemory shared;
     final Descriptor handle;
-    final Bell bell;
+    final WakeFutex futex;
 
     Slot(long id, Descriptor source) throws IOException {
       this.id = id;
       shared = new SharedMemory(source.reopen(Access.WRITE), SlotLayout.MAPPED_BYTES, true);
-      bell = new Bell(shared.memory());
+      futex = new WakeFutex(shared.memory());
       try {
         shared.allocate(0, SlotLayout.FIRST_BYTES);
         handle = source.reopen(Access.NONE);
@@ -184,9 +185,9 @@ final class SharedSlots implements Slots, AutoCloseable {
     }
 
     void remove() {
-      Notice.dismiss(shared.memory());
+      GenerationFile.dismiss(shared.memory());
       all.remove(this);
-      vaultIsStale.set(true);
+      fdStoreIsStale.set(true);
       close();
     }
 
@@ -204,7 +205,7 @@ final class SharedSlots implements Slots, AutoCloseable {
 
     @Override
     public void wake() {
-      home.bell.ring();
+      home.futex.wake();
     }
 
     @Override

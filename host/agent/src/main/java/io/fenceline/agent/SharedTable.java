@@ -1,14 +1,14 @@
 package io.fenceline.agent;
 
-import io.fenceline.guard.host.DamagedFileException;
-import io.fenceline.guard.host.Descriptor;
-import io.fenceline.guard.host.Descriptor.Access;
-import io.fenceline.guard.host.Handout;
-import io.fenceline.guard.host.Notice;
-import io.fenceline.guard.host.SharedMemory;
-import io.fenceline.guard.host.Table;
-import io.fenceline.guard.host.TableLayout;
-import io.fenceline.guard.host.TableWriter;
+import io.fenceline.agent.shm.TableWriter;
+import io.fenceline.guard.internal.linux.Descriptor;
+import io.fenceline.guard.internal.linux.Descriptor.Access;
+import io.fenceline.guard.internal.linux.SharedMemory;
+import io.fenceline.guard.internal.shm.DamagedFileException;
+import io.fenceline.guard.internal.shm.FdBundle;
+import io.fenceline.guard.internal.shm.GenerationFile;
+import io.fenceline.guard.internal.shm.Table;
+import io.fenceline.guard.internal.shm.TableLayout;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.Map;
@@ -21,7 +21,7 @@ final class SharedTable implements AutoCloseable {
 
   final TableWriter writer;
 
-  /** For the vault. */
+  /** For the descriptor store. */
   final Descriptor handle;
 
   private final SharedMemory memory;
@@ -44,7 +44,7 @@ final class SharedTable implements AutoCloseable {
   static SharedTable open(Map<String, Descriptor> kept) throws IOException {
     for (Map.Entry<String, Descriptor> each : kept.entrySet()) {
       try {
-        if (each.getKey().startsWith(Handout.TABLE_LABEL)) {
+        if (each.getKey().startsWith(FdBundle.TABLE_LABEL)) {
           return new SharedTable(each.getValue(), SharedTable::adopt);
         }
       } catch (DamagedFileException e) {
@@ -52,7 +52,8 @@ final class SharedTable implements AutoCloseable {
       }
     }
     long generation = new SecureRandom().nextLong();
-    try (Descriptor fresh = Descriptor.anonymous(Handout.label(Handout.TABLE_LABEL, generation))) {
+    try (Descriptor fresh =
+        Descriptor.anonymous(FdBundle.label(FdBundle.TABLE_LABEL, generation))) {
       return new SharedTable(
           fresh, empty -> TableWriter.create(empty.memory(), empty::allocate, generation));
     }
@@ -70,8 +71,8 @@ final class SharedTable implements AutoCloseable {
     return writer;
   }
 
-  Notice notice() {
-    return new Notice(writer.table().generation(), writer.incarnation());
+  GenerationFile generationFile() {
+    return new GenerationFile(writer.table().generation(), writer.incarnation());
   }
 
   @Override

@@ -1,7 +1,7 @@
 package io.fenceline.agent;
 
-import io.fenceline.guard.host.Descriptor;
-import io.fenceline.guard.host.HostDirectory;
+import io.fenceline.guard.internal.linux.Descriptor;
+import io.fenceline.guard.internal.shm.HostDirectory;
 import io.fenceline.protocol.AgentLink;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.Hello;
@@ -45,16 +45,16 @@ final class Standby implements Links.Listener {
    * @param onReady runs once on this thread, if a majority of the nodes answer before then
    * @throws IOException if so many refuse it that no majority is left
    */
-  void awaitVacancy(Estate estate, Runnable onReady) throws IOException, InterruptedException {
-    HostDirectory directory = estate.directory();
+  void awaitLock(FdRecovery recovery, Runnable onReady) throws IOException, InterruptedException {
+    HostDirectory directory = recovery.directory();
     if (Files.notExists(directory.lock())) {
       return;
     }
     try (Descriptor lock = Descriptor.open(directory.lock(), Descriptor.Access.WRITE)) {
       boolean ready = false;
       while (!lock.tryLock()) {
-        estate.anticipate();
-        if (!ready && isAdmitted(estate.cluster())) {
+        recovery.prefetch();
+        if (!ready && isAdmitted(recovery.cluster())) {
           ready = true;
           onReady.run();
         }
@@ -66,14 +66,14 @@ final class Standby implements Links.Listener {
   }
 
   private boolean isAdmitted(OptionalLong served) throws IOException, InterruptedException {
-    Future<Boolean> admitted = loop.submit(() -> rehearse(served)).await();
+    Future<Boolean> admitted = loop.submit(() -> probeNodes(served)).await();
     if (!admitted.isSuccess()) {
       throw new IOException(admitted.cause().getMessage(), admitted.cause());
     }
     return admitted.getNow();
   }
 
-  private boolean rehearse(OptionalLong served) throws IOException {
+  private boolean probeNodes(OptionalLong served) throws IOException {
     cluster = served;
     if (options.logs().size() - refused.cardinality() <= options.logs().size() / 2) {
       throw new IOException("the standby could not serve this host: " + refusal);

@@ -3,7 +3,7 @@ package io.fenceline.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.fenceline.guard.host.Handout;
+import io.fenceline.guard.internal.shm.FdBundle;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -46,11 +46,11 @@ class AccessIT extends OnLiveHost {
   @Test
   void userInTheDirectorysGroupCanRegisterAndTouchNothingElse() throws Exception {
     Worker worker = host.worker("w").leased();
-    String table = Handout.label(Handout.TABLE_LABEL, host.agent().status().generation());
+    String table = FdBundle.label(FdBundle.TABLE_LABEL, host.agent().status().generation());
     List<Path> memories =
         List.of(
             Worker.memory(ProcessHandle.current(), table).getFirst(),
-            Worker.memory(worker.process.toHandle(), Handout.SLOT_LABEL).getFirst());
+            Worker.memory(worker.process.toHandle(), FdBundle.SLOT_LABEL).getFirst());
     assertThat(otherUserCan("true")).isFalse();
     Files.setAttribute(host.directory, "unix:gid", OTHER);
     Files.setAttribute(host.directory, "unix:mode", 0750);
@@ -60,7 +60,8 @@ class AccessIT extends OnLiveHost {
     assertThat(otherUserCan("rm -f table")).isFalse();
     assertThat(otherUserCan("cat agent.lock")).isFalse();
     assertThat(otherUserCan("rm -f agent.sock")).isFalse();
-    // Even with a descriptor of the table or of another's slot, as the vault would give it.
+    // Even with a descriptor of the table or of another's slot, as the descriptor store would give
+    // it.
     for (Path memory : memories) {
       assertThat(otherUserCan("true >> /proc/self/fd/0", Redirect.from(memory.toFile()))).isFalse();
     }

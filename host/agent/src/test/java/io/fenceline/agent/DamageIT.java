@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.base.Ticket;
-import io.fenceline.guard.host.Handout;
-import io.fenceline.guard.host.TableLayout;
+import io.fenceline.guard.internal.shm.FdBundle;
+import io.fenceline.guard.internal.shm.TableLayout;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -134,12 +134,12 @@ class DamageIT extends OnLiveHost {
   }
 
   private Path table() throws IOException {
-    String label = Handout.label(Handout.TABLE_LABEL, host.agent().status().generation());
+    String label = FdBundle.label(FdBundle.TABLE_LABEL, host.agent().status().generation());
     return Worker.memory(ProcessHandle.current(), label).getFirst();
   }
 
   private static Path slotOf(Worker worker) throws IOException {
-    return Worker.memory(worker.process.toHandle(), Handout.SLOT_LABEL).getFirst();
+    return Worker.memory(worker.process.toHandle(), FdBundle.SLOT_LABEL).getFirst();
   }
 
   private static void write(Path path, long offset, byte[] bytes) throws IOException {

@@ -7,18 +7,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
 import io.fenceline.agent.FakeLog.Outcome;
+import io.fenceline.agent.shm.TableWriter;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
 import io.fenceline.guard.Refused;
-import io.fenceline.guard.host.Descriptor;
-import io.fenceline.guard.host.Descriptor.Access;
-import io.fenceline.guard.host.Handout;
-import io.fenceline.guard.host.HostDirectory;
-import io.fenceline.guard.host.Notice;
-import io.fenceline.guard.host.SharedMemory;
-import io.fenceline.guard.host.TableLayout;
-import io.fenceline.guard.host.TableWriter;
+import io.fenceline.guard.internal.linux.Descriptor;
+import io.fenceline.guard.internal.linux.Descriptor.Access;
+import io.fenceline.guard.internal.linux.SharedMemory;
+import io.fenceline.guard.internal.shm.FdBundle;
+import io.fenceline.guard.internal.shm.GenerationFile;
+import io.fenceline.guard.internal.shm.HostDirectory;
+import io.fenceline.guard.internal.shm.TableLayout;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -54,7 +54,9 @@ class DirectoryIT extends OnLiveHost {
 
     apply(harm, backup);
     assertThatThrownBy(() -> guard.run(stale, _ -> {})).isInstanceOf(Refused.class);
-    await().ignoreExceptions().until(() -> Notice.read(host.directory.resolve("table")) != null);
+    await()
+        .ignoreExceptions()
+        .until(() -> GenerationFile.read(host.directory.resolve("table")) != null);
     Guard later = host.guard("later");
     assertThatThrownBy(() -> later.run(stale, _ -> {})).isInstanceOf(Refused.class);
     await()
@@ -150,30 +152,31 @@ class DirectoryIT extends OnLiveHost {
   @Test
   void anAgentRunsBesideOneOfAnotherReleaseUntilItsGuardsHaveMoved() throws Exception {
     HostDirectory old = new HostDirectory(Files.createDirectories(scratch.resolve("old")));
-    new Notice(42, 1).post(old.notice());
+    new GenerationFile(42, 1).post(old.generationFile());
     try (var table =
             new SharedMemory(Descriptor.anonymous("table"), TableLayout.MAPPED_BYTES, true);
-        Descriptor slot = Descriptor.anonymous(Handout.label(Handout.SLOT_LABEL, 1));
-        Vault vault = Vault.create()) {
+        Descriptor slot = Descriptor.anonymous(FdBundle.label(FdBundle.SLOT_LABEL, 1));
+        FdStore fdStore = FdStore.create()) {
       TableWriter.create(table.memory(), table::allocate, 42);
       try (var file = new RandomAccessFile(table.descriptor().path().toFile(), "rw")) {
         file.seek(SLOT_FORMAT_OFFSET);
         file.writeLong(0);
       }
-      Handout handout = new Handout(vault.descriptor(), table.descriptor(), slot);
-      try (Door door = new Door(old, handout::sendTo);
+      FdBundle bundle = new FdBundle(fdStore.descriptor(), table.descriptor(), slot);
+      try (GuardListener listener = new GuardListener(old, bundle::sendTo);
           Guard guard = Guard.open(GuardOptions.of(old.root(), "g", "test", "tests"))) {
         assertThatThrownBy(guard::requireLease).hasMessageContaining("another release");
         try (LiveHost next = new LiveHost(old.root(), GRANTS, Pace.DEFAULT)) {
           assertThat(guard.awaitLease(LiveHost.PATIENCE)).isTrue();
           guard.run(next.log.ticket(VALID), _ -> {});
-          try (Descriptor oldGuard = Descriptor.open(old.notice(), Access.READ)) {
+          try (Descriptor oldGuard = Descriptor.open(old.generationFile(), Access.READ)) {
             oldGuard.tryLockShared();
             assertThat(next.agent().isBesideOtherGuards()).isTrue();
           }
           assertThat(next.agent().isBesideOtherGuards()).isFalse();
-          assertThat(door.isOpen()).isTrue();
-          assertThat(Notice.read(old.notice())).isEqualTo(new Notice(42, 1));
+          assertThat(listener.isOpen()).isTrue();
+          assertThat(GenerationFile.read(old.generationFile()))
+              .isEqualTo(new GenerationFile(42, 1));
           assertThatThrownBy(next::startAgent).hasMessageContaining("another agent");
         }
       }

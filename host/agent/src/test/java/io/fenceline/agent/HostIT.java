@@ -10,7 +10,7 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
-import io.fenceline.guard.host.Handout;
+import io.fenceline.guard.internal.shm.FdBundle;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
@@ -209,7 +209,7 @@ class HostIT extends OnLiveHost {
       guard.close();
       await().until(() -> other.log.components().isEmpty());
       assertThat(other.log.outcome(component, other.log.revoke(1))).isEqualTo(Outcome.RELEASED);
-      await().until(() -> Worker.memory(ProcessHandle.current(), Handout.SLOT_LABEL).isEmpty());
+      await().until(() -> Worker.memory(ProcessHandle.current(), FdBundle.SLOT_LABEL).isEmpty());
     }
   }
 
@@ -244,7 +244,7 @@ class HostIT extends OnLiveHost {
       }
     }
     await().until(() -> log.components().isEmpty());
-    await().until(() -> Worker.memory(ProcessHandle.current(), Handout.SLOT_LABEL).isEmpty());
+    await().until(() -> Worker.memory(ProcessHandle.current(), FdBundle.SLOT_LABEL).isEmpty());
   }
 
   @Test

@@ -1,6 +1,6 @@
 package io.fenceline.agent;
 
-import io.fenceline.guard.host.SlotLayout;
+import io.fenceline.guard.internal.shm.SlotLayout;
 import io.fenceline.protocol.pb.Report;
 import java.io.IOException;
 import java.nio.file.Files;

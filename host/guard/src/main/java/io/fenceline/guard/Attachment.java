@@ -1,14 +1,14 @@
 package io.fenceline.guard;
 
-import io.fenceline.guard.host.Bell;
-import io.fenceline.guard.host.Daemons;
-import io.fenceline.guard.host.DamagedFileException;
-import io.fenceline.guard.host.GuardCore;
-import io.fenceline.guard.host.GuardSlot;
-import io.fenceline.guard.host.HostDirectory;
-import io.fenceline.guard.host.KernelTimer;
-import io.fenceline.guard.host.SharedMemory;
-import io.fenceline.guard.host.Table;
+import io.fenceline.guard.internal.core.GuardCore;
+import io.fenceline.guard.internal.core.GuardSlot;
+import io.fenceline.guard.internal.core.KernelTimer;
+import io.fenceline.guard.internal.linux.Daemons;
+import io.fenceline.guard.internal.linux.SharedMemory;
+import io.fenceline.guard.internal.shm.DamagedFileException;
+import io.fenceline.guard.internal.shm.HostDirectory;
+import io.fenceline.guard.internal.shm.Table;
+import io.fenceline.guard.internal.shm.WakeFutex;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
@@ -22,17 +22,17 @@ final class Attachment implements AutoCloseable {
       Executors.newCachedThreadPool(Daemons.named("fenceline-abort"));
 
   final Table table;
-  final Bell bell;
+  final WakeFutex futex;
   final GuardCore core;
 
-  private final Lodging lodging;
+  private final GuardMapping mapping;
   private final KernelTimer timer;
 
-  private Attachment(GuardOptions options, Lodging lodging) throws IOException {
-    this.lodging = lodging;
-    SharedMemory tableFile = lodging.table();
-    SharedMemory slotFile = lodging.slot();
-    long id = lodging.slotId();
+  private Attachment(GuardOptions options, GuardMapping mapping) throws IOException {
+    this.mapping = mapping;
+    SharedMemory tableFile = mapping.table();
+    SharedMemory slotFile = mapping.slot();
+    long id = mapping.slotId();
     table = new Table(tableFile.memory());
     if (!table.servesThisRelease()) {
       throw new ConnectException(
@@ -42,7 +42,7 @@ final class Attachment implements AutoCloseable {
     if (table.state() == Table.State.RETIRED || table.position() < 0 || table.leaseSerial() < 0) {
       throw new DamagedFileException("the host's table is being replaced");
     }
-    bell = new Bell(slotFile.memory());
+    futex = new WakeFutex(slotFile.memory());
     timer = new KernelTimer(options.clock());
     GuardSlot slot =
         new GuardSlot(
@@ -57,30 +57,30 @@ final class Attachment implements AutoCloseable {
   }
 
   static Attachment open(GuardOptions options) throws IOException {
-    Lodging lodging = Lodging.open(HostDirectory.find(options.directory()));
+    GuardMapping mapping = GuardMapping.open(HostDirectory.find(options.directory()));
     try {
-      return new Attachment(options, lodging);
+      return new Attachment(options, mapping);
     } catch (IOException e) {
-      lodging.close();
+      mapping.close();
       throw e;
     } catch (UncheckedIOException e) {
-      lodging.close();
+      mapping.close();
       throw e.getCause();
     }
   }
 
   boolean isDismissed() {
-    return lodging.isDismissed(table.generation());
+    return mapping.isDismissed(table.generation());
   }
 
-  void bequeath() {
-    lodging.bequeath();
+  void sendFdStore() {
+    mapping.sendFdStore();
   }
 
   /** Only once the core is drained. */
   @Override
   public void close() {
     timer.close();
-    lodging.close();
+    mapping.close();
   }
 }

@@ -1,7 +1,7 @@
 package io.fenceline.guard;
 
 import io.fenceline.base.Ticket;
-import io.fenceline.guard.host.OpenEffect;
+import io.fenceline.guard.internal.core.OpenEffect;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

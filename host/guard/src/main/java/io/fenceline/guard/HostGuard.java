@@ -2,10 +2,10 @@ package io.fenceline.guard;
 
 import io.fenceline.base.Clock;
 import io.fenceline.base.Ticket;
-import io.fenceline.guard.host.KernelTimer;
-import io.fenceline.guard.host.OpenEffect;
-import io.fenceline.guard.host.Table;
-import io.fenceline.guard.intercept.Interception;
+import io.fenceline.guard.internal.core.KernelTimer;
+import io.fenceline.guard.internal.core.OpenEffect;
+import io.fenceline.guard.internal.intercept.Interception;
+import io.fenceline.guard.internal.shm.Table;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,7 +34,7 @@ final class HostGuard implements Guard {
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition woken = lock.newCondition();
   private final AtomicInteger waiters = new AtomicInteger();
-  private final Keeper keeper;
+  private final GuardThread guardThread;
 
   HostGuard(GuardOptions options) throws IOException {
     enforcement = options.enforcement();
@@ -46,7 +46,7 @@ final class HostGuard implements Guard {
     if (enforcement != Enforcement.RECEIVER && options.intercepts()) {
       intercept();
     }
-    keeper = Keeper.start(options, waiters, this::signalWaiters);
+    guardThread = GuardThread.start(options, waiters, this::signalWaiters);
   }
 
   private static void intercept() {
@@ -146,7 +146,7 @@ final class HostGuard implements Guard {
 
   @Override
   public Lease lease() {
-    Attachment attachment = keeper.current();
+    Attachment attachment = guardThread.current();
     long now = clock.bootNanos();
     return new Lease(now, attachment == null ? now : attachment.core.leaseEndNanos());
   }
@@ -158,15 +158,15 @@ final class HostGuard implements Guard {
 
   private Attachment attached() throws Refused {
     requireOpen();
-    Attachment attachment = keeper.current();
+    Attachment attachment = guardThread.current();
     if (attachment == null) {
-      throw Refused.leaseExpired(keeper.whyDetached());
+      throw Refused.leaseExpired(guardThread.whyDetached());
     }
     return attachment;
   }
 
   private void requireOpen() {
-    if (keeper.isClosed()) {
+    if (guardThread.isClosed()) {
       throw new IllegalStateException("the guard is closed");
     }
   }
@@ -187,13 +187,13 @@ final class HostGuard implements Guard {
   }
 
   private <T> T fromTable(Function<Table, T> reader, T withoutTable) {
-    Attachment attachment = keeper.current();
+    Attachment attachment = guardThread.current();
     if (attachment == null) {
       return withoutTable;
     }
     T result = reader.apply(attachment.table);
-    // The keeper unmaps a table only after it has moved on.
-    return attachment.equals(keeper.current()) ? result : withoutTable;
+    // The guard thread unmaps a table only after it has moved on.
+    return attachment.equals(guardThread.current()) ? result : withoutTable;
   }
 
   @Override
@@ -202,7 +202,7 @@ final class HostGuard implements Guard {
   }
 
   private boolean hasRoom(EffectOptions options) {
-    Attachment attachment = keeper.current();
+    Attachment attachment = guardThread.current();
     return attachment != null && attachment.core.hasRoom(options);
   }
 
@@ -218,13 +218,13 @@ final class HostGuard implements Guard {
       return true;
     }
     if (waiters.incrementAndGet() == 1) {
-      keeper.ring();
+      guardThread.wake();
     }
     lock.lock();
     try {
       long leftNanos = TimeUnit.NANOSECONDS.convert(timeout);
       while (!done.getAsBoolean()) {
-        if (leftNanos <= 0 || keeper.isClosed()) {
+        if (leftNanos <= 0 || guardThread.isClosed()) {
           return false;
         }
         leftNanos = woken.awaitNanos(leftNanos);
@@ -249,7 +249,7 @@ final class HostGuard implements Guard {
 
   @Override
   public void close() {
-    keeper.close();
+    guardThread.close();
     signalWaiters();
   }
 }

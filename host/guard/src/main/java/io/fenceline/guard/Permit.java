@@ -1,7 +1,7 @@
 package io.fenceline.guard;
 
 import io.fenceline.base.Ticket;
-import io.fenceline.guard.host.NestedPermit;
+import io.fenceline.guard.internal.core.NestedPermit;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

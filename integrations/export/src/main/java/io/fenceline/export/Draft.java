@@ -3,7 +3,7 @@ package io.fenceline.export;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.fenceline.guard.host.UnnamedFile;
+import io.fenceline.guard.internal.linux.UnnamedFile;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;

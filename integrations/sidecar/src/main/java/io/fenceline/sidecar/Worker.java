@@ -3,7 +3,7 @@ package io.fenceline.sidecar;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.fenceline.export.Request;
-import io.fenceline.guard.host.Tether;
+import io.fenceline.guard.internal.linux.DeathSignal;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -21,7 +21,7 @@ final class Worker {
 
   private final Path proc;
   private final String startTime;
-  private final Tether tether;
+  private final DeathSignal deathSignal;
 
   /**
    * Ties the process to this one. It must have made the request itself, or anybody could have the
@@ -34,7 +34,7 @@ final class Worker {
       if (pid == ProcessHandle.current().pid() || !holdsAny(callersSockets(request))) {
         throw new IOException("it does not hold this connection");
       }
-      tether = new Tether(pid);
+      deathSignal = new DeathSignal(pid);
     } catch (IOException e) {
       throw new IllegalArgumentException(
           "'pid' must be the calling process, in the sidecar's PID namespace and of its user: "
@@ -55,11 +55,11 @@ final class Worker {
   }
 
   void kill() {
-    tether.kill();
+    deathSignal.kill();
   }
 
   void release() {
-    tether.release();
+    deathSignal.release();
   }
 
   private String[] stat() throws IOException {

@@ -7,10 +7,10 @@ import io.fenceline.agent.Pace;
 import io.fenceline.agent.core.AgentCore;
 import io.fenceline.agent.core.Outbox;
 import io.fenceline.agent.core.Slots;
-import io.fenceline.guard.host.AgentSlot;
-import io.fenceline.guard.host.DamagedFileException;
-import io.fenceline.guard.host.Table;
-import io.fenceline.guard.host.TableWriter;
+import io.fenceline.agent.shm.AgentSlot;
+import io.fenceline.agent.shm.TableWriter;
+import io.fenceline.guard.internal.shm.DamagedFileException;
+import io.fenceline.guard.internal.shm.Table;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.sim.Host.SlotFile;
 import io.fenceline.sim.Host.TableFile;
@@ -129,7 +129,7 @@ final class AgentRun implements Slots, Outbox {
     }
     host.table = null;
     table.setState(Table.State.RETIRED);
-    opened.forEach(slot -> slot.bell().run());
+    opened.forEach(slot -> slot.futex().run());
     host.restartAgentAfter(0);
   }
 
@@ -206,7 +206,7 @@ final class AgentRun implements Slots, Outbox {
 
     @Override
     public void wake() {
-      slotFile.bell().run();
+      slotFile.futex().run();
       program.mayBeHeldUp();
     }
 

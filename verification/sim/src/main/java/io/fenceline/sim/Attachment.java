@@ -5,10 +5,10 @@ import static io.fenceline.sim.Timeline.MILLIS;
 import static io.fenceline.sim.Timeline.SECONDS;
 
 import io.fenceline.guard.GuardOptions;
-import io.fenceline.guard.host.GuardCore;
-import io.fenceline.guard.host.GuardSlot;
-import io.fenceline.guard.host.KillTimer;
-import io.fenceline.guard.host.Table;
+import io.fenceline.guard.internal.core.GuardCore;
+import io.fenceline.guard.internal.core.GuardSlot;
+import io.fenceline.guard.internal.core.KillTimer;
+import io.fenceline.guard.internal.shm.Table;
 import io.fenceline.sim.Host.SlotFile;
 import io.fenceline.sim.Host.TableFile;
 import java.io.IOException;
@@ -40,7 +40,7 @@ final class Attachment implements Program.Onlooker {
   private final Table table;
   private long recordedAtResume = NOT_RESUMED;
   private int sleeps;
-  private boolean rung;
+  private boolean signalled;
 
   Attachment(String name, Worker worker, TableFile file, Timeline time) throws IOException {
     this.name = name;
@@ -49,7 +49,7 @@ final class Attachment implements Program.Onlooker {
     this.time = time;
     program = worker.program;
     table = new Table(file.memory);
-    slot = new SlotFile(time.random.nextLong(), program, this::ring);
+    slot = new SlotFile(time.random.nextLong(), program, this::signal);
     GuardOptions who = GuardOptions.of(Path.of(worker.host.toString()), name, "worker", "sim");
     core =
         new GuardCore(
@@ -62,7 +62,7 @@ final class Attachment implements Program.Onlooker {
             hook -> program.after(0, hook));
     program.onlookers.add(this);
     worker.host.slots.add(slot);
-    ring();
+    signal();
   }
 
   /** Notes what the guard can see, just before it is called. Returns the table's position. */
@@ -96,9 +96,9 @@ final class Attachment implements Program.Onlooker {
     }
   }
 
-  private void ring() {
-    if (!rung) {
-      rung = true;
+  private void signal() {
+    if (!signalled) {
+      signalled = true;
       program.after(time.span(20 * MICROS, 2 * MILLIS), this::wake);
     }
   }
@@ -109,7 +109,7 @@ final class Attachment implements Program.Onlooker {
   }
 
   private void wake() {
-    rung = false;
+    signalled = false;
     if (core.isDrained()) {
       return;
     }

@@ -1,9 +1,9 @@
 package io.fenceline.sim;
 
-import io.fenceline.guard.host.AgentSlot;
-import io.fenceline.guard.host.Memory;
-import io.fenceline.guard.host.SlotLayout;
-import io.fenceline.guard.host.TableLayout;
+import io.fenceline.agent.shm.AgentSlot;
+import io.fenceline.guard.internal.linux.Memory;
+import io.fenceline.guard.internal.shm.SlotLayout;
+import io.fenceline.guard.internal.shm.TableLayout;
 import io.fenceline.protocol.pb.ToAgent;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -23,10 +23,10 @@ final class Host {
   }
 
   /** One guard's slot. The kernel holds a lock on it while its owner lives. */
-  record SlotFile(long id, Memory memory, AtomicLong length, Program owner, Runnable bell) {
-    SlotFile(long id, Program owner, Runnable bell) {
+  record SlotFile(long id, Memory memory, AtomicLong length, Program owner, Runnable futex) {
+    SlotFile(long id, Program owner, Runnable futex) {
       // A real slot grows when a guard has more tickets open than its first part holds.
-      this(id, Memory.allocate(8 * SlotLayout.FIRST_BYTES), new AtomicLong(), owner, bell);
+      this(id, Memory.allocate(8 * SlotLayout.FIRST_BYTES), new AtomicLong(), owner, futex);
     }
 
     /** The kernel shortens it for nobody. */

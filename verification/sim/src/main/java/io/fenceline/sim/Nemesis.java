@@ -4,8 +4,8 @@ import static io.fenceline.sim.Timeline.MILLIS;
 import static io.fenceline.sim.Timeline.SECONDS;
 
 import io.fenceline.base.LeaseTerms;
-import io.fenceline.guard.host.Memory;
-import io.fenceline.guard.host.TableLayout;
+import io.fenceline.guard.internal.linux.Memory;
+import io.fenceline.guard.internal.shm.TableLayout;
 import io.fenceline.protocol.pb.ToAgent;
 import java.util.List;
 import java.util.function.Consumer;

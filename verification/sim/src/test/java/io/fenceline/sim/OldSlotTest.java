@@ -4,7 +4,7 @@ import static io.fenceline.sim.Timeline.MILLIS;
 import static io.fenceline.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fenceline.guard.host.Memory;
+import io.fenceline.guard.internal.linux.Memory;
 import io.fenceline.sim.Receipts.Receipt;
 import org.junit.jupiter.api.Test;
 

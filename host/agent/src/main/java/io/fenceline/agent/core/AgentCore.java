@@ -5,12 +5,12 @@ import static io.fenceline.agent.core.Times.MILLIS;
 
 import io.fenceline.agent.AgentStatus;
 import io.fenceline.agent.Pace;
+import io.fenceline.agent.shm.TableWriter;
 import io.fenceline.base.Clock;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.base.TicketTags;
-import io.fenceline.guard.host.DamagedFileException;
-import io.fenceline.guard.host.Table;
-import io.fenceline.guard.host.TableWriter;
+import io.fenceline.guard.internal.shm.DamagedFileException;
+import io.fenceline.guard.internal.shm.Table;
 import io.fenceline.protocol.AgentLink;
 import io.fenceline.protocol.pb.Amend;
 import io.fenceline.protocol.pb.ClockAnswer;
@@ -59,7 +59,7 @@ public final class AgentCore {
   private final Clock clock;
   private final Nodes nodes;
   private final AgentLease lease;
-  private final Tenants tenants;
+  private final GuardSet guards;
 
   private Roster roster = Roster.getDefaultInstance();
   private Report reported = Report.getDefaultInstance();
@@ -88,8 +88,8 @@ public final class AgentCore {
     Stagger stagger = Stagger.of(table.table().generation());
     nodes = new Nodes(nodeCount, stagger);
     lease = new AgentLease(stagger);
-    tenants = new Tenants(table, slots, lease, clock, pace);
-    tenants.discover();
+    guards = new GuardSet(table, slots, lease, clock, pace);
+    guards.discover();
   }
 
   /** The first message on every connection. */
@@ -197,9 +197,9 @@ public final class AgentCore {
     long before = table.position();
     if (TableFeed.apply(feed, table)) {
       if (feed.hasPacked()) {
-        tenants.scanBlind(before);
+        guards.scanBlind(before);
       } else {
-        tenants.scan(feed);
+        guards.scan(feed);
       }
       nodes.fed(now, false);
     }
@@ -212,7 +212,7 @@ public final class AgentCore {
   private void onTablePart(int node, TablePart part, long now) throws IOException, BadMessage {
     long before = table.position();
     if (TableFeed.apply(part, table)) {
-      tenants.scanBlind(before);
+      guards.scanBlind(before);
     }
     if (node == nodes.feeder()) {
       nodes.fed(now, !part.getLast());
@@ -230,7 +230,7 @@ public final class AgentCore {
     }
     boolean wasJoined = isJoined();
     roster = received;
-    tenants.setRoster(roster);
+    guards.setRoster(roster);
     amendAtNanos = LONG_AGO;
     if (isJoined() && !wasJoined) {
       nodes.answered();
@@ -247,7 +247,7 @@ public final class AgentCore {
     nodes.answered();
     if (wasFaulty == lease.clockFault().isEmpty()) {
       table.setState(wasFaulty ? Table.State.SERVING : Table.State.CLOCK_FAULT);
-      tenants.wakeAll(now);
+      guards.wakeAll(now);
     }
   }
 
@@ -259,9 +259,9 @@ public final class AgentCore {
       linkTrouble = "";
     }
     if (lease.leftNanos(now) > 0) {
-      tenants.offerLeases(renewed, now);
+      guards.offerLeases(renewed, now);
     }
-    tenants.poll();
+    guards.poll();
     chooseFeeder(now);
     boolean inTouch = nodes.feederState().getInTouch();
     long due = shutdown == null ? Times.NEVER : stepShutdown(shutdown, now, inTouch);
@@ -271,14 +271,14 @@ public final class AgentCore {
     // Every receipt waits for the report, so the rest comes after it, and in short steps.
     outbox.flush();
     due = Math.min(due, doChores(now));
-    due = Math.min(due, tenants.wakeDue());
+    due = Math.min(due, guards.wakeDue());
     return Math.max(0, due - clock.bootNanos());
   }
 
   /** Begins an orderly stop. Go on as before until {@link #hasStopped}. */
   public void stop() {
     if (shutdown == null) {
-      shutdown = new Shutdown(tenants, lease.terms(), clock.bootNanos());
+      shutdown = new Shutdown(guards, lease.terms(), clock.bootNanos());
     }
   }
 
@@ -302,7 +302,7 @@ public final class AgentCore {
       choresAtNanos = now + CHORES_NANOS;
       cellsToScrub = Math.max(MIN_SCRUB_CELLS, table.grants() / SCRUB_STEPS);
       table.verifyHeader();
-      if (tenants.discover()) {
+      if (guards.discover()) {
         return now;
       }
     }
@@ -366,7 +366,7 @@ public final class AgentCore {
     if (renew) {
       nodes.asked(now);
       Renew.Builder request = lease.request(now, table.position(), table.digest());
-      request.setTrouble(trouble(now)).setDeadlineKills(tenants.deadlineKills());
+      request.setTrouble(trouble(now)).setDeadlineKills(guards.deadlineKills());
       send(FromAgent.newBuilder().setRenew(request));
     }
     if (now >= amendAtNanos) {
@@ -376,7 +376,7 @@ public final class AgentCore {
   }
 
   private void report(boolean evenIfUnchanged, long now) {
-    Report report = tenants.report(roster.getVersion());
+    Report report = guards.report(roster.getVersion());
     if (evenIfUnchanged || reportWanted || !report.equals(reported)) {
       reported = report;
       reportWanted = false;
@@ -394,8 +394,8 @@ public final class AgentCore {
     boolean enrol = lease.leftNanos(now) > 0 && (shutdown == null || shutdown.enrols());
     Amend amend =
         shutdown != null && shutdown.isLeaving()
-            ? tenants.lastAmendment(roster.getVersion())
-            : tenants.amendment(roster.getVersion(), enrol);
+            ? guards.lastAmendment(roster.getVersion())
+            : guards.amendment(roster.getVersion(), enrol);
     boolean empty = amend.getEnrolCount() + amend.getDepartCount() == 0 && !amend.getLeave();
     amendAtNanos = now + (empty ? CHORES_NANOS / 5 : RESEND_NANOS);
     if (!empty) {

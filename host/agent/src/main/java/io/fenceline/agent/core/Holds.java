@@ -1,10 +1,10 @@
 package io.fenceline.agent.core;
 
-import io.fenceline.guard.host.AgentSlot;
-import io.fenceline.guard.host.DamagedFileException;
-import io.fenceline.guard.host.SlotLayout;
-import io.fenceline.guard.host.Table;
-import io.fenceline.guard.host.TableLayout;
+import io.fenceline.agent.shm.AgentSlot;
+import io.fenceline.guard.internal.shm.DamagedFileException;
+import io.fenceline.guard.internal.shm.SlotLayout;
+import io.fenceline.guard.internal.shm.Table;
+import io.fenceline.guard.internal.shm.TableLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -152,7 +152,7 @@ final class Holds {
   }
 
   private static boolean isStale(AgentSlot.Entry entry, Table table) {
-    return table.standing(entry.grant(), entry.app(), entry.stamp()) != Table.Standing.CURRENT;
+    return table.verdict(entry.grant(), entry.app(), entry.stamp()) != Table.Verdict.CURRENT;
   }
 
   private void mark(int index, AgentSlot.Entry entry) {

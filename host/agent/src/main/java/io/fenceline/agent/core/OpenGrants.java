@@ -1,8 +1,8 @@
 package io.fenceline.agent.core;
 
-import io.fenceline.guard.host.AgentSlot;
-import io.fenceline.guard.host.DamagedFileException;
-import io.fenceline.guard.host.SlotLayout;
+import io.fenceline.agent.shm.AgentSlot;
+import io.fenceline.guard.internal.shm.DamagedFileException;
+import io.fenceline.guard.internal.shm.SlotLayout;
 import org.jspecify.annotations.Nullable;
 
 /** Spares most scans of a slot that keeps many tickets open, such as a batch consumer's. */

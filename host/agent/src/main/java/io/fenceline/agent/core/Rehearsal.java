@@ -1,8 +1,8 @@
 package io.fenceline.agent.core;
 
-import io.fenceline.guard.host.Memory;
-import io.fenceline.guard.host.TableLayout;
-import io.fenceline.guard.host.TableWriter;
+import io.fenceline.agent.shm.TableWriter;
+import io.fenceline.guard.internal.linux.Memory;
+import io.fenceline.guard.internal.shm.TableLayout;
 import io.fenceline.protocol.CellPacker;
 import io.fenceline.protocol.Chunk;
 import io.fenceline.protocol.pb.Feed;

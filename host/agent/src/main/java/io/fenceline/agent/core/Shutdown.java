@@ -4,7 +4,7 @@ import static io.fenceline.agent.core.Times.MILLIS;
 import static io.fenceline.agent.core.Times.NEVER;
 
 import io.fenceline.base.LeaseTerms;
-import io.fenceline.guard.host.DamagedFileException;
+import io.fenceline.guard.internal.shm.DamagedFileException;
 
 /**
  * An agent's orderly stop. It recalls the guards' leases, waits until nothing can land, and takes
@@ -33,14 +33,14 @@ final class Shutdown {
     OVER
   }
 
-  private final Tenants tenants;
+  private final GuardSet guards;
   private final long lastTryNanos;
   private Phase phase = Phase.SERVING;
   private long sinceNanos;
   private long inTouchNanos;
 
-  Shutdown(Tenants tenants, LeaseTerms terms, long nowNanos) {
-    this.tenants = tenants;
+  Shutdown(GuardSet guards, LeaseTerms terms, long nowNanos) {
+    this.guards = guards;
     lastTryNanos = nowNanos + terms.fenceWaitNanos() + SPARE_NANOS;
     inTouchNanos = nowNanos;
     sinceNanos = nowNanos - REST_NANOS;
@@ -57,9 +57,9 @@ final class Shutdown {
     Phase next = next(nowNanos, joined, inTouch);
     if (next != phase) {
       if (next == Phase.DRAINING) {
-        tenants.recallLeases(nowNanos);
+        guards.recallLeases(nowNanos);
       } else if (next == Phase.SERVING) {
-        tenants.resumeLeases(nowNanos);
+        guards.resumeLeases(nowNanos);
       }
       phase = next;
       sinceNanos = nowNanos;
@@ -78,10 +78,10 @@ final class Shutdown {
         if (!joined || nowNanos >= lastTryNanos || nowNanos - inTouchNanos >= LOG_PATIENCE_NANOS) {
           yield Phase.OVER;
         }
-        yield inTouch && tenants.areDrained() ? Phase.DRAINING : Phase.SERVING;
+        yield inTouch && guards.areDrained() ? Phase.DRAINING : Phase.SERVING;
       }
       case DRAINING -> {
-        if (tenants.areDrained()) {
+        if (guards.areDrained()) {
           yield Phase.LEAVING;
         }
         yield spentNanos < DRAIN_NANOS ? Phase.DRAINING : Phase.SERVING;
@@ -98,7 +98,7 @@ final class Shutdown {
 
   /** Whether the log should be asked to take the host out of the registry. */
   boolean isLeaving() {
-    return phase == Phase.LEAVING && tenants.areDrained();
+    return phase == Phase.LEAVING && guards.areDrained();
   }
 
   boolean isOver() {

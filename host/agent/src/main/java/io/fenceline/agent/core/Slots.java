@@ -1,6 +1,6 @@
 package io.fenceline.agent.core;
 
-import io.fenceline.guard.host.AgentSlot;
+import io.fenceline.agent.shm.AgentSlot;
 import java.util.List;
 
 /** The host's guards, as the agent reaches them. */

@@ -1,7 +1,7 @@
 package io.fenceline.agent.core;
 
-import io.fenceline.guard.host.TableLayout;
-import io.fenceline.guard.host.TableWriter;
+import io.fenceline.agent.shm.TableWriter;
+import io.fenceline.guard.internal.shm.TableLayout;
 import io.fenceline.protocol.RunReader;
 import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.PackedCells;
@@ -128,8 +128,8 @@ final class TableFeed {
         "more grants or apps than a table holds");
   }
 
-  private static void require(boolean sound, String otherwise) throws BadMessage {
-    if (!sound) {
+  private static void require(boolean valid, String otherwise) throws BadMessage {
+    if (!valid) {
       throw new BadMessage("it sent " + otherwise, false);
     }
   }

@@ -1,12 +1,12 @@
 package io.fenceline.agent.watchdog;
 
 import io.fenceline.base.Clock;
-import io.fenceline.guard.host.Descriptor;
-import io.fenceline.guard.host.KernelTimer;
-import io.fenceline.guard.host.LocalSocket;
-import io.fenceline.guard.host.Poll;
-import io.fenceline.guard.host.SharedTimer;
-import io.fenceline.guard.host.SocketLoan;
+import io.fenceline.guard.internal.core.KernelTimer;
+import io.fenceline.guard.internal.linux.Descriptor;
+import io.fenceline.guard.internal.linux.LocalSocket;
+import io.fenceline.guard.internal.linux.Poll;
+import io.fenceline.guard.internal.linux.TimerFd;
+import io.fenceline.guard.internal.watchdog.WatchedSocket;
 import io.fenceline.guard.sink.TcpSocket;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Holds each {@link SocketLoan} of a host, and resets a socket whose timer has run out or whose
+ * Holds each {@link WatchedSocket} of a host, and resets a socket whose timer has run out or whose
  * owner has died.
  *
  * <p>A copy also keeps a socket open that its owner's death would have reset. So this runs in a
@@ -30,10 +30,10 @@ public final class SocketWatchdog {
 
   private static final long UNWANTED_NANOS = 2_000_000_000;
 
-  private record Loan(Descriptor socket, SharedTimer timer) {}
+  private record Loan(Descriptor socket, TimerFd timer) {}
 
   /** One component's process. */
-  private record Lender(LocalSocket link, List<Loan> loans) {}
+  private record Lender(LocalSocket link, List<Loan> sockets) {}
 
   private final Clock clock = Clock.system();
   private final KernelTimer killTimer = new KernelTimer(clock);
@@ -68,7 +68,7 @@ public final class SocketWatchdog {
     List<LocalSocket> sockets = new ArrayList<>();
     lenders.forEach(lender -> sockets.add(lender.link()));
     sockets.add(listener);
-    boolean holding = lenders.stream().anyMatch(lender -> !lender.loans().isEmpty());
+    boolean holding = lenders.stream().anyMatch(lender -> !lender.sockets().isEmpty());
     poll.await(sockets, holding ? SWEEP_NANOS : RESTING_NANOS);
     int listenerIndex = lenders.size();
     for (int i = listenerIndex - 1; i >= 0; i--) {
@@ -77,7 +77,8 @@ public final class SocketWatchdog {
       }
       if (poll.hasEnded(i)) {
         Lender dead = lenders.remove(i);
-        dead.loans().forEach(loan -> end(loan, SocketLoan.isArmed(loan.timer().leftNanos())));
+        dead.sockets()
+            .forEach(watched -> end(watched, WatchedSocket.isArmed(watched.timer().leftNanos())));
         dead.link().close();
       }
     }
@@ -102,7 +103,7 @@ public final class SocketWatchdog {
         !got.isEmpty();
         got = lender.link().receive(false)) {
       if (got.size() == 2) {
-        lender.loans().add(new Loan(got.get(0), new SharedTimer(got.get(1))));
+        lender.sockets().add(new Loan(got.get(0), new TimerFd(got.get(1))));
       } else {
         got.forEach(Descriptor::close);
       }
@@ -114,24 +115,24 @@ public final class SocketWatchdog {
     long silenceNanos = SILENCE_NANOS;
     for (Lender lender : lenders) {
       List<Loan> kept = new ArrayList<>();
-      for (Loan loan : lender.loans()) {
-        long leftNanos = loan.timer().leftNanos();
-        if (leftNanos == 0 || SocketLoan.isEnded(leftNanos)) {
-          end(loan, leftNanos == 0);
+      for (Loan watched : lender.sockets()) {
+        long leftNanos = watched.timer().leftNanos();
+        if (leftNanos == 0 || WatchedSocket.isEnded(leftNanos)) {
+          end(watched, leftNanos == 0);
         } else {
-          kept.add(loan);
-          silenceNanos = Math.min(silenceNanos, leftNanos + SocketLoan.LEAD_NANOS);
+          kept.add(watched);
+          silenceNanos = Math.min(silenceNanos, leftNanos + WatchedSocket.LEAD_NANOS);
         }
       }
-      lender.loans().clear();
-      lender.loans().addAll(kept);
+      lender.sockets().clear();
+      lender.sockets().addAll(kept);
     }
     return silenceNanos;
   }
 
-  private static void end(Loan loan, boolean reset) {
-    try (Descriptor copy = loan.socket();
-        SharedTimer timer = loan.timer()) {
+  private static void end(Loan watched, boolean reset) {
+    try (Descriptor copy = watched.socket();
+        TimerFd timer = watched.timer()) {
       if (reset) {
         try (TcpSocket socket = TcpSocket.of(copy.number())) {
           socket.reset();

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.base.Clock;
 import io.fenceline.base.Libc;
-import io.fenceline.guard.host.LocalSocket;
-import io.fenceline.guard.host.Poll;
+import io.fenceline.guard.internal.linux.LocalSocket;
+import io.fenceline.guard.internal.linux.Poll;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;

@@ -4,20 +4,21 @@ import static io.fenceline.agent.core.Times.MILLIS;
 
 import io.fenceline.agent.FakeLog;
 import io.fenceline.agent.Pace;
+import io.fenceline.agent.shm.AgentSlot;
+import io.fenceline.agent.shm.TableWriter;
 import io.fenceline.base.Clock;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.GuardOptions;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
-import io.fenceline.guard.host.AgentSlot;
-import io.fenceline.guard.host.GuardCore;
-import io.fenceline.guard.host.GuardSlot;
-import io.fenceline.guard.host.KillTimer;
-import io.fenceline.guard.host.Memory;
-import io.fenceline.guard.host.SlotLayout;
-import io.fenceline.guard.host.TableLayout;
-import io.fenceline.guard.host.TableWriter;
+import io.fenceline.guard.internal.core.GuardCore;
+import io.fenceline.guard.internal.core.GuardSlot;
+import io.fenceline.guard.internal.core.KillTimer;
+import io.fenceline.guard.internal.linux.Memory;
+import io.fenceline.guard.internal.shm.SlotLayout;
+import io.fenceline.guard.internal.shm.Storage;
+import io.fenceline.guard.internal.shm.TableLayout;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.NodeState;
 import io.fenceline.protocol.pb.ToAgent;
@@ -40,7 +41,7 @@ abstract class OnMemoryHost {
   static final int GRANTS = 100_000;
   static final int NODES = 3;
 
-  private static final TableWriter.Storage ANY_SIZE = (_, _) -> {};
+  private static final Storage ANY_SIZE = (_, _) -> {};
 
   long hostNanos;
   long logNanos;
@@ -172,14 +173,14 @@ abstract class OnMemoryHost {
     boolean paused;
     boolean exited;
     boolean removed;
-    int rings;
+    int wakeCount;
 
     private final long id = ++slotIds;
     private final AtomicLong length = new AtomicLong();
     private final AgentSlot slot;
     private long killAtNanos = Long.MAX_VALUE;
     private long wakeAtNanos;
-    private int ringsSeen;
+    private int wakeCountSeen;
 
     Component() throws IOException {
       GuardOptions options = GuardOptions.of(Path.of(""), "c" + id, "test", "tests");
@@ -212,8 +213,8 @@ abstract class OnMemoryHost {
 
     private void step() {
       exited |= hostNanos >= killAtNanos;
-      if (!paused && !exited && (ringsSeen != rings || hostNanos >= wakeAtNanos)) {
-        ringsSeen = rings;
+      if (!paused && !exited && (wakeCountSeen != wakeCount || hostNanos >= wakeAtNanos)) {
+        wakeCountSeen = wakeCount;
         wakeAtNanos = hostNanos + guard.wake();
       }
     }
@@ -230,7 +231,7 @@ abstract class OnMemoryHost {
 
     @Override
     public void wake() {
-      rings++;
+      wakeCount++;
     }
 
     @Override

@@ -9,7 +9,7 @@ import static io.fenceline.agent.FakeLog.Outcome.PENDING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.guard.Permit;
-import io.fenceline.guard.host.SlotLayout;
+import io.fenceline.guard.internal.shm.SlotLayout;
 import io.fenceline.protocol.CellPacker;
 import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.TablePart;
@@ -47,7 +47,7 @@ class ReportsTest extends OnMemoryHost {
     Component bystander = enrolled();
     Component component = enrolled();
     bystander.begin(0);
-    int before = bystander.rings;
+    int before = bystander.wakeCount;
     for (int i = 1; i <= 1_000; i++) {
       Permit permit = component.begin(i);
       long revoke = log.revoke(i);
@@ -57,7 +57,7 @@ class ReportsTest extends OnMemoryHost {
           .containsExactly(BLOCKED_AT_HOST, PENDING);
       permit.close();
     }
-    assertThat(bystander.rings - before).as("one for each lease").isBetween(3, 5);
+    assertThat(bystander.wakeCount - before).as("one for each lease").isBetween(3, 5);
   }
 
   @Test

@@ -5,7 +5,7 @@ import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
-import io.fenceline.guard.host.OpenEffect;
+import io.fenceline.guard.internal.core.OpenEffect;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;

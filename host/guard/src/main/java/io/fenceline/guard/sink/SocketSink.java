@@ -5,8 +5,8 @@ import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
-import io.fenceline.guard.host.Daemons;
-import io.fenceline.guard.host.SocketLoan;
+import io.fenceline.guard.internal.linux.Daemons;
+import io.fenceline.guard.internal.watchdog.WatchedSocket;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -65,7 +65,7 @@ public final class SocketSink implements AutoCloseable {
   private final List<Hold> holds = new CopyOnWriteArrayList<>();
   private final Map<Ticket, Hold> byTicket = new HashMap<>();
   private @Nullable Refused abort;
-  private @Nullable SocketLoan loan;
+  private @Nullable WatchedSocket watched;
   private boolean polling;
   private boolean closed;
 
@@ -78,7 +78,7 @@ public final class SocketSink implements AutoCloseable {
   public static void prepare(Guard guard) {
     Path directory = guard.hostDirectory();
     if (directory != null) {
-      SocketLoan.prepare(directory);
+      WatchedSocket.prepare(directory);
     }
   }
 
@@ -88,7 +88,7 @@ public final class SocketSink implements AutoCloseable {
    * @throws Refused also if the connection has been reset for an earlier write
    */
   public Permit.Scope writing(Guard guard, List<Ticket> tickets) throws Refused, IOException {
-    lend(guard, tickets);
+    register(guard, tickets);
     if (isFullFor(tickets)) {
       await(() -> holds.stream().allMatch(hold -> hold.writers > 0));
     }
@@ -116,7 +116,7 @@ public final class SocketSink implements AutoCloseable {
   /** Covers a write with the caller's own permit, which it must keep open until it has drained. */
   public Permit.Scope writingUnder(Permit permit) throws IOException {
     try {
-      lend(permit.guard(), permit.tickets());
+      register(permit.guard(), permit.tickets());
     } catch (Refused refused) {
       throw Sinks.asIo(refused);
     }
@@ -126,19 +126,19 @@ public final class SocketSink implements AutoCloseable {
   }
 
   /** Has the host's watchdog hold a copy of the socket, in case this process cannot even die. */
-  private void lend(Guard guard, List<Ticket> tickets) throws Refused, IOException {
-    SocketLoan own = loan(guard);
+  private void register(Guard guard, List<Ticket> tickets) throws Refused, IOException {
+    WatchedSocket own = watched(guard);
     if (own != null) {
-      own.lend(() -> guard.check(tickets));
+      own.register(() -> guard.check(tickets));
     }
   }
 
-  private synchronized @Nullable SocketLoan loan(Guard guard) throws IOException {
+  private synchronized @Nullable WatchedSocket watched(Guard guard) throws IOException {
     Path directory = guard.hostDirectory();
-    if (loan == null && !closed && directory != null) {
-      loan = new SocketLoan(directory, socket.descriptor(), this::leftNanos);
+    if (watched == null && !closed && directory != null) {
+      watched = new WatchedSocket(directory, socket.descriptor(), this::leftNanos);
     }
-    return loan;
+    return watched;
   }
 
   /** Takes no lock of this sink's. A permit is marked as released before it is closed. */
@@ -152,8 +152,8 @@ public final class SocketSink implements AutoCloseable {
   }
 
   private void armLoan() {
-    if (loan != null) {
-      loan.arm();
+    if (watched != null) {
+      watched.arm();
     }
   }
 
@@ -214,7 +214,7 @@ public final class SocketSink implements AutoCloseable {
         hold.endOffset = Math.max(hold.endOffset, endOffset);
       }
       used.clear();
-      settle();
+      makeExact();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -238,7 +238,7 @@ public final class SocketSink implements AutoCloseable {
   }
 
   /** Closes the permits whose bytes have gone. */
-  private void settle() throws IOException {
+  private void makeExact() throws IOException {
     if (!holds.isEmpty()) {
       long acknowledged = socket.unsentBytes() == 0 ? Long.MAX_VALUE : socket.acknowledgedBytes();
       for (Hold hold : holds) {
@@ -256,8 +256,8 @@ public final class SocketSink implements AutoCloseable {
       Unfinished.remove(this);
       socket.discardOnExit(false);
       if (closed) {
-        if (loan != null) {
-          loan.close();
+        if (watched != null) {
+          watched.close();
         }
         socket.close();
       }
@@ -276,7 +276,7 @@ public final class SocketSink implements AutoCloseable {
         if (!hold.released) {
           socket.reset();
           abort = why != null ? why : Refused.leaseExpired("the effect was aborted");
-          settle();
+          makeExact();
         }
       }
     } catch (IOException e) {
@@ -288,7 +288,7 @@ public final class SocketSink implements AutoCloseable {
   /** Whether nothing that it covered can still land. */
   public synchronized boolean isDrained() {
     try {
-      settle();
+      makeExact();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -332,7 +332,7 @@ public final class SocketSink implements AutoCloseable {
   private void await(BooleanSupplier done) throws IOException {
     for (long pause = FIRST_POLL_NANOS; ; pause = Math.min(2 * pause, LAST_WAIT_POLL_NANOS)) {
       synchronized (this) {
-        settle();
+        makeExact();
         if (done.getAsBoolean()) {
           return;
         }
@@ -350,6 +350,6 @@ public final class SocketSink implements AutoCloseable {
   @Override
   public synchronized void close() throws IOException {
     closed = true;
-    settle();
+    makeExact();
   }
 }

@@ -1,6 +1,6 @@
 package io.fenceline.guard.sink;
 
-import io.fenceline.guard.host.SystemCalls;
+import io.fenceline.guard.internal.linux.SystemCalls;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;

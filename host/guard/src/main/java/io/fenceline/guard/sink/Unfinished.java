@@ -1,6 +1,6 @@
 package io.fenceline.guard.sink;
 
-import io.fenceline.guard.host.Daemons;
+import io.fenceline.guard.internal.linux.Daemons;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;

@@ -8,7 +8,7 @@ import io.fenceline.drill.fault.Signals;
 import io.fenceline.drill.fault.SkewFile;
 import io.fenceline.drill.part.Site;
 import io.fenceline.drill.part.Supervised;
-import io.fenceline.guard.host.Priority;
+import io.fenceline.guard.internal.linux.Priority;
 import io.fenceline.protocol.Credential;
 import java.io.IOException;
 import java.net.InetSocketAddress;

@@ -1,0 +1,116 @@
+package io.fenceline.agent;
+
+import io.fenceline.agent.watchdog.WatchdogStarter;
+import io.fenceline.guard.internal.linux.Descriptor;
+import io.fenceline.guard.internal.linux.Descriptor.Access;
+import io.fenceline.guard.internal.linux.SharedMemory;
+import io.fenceline.guard.internal.shm.GenerationFile;
+import io.fenceline.guard.internal.shm.HostDirectory;
+import io.fenceline.guard.internal.shm.TableLayout;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** All that one start of an agent holds on its host: the directory, the table and the slots. */
+final class HostResources implements AutoCloseable {
+  final SharedTable table;
+  final SharedSlots slots;
+
+  private final HostDirectory directory;
+  private final InodeWatch lockName;
+  private final GuardListener listener;
+  private final WatchdogStarter watchdog;
+  private final Deque<Runnable> closers = new ArrayDeque<>();
+
+  HostResources(HostDirectory directory, FdRecovery recovery) throws IOException {
+    this.directory = directory;
+    Map<String, Descriptor> kept = Map.of();
+    try {
+      closers.push(lock()::close);
+      lockName = new InodeWatch(directory.lock());
+      kept = recovery.claim();
+      table = SharedTable.open(kept);
+      closers.push(table::close);
+      slots = new SharedSlots(table, recovery.fdStore());
+      closers.push(slots::close);
+      slots.adopt(kept);
+      slots.updateFdStore();
+      closers.push(slots::updateFdStore);
+      removeOldFiles();
+      table.generationFile().post(directory.generationFile());
+      watchdog = new WatchdogStarter(directory.watchdog(), GuardListener.mode(directory));
+      closers.push(watchdog::close);
+      listener = new GuardListener(directory, slots::serveGuard);
+      closers.push(listener::close);
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    } finally {
+      kept.values().forEach(Descriptor::close);
+    }
+  }
+
+  private Descriptor lock() throws IOException {
+    if (Files.notExists(directory.root())) {
+      Files.createDirectories(directory.root());
+      Files.setAttribute(directory.root(), "unix:mode", 0700);
+    }
+    if (Files.notExists(directory.lock())) {
+      Files.createFile(
+          directory.lock(),
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    }
+    Descriptor lock = Descriptor.open(directory.lock(), Access.WRITE);
+    if (!lock.tryLock()) {
+      lock.close();
+      throw new IOException("another agent is running in " + directory.root());
+    }
+    return lock;
+  }
+
+  /** Release 0.1.0 kept its table and slots here. Their guards register again. */
+  private void removeOldFiles() throws IOException {
+    Path old = directory.generationFile();
+    if (GenerationFile.isOldTable(old)) {
+      try (SharedMemory mapped =
+          new SharedMemory(Descriptor.open(old, Access.WRITE), TableLayout.HEADER_BYTES, true)) {
+        Files.delete(old);
+        GenerationFile.retireOldTable(mapped);
+      }
+    }
+    if (Files.isDirectory(directory.oldSlots())) {
+      try (Stream<Path> files = Files.list(directory.oldSlots())) {
+        for (Path file : files.toList()) {
+          Files.deleteIfExists(file);
+        }
+      }
+      Files.delete(directory.oldSlots());
+    }
+  }
+
+  /**
+   * Mends the generation file. Any other damage to the directory takes a new start, which mends it.
+   */
+  void verify() throws IOException {
+    if (!lockName.isInPlace()) {
+      throw new IOException(directory.lock() + " was removed or replaced");
+    }
+    table.generationFile().post(directory.generationFile());
+    watchdog.tend();
+    if (!listener.isOpen()) {
+      throw new IOException(directory.listener() + " was removed or replaced");
+    }
+  }
+
+  @Override
+  public void close() {
+    while (!closers.isEmpty()) {
+      closers.pop().run();
+    }
+  }
+}

@@ -1,0 +1,307 @@
+package io.fenceline.agent.core;
+
+import static io.fenceline.agent.core.Times.LONG_AGO;
+import static io.fenceline.agent.core.Times.MILLIS;
+import static io.fenceline.agent.core.Times.NEVER;
+
+import io.fenceline.agent.Pace;
+import io.fenceline.agent.core.GuardState.Limits;
+import io.fenceline.agent.shm.TableWriter;
+import io.fenceline.base.Clock;
+import io.fenceline.guard.internal.shm.DamagedFileException;
+import io.fenceline.protocol.pb.Amend;
+import io.fenceline.protocol.pb.Departure;
+import io.fenceline.protocol.pb.Enrolment;
+import io.fenceline.protocol.pb.Feed;
+import io.fenceline.protocol.pb.Laggard;
+import io.fenceline.protocol.pb.Member;
+import io.fenceline.protocol.pb.Report;
+import io.fenceline.protocol.pb.Roster;
+import io.fenceline.protocol.pb.Silence;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+
+/** All the guards of a host: it scans their slots, leases to them, and wakes those that it must. */
+final class GuardSet {
+  private static final long MIN_POLL_NANOS = 100_000;
+  private static final long MAX_POLL_NANOS = MILLIS;
+  private static final long ASK_POLL_NANOS = 4 * MILLIS;
+
+  /** Guards ask for a routine lease one by one over this long. That is also their roll call. */
+  private static final long STAGGER_NANOS = 64 * MILLIS;
+
+  /** Long enough for a collector's pause, and short enough for a roll call within a second. */
+  private static final long SILENT_NANOS = 200 * MILLIS;
+
+  /** A wake-up takes the kernel 5 to 10 µs. After so many, the thread looks for a feed. */
+  private static final int MAX_WAKEUPS = 8;
+
+  /** One more for each so many guards, or the polls in between would cost more than the waking. */
+  private static final int GUARDS_PER_WAKEUP = 64;
+
+  private static final int MAX_ENROLMENTS = 64;
+
+  /** Keeps a report small, however many guards hold revokes back. */
+  private static final int MAX_HELD_LISTED = 4_096;
+
+  private final TableWriter table;
+  private final Slots slots;
+  private final AgentLease lease;
+  private final Clock clock;
+  private final Pace pace;
+  private final long startNanos;
+  private final Map<Long, GuardState> byId = new LinkedHashMap<>();
+  private final Deque<GuardState> toWake = new ArrayDeque<>();
+
+  private Limits limits;
+  private long renewedNanos = LONG_AGO;
+  private long awaitedSinceNanos = LONG_AGO;
+  private long pollAtNanos = NEVER;
+  private int deadlineKills;
+  private boolean recalled;
+
+  GuardSet(TableWriter table, Slots slots, AgentLease lease, Clock clock, Pace pace) {
+    this.table = table;
+    this.slots = slots;
+    this.lease = lease;
+    this.clock = clock;
+    this.pace = pace;
+    startNanos = clock.bootNanos();
+    limits = limitsAt(startNanos);
+  }
+
+  /** Returns whether there are any new slots. */
+  boolean discover() {
+    List<Slots.Found> fresh = slots.discover();
+    for (Slots.Found found : fresh) {
+      if (byId.containsKey(found.id())) {
+        // It was given up as lost, and may already have been reported so.
+        found.remove();
+      } else {
+        GuardState guard = new GuardState(found.id(), found, startNanos);
+        abortIf(guard.scanBlind(table, 0), guard);
+        byId.put(found.id(), guard);
+      }
+    }
+    return !fresh.isEmpty();
+  }
+
+  void setRoster(Roster roster) {
+    Map<Long, Member> members = new HashMap<>();
+    for (Member member : roster.getMembersList()) {
+      members.put(member.getSlot(), member);
+      byId.computeIfAbsent(member.getSlot(), id -> new GuardState(id, null, startNanos));
+    }
+    byId.forEach((id, guard) -> guard.setMember(members.get(id)));
+  }
+
+  void scan(Feed feed) throws DamagedFileException {
+    Changes changes = new Changes(feed);
+    for (GuardState guard : byId.values()) {
+      abortIf(guard.scan(table, changes), guard);
+    }
+    // The scans took the table's word for which tickets are stale.
+    table.verifyHeader();
+  }
+
+  void scanBlind(long after) throws DamagedFileException {
+    for (GuardState guard : byId.values()) {
+      abortIf(guard.scanBlind(table, after), guard);
+    }
+    table.verifyHeader();
+  }
+
+  /** A receipt waits for the abort, so this wake-up waits for nothing. */
+  private void abortIf(boolean stale, GuardState guard) {
+    if (stale) {
+      guard.wake(table, clock);
+      awaitedSinceNanos = clock.bootNanos();
+    }
+  }
+
+  /**
+   * Has all guards ask for a lease if the agent's own is new, and any that has become fit for one.
+   */
+  void offerLeases(boolean renewed, long nowNanos) throws DamagedFileException {
+    // Guards may take their time over a routine offer, if they have had it for the last one.
+    long sinceLast = nowNanos - renewedNanos;
+    boolean routine = sinceLast >= 2 * STAGGER_NANOS && sinceLast <= lease.terms().leaseNanos() / 7;
+    boolean offered = renewed;
+    for (GuardState guard : byId.values()) {
+      if (guard.offerLease(table.position(), table.leaseSerial() + 1) || (renewed && !routine)) {
+        offered = true;
+        guard.wakeBy(nowNanos);
+      } else if (renewed) {
+        guard.wakeWithin(nowNanos, STAGGER_NANOS);
+      }
+    }
+    if (offered && recalled) {
+      table.recallLeases();
+    } else if (offered) {
+      table.raiseLeaseSerial();
+    }
+    renewedNanos = renewed ? nowNanos : renewedNanos;
+  }
+
+  /**
+   * No effect starts from now until {@link #resumeLeases}. Those that are open are still renewed.
+   */
+  void recallLeases(long nowNanos) throws DamagedFileException {
+    recalled = true;
+    table.recallLeases();
+    byId.values().forEach(guard -> guard.recalled(nowNanos));
+  }
+
+  void resumeLeases(long nowNanos) throws DamagedFileException {
+    recalled = false;
+    table.raiseLeaseSerial();
+    wakeAll(nowNanos);
+  }
+
+  /** Whether each member has been seen with nothing that could land, since the last recall. */
+  boolean areDrained() {
+    return byId.values().stream().allMatch(guard -> guard.isDrained(limits));
+  }
+
+  /** Takes every member out of the roster. Only while leases are recalled and all are drained. */
+  Amend lastAmendment(long rosterVersion) {
+    Amend.Builder amend = Amend.newBuilder().setRosterVersion(rosterVersion).setLeave(true);
+    for (GuardState guard : byId.values()) {
+      Departure departure = guard.departureOnRecall(limits);
+      if (departure != null) {
+        amend.addDepart(departure);
+      }
+    }
+    return amend.build();
+  }
+
+  void wakeAll(long nowNanos) {
+    byId.values().forEach(guard -> guard.wakeBy(nowNanos));
+  }
+
+  /** Reads every slot, and answers the requests for leases. */
+  void poll() throws DamagedFileException {
+    // Read first, so that a pause of the agent's own cannot make a guard look silent.
+    limits = limitsAt(clock.bootNanos());
+    for (GuardState guard : byId.values()) {
+      poll(guard);
+    }
+    // Read again, since a guard counts its lease from before its request and we from after.
+    long now = clock.bootNanos();
+    boolean leased = lease.leftNanos(now) > 0;
+    toWake.clear();
+    pollAtNanos = NEVER;
+    for (GuardState guard : byId.values()) {
+      if (leased && guard.grantLease(lease, table.position(), now)) {
+        guard.wakeBy(now);
+      }
+      plan(guard, now);
+    }
+  }
+
+  private Limits limitsAt(long nowNanos) {
+    return new Limits(
+        nowNanos,
+        nowNanos - pace.grace().toNanos(),
+        nowNanos - SILENT_NANOS,
+        nowNanos - lease.terms().fenceWaitNanos(),
+        pace.roundSpacing().toNanos());
+  }
+
+  private void poll(GuardState guard) throws DamagedFileException {
+    boolean hadExited = guard.hasExited();
+    OptionalInt suspect = guard.poll(table, limits);
+    if (suspect.isPresent()) {
+      table.verify(suspect.getAsInt());
+    }
+    // The agent cannot see why a process ended, and a guard's deadline trails its own a little.
+    if (!hadExited
+        && guard.hasExited()
+        && guard.hasEffectOlderThan(limits.nowNanos() - lease.terms().leaseNanos() * 4 / 5)) {
+      deadlineKills++;
+    }
+  }
+
+  private void plan(GuardState guard, long nowNanos) {
+    boolean awaited = guard.isAwaited(table.position());
+    long wakeNanos = guard.wakeDueNanos();
+    if (wakeNanos <= nowNanos && awaited) {
+      toWake.addFirst(guard);
+      awaitedSinceNanos =
+          guard.reportableThrough() < table.position() ? nowNanos : awaitedSinceNanos;
+    } else if (wakeNanos <= nowNanos) {
+      toWake.addLast(guard);
+    }
+    // The time that a request for a lease lies unanswered comes off the guard's lease.
+    long soon = nowNanos + ASK_POLL_NANOS;
+    long next = guard.isAnswering(limits) ? soon : Math.max(wakeNanos, soon);
+    if (awaited) {
+      // An effect ends within a millisecond of its abort or much later, so this backs off.
+      long pause = (nowNanos - awaitedSinceNanos) / 4;
+      next = nowNanos + Math.clamp(pause, MIN_POLL_NANOS, MAX_POLL_NANOS);
+    }
+    pollAtNanos = Math.min(pollAtNanos, next);
+  }
+
+  /** Wakes some of the guards that the last poll found due, and returns when to poll again. */
+  long wakeDue() {
+    for (int i = 0; i < MAX_WAKEUPS + byId.size() / GUARDS_PER_WAKEUP && !toWake.isEmpty(); i++) {
+      toWake.removeFirst().wake(table, clock);
+    }
+    return toWake.isEmpty() ? pollAtNanos : LONG_AGO;
+  }
+
+  /** How many guards have ended at about the deadline of an open effect. */
+  int deadlineKills() {
+    return deadlineKills;
+  }
+
+  /** The state of things at the last poll, without a sequence number. */
+  Report report(long rosterVersion) {
+    long through = table.position();
+    long acknowledged = through;
+    for (GuardState guard : byId.values()) {
+      through = Math.min(through, guard.reportableThrough());
+      acknowledged = Math.min(acknowledged, guard.acknowledgedThrough(limits));
+    }
+    Report.Builder report = Report.newBuilder().setThrough(through).setRosterVersion(rosterVersion);
+    int room = MAX_HELD_LISTED;
+    for (GuardState guard : byId.values()) {
+      Laggard laggard = guard.laggard(through, limits, room);
+      if (laggard != null) {
+        room -= laggard.getHeldCount();
+        report.addLaggards(laggard);
+      }
+      Silence silence = guard.silence(limits);
+      if (silence != null) {
+        report.addSilent(silence);
+      }
+    }
+    return report.setAcknowledgedThrough(acknowledged).build();
+  }
+
+  /** Who should leave the roster and, if {@code enrol} is set, who should enter it. */
+  Amend amendment(long rosterVersion, boolean enrol) {
+    Amend.Builder amend = Amend.newBuilder().setRosterVersion(rosterVersion);
+    for (var guards = byId.values().iterator(); guards.hasNext(); ) {
+      GuardState guard = guards.next();
+      Departure departure = guard.departure(limits);
+      Enrolment enrolment =
+          enrol && amend.getEnrolCount() < MAX_ENROLMENTS ? guard.enrolment(rosterVersion) : null;
+      if (departure != null) {
+        amend.addDepart(departure);
+      } else if (enrolment != null) {
+        amend.addEnrol(enrolment);
+      } else if (guard.canBeForgotten(rosterVersion, limits)) {
+        guard.remove();
+        guards.remove();
+      }
+    }
+    return amend.build();
+  }
+}

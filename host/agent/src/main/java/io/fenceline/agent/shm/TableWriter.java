@@ -1,0 +1,349 @@
+package io.fenceline.agent.shm;
+
+import static io.fenceline.guard.internal.shm.TableLayout.appCell;
+import static io.fenceline.guard.internal.shm.TableLayout.offset;
+
+import io.fenceline.base.TicketTags;
+import io.fenceline.guard.internal.linux.Memory;
+import io.fenceline.guard.internal.shm.CheckedWords;
+import io.fenceline.guard.internal.shm.DamagedFileException;
+import io.fenceline.guard.internal.shm.SlotLayout;
+import io.fenceline.guard.internal.shm.Storage;
+import io.fenceline.guard.internal.shm.Table;
+import io.fenceline.guard.internal.shm.TableLayout;
+import java.io.IOException;
+import java.lang.invoke.VarHandle;
+
+/**
+ * The agent's side of the epoch table. It remembers what it wrote, and throws {@link
+ * DamagedFileException} when it meets anything else. One thread owns it.
+ */
+public final class TableWriter {
+  public static final int BATCH = 256;
+
+  private final int[] loaded = new int[BATCH];
+  private final Memory memory;
+  private final Storage storage;
+  private final Table table;
+  private final long salt;
+  private final int incarnation;
+
+  private long position;
+  private long digestOffset;
+  private long digest;
+  private long leaseSerial;
+  private long recalledSerial;
+  private int grants;
+  private int apps;
+  private int highestEpoch;
+  private boolean hasCluster;
+  private Table.State state = Table.State.SERVING;
+
+  // A page that was put back from an older copy holds sound cells, but changes their sum.
+  private long sumOfCells;
+  private long sumScrubbed;
+  private int nextToScrub;
+
+  /** Until a pass ends: the last agent may have died between raising a cell and noting the sum. */
+  private boolean sumMayBeLow = true;
+
+  private TableWriter(Memory memory, Storage storage) throws IOException {
+    this.memory = memory;
+    this.storage = storage;
+    table = new Table(memory);
+    salt = table.generation();
+    position = table.position();
+    leaseSerial = table.leaseSerial();
+    recalledSerial = table.recalledSerial();
+    grants = table.grants();
+    apps = table.apps();
+    highestEpoch = table.highestEpoch();
+    hasCluster = table.hasCluster();
+    sumOfCells = table.word(TableLayout.SUM_OF_CELLS, CheckedWords.MAX_VALUE);
+    long starts = table.word(TableLayout.INCARNATION, Integer.MAX_VALUE - 1);
+    digestOffset =
+        holdsDigest(TableLayout.DIGESTS) ? TableLayout.DIGESTS : other(TableLayout.DIGESTS);
+    require(
+        (position
+                | leaseSerial
+                | recalledSerial
+                | grants
+                | apps
+                | highestEpoch
+                | sumOfCells
+                | starts)
+            >= 0,
+        "its header");
+    require(table.servesThisRelease(), "its format of slots");
+    require(holdsDigest(digestOffset), "its digest");
+    require(hasCluster || (position == 0 && grants == 0), "its cluster's id");
+    if (table.state() == Table.State.RETIRED) {
+      throw new DamagedFileException("the table was retired");
+    }
+    digest = CheckedWords.get(memory, digestOffset);
+    nextToScrub = -apps;
+    incarnation = (int) starts + 1;
+    write(TableLayout.INCARNATION, incarnation);
+    setState(Table.State.SERVING);
+  }
+
+  /** Starts an empty generation in zeroed memory. */
+  public static TableWriter create(Memory memory, Storage storage, long generation)
+      throws IOException {
+    storage.allocate(0, TableLayout.HEADER_BYTES);
+    CheckedWords.put(memory, TableLayout.GENERATION, generation);
+    long[] zeroes = {
+      TableLayout.GENERATION_CHECK,
+      TableLayout.INCARNATION,
+      TableLayout.POSITION,
+      TableLayout.LEASE_SERIAL,
+      TableLayout.RECALLED,
+      TableLayout.STATE,
+      TableLayout.GRANTS,
+      TableLayout.APPS,
+      TableLayout.HIGHEST_EPOCH,
+      TableLayout.SUM_OF_CELLS,
+      TableLayout.DIGESTS + 8
+    };
+    for (long offset : zeroes) {
+      CheckedWords.write(memory, offset, generation, 0);
+    }
+    CheckedWords.write(memory, TableLayout.SLOT_FORMAT, generation, SlotLayout.FORMAT.version());
+    TableLayout.FORMAT.write(memory);
+    TableWriter writer = new TableWriter(memory, storage);
+    writer.sumMayBeLow = false;
+    return writer;
+  }
+
+  /** Takes over from an earlier agent, as the generation's next incarnation. */
+  public static TableWriter adopt(Memory memory, Storage storage) throws IOException {
+    return new TableWriter(memory, storage);
+  }
+
+  public Table table() {
+    return table;
+  }
+
+  public int incarnation() {
+    return incarnation;
+  }
+
+  public long position() {
+    return position;
+  }
+
+  public long digest() {
+    return digest;
+  }
+
+  public long leaseSerial() {
+    return leaseSerial;
+  }
+
+  public int grants() {
+    return grants;
+  }
+
+  public boolean hasCluster() {
+    return hasCluster;
+  }
+
+  public boolean inUse(int cell) {
+    return cell < grants && cell >= -apps;
+  }
+
+  public void setCluster(long cluster) {
+    CheckedWords.put(memory, TableLayout.CLUSTER, cluster);
+    CheckedWords.write(memory, TableLayout.CLUSTER_CHECK, salt ^ cluster, 0);
+    hasCluster = true;
+  }
+
+  /** Writes them unless they are there, which also mends damage. */
+  public void setTags(TicketTags tags) {
+    if (!tags.equals(table.storedTags())) {
+      CheckedWords.put(memory, TableLayout.TAGS, tags.key0());
+      CheckedWords.put(memory, TableLayout.TAGS + 8, tags.key1());
+      CheckedWords.put(memory, TableLayout.TAGS + 16, tags.untaggedBelow());
+      CheckedWords.put(memory, TableLayout.TAGS + 24, tags.untaggedThrough());
+      CheckedWords.put(memory, TableLayout.TAGS_CHECK, table.checkOf(tags));
+    }
+  }
+
+  public void setState(Table.State value) {
+    state = value;
+    write(TableLayout.STATE, Table.STATES.indexOf(value));
+  }
+
+  /** Tells the guards to ask for a lease again. */
+  public void raiseLeaseSerial() throws DamagedFileException {
+    verifyHeader();
+    write(TableLayout.LEASE_SERIAL, ++leaseSerial);
+  }
+
+  /**
+   * The same, but no effect may start on the lease that a guard has or is now given. Whatever the
+   * caller reads next is read after these writes.
+   */
+  public void recallLeases() throws DamagedFileException {
+    verifyHeader();
+    recalledSerial = ++leaseSerial;
+    write(TableLayout.RECALLED, recalledSerial);
+    write(TableLayout.LEASE_SERIAL, leaseSerial);
+    // Pairs with the fence in GuardSlot.show, as in advance.
+    VarHandle.fullFence();
+  }
+
+  /** Brings more cells into use, at epoch 0. Lower counts change nothing. */
+  public void grow(int grantCount, int appCount) throws IOException {
+    if (appCount > TableLayout.MAX_APPS) {
+      throw new IOException(
+          appCount + " apps are more than the " + TableLayout.MAX_APPS + " that a table holds");
+    }
+    if (appCount > apps) {
+      clear(appCell(appCount - 1), appCount - apps);
+      apps = appCount;
+      write(TableLayout.APPS, apps);
+    }
+    if (grantCount > grants) {
+      clear(grants, grantCount - grants);
+      grants = grantCount;
+      write(TableLayout.GRANTS, grants);
+    }
+  }
+
+  private void clear(int firstCell, int count) throws IOException {
+    verifyHeader();
+    long first = offset(firstCell);
+    storage.allocate(first, 4L * count);
+    for (long at = first; at < first + 4L * count; at += 4) {
+      memory.setInt(at, CheckedWords.encodeCell(0, at, salt));
+    }
+  }
+
+  /** Raises a cell that is in use. A lower epoch changes nothing. */
+  public void raise(int cell, int epoch) throws DamagedFileException {
+    raise(new int[] {cell}, 1, epoch);
+  }
+
+  /** The same for up to {@link #BATCH} distinct cells, at a fraction of the cost for each. */
+  public void raise(int[] cells, int count, int epoch) throws DamagedFileException {
+    load(cells, count);
+    int highestBefore = highestEpoch;
+    if (epoch > highestEpoch) {
+      highestEpoch = epoch;
+      write(TableLayout.HIGHEST_EPOCH, epoch);
+    }
+    // A guard that sees one of these cells must see the highest epoch that allows it.
+    VarHandle.releaseFence();
+    long rise = 0;
+    long riseScrubbed = 0;
+    for (int i = 0; i < count; i++) {
+      long offset = offset(cells[i]);
+      int old = CheckedWords.decodeCell(loaded[i], offset, salt);
+      if (old < 0 || old > highestBefore) {
+        throw damage("cell " + cells[i]);
+      }
+      int raised = Math.max(old, epoch);
+      memory.setInt(offset, CheckedWords.encodeCell(raised, offset, salt));
+      rise += raised - old;
+      riseScrubbed += cells[i] < nextToScrub ? raised - old : 0;
+    }
+    sumOfCells += rise;
+    sumScrubbed += riseScrubbed;
+  }
+
+  /** In a loop of its own, so that the cache misses overlap. */
+  private void load(int[] cells, int count) {
+    for (int i = 0; i < count; i++) {
+      loaded[i] = memory.getInt(offset(cells[i]));
+    }
+  }
+
+  /** Publishes a later position. Whatever the caller reads next is read after all of the writes. */
+  public void advance(long newPosition, long newDigest) throws DamagedFileException {
+    verifyHeader();
+    position = newPosition;
+    digest = newDigest;
+    digestOffset = other(digestOffset);
+    CheckedWords.put(memory, digestOffset, digest);
+    CheckedWords.write(memory, digestOffset + 8, salt ^ digest, position);
+    write(TableLayout.SUM_OF_CELLS, sumOfCells);
+    write(TableLayout.POSITION, position);
+    // Pairs with the fence in GuardSlot.show: one side always sees the other's write.
+    VarHandle.fullFence();
+  }
+
+  /** Checks that the header is as this writer left it. */
+  public void verifyHeader() throws DamagedFileException {
+    require(
+        TableLayout.FORMAT.matches(memory)
+            && CheckedWords.get(memory, TableLayout.GENERATION) == salt
+            && table.word(TableLayout.GENERATION_CHECK, 0) == 0
+            && table.position() == position
+            && table.leaseSerial() == leaseSerial
+            && table.recalledSerial() == recalledSerial
+            && table.servesThisRelease()
+            && table.state() == state
+            && table.grants() == grants
+            && table.apps() == apps
+            && table.highestEpoch() == highestEpoch
+            && table.hasCluster() == hasCluster,
+        "its header");
+  }
+
+  /** Checks one cell, if it is in use. */
+  public void verify(int cell) throws DamagedFileException {
+    if (inUse(cell)) {
+      validEpoch(cell);
+    }
+  }
+
+  /** Checks the next cells in turn, and the sum of all of them at the end of each pass. */
+  public void scrub(int cells) throws DamagedFileException {
+    int end = (int) Math.min(grants, (long) nextToScrub + cells);
+    for (; nextToScrub < end; nextToScrub++) {
+      sumScrubbed += validEpoch(nextToScrub);
+    }
+    if (nextToScrub == grants) {
+      require(
+          sumMayBeLow ? sumScrubbed >= sumOfCells : sumScrubbed == sumOfCells,
+          "the sum of its cells");
+      sumMayBeLow = false;
+      sumOfCells = sumScrubbed;
+      sumScrubbed = 0;
+      nextToScrub = -apps;
+    }
+  }
+
+  private int validEpoch(int cell) throws DamagedFileException {
+    int epoch = table.epoch(cell);
+    if (epoch < 0 || epoch > highestEpoch) {
+      throw damage("cell " + cell);
+    }
+    return epoch;
+  }
+
+  private boolean holdsDigest(long offset) {
+    return CheckedWords.read(
+            memory, offset + 8, salt ^ CheckedWords.get(memory, offset), CheckedWords.MAX_VALUE)
+        == position;
+  }
+
+  private static long other(long digestOffset) {
+    return digestOffset ^ 16;
+  }
+
+  private void write(long offset, long value) {
+    CheckedWords.write(memory, offset, salt, value);
+  }
+
+  private static void require(boolean valid, String part) throws DamagedFileException {
+    if (!valid) {
+      throw damage(part);
+    }
+  }
+
+  private static DamagedFileException damage(String part) {
+    return new DamagedFileException("the table is damaged in " + part);
+  }
+}

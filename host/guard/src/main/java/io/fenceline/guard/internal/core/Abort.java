@@ -1,0 +1,140 @@
+package io.fenceline.guard.internal.core;
+
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.internal.linux.Daemons;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stops one effect by the gentlest means that works. The hooks of its sinks run at once, and so
+ * does its own. Without a hook of its own its thread is interrupted: as soon as that would only end
+ * a wait, and otherwise after a grace period, since an interrupt closes any channel that the thread
+ * goes on to use, and other jobs may share that.
+ */
+final class Abort {
+  private static final long MIN_POLL_NANOS = 500_000;
+
+  /** An effect may swallow an interrupt, and the kill would follow. */
+  private static final long REPEAT_NANOS = 50_000_000;
+
+  private final OpenEffect effect;
+  private final Executor executor;
+  private final long graceNanos;
+
+  /** Held while the effect's own hook runs, and while its thread is interrupted. */
+  private final Object acting = new Object();
+
+  private final List<SinkHook> sinks = new ArrayList<>();
+  private volatile boolean started;
+  private volatile long startNanos;
+  private boolean interrupted;
+
+  Abort(OpenEffect effect) {
+    this.effect = effect;
+    executor = effect.core.hooks();
+    graceNanos = effect.graceNanos();
+  }
+
+  Permit.Scope add(Runnable hook) {
+    SinkHook sink = new SinkHook(hook);
+    boolean due;
+    synchronized (this) {
+      sinks.add(sink);
+      due = started;
+    }
+    if (due) {
+      executor.execute(sink);
+    }
+    return sink;
+  }
+
+  void start() {
+    List<SinkHook> due;
+    synchronized (this) {
+      startNanos = System.nanoTime();
+      started = true;
+      due = List.copyOf(sinks);
+    }
+    due.forEach(executor::execute);
+    Runnable ownHook = effect.hook;
+    if (ownHook == null) {
+      look();
+      return;
+    }
+    synchronized (acting) {
+      if (!effect.closed) {
+        ownHook.run();
+      }
+    }
+  }
+
+  long elapsedNanos() {
+    return started ? System.nanoTime() - startNanos : -1;
+  }
+
+  private void look() {
+    long waitedNanos = elapsedNanos();
+    boolean late = waitedNanos >= graceNanos;
+    boolean killIsNear = late && effect.remaining().toNanos() <= graceNanos;
+    synchronized (acting) {
+      if (effect.closed) {
+        return;
+      }
+      boolean due = late || (!interrupted && !hasSinks() && Waits.endsOnInterrupt(effect.beginner));
+      if (killIsNear || (due && !effect.interruptsDeferred)) {
+        interrupted = true;
+        effect.beginner.interrupt();
+      }
+    }
+    Runnable lastResort = effect.lastResort;
+    if (killIsNear && lastResort != null) {
+      executor.execute(lastResort);
+    }
+    long pauseNanos =
+        late
+            ? REPEAT_NANOS
+            : Math.min(Math.max(MIN_POLL_NANOS, waitedNanos / 8), graceNanos - waitedNanos);
+    Daemons.schedule(this::look, pauseNanos);
+  }
+
+  synchronized boolean hasSinks() {
+    return !sinks.isEmpty();
+  }
+
+  /** Waits for a hook that is running, and clears the calling thread's interrupt if it is ours. */
+  void takeInterruptBack() {
+    synchronized (acting) {
+      if (interrupted && Thread.currentThread().equals(effect.beginner)) {
+        interrupted = false;
+        Thread.interrupted();
+      }
+    }
+  }
+
+  private final class SinkHook implements Runnable, Permit.Scope {
+    private @Nullable Runnable hook;
+
+    SinkHook(Runnable hook) {
+      this.hook = hook;
+    }
+
+    @Override
+    public synchronized void run() {
+      if (hook != null) {
+        hook.run();
+      }
+    }
+
+    @Override
+    public void close() {
+      synchronized (this) {
+        hook = null;
+      }
+      synchronized (Abort.this) {
+        sinks.remove(this);
+      }
+    }
+  }
+}

@@ -1,0 +1,425 @@
+package io.fenceline.guard.internal.core;
+
+import io.fenceline.base.Clock;
+import io.fenceline.base.LeaseTerms;
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.EffectOptions;
+import io.fenceline.guard.Enforcement;
+import io.fenceline.guard.Refused;
+import io.fenceline.guard.internal.shm.SlotLayout;
+import io.fenceline.guard.internal.shm.Table;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One incarnation's leases and permits. It has no thread, file or system call of its own, so the
+ * simulator runs it as it is. Any thread may call it.
+ *
+ * <p>Two rules keep it safe. An effect's tickets are shown in the slot before they are checked. And
+ * a deadline is taken from a lease only if the tickets were current after that lease was taken.
+ *
+ * <p>Its own monitor guards asking for a lease and taking one, and comes before any lane's.
+ */
+public final class GuardCore {
+  /** The longest that {@link #wake} lets its caller sleep. */
+  public static final long MAX_SLEEP_NANOS = 500_000_000;
+
+  private final Table table;
+  private final GuardSlot slot;
+  private final KillTimer timer;
+  private final Clock clock;
+  private final long abortLeadNanos;
+  private final Executor hooks;
+  private final GuardLease lease;
+  private final TableCheck check;
+  private final Lanes lanes;
+
+  private volatile @Nullable String retiredBecause;
+
+  /** The executor runs abort hooks, which may block. */
+  public GuardCore(
+      Table table,
+      GuardSlot slot,
+      KillTimer timer,
+      Clock clock,
+      Duration abortLead,
+      Executor hooks) {
+    this.table = table;
+    this.slot = slot;
+    this.timer = timer;
+    this.clock = clock;
+    this.hooks = hooks;
+    abortLeadNanos = abortLead.toNanos();
+    lease = new GuardLease(slot, clock);
+    check = new TableCheck(table, slot, lease);
+    lanes = new Lanes(slot, timer);
+  }
+
+  /**
+   * Acknowledges, renews and aborts. Call it when the futex rings, and at the latest after the time
+   * that it returns, in nanoseconds.
+   */
+  public long wake() {
+    // Before the lock, so that a busy worker cannot delay a receipt.
+    slot.acknowledge(table.position());
+    synchronized (this) {
+      synchronized (lanes.main) {
+        lanes.closeSides();
+        slot.makeExact();
+      }
+      takeLease();
+      // Remembered from here on, even if the table is put back.
+      boolean unused = lease.isRecalled(table);
+      if (!lease.fits(table) || table.state() == Table.State.RETIRED) {
+        retire("the host's table is being replaced");
+      }
+      if (retiredBecause == null) {
+        lease.askIfOffered(table.leaseSerial());
+      }
+      return tend();
+    }
+  }
+
+  /**
+   * The part of {@link #wake} that aborts and ends effects. It is all that a retired core needs.
+   */
+  public synchronized long tend() {
+    long now = clock.bootNanos();
+    // An effect may begin during the sleep, and nothing wakes the sleeper for its abort.
+    long next = Math.min(now + MAX_SLEEP_NANOS, lease.nextAbortNanos(abortLeadNanos, now));
+    synchronized (lanes.main) {
+      for (Lane lane : lanes.all()) {
+        synchronized (lane) {
+          next = Math.min(next, tend(lane, now));
+        }
+      }
+      lanes.dropEmptySides();
+    }
+    return next - now;
+  }
+
+  /** Returns when the lane next needs it. */
+  private long tend(Lane lane, long now) {
+    long next = Long.MAX_VALUE;
+    for (int i = lane.size() - 1; i >= 0; i--) {
+      OpenEffect effect = lane.get(i);
+      if (!effect.closed && !effect.hookStarted) {
+        if (review(effect, now) == null) {
+          next = Math.min(next, abortAtNanos(effect));
+        } else {
+          startHook(effect);
+        }
+      }
+      if (now >= effect.overNanos) {
+        lane.remove(effect);
+      } else {
+        next = Math.min(next, effect.overNanos);
+      }
+    }
+    return next;
+  }
+
+  private void startHook(OpenEffect effect) {
+    effect.hookStarted = true;
+    hooks.execute(effect::runHook);
+  }
+
+  /** Aborts an effect for a reason that its own tickets do not show. */
+  void abort(OpenEffect effect, Refused why) {
+    synchronized (effect.lane) {
+      if (!effect.closed && !effect.hookStarted) {
+        if (review(effect, clock.bootNanos()) == null) {
+          effect.abortedBy = why;
+        }
+        startHook(effect);
+      }
+    }
+  }
+
+  Executor hooks() {
+    return hooks;
+  }
+
+  long abortLeadNanos() {
+    return abortLeadNanos;
+  }
+
+  /**
+   * Opens a permit. Null means try again shortly: a ticket is newer than the table, or the lease
+   * has been recalled. With no tickets, the permit holds back every revoke.
+   */
+  public @Nullable OpenEffect tryBegin(List<Ticket> tickets, EffectOptions options) throws Refused {
+    requireUnretired();
+    takeLease();
+    slot.acknowledge(table.position());
+    boolean small = !tickets.isEmpty() && tickets.size() <= EntryRange.TICKETS && !options.sends();
+    Lane side = small ? lanes.side() : null;
+    if (side != null && !lease.isRecalled(table)) {
+      synchronized (side) {
+        if (side.hasRoomFor(tickets.size())) {
+          return begin(side, tickets, options);
+        }
+      }
+    }
+    synchronized (lanes.main) {
+      requireUnretired();
+      if (!slot.hasRoomFor(Math.max(1, tickets.size()))) {
+        lanes.closeSides();
+      } else if (small && !lease.isRecalled(table)) {
+        lanes.openSide();
+      }
+      return begin(lanes.main, tickets, options);
+    }
+  }
+
+  private void requireUnretired() throws Refused {
+    String why = retiredBecause;
+    if (why != null) {
+      throw Refused.leaseExpired(why);
+    }
+  }
+
+  private @Nullable OpenEffect begin(Lane lane, List<Ticket> tickets, EffectOptions options)
+      throws Refused {
+    long endNanos = lease.endNanos();
+    // This first look only spares the agent a stale ticket and the kernel a call.
+    boolean ready = check.allCurrent(tickets) && !isHeldUp(lane, null);
+    long now = clock.bootNanos();
+    requireRoom(options, endNanos - now);
+    if (!ready) {
+      return null;
+    }
+    OpenEffect effect = new OpenEffect(this, lane, tickets, options);
+    effect.deadlineNanos = endNanos - exitNanos(effect.sends);
+    boolean allowed = false;
+    try {
+      if (lane.add(effect, tickets.isEmpty() ? everyGrant(effect) : tickets)) {
+        now = clock.bootNanos();
+      }
+      allowed = confirm(effect, options, endNanos, now);
+      return allowed ? effect : null;
+    } finally {
+      if (!allowed) {
+        closeInLane(effect);
+      }
+    }
+  }
+
+  private List<Ticket> everyGrant(OpenEffect effect) {
+    effect.positionAtStart = table.position();
+    int stamp = (int) effect.positionAtStart & Integer.MAX_VALUE;
+    return List.of(new Ticket(0, SlotLayout.EVERY_GRANT, 0, stamp));
+  }
+
+  /** The check that counts. The tickets are showing, and the timer is armed if it is needed. */
+  private boolean confirm(OpenEffect effect, EffectOptions options, long endNanos, long now)
+      throws Refused {
+    if (!check.stillCurrent(effect.tickets) || isHeldUp(effect.lane, effect)) {
+      return false;
+    }
+    requireRoom(options, endNanos - now);
+    if (!effect.direct) {
+      effect.deadlineNanos = now + options.budget().toNanos();
+      effect.overNanos = surelyAfter(effect.deadlineNanos, now);
+    }
+    return true;
+  }
+
+  /**
+   * Whether there is a lease and the tickets are current. It shows nothing and takes no lock, so it
+   * covers no effect. False leaves open why not.
+   */
+  public boolean confirmsNow(List<Ticket> tickets, EffectOptions options) {
+    return leaseCovers(options) && check.areCurrent(tickets) && !lease.isRecalled(table);
+  }
+
+  /** Whether such an effect would be started now under a current ticket. */
+  public boolean hasRoom(EffectOptions options) {
+    return leaseCovers(options) && !isHeldUp(lanes.main, null);
+  }
+
+  /** Whether only a recall holds such an effect up, so that the next agent is worth waiting for. */
+  public boolean awaitsNextAgent(EffectOptions options) {
+    return leaseCovers(options) && isHeldUp(lanes.main, null);
+  }
+
+  /**
+   * Whether a recall keeps this thread from starting an effect. One that is inside another effect
+   * may go on in the main lane: the agent is waiting for that other effect, and so will not see the
+   * slot empty in between.
+   */
+  private boolean isHeldUp(Lane lane, @Nullable OpenEffect starting) {
+    if (!lease.isRecalled(table)) {
+      return false;
+    }
+    long now = clock.bootNanos();
+    for (Lane other : lane.equals(lanes.main) ? lanes.all() : List.<Lane>of()) {
+      synchronized (other) {
+        if (other.holdsAny(effect -> !effect.equals(starting) && effect.isThisThreadsAt(now))) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private boolean leaseCovers(EffectOptions options) {
+    if (retiredBecause != null) {
+      return false;
+    }
+    takeLease();
+    return lease.endNanos() - clock.bootNanos() >= neededNanos(options)
+        && check.tableFault() == null;
+  }
+
+  public long leaseEndNanos() {
+    takeLease();
+    return lease.endNanos();
+  }
+
+  /** Whether the agent has granted a request that was made in the last {@code nanos}. */
+  public synchronized boolean renewedWithin(long nanos) {
+    return clock.bootNanos() - lease.renewedAtNanos() < nanos;
+  }
+
+  /** Starts nothing more, and aborts what is open. */
+  public synchronized void retire(String why) {
+    if (retiredBecause == null) {
+      retiredBecause = why;
+      synchronized (lanes.main) {
+        lanes.closeSides();
+      }
+      tend();
+      slot.release();
+    }
+  }
+
+  public boolean isRetired() {
+    return retiredBecause != null;
+  }
+
+  /** Whether it is retired and no effect can land, after which it needs neither slot nor timer. */
+  public synchronized boolean isDrained() {
+    synchronized (lanes.main) {
+      return retiredBecause != null && lanes.main.size() == 0 && lanes.all().size() == 1;
+    }
+  }
+
+  long remainingNanos(OpenEffect effect) {
+    takeLease();
+    synchronized (effect.lane) {
+      return effect.closed ? 0 : Math.max(0, effect.deadlineNanos - clock.bootNanos());
+    }
+  }
+
+  void check(OpenEffect effect) throws Refused {
+    takeLease();
+    synchronized (effect.lane) {
+      Refused why = effect.closed ? null : review(effect, clock.bootNanos());
+      if (why != null) {
+        throw why;
+      }
+    }
+  }
+
+  void close(OpenEffect effect) {
+    boolean laneIsOver;
+    synchronized (effect.lane) {
+      closeInLane(effect);
+      laneIsOver = effect.lane.shut && effect.lane.size() == 0;
+    }
+    if (laneIsOver) {
+      synchronized (lanes.main) {
+        lanes.dropEmptySides();
+      }
+    }
+  }
+
+  private void closeInLane(OpenEffect effect) {
+    boolean wasClosed = effect.closed;
+    effect.closed = true;
+    if (wasClosed || effect.index < 0) {
+      return;
+    }
+    if (effect.direct) {
+      effect.lane.untime(effect, lease.endNanos());
+    }
+    if (!effect.outcomeUnknown) {
+      effect.lane.remove(effect);
+    } else if (effect.direct) {
+      effect.overNanos = surelyAfter(effect.deadlineNanos, clock.bootNanos());
+    }
+  }
+
+  /** Takes any new lease. The caller must hold no lane's monitor. */
+  private void takeLease() {
+    if (lease.hasAnswer()) {
+      synchronized (this) {
+        if (retiredBecause == null && lease.takeAnswer()) {
+          lanes.all().forEach(this::extend);
+        }
+      }
+    }
+  }
+
+  /** Moves on the deadline of each direct effect that is still current. */
+  private void extend(Lane lane) {
+    synchronized (lane) {
+      for (int i = 0; i < lane.size(); i++) {
+        OpenEffect effect = lane.get(i);
+        if (effect.needsTimer() && check.objection(effect) == null) {
+          effect.deadlineNanos = lease.endNanos() - exitNanos(effect.sends);
+        }
+      }
+      lane.retime();
+    }
+  }
+
+  /** Why the effect must stop, or null. Once there is a reason, it stays. */
+  private @Nullable Refused review(OpenEffect effect, long nowNanos) {
+    Refused why = effect.abortedBy;
+    if (why == null) {
+      String retired = retiredBecause;
+      why = retired == null ? check.objection(effect) : Refused.leaseExpired(retired);
+    }
+    if (why == null && nowNanos >= abortAtNanos(effect)) {
+      why = Refused.leaseExpired("the permit's time is up");
+    }
+    effect.abortedBy = why;
+    return why;
+  }
+
+  private long abortAtNanos(OpenEffect effect) {
+    return effect.direct ? effect.deadlineNanos - abortLeadNanos : effect.deadlineNanos;
+  }
+
+  private void requireRoom(EffectOptions options, long leftNanos) throws Refused {
+    String fault = check.tableFault();
+    if (fault != null) {
+      throw Refused.leaseExpired(fault);
+    }
+    if (leftNanos < neededNanos(options)) {
+      throw Refused.leaseExpired(
+          leftNanos > 0
+              ? "too little of the lease is left for this effect"
+              : "this component holds no lease");
+    }
+  }
+
+  private long neededNanos(EffectOptions options) {
+    boolean direct = options.enforcement() == Enforcement.KERNEL_TIMER;
+    return options.budget().toNanos() + (direct ? abortLeadNanos + exitNanos(options.sends()) : 0);
+  }
+
+  private long exitNanos(boolean sends) {
+    return sends ? timer.exitNanos() : 0;
+  }
+
+  /** When the slowest clock has reached the deadline, even if this one is the fastest. */
+  private static long surelyAfter(long deadlineNanos, long nowNanos) {
+    double stretch = LeaseTerms.FASTEST_RATE / LeaseTerms.SLOWEST_RATE;
+    return nowNanos + (long) Math.ceil(Math.max(0, deadlineNanos - nowNanos) * stretch);
+  }
+}

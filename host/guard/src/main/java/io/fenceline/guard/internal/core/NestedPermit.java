@@ -1,0 +1,129 @@
+package io.fenceline.guard.internal.core;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.Refused;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What all permits share: being a thread's current one, and being nested in another. */
+public abstract class NestedPermit implements Permit {
+  static final Scope NOTHING_TO_UNDO = () -> {};
+
+  private static final ThreadLocal<@Nullable NestedPermit> CURRENT = new ThreadLocal<>();
+  private static final ThreadLocal<List<Consumer<Permit>>> WATCHERS =
+      ThreadLocal.withInitial(CopyOnWriteArrayList::new);
+
+  private @Nullable Guard guard;
+  private volatile @Nullable NestedPermit enclosing;
+
+  public static @Nullable NestedPermit current() {
+    NestedPermit current = CURRENT.get();
+    return current != null ? current : BegunPermits.newest();
+  }
+
+  public static Scope addWatcher(Consumer<Permit> watcher) {
+    List<Consumer<Permit>> watchers = WATCHERS.get();
+    watchers.add(watcher);
+    return () -> watchers.remove(watcher);
+  }
+
+  public static Scope outside() {
+    NestedPermit before = CURRENT.get();
+    CURRENT.set(null);
+    Runnable resume = BegunPermits.suspend();
+    return () -> {
+      CURRENT.set(before);
+      resume.run();
+    };
+  }
+
+  /** Called once, before anyone else has the permit. */
+  public final void setGuard(Guard guard) {
+    this.guard = guard;
+  }
+
+  @Override
+  public final Guard guard() {
+    return requireNonNull(guard);
+  }
+
+  public final @Nullable NestedPermit enclosing() {
+    return enclosing;
+  }
+
+  protected abstract List<Ticket> ownTickets();
+
+  /** Told of each effect that was cut short anywhere inside this permit. */
+  protected void innerEffectAborted(Refused why) {}
+
+  /** Called when it first becomes nested. */
+  void nestedIn(NestedPermit outer) {}
+
+  @Override
+  public final List<Ticket> tickets() {
+    List<Ticket> own = ownTickets();
+    NestedPermit outer = enclosing;
+    List<Ticket> inherited = outer == null ? List.of() : outer.tickets();
+    if (inherited.isEmpty() || own.isEmpty()) {
+      return own.isEmpty() ? inherited : own;
+    }
+    Set<Ticket> all = new LinkedHashSet<>(own);
+    all.addAll(inherited);
+    return List.copyOf(all);
+  }
+
+  @Override
+  public final Scope makeCurrent() {
+    NestedPermit before = CURRENT.get();
+    if (before != null && enclosing == null && !before.isWithin(this)) {
+      enclosing = before;
+      nestedIn(before);
+    }
+    announce();
+    CURRENT.set(this);
+    return () -> CURRENT.set(before);
+  }
+
+  final void announce() {
+    WATCHERS.get().forEach(watcher -> watcher.accept(this));
+  }
+
+  private boolean isWithin(NestedPermit other) {
+    NestedPermit outer = enclosing;
+    return equals(other) || (outer != null && outer.isWithin(other));
+  }
+
+  @Override
+  public Scope onAbort(Runnable hook) {
+    NestedPermit outer = enclosing;
+    return outer == null ? NOTHING_TO_UNDO : outer.onAbort(hook);
+  }
+
+  @Override
+  public boolean onFinish(Finisher step) {
+    return false;
+  }
+
+  /** Throws if an effect that this one is nested in, and that is still open, should stop. */
+  final void checkEnclosing() throws Refused {
+    for (NestedPermit outer = enclosing; outer != null; outer = outer.enclosing) {
+      if (outer instanceof OpenEffect effect) {
+        effect.checkIfOpen();
+      }
+    }
+  }
+
+  final void reportAbort(Refused why) {
+    for (NestedPermit outer = enclosing; outer != null; outer = outer.enclosing) {
+      outer.innerEffectAborted(why);
+    }
+  }
+}

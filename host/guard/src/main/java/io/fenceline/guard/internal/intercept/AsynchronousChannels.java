@@ -1,0 +1,20 @@
+package io.fenceline.guard.internal.intercept;
+
+import java.nio.channels.AsynchronousFileChannel;
+import org.jspecify.annotations.Nullable;
+
+/** Refuses an effect's writes that a channel's own threads would make, perhaps after a receipt. */
+final class AsynchronousChannels {
+  private AsynchronousChannels() {}
+
+  static @Nullable Object writing(@Nullable Object channel, @Nullable Object unused) {
+    if (channel == null || EffectIo.current() == null) {
+      return null;
+    }
+    String safe = channel instanceof AsynchronousFileChannel ? "FileChannel" : "SocketChannel";
+    throw new UnsupportedOperationException(
+        ("an effect cannot write to an Asynchronous%s, as the bytes could land after a revoke."
+                + " Nothing was written. Use a %s, which the guard holds")
+            .formatted(safe, safe));
+  }
+}

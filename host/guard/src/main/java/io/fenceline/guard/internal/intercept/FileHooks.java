@@ -1,0 +1,157 @@
+package io.fenceline.guard.internal.intercept;
+
+import io.fenceline.guard.internal.core.OpenEffect;
+import java.io.ByteArrayOutputStream;
+import java.io.FilterOutputStream;
+import java.io.Flushable;
+import java.io.IOException;
+import java.io.ObjectOutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.SocketChannel;
+import java.nio.channels.WritableByteChannel;
+import java.util.zip.DeflaterOutputStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Buffers that an effect wrote to are flushed before its permit closes. An effect that writes on
+ * after its abort gets an exception in place of an interrupt, so the file stays open for others.
+ */
+final class FileHooks {
+  /** Lets an aborted effect finish the record that it is writing. */
+  private static final long CHANNEL_GRACE_NANOS = 20_000_000;
+
+  private FileHooks() {}
+
+  static @Nullable Object buffering(@Nullable Object buffer, @Nullable Object unused)
+      throws IOException {
+    EffectIo io = EffectIo.current();
+    if (io != null && buffer instanceof Flushable flushable) {
+      stopIfIgnoring(io.effect, io.effect.graceNanos());
+      io.buffers.add(flushable);
+    }
+    return null;
+  }
+
+  static @Nullable Object compressing(@Nullable Object stream, @Nullable Object unused)
+      throws IOException {
+    return stream instanceof DeflaterOutputStream compressor
+            && EffectIo.current() != null
+            && Compressors.leadsOut(compressor)
+        ? buffering(compressor, null)
+        : null;
+  }
+
+  static @Nullable Object wrotePrimitive(@Nullable Object stream, @Nullable Object unused)
+      throws IOException {
+    EffectIo io = EffectIo.current();
+    if (io != null
+        && stream instanceof ObjectOutputStream objects
+        && ObjectStreams.needsDrain(objects)) {
+      ObjectStreams.drain(objects);
+      stopIfIgnoring(io.effect, io.effect.graceNanos());
+    }
+    return null;
+  }
+
+  /**
+   * False for a stream that fills memory, or a library's own buffer, which that library may finish
+   * from another thread.
+   */
+  static boolean leadsOut(@Nullable Object out) {
+    return out instanceof FilterOutputStream
+        || (out != null
+            && out.getClass().getClassLoader() == null
+            && !(out instanceof ByteArrayOutputStream));
+  }
+
+  static @Nullable Object flushing(@Nullable Object buffer, @Nullable Object unused) {
+    EffectIo io = EffectIo.existing();
+    if (io != null && buffer instanceof Flushable flushable) {
+      io.buffers.remove(flushable);
+    }
+    return null;
+  }
+
+  /** Logs go through streams, so these are stopped only late. */
+  static @Nullable Object writingStream(@Nullable Object stream, @Nullable Object unused)
+      throws IOException {
+    OpenEffect effect = OpenEffect.inProgress();
+    if (effect != null) {
+      stopIfIgnoring(effect, effect.graceNanos());
+    }
+    return null;
+  }
+
+  static @Nullable Object writingChannel(@Nullable Object channel, @Nullable Object unused)
+      throws IOException {
+    OpenEffect effect = OpenEffect.inProgress();
+    if (effect != null) {
+      stopIfIgnoring(effect, CHANNEL_GRACE_NANOS);
+    }
+    return null;
+  }
+
+  /** The kernel would copy the file to a socket by itself, with no write for a hook to see. */
+  static @Nullable Object transferring(@Nullable Object channel, @Nullable Object target)
+      throws IOException {
+    var unused = writingChannel(channel, null);
+    return target instanceof SocketChannel socket && EffectIo.current() != null
+        ? new PlainChannel(socket)
+        : target;
+  }
+
+  private record PlainChannel(SocketChannel socket) implements WritableByteChannel {
+    @Override
+    public int write(ByteBuffer bytes) throws IOException {
+      return socket.write(bytes);
+    }
+
+    @Override
+    public boolean isOpen() {
+      return socket.isOpen();
+    }
+
+    @Override
+    public void close() throws IOException {
+      socket.close();
+    }
+  }
+
+  static @Nullable Object blocking(@Nullable Object channel, @Nullable Object unused) {
+    OpenEffect.deferInterrupts(true);
+    return null;
+  }
+
+  static @Nullable Object unblocked(@Nullable Object result, @Nullable Object unused) {
+    OpenEffect.deferInterrupts(false);
+    return null;
+  }
+
+  static boolean isClosed(IOException failure) {
+    return failure instanceof ClosedChannelException
+        || "Stream closed".equalsIgnoreCase(failure.getMessage());
+  }
+
+  private static void stopIfIgnoring(OpenEffect effect, long graceNanos) throws IOException {
+    EffectIo io = EffectIo.ignoresAbort(effect, graceNanos) ? EffectIo.current() : null;
+    if (io != null && !io.isEnding() && !isBeneathBuffer()) {
+      throw io.refusal();
+    }
+  }
+
+  /** An exception from beneath a buffer would lose or repeat other jobs' bytes. */
+  private static boolean isBeneathBuffer() {
+    return StackWalker.getInstance()
+        .walk(frames ->
+            frames
+                .map(frame -> frame.getClassName().replace('.', '/'))
+                .dropWhile(type -> type.startsWith("io/fenceline/guard/internal/intercept/"))
+                .skip(1)
+                .anyMatch(type ->
+                    HookPoint.BUFFERS.contains(type)
+                        || type.equals(HookPoint.COMPRESSOR)
+                        || type.equals("io/fenceline/guard/internal/intercept/ObjectStreams")
+                        || type.equals("java/io/PrintStream")));
+  }
+}

@@ -1,0 +1,96 @@
+package io.fenceline.guard.internal.intercept;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.internal.core.OpenEffect;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows an effect's requests through the JDK's {@code HttpClient}, whose own threads write them,
+ * to the connections that carry them.
+ */
+final class HttpClientHooks {
+  private static final WeakIdentityMap<Permit> SENDERS = new WeakIdentityMap<>();
+
+  private static volatile boolean anySent;
+
+  private HttpClientHooks() {}
+
+  static @Nullable Object sending(@Nullable Object client, @Nullable Object request) {
+    OpenEffect effect = OpenEffect.inProgress();
+    if (effect == null || !effect.isDirect() || request == null || SENDERS.get(request) != null) {
+      return request;
+    }
+    Object own = Client.copy(request);
+    SENDERS.put(own, effect);
+    anySent = true;
+    return own;
+  }
+
+  /**
+   * Puts off an abort's interrupt, as any sink's hook does. One that meets the answer can make the
+   * client close a connection that it has already given to another request.
+   */
+  static @Nullable Object waiting(@Nullable Object client, @Nullable Object unused) {
+    EffectIo io = EffectIo.current();
+    if (io != null && io.request == null) {
+      io.request = io.effect.onAbort(() -> {});
+    }
+    return null;
+  }
+
+  static @Nullable Object answered(@Nullable Object response, @Nullable Object unused) {
+    EffectIo io = EffectIo.existing();
+    if (io != null && io.request != null) {
+      io.request.close();
+      io.request = null;
+    }
+    return null;
+  }
+
+  /** Runs before a request's first byte, on each connection that a retry or redirect uses. */
+  static @Nullable Object exchanging(@Nullable Object exchange, @Nullable Object unused)
+      throws ReflectiveOperationException {
+    Object request = anySent && exchange != null ? Client.request(exchange) : null;
+    // A proxy's CONNECT has none, and is on the connection of the request that it serves.
+    if (exchange != null && request != null) {
+      SocketHooks.serve(Client.channel(exchange), SENDERS.get(request));
+    }
+    return null;
+  }
+
+  /** Loaded on first use, as a runtime may lack the client's module. */
+  private static final class Client {
+    private static final Field EXCHANGE = Interception.field(type("ExchangeImpl"), "exchange");
+    private static final Field MULTI = Interception.field(type("Exchange"), "multi");
+    private static final Field REQUEST = Interception.field(type("MultiExchange"), "userRequest");
+    private static final Field CONNECTION = Interception.field(type("Http1Exchange"), "connection");
+
+    /** Under HTTP/2 it would share its connection with other patients, and a reset hit them too. */
+    static Object copy(Object request) {
+      return HttpRequest.newBuilder((HttpRequest) request, (name, value) -> true)
+          .version(HttpClient.Version.HTTP_1_1)
+          .build();
+    }
+
+    static @Nullable Object request(Object exchange) throws IllegalAccessException {
+      return REQUEST.get(MULTI.get(EXCHANGE.get(exchange)));
+    }
+
+    static Object channel(Object exchange) throws ReflectiveOperationException {
+      Method channel = CONNECTION.getType().getDeclaredMethod("channel");
+      channel.setAccessible(true);
+      return requireNonNull(channel.invoke(CONNECTION.get(exchange)));
+    }
+
+    private static Class<?> type(String name) {
+      String full = HookPoint.HTTP.replace('/', '.') + name;
+      return requireNonNull(Class.forName(HttpClient.class.getModule(), full), full);
+    }
+  }
+}

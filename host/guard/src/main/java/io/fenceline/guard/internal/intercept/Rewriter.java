@@ -1,0 +1,264 @@
+package io.fenceline.guard.internal.intercept;
+
+import static org.objectweb.asm.Opcodes.ACC_FINAL;
+import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.ACONST_NULL;
+import static org.objectweb.asm.Opcodes.ALOAD;
+import static org.objectweb.asm.Opcodes.ARETURN;
+import static org.objectweb.asm.Opcodes.ASM9;
+import static org.objectweb.asm.Opcodes.ASTORE;
+import static org.objectweb.asm.Opcodes.ATHROW;
+import static org.objectweb.asm.Opcodes.CHECKCAST;
+import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.F_FULL;
+import static org.objectweb.asm.Opcodes.F_SAME1;
+import static org.objectweb.asm.Opcodes.GETFIELD;
+import static org.objectweb.asm.Opcodes.GETSTATIC;
+import static org.objectweb.asm.Opcodes.IFNULL;
+import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+import static org.objectweb.asm.Opcodes.IRETURN;
+import static org.objectweb.asm.Opcodes.POP;
+import static org.objectweb.asm.Opcodes.RETURN;
+import static org.objectweb.asm.Opcodes.SWAP;
+import static org.objectweb.asm.Opcodes.V17;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassVisitor;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Label;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Type;
+
+/** Puts the calls of the hooks into a class file. */
+final class Rewriter {
+  private static final String FUNCTION = "java/util/function/BiFunction";
+  private static final String OBJECT = "Ljava/lang/Object;";
+  private static final int VERSION_OFFSET = 7;
+  private static final List<String> ARGUMENTS =
+      List.of(
+          "java/lang/Runnable",
+          "java/util/TimerTask",
+          "java/util/concurrent/Callable",
+          "java/util/function/Supplier",
+          "java/util/function/Function",
+          "java/util/function/BiFunction",
+          "java/util/function/Consumer",
+          "java/util/function/BiConsumer",
+          "java/util/function/IntConsumer",
+          "java/nio/channels/WritableByteChannel",
+          "java/net/http/HttpRequest");
+
+  /** The class whose static fields hold the hooks. */
+  private final String bridge;
+
+  Rewriter(String bridge) {
+    this.bridge = bridge;
+  }
+
+  static String field(int point, boolean exit) {
+    return (exit ? "exit" : "enter") + point;
+  }
+
+  byte[] bridgeClass() {
+    ClassWriter out = new ClassWriter(0);
+    out.visit(V17, ACC_PUBLIC | ACC_FINAL, bridge, null, "java/lang/Object", null);
+    for (int i = 0; i < HookPoint.ALL.size(); i++) {
+      out.visitField(ACC_PUBLIC | ACC_STATIC, field(i, false), "L" + FUNCTION + ";", null, null);
+      out.visitField(ACC_PUBLIC | ACC_STATIC, field(i, true), "L" + FUNCTION + ";", null, null);
+    }
+    return out.toByteArray();
+  }
+
+  /** Throws if the class has none of a point's methods. */
+  byte[] rewrite(String owner, byte[] original) {
+    // ASM refuses versions that it does not know, though these edits do not depend on the version.
+    byte[] known = original.clone();
+    known[VERSION_OFFSET] = (byte) Math.min(original[VERSION_OFFSET], V17);
+    ClassReader in = new ClassReader(known);
+    ClassWriter out = new ClassWriter(in, 0);
+    Set<Integer> met = new HashSet<>();
+    in.accept(
+        new ClassVisitor(ASM9, out) {
+          @Override
+          public MethodVisitor visitMethod(
+              int access,
+              String name,
+              String descriptor,
+              @Nullable String signature,
+              String @Nullable [] thrown) {
+            MethodVisitor method = super.visitMethod(access, name, descriptor, signature, thrown);
+            for (int i = 0; i < HookPoint.ALL.size(); i++) {
+              HookPoint point = HookPoint.ALL.get(i);
+              boolean meant =
+                  point.owners().isEmpty()
+                      ? descriptor.equals("()V") && !owner.startsWith("java/")
+                      : point.owners().contains(owner);
+              if (meant && point.methods().contains(name)) {
+                Hooked hooked = new Hooked(method, i, owner, access, name, descriptor);
+                if (point.operand() != HookPoint.Operand.ARGUMENT || hooked.argument != null) {
+                  met.add(i);
+                  return hooked;
+                }
+              }
+            }
+            return method;
+          }
+        },
+        0);
+    for (int i = 0; i < HookPoint.ALL.size(); i++) {
+      if (HookPoint.ALL.get(i).owners().contains(owner) && !met.contains(i)) {
+        throw new IllegalStateException(owner + " has none of " + HookPoint.ALL.get(i).methods());
+      }
+    }
+    byte[] result = out.toByteArray();
+    result[VERSION_OFFSET] = original[VERSION_OFFSET];
+    return result;
+  }
+
+  private final class Hooked extends MethodVisitor {
+    private final int index;
+    private final HookPoint point;
+    private final String owner;
+    private final Label body = new Label();
+    private final Type returned;
+    private final int receiverSlot;
+    private @Nullable String argument;
+    private int argumentSlot;
+
+    Hooked(MethodVisitor out, int index, String owner, int access, String name, String descriptor) {
+      super(ASM9, out);
+      this.index = index;
+      this.owner = owner;
+      point = HookPoint.ALL.get(index);
+      returned = Type.getReturnType(descriptor);
+      argumentSlot = (access & ACC_STATIC) == 0 ? 1 : 0;
+      receiverSlot = name.equals("<init>") ? -1 : argumentSlot - 1;
+      for (Type type : Type.getArgumentTypes(descriptor)) {
+        if (ARGUMENTS.contains(type.getInternalName())) {
+          argument = type.getInternalName();
+          break;
+        }
+        argumentSlot += type.getSize();
+      }
+    }
+
+    @Override
+    public void visitCode() {
+      super.visitCode();
+      if (point.enter() != null && point.operand() != HookPoint.Operand.AFTERWARDS) {
+        loadHook(false);
+        switch (point.operand()) {
+          case NONE, AFTERWARDS, DESCRIPTOR -> observeReceiver();
+          case ARGUMENT -> replace(receiverSlot, argumentSlot, String.valueOf(argument));
+          case INSTEAD -> returnIfDone();
+          case COMMAND -> replace(2, 0, "[Ljava/lang/String;");
+        }
+      }
+      super.visitLabel(body);
+    }
+
+    private void observeReceiver() {
+      super.visitVarInsn(ALOAD, 0);
+      if (point.operand() == HookPoint.Operand.DESCRIPTOR) {
+        String access = "jdk/internal/access/JavaIOFileDescriptorAccess";
+        super.visitMethodInsn(
+            INVOKESTATIC,
+            "jdk/internal/access/SharedSecrets",
+            "getJavaIOFileDescriptorAccess",
+            "()L" + access + ";",
+            false);
+        super.visitVarInsn(ALOAD, 0);
+        super.visitFieldInsn(GETFIELD, owner, "fd", "Ljava/io/FileDescriptor;");
+        super.visitMethodInsn(INVOKEINTERFACE, access, "get", "(Ljava/io/FileDescriptor;)I", true);
+        super.visitMethodInsn(
+            INVOKESTATIC, "java/lang/Integer", "valueOf", "(I)Ljava/lang/Integer;", false);
+      } else {
+        super.visitInsn(ACONST_NULL);
+      }
+      apply();
+      super.visitInsn(POP);
+    }
+
+    private void returnIfDone() {
+      Label notDone = new Label();
+      super.visitVarInsn(ALOAD, 0);
+      super.visitInsn(ACONST_NULL);
+      apply();
+      super.visitInsn(DUP);
+      super.visitJumpInsn(IFNULL, notDone);
+      if (returned.equals(Type.VOID_TYPE)) {
+        super.visitInsn(RETURN);
+      } else {
+        super.visitTypeInsn(CHECKCAST, returned.getInternalName());
+        super.visitInsn(ARETURN);
+      }
+      super.visitLabel(notDone);
+      super.visitFrame(F_SAME1, 0, null, 1, new Object[] {"java/lang/Object"});
+      super.visitInsn(POP);
+    }
+
+    private void replace(int subjectSlot, int slot, String type) {
+      if (subjectSlot < 0) {
+        super.visitInsn(ACONST_NULL);
+      } else {
+        super.visitVarInsn(ALOAD, subjectSlot);
+      }
+      super.visitVarInsn(ALOAD, slot);
+      apply();
+      super.visitTypeInsn(CHECKCAST, type);
+      super.visitVarInsn(ASTORE, slot);
+    }
+
+    @Override
+    public void visitInsn(int opcode) {
+      if (point.operand() == HookPoint.Operand.AFTERWARDS && opcode == RETURN) {
+        loadHook(false);
+        observeReceiver();
+      }
+      if (point.exit() != null && opcode >= IRETURN && opcode <= RETURN) {
+        super.visitInsn(opcode == ARETURN ? DUP : ACONST_NULL);
+        callExit();
+      }
+      super.visitInsn(opcode);
+    }
+
+    @Override
+    public void visitMaxs(int maxStack, int maxLocals) {
+      if (point.exit() != null) {
+        // Added last, so that the method's own handlers come first.
+        Label handler = new Label();
+        super.visitTryCatchBlock(body, handler, handler, null);
+        super.visitLabel(handler);
+        super.visitFrame(F_FULL, 0, new Object[0], 1, new Object[] {"java/lang/Throwable"});
+        super.visitInsn(ACONST_NULL);
+        callExit();
+        super.visitInsn(ATHROW);
+      }
+      super.visitMaxs(maxStack + 4, maxLocals);
+    }
+
+    /** Takes the hook's subject off the stack. */
+    private void callExit() {
+      loadHook(true);
+      super.visitInsn(SWAP);
+      super.visitInsn(ACONST_NULL);
+      apply();
+      super.visitInsn(POP);
+    }
+
+    private void loadHook(boolean exit) {
+      super.visitFieldInsn(GETSTATIC, bridge, field(index, exit), "L" + FUNCTION + ";");
+    }
+
+    private void apply() {
+      super.visitMethodInsn(
+          INVOKEINTERFACE, FUNCTION, "apply", "(" + OBJECT + OBJECT + ")" + OBJECT, true);
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package io.fenceline.guard.internal.intercept;
+
+import io.fenceline.guard.internal.core.OpenEffect;
+import io.fenceline.guard.sink.HandOff;
+import java.lang.StackWalker.StackFrame;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.BaseStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a {@link HandOff} of each task of the effect's own code that it gives to another thread.
+ * The threads that pools and libraries happen to start during an effect serve everyone, and must
+ * not come under its tickets.
+ */
+final class TaskHooks {
+  private static final StackWalker STACK =
+      StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
+
+  /** Beneath these, a thread is being made for a pool or for a class, and not for the effect. */
+  private static final Set<String> SHARED_START = Set.of("addWorker", "createWorker", "<clinit>");
+
+  /** A framework's tasks that do nothing but call the application's code, as for {@code @Async}. */
+  private static final List<String> WRAPPERS =
+      List.of(
+          "org.springframework.aop.interceptor.AsyncExecutionInterceptor$",
+          "org.springframework.util.concurrent.FutureUtils$",
+          "org.springframework.scheduling.support.DelegatingErrorHandlingRunnable");
+
+  private TaskHooks() {}
+
+  static @Nullable Object handingOff(@Nullable Object unused, @Nullable Object task) {
+    return task != null && isHandedOff(task) ? TaskWrapper.of(task) : task;
+  }
+
+  /** A pool's queue and subclass may cast its tasks, which they cannot do to a nameless class. */
+  static @Nullable Object queueing(@Nullable Object pool, @Nullable Object task) {
+    if (task == null || !isHandedOff(task)) {
+      return task;
+    }
+    Class<?> type = task.getClass();
+    if (type.isHidden() || (type.isAnonymousClass() && type.getSuperclass() == Object.class)) {
+      return TaskWrapper.of(task);
+    }
+    NamedTasks.carry((Runnable) task);
+    return task;
+  }
+
+  static @Nullable Object scheduling(@Nullable Object timer, @Nullable Object task) {
+    if (task instanceof Runnable runnable && isHandedOff(task)) {
+      NamedTasks.carry(runnable);
+    }
+    return task;
+  }
+
+  /** For a subclass of {@code Thread}, which is its own task. */
+  static @Nullable Object starting(@Nullable Object thread, @Nullable Object unused) {
+    return scheduling(null, thread);
+  }
+
+  static @Nullable Object streaming(@Nullable Object stream, @Nullable Object action) {
+    return stream instanceof BaseStream<?, ?> elements && elements.isParallel()
+        ? handingOff(null, action)
+        : action;
+  }
+
+  static @Nullable Object handling(@Nullable Object future, @Nullable Object handler) {
+    return handler != null && isHandedOff(handler) ? TaskWrapper.ofHandler(handler) : handler;
+  }
+
+  private static boolean isHandedOff(Object task) {
+    OpenEffect effect = OpenEffect.inProgress();
+    return effect != null && effect.isDirect() && isEffectsOwn(task.getClass());
+  }
+
+  private static boolean isEffectsOwn(Class<?> task) {
+    if (isPlumbing(task)) {
+      return false;
+    }
+    List<StackFrame> frames =
+        STACK.walk(
+            all -> all.takeWhile(frame -> frame.getDeclaringClass() != OpenEffect.class).toList());
+    Class<?> effect = null;
+    for (StackFrame frame : frames) {
+      if (SHARED_START.contains(frame.getMethodName())) {
+        return false;
+      }
+      effect = isPlumbing(frame.getDeclaringClass()) ? effect : frame.getDeclaringClass();
+    }
+    if (WRAPPERS.stream().anyMatch(task.getName()::startsWith)) {
+      return true;
+    }
+    // One jar may hold an application and its libraries, which their package names tell apart.
+    return effect != null
+        && Objects.equals(
+            effect.getProtectionDomain().getCodeSource(),
+            task.getProtectionDomain().getCodeSource())
+        && organisation(effect).equals(organisation(task));
+  }
+
+  private static boolean isPlumbing(Class<?> type) {
+    return type.getClassLoader() == null
+        || ClassLoader.getPlatformClassLoader().equals(type.getClassLoader())
+        || type.getName().startsWith("io.fenceline.guard.");
+  }
+
+  /** The first two parts of its package's name. */
+  private static String organisation(Class<?> type) {
+    String name = type.getPackageName();
+    int end = name.indexOf('.', name.indexOf('.') + 1);
+    return end < 0 ? name : name.substring(0, end);
+  }
+}

@@ -1,0 +1,125 @@
+package io.fenceline.guard.internal.intercept;
+
+import io.fenceline.guard.UncheckedRefused;
+import io.fenceline.guard.sink.HandOff;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Wraps a task of any of the JDK's functional types in a {@link HandOff} of the same type. */
+@SuppressWarnings("unchecked") // Arguments and results pass through as they are.
+final class TaskWrapper {
+  private static final List<Class<?>> TYPES =
+      List.of(
+          Runnable.class,
+          Callable.class,
+          Supplier.class,
+          Function.class,
+          BiFunction.class,
+          Consumer.class,
+          BiConsumer.class,
+          IntConsumer.class);
+
+  private final Function<Supplier<@Nullable Object>, @Nullable Object> handOff =
+      HandOff.<Supplier<@Nullable Object>, @Nullable Object>function(Supplier::get);
+
+  /** Takes the current permit's tickets. */
+  TaskWrapper() {}
+
+  @Nullable Object get(Supplier<@Nullable Object> task) {
+    return handOff.apply(task);
+  }
+
+  void run(Runnable task) {
+    var unused =
+        get(() -> {
+          task.run();
+          return true;
+        });
+  }
+
+  static Object of(Object task) {
+    if (isAmbiguous(task)) {
+      return task;
+    } else if (task instanceof Runnable runnable) {
+      return HandOff.runnable(runnable);
+    } else if (task instanceof Callable<?> callable) {
+      return HandOff.callable(callable);
+    } else if (task instanceof Supplier<?> supplier) {
+      return HandOff.supplier(supplier);
+    } else if (task instanceof Function<?, ?> function) {
+      return HandOff.function(function);
+    }
+    TaskWrapper carried = new TaskWrapper();
+    if (task instanceof Consumer) {
+      return (Consumer<Object>) a -> carried.run(() -> ((Consumer<Object>) task).accept(a));
+    } else if (task instanceof IntConsumer consumer) {
+      return (IntConsumer) a -> carried.run(() -> consumer.accept(a));
+    }
+    return around(task, own -> (a, b) -> carried.get(() -> own.call(a, b)));
+  }
+
+  /**
+   * For a handler of a result or a failure, which often releases something that others wait for. If
+   * it may not run as an effect it is told of a failure, and runs as a catch block would.
+   */
+  static Object ofHandler(Object handler) {
+    if (isAmbiguous(handler)) {
+      return handler;
+    }
+    TaskWrapper carried = new TaskWrapper();
+    return around(
+        handler,
+        own ->
+            (result, failure) -> {
+              AtomicBoolean started = new AtomicBoolean();
+              try {
+                return carried.get(() -> {
+                  started.set(true);
+                  return own.call(result, failure);
+                });
+              } catch (UncheckedRefused refused) {
+                if (started.get()) {
+                  throw refused;
+                }
+                Object recovered = own.call(null, failure != null ? failure : refused);
+                if (handler instanceof BiConsumer && failure == null) {
+                  throw refused;
+                }
+                return recovered;
+              }
+            });
+  }
+
+  /** A {@code BiFunction} or a {@code BiConsumer}. */
+  private interface Binary {
+    @Nullable Object call(@Nullable Object first, @Nullable Object second);
+  }
+
+  private static Object around(Object task, Function<Binary, Binary> wrap) {
+    if (task instanceof BiFunction) {
+      var function = (BiFunction<@Nullable Object, @Nullable Object, @Nullable Object>) task;
+      Binary wrapped = wrap.apply(function::apply);
+      return (BiFunction<@Nullable Object, @Nullable Object, @Nullable Object>) wrapped::call;
+    }
+    var consumer = (BiConsumer<@Nullable Object, @Nullable Object>) task;
+    Binary wrapped =
+        wrap.apply((a, b) -> {
+          consumer.accept(a, b);
+          return null;
+        });
+    return (BiConsumer<@Nullable Object, @Nullable Object>) wrapped::call;
+  }
+
+  /** Nothing says which type the caller needs, so a task that has two is left alone. */
+  private static boolean isAmbiguous(Object task) {
+    return TYPES.stream().filter(type -> type.isInstance(task)).count() != 1;
+  }
+}

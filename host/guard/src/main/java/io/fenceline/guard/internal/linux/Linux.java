@@ -1,0 +1,70 @@
+package io.fenceline.guard.internal.linux;
+
+import io.fenceline.base.Libc;
+
+/** The system calls that Java does not offer. */
+public enum Linux {
+  CLOSE(3, 57),
+  LSEEK(8, 62),
+  MMAP(9, 222),
+  MUNMAP(11, 215),
+  IOCTL(16, 29),
+  SOCKET(41, 198),
+  CONNECT(42, 203),
+  SENDMSG(46, 211),
+  RECVMSG(47, 212),
+  SHUTDOWN(48, 210),
+  BIND(49, 200),
+  LISTEN(50, 201),
+  GETSOCKNAME(51, 204),
+  GETPEERNAME(52, 205),
+  SETSOCKOPT(54, 208),
+  GETSOCKOPT(55, 209),
+  KILL(62, 129),
+  FCNTL(72, 25),
+  FLOCK(73, 32),
+  FTRUNCATE(77, 46),
+  GETSID(124, 156),
+  SETPRIORITY(141, 140),
+  FUTEX(202, 98),
+  TIMER_CREATE(222, 107),
+  TIMER_SETTIME(223, 110),
+  TIMER_DELETE(226, 111),
+  OPENAT(257, 56),
+  LINKAT(265, 37),
+  PPOLL(271, 73),
+  TIMERFD_CREATE(283, 85),
+  FALLOCATE(285, 47),
+  TIMERFD_SETTIME(286, 86),
+  TIMERFD_GETTIME(287, 87),
+  ACCEPT4(288, 242),
+  PRLIMIT64(302, 261),
+  PIPE2(293, 59),
+  MEMFD_CREATE(319, 279);
+
+  private final long number;
+
+  Linux(int x86, int arm) {
+    number = isArm() ? arm : x86;
+  }
+
+  static boolean isArm() {
+    String system = System.getProperty("os.name") + " " + System.getProperty("os.arch");
+    return switch (system) {
+      case "Linux amd64" -> false;
+      case "Linux aarch64" -> true;
+      default ->
+          throw new IllegalStateException(
+              "Fenceline needs Linux on x86-64 or AArch64, not " + system);
+    };
+  }
+
+  /** Returns -1 on failure. */
+  public long call(long a, long b, long c, long d) {
+    return Libc.syscall(number, a, b, c, d);
+  }
+
+  public long call(long a, long b, long c, long d, long e, long f) {
+    return Libc.syscall(number, a, b, c, d, e, f);
+  }
+}

@@ -1,0 +1,92 @@
+package io.fenceline.guard.internal.linux;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that sinks make on sockets and processes, in plain Java types. */
+public final class SystemCalls {
+  private static final int F_DUPFD_CLOEXEC = 1030;
+  private static final int SIOCOUTQ = 0x5411;
+  private static final int SHUT_RDWR = 2;
+  private static final int SIGKILL = 9;
+  private static final int SOCKADDR_BYTES = 128;
+
+  private SystemCalls() {}
+
+  public static int duplicate(int descriptor) throws IOException {
+    long copy = Linux.FCNTL.call(descriptor, F_DUPFD_CLOEXEC, 3, 0);
+    return Descriptor.from(copy, "copy a socket's descriptor").number();
+  }
+
+  public static void close(int descriptor) {
+    Linux.CLOSE.call(descriptor, 0, 0, 0);
+  }
+
+  /** The read end and the write end of a new pipe, which no child inherits. */
+  public static int[] pipe() throws IOException {
+    try (NativeBuffer ends = new NativeBuffer(8)) {
+      Descriptor.from(Linux.PIPE2.call(ends.address(), Descriptor.O_CLOEXEC, 0, 0), "make a pipe");
+      return new int[] {ends.bytes.getInt(0), ends.bytes.getInt(4)};
+    }
+  }
+
+  /** Sends SIGKILL to a process, or to the group of that number if it is negative. */
+  public static void kill(long pid) {
+    Linux.KILL.call(pid, SIGKILL, 0, 0);
+  }
+
+  /** The session that a process is in, or -1 if there is no such process. */
+  public static long sessionOf(long pid) {
+    return Linux.GETSID.call(pid, 0, 0, 0);
+  }
+
+  /** The bytes that a socket has not sent or has had no acknowledgement of, or -1. */
+  public static int sendQueue(int socket) {
+    try (NativeBuffer count = new NativeBuffer(4)) {
+      boolean done = Linux.IOCTL.call(socket, SIOCOUTQ, count.address(), 0) == 0;
+      return done ? count.bytes.getInt(0) : -1;
+    }
+  }
+
+  /** A socket option of up to that many bytes, or null if this descriptor has none such. */
+  public static @Nullable ByteBuffer option(int socket, int level, int name, int bytes) {
+    return filled(bytes, (at, length) -> Linux.GETSOCKOPT.call(socket, level, name, at, length, 0));
+  }
+
+  public static boolean setOption(int socket, int level, int name, byte[] value) {
+    try (NativeBuffer copy = new NativeBuffer(value.length)) {
+      copy.bytes.put(0, value);
+      return Linux.SETSOCKOPT.call(socket, level, name, copy.address(), value.length, 0) == 0;
+    }
+  }
+
+  /** The {@code sockaddr} of a socket's own end or of its peer's, or null. */
+  public static @Nullable ByteBuffer address(int socket, boolean peer) {
+    Linux call = peer ? Linux.GETPEERNAME : Linux.GETSOCKNAME;
+    return filled(SOCKADDR_BYTES, (at, length) -> call.call(socket, at, length, 0));
+  }
+
+  /** Connects to {@code AF_UNSPEC}, which makes TCP drop its queues and send a reset. */
+  public static boolean disconnect(int socket) {
+    try (NativeBuffer unspecified = new NativeBuffer(SOCKADDR_BYTES)) {
+      return Linux.CONNECT.call(socket, unspecified.address(), SOCKADDR_BYTES, 0) == 0;
+    }
+  }
+
+  public static void shutDown(int socket) {
+    Linux.SHUTDOWN.call(socket, SHUT_RDWR, 0, 0);
+  }
+
+  private interface Filler {
+    long call(long valueAddress, long lengthAddress);
+  }
+
+  private static @Nullable ByteBuffer filled(int bytes, Filler filler) {
+    try (NativeBuffer value = new NativeBuffer(bytes);
+        NativeBuffer length = new NativeBuffer(4)) {
+      length.bytes.putInt(0, bytes);
+      return filler.call(value.address(), length.address()) == 0 ? value.bytes : null;
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package io.fenceline.guard.internal.shm;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.internal.linux.Memory;
+import java.util.Arrays;
+import java.util.List;
+
+/** A slot, format 2: what one incarnation of a component and its agent tell each other. */
+public final class SlotLayout {
+  public static final int MAX_OPEN_TICKETS = 16_384;
+
+  /**
+   * In an entry, this stands for every grant. Its stamp is the low bits of the table's position.
+   */
+  public static final int EVERY_GRANT = Integer.MAX_VALUE;
+
+  /** The part that is always backed by storage. It has room for 128 open tickets. */
+  public static final int FIRST_BYTES = 4096;
+
+  public static final long MAPPED_BYTES = entry(MAX_OPEN_TICKETS);
+
+  public static final Format FORMAT = new Format("slot", 0x4c534c46, 2);
+
+  /** Ties the slot to its id, its table's generation and its texts. */
+  public static final long BINDING = 8;
+
+  // The guard writes this cache line.
+  public static final long ACKNOWLEDGED = 64;
+  public static final long ASKED = 72;
+  public static final long ENTRIES_USED = 80;
+  public static final long RELEASED = 88;
+  public static final long SUSPECT = 96;
+
+  /** How many effects the guard has shown. The length of the file holds a copy. */
+  public static final long SHOWN = 104;
+
+  /** A plain flag: some thread of the component waits for the table's position to move. */
+  public static final long LISTENING = 112;
+
+  // The agent writes this one.
+  public static final long ANSWER_POSITION = 128;
+  public static final long ANSWER_MICROS = 136;
+
+  /** A plain count, which either side may raise. */
+  static final long WAKE_COUNT = 144;
+
+  /** The incarnation of the last agent that served the slot, or 0 once one has given it up. */
+  static final long SERVED_BY = 184;
+
+  public static final long NO_SUSPECT = 1L << 32;
+
+  /** Name, kind, owner and enforcement, each after one byte of length. */
+  private static final long TEXTS = 192;
+
+  private static final int TEXT_COUNT = 4;
+  private static final int TEXT_BYTES = 129;
+
+  private SlotLayout() {}
+
+  /** An entry is three words: the grant plus one, or 0 if it is free; the app; the stamp. */
+  public static long entry(int index) {
+    return 1024 + 24L * index;
+  }
+
+  public static void writeEntry(Memory memory, long id, int index, Ticket ticket) {
+    long entry = entry(index);
+    CheckedWords.write(memory, entry + 8, id, ticket.app());
+    CheckedWords.write(memory, entry + 16, id, ticket.stamp());
+    CheckedWords.write(memory, entry, id, ticket.grant() + 1L);
+  }
+
+  public static void clearEntry(Memory memory, long id, int index) {
+    CheckedWords.write(memory, entry(index), id, 0);
+  }
+
+  /** No count can show a copy that was both made and put back while entries were written. */
+  public static boolean allShow(Memory memory, long id, int[] entries) {
+    boolean all = true;
+    for (int index : entries) {
+      all &= CheckedWords.read(memory, entry(index), id, CheckedWords.MAX_VALUE) > 0;
+    }
+    return all;
+  }
+
+  public static void writeTexts(Memory memory, List<String> texts) {
+    byte[] all = new byte[TEXT_COUNT * TEXT_BYTES];
+    for (int i = 0; i < TEXT_COUNT; i++) {
+      byte[] text = texts.get(i).getBytes(UTF_8);
+      all[i * TEXT_BYTES] = (byte) text.length;
+      System.arraycopy(text, 0, all, i * TEXT_BYTES + 1, text.length);
+    }
+    memory.setBytes(TEXTS, all);
+  }
+
+  public static byte[] rawTexts(Memory memory) {
+    return memory.getBytes(TEXTS, TEXT_COUNT * TEXT_BYTES);
+  }
+
+  public static String text(byte[] raw, int index) {
+    int length = Math.min(Byte.toUnsignedInt(raw[index * TEXT_BYTES]), TEXT_BYTES - 1);
+    return new String(raw, index * TEXT_BYTES + 1, length, UTF_8);
+  }
+
+  public static long binding(long id, long generation, byte[] rawTexts) {
+    return CheckedWords.hash(CheckedWords.hash(id, generation), Arrays.hashCode(rawTexts));
+  }
+
+  /** The length of a slot's file that records that count of shown effects. */
+  public static long fileLength(long shown, boolean exact) {
+    return MAPPED_BYTES + 2 * shown + (exact ? 1 : 0);
+  }
+
+  /** The least that a slot's own count must be, given its file's length. */
+  public static long leastShown(long length) {
+    return (length - MAPPED_BYTES) / 2;
+  }
+
+  /** Whether that length covers every effect that has passed its check. */
+  public static boolean isExact(long length) {
+    return (length - MAPPED_BYTES) % 2 == 1;
+  }
+}

@@ -1,0 +1,251 @@
+package io.fenceline.guard.internal.shm;
+
+import static io.fenceline.guard.internal.shm.TableLayout.appCell;
+import static io.fenceline.guard.internal.shm.TableLayout.offset;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.base.TicketTags;
+import io.fenceline.guard.internal.linux.Memory;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one generation of the epoch table. Any thread may call it. Damaged numbers read as -1. */
+public final class Table {
+  /** What the table says about a ticket. */
+  public enum Verdict {
+    CURRENT,
+    REVOKED,
+    /** The ticket is newer than the table, or names a grant that does not exist. */
+    AHEAD,
+    DAMAGED,
+    /** The log has not issued it, and has not granted its epoch. */
+    NEVER_ISSUED
+  }
+
+  /** What the agent says about the table. */
+  public enum State {
+    SERVING,
+    /** The host's clock is suspect, so leases on it count for nothing. */
+    CLOCK_FAULT,
+    /** A new generation is taking over. */
+    RETIRED
+  }
+
+  public static final List<State> STATES = List.of(State.values());
+  private static final int SCREEN_BATCH = 256;
+
+  private final Memory memory;
+  private final long generation;
+
+  /** They never change, so they are read once. Two threads may both do that. */
+  private @Nullable TicketTags tags;
+
+  public Table(Memory memory) throws IOException {
+    TableLayout.FORMAT.check(memory);
+    this.memory = memory;
+    generation = CheckedWords.get(memory, TableLayout.GENERATION);
+    if (word(TableLayout.GENERATION_CHECK, 0) != 0) {
+      throw new DamagedFileException("the table's header is damaged");
+    }
+  }
+
+  public long generation() {
+    return generation;
+  }
+
+  /** The table holds every revoke up to this one, and maybe parts of later ones. */
+  public long position() {
+    return word(TableLayout.POSITION, CheckedWords.MAX_VALUE);
+  }
+
+  /** Rises whenever guards should ask for a lease again; 0 before the first. */
+  public long leaseSerial() {
+    return word(TableLayout.LEASE_SERIAL, CheckedWords.MAX_VALUE);
+  }
+
+  /** No effect may start on a lease that was asked for under a serial up to this one. */
+  public long recalledSerial() {
+    return word(TableLayout.RECALLED, CheckedWords.MAX_VALUE);
+  }
+
+  /** Whether its agent reads the slots that this release's guards write. */
+  public boolean servesThisRelease() {
+    return word(TableLayout.SLOT_FORMAT, Integer.MAX_VALUE) == SlotLayout.FORMAT.version();
+  }
+
+  /** A damaged state reads as retired. */
+  public State state() {
+    long state = word(TableLayout.STATE, STATES.size() - 1);
+    return state < 0 ? State.RETIRED : STATES.get((int) state);
+  }
+
+  /** False until the agent has heard from a log, or if the cluster's id is damaged. */
+  public boolean hasCluster() {
+    // The check is written last, so it is read first.
+    long check = CheckedWords.get(memory, TableLayout.CLUSTER_CHECK);
+    return check == CheckedWords.encode(0, TableLayout.CLUSTER_CHECK, generation ^ cluster());
+  }
+
+  public long cluster() {
+    return CheckedWords.get(memory, TableLayout.CLUSTER);
+  }
+
+  /** Null until the agent has heard them from a log. */
+  public @Nullable TicketTags tags() {
+    TicketTags known = tags;
+    if (known == null) {
+      known = storedTags();
+      // Storing null again would make every thread's checks contend for this object.
+      if (known != null) {
+        tags = known;
+      }
+    }
+    return known;
+  }
+
+  public @Nullable TicketTags storedTags() {
+    long check = CheckedWords.get(memory, TableLayout.TAGS_CHECK);
+    if (check == 0 || !hasCluster()) {
+      return null;
+    }
+    TicketTags read =
+        new TicketTags(
+            cluster(),
+            CheckedWords.get(memory, TableLayout.TAGS),
+            CheckedWords.get(memory, TableLayout.TAGS + 8),
+            (int) CheckedWords.get(memory, TableLayout.TAGS + 16),
+            CheckedWords.get(memory, TableLayout.TAGS + 24));
+    return check == checkOf(read) ? read : null;
+  }
+
+  public long checkOf(TicketTags of) {
+    long key =
+        CheckedWords.hash(CheckedWords.hash(generation ^ of.cluster(), of.key0()), of.key1());
+    return CheckedWords.hash(CheckedWords.hash(key, of.untaggedBelow()), of.untaggedThrough()) | 1;
+  }
+
+  public int grants() {
+    return (int) word(TableLayout.GRANTS, Integer.MAX_VALUE);
+  }
+
+  public int apps() {
+    return (int) word(TableLayout.APPS, TableLayout.MAX_APPS);
+  }
+
+  public int highestEpoch() {
+    return (int) word(TableLayout.HIGHEST_EPOCH, Integer.MAX_VALUE);
+  }
+
+  /** Whether the cell, which must be in use, holds an epoch that it could have been given. */
+  public boolean isValid(int cell) {
+    int epoch = epoch(cell);
+    return epoch >= 0 && epoch <= highestEpoch();
+  }
+
+  /** The caller has made sure that the ticket claims to be this cluster's. */
+  public Verdict verdict(Ticket ticket) {
+    TicketTags known = tags();
+    if (known != null && isNeverIssued(ticket, known)) {
+      return Verdict.NEVER_ISSUED;
+    }
+    Verdict verdict = verdict(ticket.grant(), ticket.app(), ticket.stamp());
+    boolean unchecked = known == null && ticket.cluster() != cluster();
+    return unchecked && verdict == Verdict.CURRENT ? Verdict.AHEAD : verdict;
+  }
+
+  /** A stamp without a tag cannot be newer than a table that holds every revoke which made one. */
+  private boolean isNeverIssued(Ticket ticket, TicketTags known) {
+    if (ticket.stamp() >= known.untaggedBelow() || !known.fits(ticket)) {
+      return !known.fits(ticket);
+    }
+    return position() >= known.untaggedThrough()
+        && ticket.grant() < grants()
+        && ticket.app() < apps()
+        && verdict(ticket.grant(), ticket.app(), ticket.stamp()) == Verdict.AHEAD;
+  }
+
+  /** What the cells alone say. */
+  public Verdict verdict(int grant, int app, int stamp) {
+    int grants = grants();
+    int apps = apps();
+    if (grant >= grants || app >= apps) {
+      return grants < 0 || apps < 0 ? Verdict.DAMAGED : Verdict.AHEAD;
+    }
+    long sum = sum(epoch(grant), epoch(appCell(app)), highestEpoch());
+    if (sum < 0) {
+      return Verdict.DAMAGED;
+    }
+    return sum == stamp ? Verdict.CURRENT : sum > stamp ? Verdict.REVOKED : Verdict.AHEAD;
+  }
+
+  /** The indexes of the tickets that are revoked, or were never issued, beyond doubt. */
+  public BitSet findRevoked(List<Ticket> tickets) {
+    BitSet revoked = new BitSet(tickets.size());
+    if (!hasCluster()) {
+      return revoked;
+    }
+    Ticket[] batch = new Ticket[Math.min(SCREEN_BATCH, tickets.size())];
+    int[] stored = new int[batch.length];
+    var remaining = tickets.iterator();
+    for (int first = 0; remaining.hasNext(); first += batch.length) {
+      int count = 0;
+      while (count < batch.length && remaining.hasNext()) {
+        batch[count++] = remaining.next();
+      }
+      screen(batch, stored, count, first, revoked);
+    }
+    return revoked;
+  }
+
+  /** Loads the batch's cells in a loop of its own, so that their cache misses overlap. */
+  private void screen(Ticket[] batch, int[] stored, int count, int first, BitSet revoked) {
+    int grants = grants();
+    int apps = apps();
+    for (int i = 0; i < count; i++) {
+      int grant = batch[i].grant();
+      stored[i] = grant < grants ? grant : -1;
+    }
+    for (int i = 0; i < count; i++) {
+      stored[i] = stored[i] < 0 ? 0 : memory.getInt(offset(stored[i]));
+    }
+    long cluster = cluster();
+    int highest = highestEpoch();
+    TicketTags known = tags();
+    for (int i = 0; i < count; i++) {
+      Ticket ticket = batch[i];
+      if (!ticket.isOf(cluster)) {
+        continue;
+      }
+      if (known != null && isNeverIssued(ticket, known)) {
+        revoked.set(first + i);
+      } else if (ticket.grant() < grants && ticket.app() < apps) {
+        int grantEpoch = CheckedWords.decodeCell(stored[i], offset(ticket.grant()), generation);
+        int appEpoch = plainEpoch(appCell(ticket.app()));
+        if (sum(grantEpoch, appEpoch, highest) > ticket.stamp()) {
+          revoked.set(first + i);
+        }
+      }
+    }
+  }
+
+  /** An old value will do for screening, since it can only leave a revoked ticket in. */
+  private int plainEpoch(int cell) {
+    return CheckedWords.decodeCell(memory.getInt(offset(cell)), offset(cell), generation);
+  }
+
+  private static long sum(int grantEpoch, int appEpoch, int highest) {
+    boolean valid = (grantEpoch | appEpoch) >= 0 && Math.max(grantEpoch, appEpoch) <= highest;
+    return valid ? (long) grantEpoch + appEpoch : CheckedWords.DAMAGED;
+  }
+
+  public int epoch(int cell) {
+    long offset = offset(cell);
+    return CheckedWords.decodeCell(memory.getIntVolatile(offset), offset, generation);
+  }
+
+  public long word(long offset, long max) {
+    return CheckedWords.read(memory, offset, generation, max);
+  }
+}

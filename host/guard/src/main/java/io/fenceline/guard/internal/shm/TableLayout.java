@@ -1,0 +1,64 @@
+package io.fenceline.guard.internal.shm;
+
+import io.fenceline.base.TicketTags;
+
+/**
+ * The table, format 1: a header page, room for every app's cell, then the grants' cells. The byte
+ * order is the host's, since the file never leaves it.
+ */
+public final class TableLayout {
+  public static final int MAX_APPS = 1 << 20;
+  public static final int HEADER_BYTES = 4096;
+
+  /** Everyone maps this much, so that the file can grow without anyone mapping it again. */
+  public static final long MAPPED_BYTES = bytesFor(Integer.MAX_VALUE);
+
+  public static final Format FORMAT = new Format("table", 0x42544c46, 1);
+
+  public static final long GENERATION = 8;
+  public static final long GENERATION_CHECK = 16;
+  public static final long INCARNATION = 32;
+  public static final long CLUSTER = 40;
+  public static final long CLUSTER_CHECK = 48;
+
+  /** The format of the slots that its agent reads. Zeroes mean format 1. */
+  public static final long SLOT_FORMAT = 56;
+
+  // What every check reads shares one cache line.
+  public static final long RECALLED = 64;
+  public static final long POSITION = 72;
+  public static final long LEASE_SERIAL = 80;
+  public static final long STATE = 88;
+  public static final long GRANTS = 96;
+  public static final long APPS = 104;
+  public static final long HIGHEST_EPOCH = 112;
+
+  /** What the cells added up to at the position. The next agent checks that none has gone back. */
+  public static final long SUM_OF_CELLS = 120;
+
+  /** Two pairs of digest and check, used in turn, so that a crash leaves the position's own. */
+  public static final long DIGESTS = 128;
+
+  /** The {@link TicketTags}: four words and their check. Zeroes until the log has sent them. */
+  public static final long TAGS = 256;
+
+  public static final long TAGS_CHECK = 288;
+
+  private static final long FIRST_GRANT = HEADER_BYTES + 4L * MAX_APPS;
+
+  private TableLayout() {}
+
+  /** The length of a table with that many grants. */
+  public static long bytesFor(int grants) {
+    return HEADER_BYTES + 4L * MAX_APPS + 4L * grants;
+  }
+
+  /** The cell of an app. A grant's cell is its own number. */
+  public static int appCell(int app) {
+    return -1 - app;
+  }
+
+  public static long offset(int cell) {
+    return FIRST_GRANT + 4L * cell;
+  }
+}

@@ -1,5 +1,5 @@
 /*
- * Raft with the start gate (Survey, Gate and Canvass in the raft module), where a node may restart
+ * Raft with the start gate (RecoveryQuorum, StartGate and VoteConfirmer), where a node may restart
  * with any older disk. No term may have two leaders, and no leader may lack an entry
  * that was committed in an earlier term.
  *

@@ -1,5 +1,5 @@
 /*
- * The restart mark (RestartMark and Survey in the raft module). A node that passes its start gate
+ * The restart mark (RestartMark and RecoveryQuorum). A node that passes its start gate
  * on its mark must have a disk with every promise that any of its runs has made. gate.pml takes
  * that as given, and checks the other ways to pass.
  *

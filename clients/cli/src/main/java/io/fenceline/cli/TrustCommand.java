@@ -1,7 +1,7 @@
 package io.fenceline.cli;
 
 import io.fenceline.api.ServerConfig;
-import io.fenceline.raft.TrustRequest;
+import io.fenceline.raft.startup.TrustRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;

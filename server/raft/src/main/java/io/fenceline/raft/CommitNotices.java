@@ -1,15 +1,18 @@
 package io.fenceline.raft;
 
 import com.google.protobuf.ByteString;
-import io.fenceline.raft.pb.EntryId;
-import io.fenceline.raft.pb.Kind;
+import io.fenceline.raft.group.Member;
+import io.fenceline.raft.jraft.JRaftNode;
+import io.fenceline.raft.transport.Peers;
+import io.fenceline.raft.transport.pb.EntryId;
+import io.fenceline.raft.transport.pb.Kind;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Tells followers of a commit at once; the library would wait for the next entry or heartbeat. */
 final class CommitNotices {
   private final Member self;
-  private final Engine engine;
+  private final JRaftNode jraft;
   private final Peers peers;
   private final Proposals proposals;
 
@@ -18,10 +21,10 @@ final class CommitNotices {
   /** A notice that came before its entry. */
   private final AtomicReference<@Nullable Notice> early = new AtomicReference<>();
 
-  CommitNotices(Member self, Engine engine, Peers peers, Proposals proposals) {
+  CommitNotices(Member self, JRaftNode jraft, Peers peers, Proposals proposals) {
     this.proposals = proposals;
     this.self = self;
-    this.engine = engine;
+    this.jraft = jraft;
     this.peers = peers;
   }
 
@@ -34,7 +37,7 @@ final class CommitNotices {
       return;
     }
     ByteString notice = EntryId.newBuilder().setTerm(term).setIndex(index).build().toByteString();
-    for (Member member : engine.recentMembership().current()) {
+    for (Member member : jraft.recentMembership().current()) {
       if (!member.equals(self)) {
         peers.link(member, Peers.Lane.ENTRIES).tell(Kind.KIND_COMMITTED, notice);
       }
@@ -43,7 +46,7 @@ final class CommitNotices {
 
   /** A leader announces only entries of its own term. */
   void received(String from, EntryId entry) {
-    for (Member member : engine.recentMembership().all()) {
+    for (Member member : jraft.recentMembership().all()) {
       if (member.name().equals(from)) {
         early.set(new Notice(member, entry));
         retry();
@@ -55,7 +58,7 @@ final class CommitNotices {
   void retry() {
     Notice notice = early.get();
     if (notice != null
-        && engine.commitIfHeld(
+        && jraft.commitIfHeld(
             notice.leader(), notice.entry().getTerm(), notice.entry().getIndex())) {
       early.compareAndSet(notice, null);
     }

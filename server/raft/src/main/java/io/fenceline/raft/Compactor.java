@@ -1,5 +1,7 @@
 package io.fenceline.raft;
 
+import io.fenceline.raft.jraft.JRaftNode;
+import io.fenceline.raft.jraft.SnapshotSender;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -22,16 +24,16 @@ final class Compactor {
   private static final int GROWTH_WHILE_SENDING = 8;
 
   private final RaftOptions options;
-  private final Engine engine;
+  private final JRaftNode jraft;
   private final ReplicaDriver driver;
   private final SnapshotSender sender;
   private @Nullable CompletableFuture<Void> requested;
   private boolean stopped;
   private long dueNanos;
 
-  Compactor(RaftOptions options, Engine engine, ReplicaDriver driver, SnapshotSender sender) {
+  Compactor(RaftOptions options, JRaftNode jraft, ReplicaDriver driver, SnapshotSender sender) {
     this.options = options;
-    this.engine = engine;
+    this.jraft = jraft;
     this.driver = driver;
     this.sender = sender;
     this.dueNanos = nextDueNanos();
@@ -62,10 +64,10 @@ final class Compactor {
       return;
     }
     try {
-      Engine.await("take a snapshot", engine.node()::snapshot).get();
+      JRaftNode.await("take a snapshot", jraft.node()::snapshot).get();
       if (request != null) {
         // The library drops what a snapshot covers when it is asked for the next.
-        Engine.await("take a snapshot", engine.node()::snapshot).get();
+        JRaftNode.await("take a snapshot", jraft.node()::snapshot).get();
         request.complete(null);
       }
     } catch (ExecutionException e) {

@@ -1,29 +1,37 @@
 package io.fenceline.raft;
 
+import io.fenceline.raft.election.Election;
+import io.fenceline.raft.group.Member;
+import io.fenceline.raft.group.Membership;
+import io.fenceline.raft.jraft.JRaftNode;
+import io.fenceline.raft.startup.StartGate;
+import io.fenceline.raft.transport.AdaptiveTimeout;
+import io.fenceline.raft.transport.Peers;
 import org.jspecify.annotations.Nullable;
 
 /** The real node, as an {@link Election} sees it. */
-record ElectionNode(Engine engine, Gate gate, Peers peers, Pulses pulses, Patience patience)
+record ElectionNode(
+    JRaftNode jraft, StartGate gate, Peers peers, PeerProbes probes, AdaptiveTimeout timeout)
     implements Election.Node {
 
   @Override
   public Election.Role role() {
-    return gate.isLearned() ? engine.role() : Election.Role.STARTING;
+    return gate.isLearned() ? jraft.role() : Election.Role.STARTING;
   }
 
   @Override
   public long term() {
-    return engine.term();
+    return jraft.term();
   }
 
   @Override
   public Membership membership() {
-    return engine.recentMembership();
+    return jraft.recentMembership();
   }
 
   @Override
   public int extraMillis() {
-    return patience.extraMillis();
+    return timeout.extraMillis();
   }
 
   @Override
@@ -33,21 +41,21 @@ record ElectionNode(Engine engine, Gate gate, Peers peers, Pulses pulses, Patien
 
   @Override
   public Election.Report own() {
-    return pulses.ownReport();
+    return probes.ownReport();
   }
 
   @Override
   public Election.@Nullable Report report(Member other) {
-    return pulses.report(other);
+    return probes.report(other);
   }
 
   @Override
   public void askAll() {
-    pulses.askAll();
+    probes.askAll();
   }
 
   @Override
   public void campaign(Election.Role role) {
-    engine.campaign(role);
+    jraft.campaign(role);
   }
 }

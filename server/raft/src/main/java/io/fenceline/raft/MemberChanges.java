@@ -5,15 +5,19 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.protobuf.ByteString;
 import io.fenceline.protocol.Addresses;
 import io.fenceline.protocol.Identity;
-import io.fenceline.raft.pb.Kind;
-import io.fenceline.raft.pb.Pulse;
+import io.fenceline.raft.group.Member;
+import io.fenceline.raft.jraft.JRaftNode;
+import io.fenceline.raft.transport.Peers;
+import io.fenceline.raft.transport.ReplyHandler;
+import io.fenceline.raft.transport.pb.Kind;
+import io.fenceline.raft.transport.pb.ProbeReply;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Adds and removes members, one at a time, and refuses changes that would stop the log. */
-record MemberChanges(Engine engine, Peers peers, Pulses pulses) {
+record MemberChanges(JRaftNode jraft, Peers peers, PeerProbes probes) {
   private static final int READY_TRIES = 50;
   private static final int READY_PAUSE_MILLIS = 100;
 
@@ -37,7 +41,8 @@ record MemberChanges(Engine engine, Peers peers, Pulses pulses) {
       require(members.size() > 1, NOT_ONE);
       return whenReady(member, READY_TRIES)
           .thenComposeAsync(ready ->
-              Engine.await("add " + member, done -> engine.node().addPeer(member.peerId(), done)));
+              JRaftNode.await(
+                  "add " + member, done -> jraft.node().addPeer(member.peerId(), done)));
     });
   }
 
@@ -49,28 +54,28 @@ record MemberChanges(Engine engine, Peers peers, Pulses pulses) {
           found.orElseThrow(() -> new IllegalArgumentException(name + " is not a member"));
       require(members.size() > 2, NOT_ONE);
       long reachable =
-          members.stream().filter(m -> !m.equals(member) && pulses.view(m).reachable()).count();
+          members.stream().filter(m -> !m.equals(member) && probes.view(m).reachable()).count();
       require(
           reachable > (members.size() - 1) / 2,
           "without " + name + ", too few of the members could be reached to make a majority");
-      return Engine.await(
-          "remove " + member, done -> engine.node().removePeer(member.peerId(), done));
+      return JRaftNode.await(
+          "remove " + member, done -> jraft.node().removePeer(member.peerId(), done));
     });
   }
 
   /** The library would drop a node that does not take entries within an election timeout. */
   private CompletableFuture<Void> whenReady(Member member, int tries) {
     CompletableFuture<String> obstacle = new CompletableFuture<>();
-    Reply reply =
-        Reply.of(
+    ReplyHandler reply =
+        ReplyHandler.of(
             body -> {
-              Pulse pulse = Pulse.parseFrom(body);
+              ProbeReply probe = ProbeReply.parseFrom(body);
               boolean linked = peers.link(member, Peers.Lane.ENTRIES).connection() != null;
               obstacle.complete(
-                  !pulse.getLearned() ? pulse.getTrouble() : linked ? "" : "not connected");
+                  !probe.getLearned() ? probe.getTrouble() : linked ? "" : "not connected");
             },
             obstacle::complete);
-    peers.link(member, Peers.Lane.CONTROL).call(Kind.KIND_PULSE, ByteString.EMPTY, 1_000, reply);
+    peers.link(member, Peers.Lane.CONTROL).call(Kind.KIND_PROBE, ByteString.EMPTY, 1_000, reply);
     return obstacle.thenCompose(reason -> {
       if (reason.isEmpty()) {
         return CompletableFuture.completedFuture(null);
@@ -86,10 +91,10 @@ record MemberChanges(Engine engine, Peers peers, Pulses pulses) {
   }
 
   private Set<Member> leaderMembers() {
-    if (!engine.isLeading()) {
+    if (!jraft.isLeading()) {
       throw new IllegalStateException("only the leader can change the members");
     }
-    return engine.membership().current();
+    return jraft.membership().current();
   }
 
   /** Off the caller's thread, since the library takes its lock. */

@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Node;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.entity.Task;
+import io.fenceline.raft.jraft.JRaftNode;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,9 +19,6 @@ import java.util.concurrent.atomic.AtomicLong;
  * the less an entry costs it.
  */
 final class Proposals {
-  /** Proposals beyond this much that is not yet applied are abandoned. */
-  static final long MAX_OPEN_BYTES = 128L << 20;
-
   /** Roughly what an entry costs in memory besides its bytes. */
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
@@ -46,7 +44,7 @@ final class Proposals {
     }
     Open open = new Open(term, entry, proposal);
     // The library would read a term of -1 as "any".
-    if (openBytes.addAndGet(open.bytes) > MAX_OPEN_BYTES || term <= 0) {
+    if (openBytes.addAndGet(open.bytes) > JRaftNode.MAX_UNAPPLIED_BYTES || term <= 0) {
       open.abandon();
       return;
     }

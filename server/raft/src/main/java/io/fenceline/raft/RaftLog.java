@@ -6,7 +6,26 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
 import io.fenceline.protocol.Credential;
-import io.fenceline.raft.pb.Kind;
+import io.fenceline.raft.election.Election;
+import io.fenceline.raft.group.LocalNode;
+import io.fenceline.raft.group.Member;
+import io.fenceline.raft.jraft.JRaftNode;
+import io.fenceline.raft.jraft.OutboundRpc;
+import io.fenceline.raft.jraft.SnapshotSender;
+import io.fenceline.raft.startup.StartGate;
+import io.fenceline.raft.startup.StartupRecovery;
+import io.fenceline.raft.startup.TrustRequest;
+import io.fenceline.raft.storage.DataDirectory;
+import io.fenceline.raft.storage.DiskMonitor;
+import io.fenceline.raft.storage.LogStore;
+import io.fenceline.raft.storage.MarkFiles;
+import io.fenceline.raft.storage.RestartMark;
+import io.fenceline.raft.storage.Storage;
+import io.fenceline.raft.time.Stamp;
+import io.fenceline.raft.transport.AdaptiveTimeout;
+import io.fenceline.raft.transport.PeerServer;
+import io.fenceline.raft.transport.Peers;
+import io.fenceline.raft.transport.pb.Kind;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -47,20 +66,20 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   private final RaftOptions options;
-  private final Self self;
-  private final Halt halt;
+  private final LocalNode self;
+  private final FatalErrors fatalErrors;
   private final Deque<AutoCloseable> parts;
-  private final Gate gate = new Gate();
-  private final Patience patience = new Patience();
+  private final StartGate gate = new StartGate();
+  private final AdaptiveTimeout timeout = new AdaptiveTimeout();
   private final MarkFiles marks;
   private final Peers peers;
-  private final Engine engine;
-  private final Pulses pulses;
+  private final JRaftNode jraft;
+  private final PeerProbes probes;
   private final Election election;
   private final ReplicaDriver driver;
   private final Proposals proposals;
   private final Compactor compactor;
-  private final Succession succession;
+  private final LeaderTransfer leaderTransfer;
   private final MemberChanges changes;
   private final AtomicBoolean closing = new AtomicBoolean();
 
@@ -74,13 +93,13 @@ public final class RaftLog implements ReplicatedLog {
    * @throws IOException if the directory or the address cannot be used, with the cause
    */
   public static RaftLog start(RaftOptions options, Replica replica) throws IOException {
-    Halt halt = new Halt();
+    FatalErrors fatalErrors = new FatalErrors();
     Deque<AutoCloseable> parts = new ConcurrentLinkedDeque<>();
     try {
-      return new RaftLog(options, replica, halt, parts);
+      return new RaftLog(options, replica, fatalErrors, parts);
     } catch (IOException | RuntimeException e) {
-      Throwable cause = halt.cause();
-      stop(halt, parts);
+      Throwable cause = fatalErrors.cause();
+      stop(fatalErrors, parts);
       if (cause != null) {
         throw new IOException("cannot start " + options.name() + ": " + cause.getMessage(), cause);
       }
@@ -93,67 +112,68 @@ public final class RaftLog implements ReplicatedLog {
     return Path.of("/dev/shm", "fenceline-mark-" + node.id());
   }
 
-  private RaftLog(RaftOptions options, Replica replica, Halt halt, Deque<AutoCloseable> parts)
+  private RaftLog(
+      RaftOptions options, Replica replica, FatalErrors fatalErrors, Deque<AutoCloseable> parts)
       throws IOException {
     this.options = options;
-    this.self = Self.of(options);
-    this.halt = halt;
+    this.self = LocalNode.of(options);
+    this.fatalErrors = fatalErrors;
     this.parts = parts;
-    DiskWatch disk = new DiskWatch(options.beforeSync(), halt::fail);
+    DiskMonitor disk = new DiskMonitor(options.beforeSync(), fatalErrors::fail);
     DataDirectory directory = new DataDirectory(options.directory());
     parts.push(directory);
-    marks = new MarkFiles(restartMark(options.credential()), directory.stopMark(), halt::fail);
+    marks =
+        new MarkFiles(restartMark(options.credential()), directory.stopMark(), fatalErrors::fail);
     parts.push(marks);
     parts.push(this::leaveMark);
     RestartMark mark = marks.mark();
     Storage storage = Storage.open(directory, disk, mark, self);
     parts.push(storage.log());
-    peers = new Peers(options, patience);
+    peers = new Peers(options, timeout);
     parts.push(peers);
 
-    engine = new Engine(self, storage);
-    SnapshotSender sender = new SnapshotSender(directory.snapshots(), halt::fail);
-    proposals = new Proposals(engine.node(), replica);
-    CommitNotices commits = new CommitNotices(self.member(), engine, peers, proposals);
+    jraft = new JRaftNode(self, storage);
+    SnapshotSender sender = new SnapshotSender(directory.snapshots(), fatalErrors::fail);
+    proposals = new Proposals(jraft.node(), replica);
+    CommitNotices commits = new CommitNotices(self.member(), jraft, peers, proposals);
     LongSupplier millis = () -> NANOSECONDS.toMillis(options.clock().bootNanos());
     TrustRequest trust = TrustRequest.listen(options.directory(), self.incarnation());
-    Gatekeeper gatekeeper =
-        new Gatekeeper(
-            self, gate, mark, new GateNode(engine, peers, directory, patience, trust), millis);
-    pulses = new Pulses(self, options.clock(), engine, peers, gate, mark, disk, patience);
-    driver = new ReplicaDriver(self.member(), replica, storage.snapshots(), commits, halt);
+    StartupRecovery recovery =
+        new StartupRecovery(
+            self, gate, mark, new RecoveryNode(jraft, peers, directory, timeout, trust), millis);
+    probes = new PeerProbes(self, options.clock(), jraft, peers, gate, mark, disk, timeout);
+    driver = new ReplicaDriver(self.member(), replica, storage.snapshots(), commits, fatalErrors);
     election =
-        new Election(
-            self.member(), new ElectionNode(engine, gate, peers, pulses, patience), millis);
-    compactor = new Compactor(options, engine, driver, sender);
-    succession = new Succession(self.member(), engine, pulses);
-    changes = new MemberChanges(engine, peers, pulses);
+        new Election(self.member(), new ElectionNode(jraft, gate, peers, probes, timeout), millis);
+    compactor = new Compactor(options, jraft, driver, sender);
+    leaderTransfer = new LeaderTransfer(self.member(), jraft, probes);
+    changes = new MemberChanges(jraft, peers, probes);
     parts.push(compactor::stop);
-    parts.push(() -> engine.stop().get(10, SECONDS));
-    Outbound outbound = new Outbound(self.member(), peers, gate, sender, engine::membership);
-    engine.start(driver, outbound, directory.snapshots(), election, patience);
-    mark.check(engine.term(), engine.syncedLogEnd());
+    parts.push(() -> jraft.stop().get(10, SECONDS));
+    OutboundRpc outbound = new OutboundRpc(self.member(), peers, gate, sender, jraft::membership);
+    jraft.start(driver, outbound, directory.snapshots(), election, timeout);
+    mark.check(jraft.term(), jraft.syncedLogEnd());
 
     Executor workers = pool("raft-worker", MAX_WORKERS, new SynchronousQueue<>());
     // One thread, since a file is checked as its chunks are read, in order.
     Executor fileReader = pool("raft-files", 1, new ArrayBlockingQueue<>(MAX_WORKERS));
-    Inbound inbound =
-        new Inbound(
-            engine.node(),
-            engine::membership,
+    InboundRpc inbound =
+        new InboundRpc(
+            jraft.node(),
+            jraft::membership,
             gate,
-            gatekeeper,
-            pulses,
+            recovery,
+            probes,
             election,
             commits,
             sender,
             replica,
             workers,
             fileReader,
-            halt);
-    parts.push(new PeerServer(options, self.member(), patience, inbound));
-    halt.onFailure(this::failed);
-    startJobs(gatekeeper, storage.log());
+            fatalErrors);
+    parts.push(new PeerServer(options, self.member(), timeout, inbound));
+    fatalErrors.onFailure(this::failed);
+    startJobs(recovery, storage.log());
   }
 
   private Executor pool(String name, int maxThreads, BlockingQueue<Runnable> queue) {
@@ -164,25 +184,25 @@ public final class RaftLog implements ReplicatedLog {
     return pool;
   }
 
-  private void startJobs(Gatekeeper gatekeeper, LogStore store) {
-    halt.spawn(
+  private void startJobs(StartupRecovery recovery, LogStore store) {
+    fatalErrors.spawn(
         "raft-gate",
         () -> {
-          for (gatekeeper.step(); !gate.isOpen(); gatekeeper.step()) {
-            Thread.sleep(Gatekeeper.PERIOD_MILLIS);
+          for (recovery.step(); !gate.isOpen(); recovery.step()) {
+            Thread.sleep(StartupRecovery.PERIOD_MILLIS);
           }
         });
-    halt.repeat("raft-pulse", pulses::periodMillis, pulses::askNext);
-    halt.repeat("raft-election", Election.PERIOD_MILLIS, election::step);
-    halt.repeat("raft-compactor", WATCH_MILLIS, compactor::poll);
-    halt.repeat(
+    fatalErrors.repeat("raft-pulse", probes::periodMillis, probes::askNext);
+    fatalErrors.repeat("raft-election", Election.PERIOD_MILLIS, election::step);
+    fatalErrors.repeat("raft-compactor", WATCH_MILLIS, compactor::poll);
+    fatalErrors.repeat(
         "raft-watch",
         WATCH_MILLIS,
         () -> {
-          engine.membership();
-          succession.leaveIfUnfit();
+          jraft.membership();
+          leaderTransfer.transferIfUnfit();
         });
-    halt.repeat(
+    fatalErrors.repeat(
         "raft-upkeep",
         UPKEEP_MILLIS,
         () -> {
@@ -206,32 +226,32 @@ public final class RaftLog implements ReplicatedLog {
     Optional<Member> to =
         leader != null && leader.name().equals(node)
             ? Optional.of(leader)
-            : engine.recentMembership().all().stream().filter(m -> m.name().equals(node)).findAny();
+            : jraft.recentMembership().all().stream().filter(m -> m.name().equals(node)).findAny();
     ByteString body = ByteString.copyFrom(message);
     to.ifPresent(member -> peers.link(member, Peers.Lane.MESSAGES).tell(Kind.KIND_MESSAGE, body));
   }
 
   @Override
   public Optional<String> leader() {
-    boolean serving = gate.isOpen() && halt.cause() == null;
+    boolean serving = gate.isOpen() && fatalErrors.cause() == null;
     return Optional.ofNullable(serving ? driver.leader() : null).map(Member::name);
   }
 
   @Override
   public long term() {
-    return engine.term();
+    return jraft.term();
   }
 
   @Override
   public Stamp now() {
-    return pulses.now();
+    return probes.now();
   }
 
   @Override
   public List<NodeView> nodes() {
-    return engine.recentMembership().all().stream()
+    return jraft.recentMembership().all().stream()
         .sorted(comparing(Member::name))
-        .map(pulses::view)
+        .map(probes::view)
         .toList();
   }
 
@@ -252,20 +272,20 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public void handOver(List<String> nodes) {
-    succession.offerTo(nodes);
+    leaderTransfer.offerTo(nodes);
   }
 
   @Override
   public void close() {
     try {
       if (!closing.getAndSet(true)) {
-        silentAtStop = pulses.silentMillis();
-        succession.leaveForGood();
+        silentAtStop = probes.silentMillis();
+        leaderTransfer.transferBeforeStop();
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    stop(halt, parts);
+    stop(fatalErrors, parts);
   }
 
   /** Runs once the log has closed, when the node can promise no more. */
@@ -279,14 +299,14 @@ public final class RaftLog implements ReplicatedLog {
   private void failed(Throwable cause) {
     LOG.error("{}: stopping: {}", self.name(), cause.getMessage(), cause);
     closing.set(true);
-    stop(halt, parts);
+    stop(fatalErrors, parts);
     options.onFatal().accept(cause);
   }
 
   /** Closes the parts, last first. A second caller waits for the first. */
-  private static void stop(Halt halt, Deque<AutoCloseable> parts) {
+  private static void stop(FatalErrors fatalErrors, Deque<AutoCloseable> parts) {
     synchronized (parts) {
-      halt.interruptJobs();
+      fatalErrors.interruptJobs();
       for (AutoCloseable part = parts.poll(); part != null; part = parts.poll()) {
         try {
           part.close();

@@ -10,6 +10,8 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import io.fenceline.raft.group.Member;
+import io.fenceline.raft.storage.SnapshotFiles;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,17 +40,21 @@ final class ReplicaDriver extends StateMachineAdapter {
   private final Replica replica;
   private final SnapshotFiles snapshots;
   private final CommitNotices commits;
-  private final Halt halt;
+  private final FatalErrors fatalErrors;
   private final AtomicLong unsavedBytes = new AtomicLong();
   private volatile @Nullable Member leader;
 
   ReplicaDriver(
-      Member self, Replica replica, SnapshotFiles snapshots, CommitNotices commits, Halt halt) {
+      Member self,
+      Replica replica,
+      SnapshotFiles snapshots,
+      CommitNotices commits,
+      FatalErrors fatalErrors) {
     this.self = self;
     this.replica = replica;
     this.snapshots = snapshots;
     this.commits = commits;
-    this.halt = halt;
+    this.fatalErrors = fatalErrors;
   }
 
   @Nullable Member leader() {
@@ -97,7 +103,7 @@ final class ReplicaDriver extends StateMachineAdapter {
         () -> {
           Path state = Files.createDirectories(SnapshotFiles.state(Path.of(writer.getPath())));
           CompletableFuture<Void> saving = replica.save(state);
-          halt.spawn("raft-snapshot", () -> done.run(outcome(() -> finish(saving, writer))));
+          fatalErrors.spawn("raft-snapshot", () -> done.run(outcome(() -> finish(saving, writer))));
         };
     Status begun = outcome(begin);
     if (!begun.isOk()) {
@@ -157,7 +163,7 @@ final class ReplicaDriver extends StateMachineAdapter {
 
   @Override
   public void onError(RaftException error) {
-    halt.fail(new IllegalStateException(error.getStatus().getErrorMsg(), error));
+    fatalErrors.fail(new IllegalStateException(error.getStatus().getErrorMsg(), error));
   }
 
   private Status outcome(Step step) {
@@ -166,7 +172,7 @@ final class ReplicaDriver extends StateMachineAdapter {
 
   /** After one failure the replica's state is unknown, so it is given nothing more. */
   private boolean attempt(Step step) {
-    return halt.cause() == null && run(step);
+    return fatalErrors.cause() == null && run(step);
   }
 
   private boolean run(Step step) {
@@ -174,7 +180,7 @@ final class ReplicaDriver extends StateMachineAdapter {
       step.run();
       return true;
     } catch (Exception | Error e) {
-      halt.fail(e);
+      fatalErrors.fail(e);
       return false;
     }
   }

@@ -1,5 +1,6 @@
 package io.fenceline.raft;
 
+import io.fenceline.raft.time.Stamp;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

@@ -4,6 +4,7 @@ import static io.fenceline.raft.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.raft.TestCluster.Node;
+import io.fenceline.raft.startup.TrustRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -6,6 +6,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.raft.TestCluster.Node;
+import io.fenceline.raft.transport.AdaptiveTimeout;
+import io.fenceline.raft.transport.RoundTrip;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,13 +72,13 @@ class SlowNetworkTest {
   }
 
   private static int extraMillis(int... roundTripMillis) {
-    Patience patience = new Patience();
-    patience.adjust(
+    AdaptiveTimeout timeout = new AdaptiveTimeout();
+    timeout.adjust(
         IntStream.of(roundTripMillis)
             .mapToObj(each -> steady(RoundTrip.UNKNOWN, each, 100))
             .toList(),
         roundTripMillis.length + 1);
-    return patience.extraMillis();
+    return timeout.extraMillis();
   }
 
   private static RoundTrip steady(RoundTrip from, int millis, int samples) {

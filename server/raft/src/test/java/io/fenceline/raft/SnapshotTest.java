@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.entity.LocalFileMetaOutter.LocalFileMeta;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
 import io.fenceline.raft.TestCluster.Node;
+import io.fenceline.raft.jraft.SnapshotSender;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -16,14 +16,14 @@ import java.util.concurrent.Executors;
  * A loopback proxy that can be cut silently: nothing passes, and no close is passed on. As after a
  * long split on a real network, connections that lost bytes never recover.
  */
-final class Wire implements AutoCloseable {
+public final class Wire implements AutoCloseable {
   /**
    * A delay each way. As under TCP, a lost packet is sent again late, and the rest waits for it.
    */
-  record Lag(int leastMillis, int mostMillis, double lossShare) {
+  public record Lag(int leastMillis, int mostMillis, double lossShare) {
     static final Lag NONE = new Lag(0, 0, 0);
 
-    int drawMillis(Random random) {
+    public int drawMillis(Random random) {
       int resendMillis = random.nextDouble() < lossShare ? 200 + 2 * mostMillis : 0;
       return random.nextInt(leastMillis, mostMillis + 1) + resendMillis;
     }

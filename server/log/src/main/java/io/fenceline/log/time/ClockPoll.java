@@ -7,7 +7,7 @@ import io.fenceline.protocol.pb.PeerMessage;
 import io.fenceline.protocol.pb.Testimony;
 import io.fenceline.protocol.pb.ToAgent;
 import io.fenceline.protocol.pb.Witness;
-import io.fenceline.raft.Interval;
+import io.fenceline.raft.time.Interval;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

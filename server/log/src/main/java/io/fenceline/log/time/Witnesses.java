@@ -4,10 +4,10 @@ import static java.util.Comparator.comparingLong;
 
 import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.Witness;
-import io.fenceline.raft.ClusterTime;
-import io.fenceline.raft.ClusterTime.Reading;
-import io.fenceline.raft.Interval;
-import io.fenceline.raft.Stamp;
+import io.fenceline.raft.time.ClusterTime;
+import io.fenceline.raft.time.ClusterTime.Reading;
+import io.fenceline.raft.time.Interval;
+import io.fenceline.raft.time.Stamp;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

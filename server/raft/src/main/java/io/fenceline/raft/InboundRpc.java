@@ -1,0 +1,181 @@
+package io.fenceline.raft;
+
+import com.alipay.sofa.jraft.rpc.RaftServerService;
+import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import io.fenceline.raft.election.Election;
+import io.fenceline.raft.group.Member;
+import io.fenceline.raft.group.Membership;
+import io.fenceline.raft.jraft.OutboundRpc;
+import io.fenceline.raft.jraft.SnapshotSender;
+import io.fenceline.raft.startup.StartGate;
+import io.fenceline.raft.startup.StartupRecovery;
+import io.fenceline.raft.transport.PeerServer;
+import io.fenceline.raft.transport.PeerServer.Call;
+import io.fenceline.raft.transport.pb.EntryId;
+import io.fenceline.raft.transport.pb.PeerStateRequest;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Answers other nodes' calls, as far as the start gate allows. These are the only ways into the
+ * Raft library: its admin calls have no kind of frame.
+ */
+record InboundRpc(
+    RaftServerService raft,
+    Supplier<Membership> membership,
+    StartGate gate,
+    StartupRecovery recovery,
+    PeerProbes probes,
+    Election election,
+    CommitNotices commits,
+    SnapshotSender snapshots,
+    Replica replica,
+    Executor workers,
+    Executor fileReader,
+    FatalErrors fatalErrors)
+    implements PeerServer.Handler {
+  private static final Logger LOG = LoggerFactory.getLogger(InboundRpc.class);
+
+  /** Returns the answer, or null after arranging for {@code later} to be given it. */
+  private interface Work {
+    @Nullable Message answer(RpcRequestClosure later) throws Exception;
+  }
+
+  @Override
+  public void handle(Call call) throws InvalidProtocolBufferException {
+    ByteString body = call.frame().getBody();
+    switch (call.frame().getKind()) {
+      case KIND_APPEND -> append(call, AppendEntriesRequest.parseFrom(body));
+      case KIND_COMMITTED -> {
+        if (gate.isLearned()) {
+          commits.received(call.from(), EntryId.parseFrom(body));
+        }
+      }
+      case KIND_MESSAGE -> replica.received(call.from(), body.toByteArray());
+      case KIND_PROBE -> call.answer(probes.own());
+      case KIND_PEER_STATE ->
+          offload(
+              call,
+              later -> recovery.answer(call.from(), PeerStateRequest.parseFrom(body)).toAnswer());
+      case KIND_VOTE -> vote(call, RequestVoteRequest.parseFrom(body));
+      case KIND_TIMEOUT_NOW -> {
+        TimeoutNowRequest request = TimeoutNowRequest.parseFrom(body);
+        if (admit(call, request.getServerId(), gate.isOpen())) {
+          offload(call, later -> raft.handleTimeoutNowRequest(request, later));
+        }
+      }
+      case KIND_INSTALL_SNAPSHOT -> {
+        InstallSnapshotRequest request = InstallSnapshotRequest.parseFrom(body);
+        if (admit(call, request.getServerId(), gate.isLearned())) {
+          offload(call, later -> install(request, later));
+        }
+      }
+      case KIND_GET_FILE ->
+          offload(fileReader, call, later -> snapshots.read(GetFileRequest.parseFrom(body)));
+      default -> call.refuse("frames of kind " + call.frame().getKindValue() + " are not calls");
+    }
+  }
+
+  private void append(Call call, AppendEntriesRequest request) {
+    if (!admit(call, request.getServerId(), gate.isLearned())) {
+      return;
+    }
+    election.heard(Member.parse(request.getServerId()), request.getTerm());
+    Work work = later -> raft.handleAppendEntriesRequest(request, later);
+    if (OutboundRpc.isHeartbeat(request)) {
+      offload(call, work);
+    } else {
+      // Entries must keep their order, and the library only queues them for its disk thread.
+      run(call, work);
+      commits.retry();
+    }
+  }
+
+  /** After an exception the library counts the install as running for good, and takes no entry. */
+  private @Nullable Message install(InstallSnapshotRequest request, RpcRequestClosure later) {
+    try {
+      return raft.handleInstallSnapshot(request, later);
+    } catch (RuntimeException e) {
+      fatalErrors.fail(new IllegalStateException("cannot install a snapshot: " + e, e));
+      throw e;
+    }
+  }
+
+  private void vote(Call call, RequestVoteRequest request) {
+    if (admit(call, request.getServerId(), gate.admits(request))) {
+      offload(
+          call,
+          later -> {
+            if (request.getPreVote()) {
+              return raft.handlePreVoteRequest(request);
+            }
+            // The start gate asks the members, so it could miss a leader that none of them knows.
+            if (!membership.get().all().contains(Member.parse(request.getServerId()))) {
+              call.refuse(call.from() + " is not a member here");
+              return null;
+            }
+            return raft.handleRequestVoteRequest(request);
+          });
+    }
+  }
+
+  private static boolean admit(Call call, String sender, boolean gateAllows) {
+    if (!Member.parse(sender).name().equals(call.from())) {
+      call.refuse(call.from() + " cannot speak for " + sender);
+      return false;
+    }
+    if (!gateAllows) {
+      call.refuse("the start gate is shut");
+    }
+    return gateAllows;
+  }
+
+  /** For work that may wait on a lock or a disk. */
+  private void offload(Call call, Work work) {
+    offload(workers, call, work);
+  }
+
+  private static void offload(Executor executor, Call call, Work work) {
+    try {
+      executor.execute(() -> run(call, work));
+    } catch (RejectedExecutionException e) {
+      call.refuse("the node is busy or closing");
+    }
+  }
+
+  private static void run(Call call, Work work) {
+    RpcRequestClosure later =
+        new RpcRequestClosure(null) {
+          @Override
+          public void sendResponse(Message answer) {
+            if (answer instanceof ErrorResponse error) {
+              call.refuse(error.getErrorMsg());
+            } else {
+              call.answer(answer);
+            }
+          }
+        };
+    try {
+      Message answer = work.answer(later);
+      if (answer != null) {
+        later.sendResponse(answer);
+      }
+    } catch (Exception e) {
+      LOG.debug("cannot answer {} from {}", call.frame().getKind(), call.from(), e);
+      call.refuse(e.toString());
+    }
+  }
+}

@@ -1,0 +1,295 @@
+package io.fenceline.raft;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.protobuf.ByteString;
+import io.fenceline.base.Clock;
+import io.fenceline.raft.election.Election;
+import io.fenceline.raft.group.LocalNode;
+import io.fenceline.raft.group.LogEnd;
+import io.fenceline.raft.group.Member;
+import io.fenceline.raft.group.Membership;
+import io.fenceline.raft.jraft.JRaftNode;
+import io.fenceline.raft.startup.StartGate;
+import io.fenceline.raft.storage.DiskMonitor;
+import io.fenceline.raft.storage.RestartMark;
+import io.fenceline.raft.time.ClockRateCheck;
+import io.fenceline.raft.time.ClusterTime;
+import io.fenceline.raft.time.ClusterTime.Anchor;
+import io.fenceline.raft.time.ClusterTime.Reading;
+import io.fenceline.raft.time.Interval;
+import io.fenceline.raft.time.Stamp;
+import io.fenceline.raft.transport.AdaptiveTimeout;
+import io.fenceline.raft.transport.Peers;
+import io.fenceline.raft.transport.ReplyHandler;
+import io.fenceline.raft.transport.RoundTrip;
+import io.fenceline.raft.transport.pb.Kind;
+import io.fenceline.raft.transport.pb.ProbeReply;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Asks the other members for their clocks and their health, and keeps the latest answers. */
+final class PeerProbes {
+  /**
+   * One member is asked this often, in turn. A reading grows less certain by a fifth of its age, so
+   * this sets the width of {@link #now}.
+   */
+  private static final int PERIOD_MILLIS = 5;
+
+  /** For a follower that nobody has asked the time lately. */
+  private static final int IDLE_PERIOD_MILLIS = 25;
+
+  private static final long RECENT_NANOS = 10_000_000_000L;
+
+  private static final long WARMING_NANOS = 30_000_000_000L;
+  private static final int TIMEOUT_MILLIS = 5_000;
+  private static final long REACHABLE_NANOS = 1_000_000_000;
+
+  private record LastReply(
+      ProbeReply probe, Reading reading, ClockRateCheck rate, RoundTrip roundTrip) {}
+
+  private final LocalNode self;
+  private final Clock clock;
+  private final Anchor anchor;
+  private final JRaftNode jraft;
+  private final Peers peers;
+  private final StartGate gate;
+  private final RestartMark mark;
+  private final DiskMonitor disk;
+  private final AdaptiveTimeout timeout;
+  private final Map<Member, LastReply> heard = new ConcurrentHashMap<>();
+  private final Set<Member> asking = ConcurrentHashMap.newKeySet();
+  private volatile ClockRateCheck.Verdict ownRate = ClockRateCheck.Verdict.POSSIBLE;
+  private final long startedNanos;
+  private volatile long readNanos;
+  private int turn;
+
+  PeerProbes(
+      LocalNode self,
+      Clock clock,
+      JRaftNode jraft,
+      Peers peers,
+      StartGate gate,
+      RestartMark mark,
+      DiskMonitor disk,
+      AdaptiveTimeout timeout) {
+    this.timeout = timeout;
+    this.readNanos = System.nanoTime() - RECENT_NANOS;
+    this.self = self;
+    this.clock = clock;
+    this.startedNanos = clock.bootNanos();
+    this.anchor = anchor(clock);
+    this.jraft = jraft;
+    this.peers = peers;
+    this.gate = gate;
+    this.mark = mark;
+    this.disk = disk;
+  }
+
+  /** The two clocks cannot be read at once, so take the try that was least interrupted. */
+  private static Anchor anchor(Clock clock) {
+    long leastNanos = Long.MAX_VALUE;
+    long offsetMicros = 0;
+    for (int i = 0; i < 100; i++) {
+      long beforeNanos = clock.bootNanos();
+      long wallMicros = clock.wallMicros();
+      long tookNanos = clock.bootNanos() - beforeNanos;
+      if (tookNanos < leastNanos) {
+        leastNanos = tookNanos;
+        offsetMicros = wallMicros - Math.floorDiv(beforeNanos + tookNanos / 2, 1_000);
+      }
+    }
+    return new Anchor(offsetMicros);
+  }
+
+  long periodMillis() {
+    boolean wanted = jraft.isLeading() || System.nanoTime() - readNanos < RECENT_NANOS;
+    return wanted ? PERIOD_MILLIS : IDLE_PERIOD_MILLIS;
+  }
+
+  /** One thread calls this every period. */
+  void askNext() {
+    Membership membership = jraft.recentMembership();
+    Set<Member> members = membership.all();
+    heard.keySet().retainAll(members);
+    List<Member> others =
+        members.stream()
+            .filter(member -> !member.equals(self.member()) && peers.isConnected(member))
+            .toList();
+    if (!others.isEmpty()) {
+      turn = (turn + 1) % others.size();
+      ask(others.get(turn));
+    }
+    ownRate =
+        ClockRateCheck.judge(
+            heard.values().stream().filter(this::isRecent).map(h -> h.rate().verdict()).toList(),
+            members.size());
+    timeout.adjust(
+        heard.values().stream().filter(this::isRecent).map(LastReply::roundTrip).toList(),
+        members.size());
+  }
+
+  /** Asks every connected member now, out of turn. */
+  void askAll() {
+    for (Member member : jraft.recentMembership().all()) {
+      if (!member.equals(self.member()) && peers.isConnected(member)) {
+        ask(member);
+      }
+    }
+  }
+
+  /** How long ago each other member last answered. One that has hung up counts as silent. */
+  Map<String, Long> silentMillis() {
+    Map<String, Long> millis = new HashMap<>();
+    long nowNanos = clock.bootNanos();
+    heard.forEach((member, answer) ->
+        millis.put(
+            member.name(),
+            NANOSECONDS.toMillis(nowNanos - answer.reading().answeredNanos())
+                + (peers.isConnected(member) ? 0 : RestartMark.ANSWERING_MILLIS)));
+    return millis;
+  }
+
+  Election.Report ownReport() {
+    return new Election.Report(jraft.syncedLogEnd(), ownTrouble() == null, isWarming(), 0, 0, 0);
+  }
+
+  Election.@Nullable Report report(Member member) {
+    LastReply answer = heard.get(member);
+    if (answer == null) {
+      return null;
+    }
+    ProbeReply probe = answer.probe();
+    return new Election.Report(
+        new LogEnd(probe.getSyncedTerm(), probe.getSyncedIndex()),
+        probe.getTrouble().isEmpty(),
+        probe.getWarming(),
+        NANOSECONDS.toMillis(answer.reading().askedNanos()),
+        NANOSECONDS.toMillis(answer.reading().answeredNanos()),
+        answer.roundTrip().longMillis());
+  }
+
+  private void ask(Member member) {
+    if (!asking.add(member)) {
+      return;
+    }
+    Consumer<Long> lineage = mark.expectLineage(member.name());
+    long askedNanos = clock.bootNanos();
+    ReplyHandler reply =
+        ReplyHandler.of(
+            body -> {
+              long answeredNanos = clock.bootNanos();
+              ProbeReply probe = ProbeReply.parseFrom(body);
+              answered(member, askedNanos, answeredNanos, probe);
+              if (probe.getLearned() && probe.getLineage() != 0) {
+                lineage.accept(probe.getLineage());
+              }
+              asking.remove(member);
+            },
+            reason -> asking.remove(member));
+    peers
+        .link(member, Peers.Lane.CONTROL)
+        .call(Kind.KIND_PROBE, ByteString.EMPTY, TIMEOUT_MILLIS, reply);
+  }
+
+  private void answered(Member member, long askedNanos, long answeredNanos, ProbeReply probe) {
+    Interval said = new Interval(probe.getEarliestMicros(), probe.getLatestMicros());
+    var sample =
+        new ClockRateCheck.Sample(
+            probe.getIncarnation(), askedNanos, answeredNanos, probe.getBootNanos());
+    LastReply before = heard.get(member);
+    ClockRateCheck rate = before == null ? ClockRateCheck.from(sample) : before.rate().with(sample);
+    RoundTrip roundTrip =
+        (before == null ? RoundTrip.UNKNOWN : before.roundTrip()).with(answeredNanos - askedNanos);
+    heard.put(
+        member,
+        new LastReply(probe, new Reading(askedNanos, answeredNanos, said), rate, roundTrip));
+  }
+
+  ProbeReply own() {
+    long bootNanos = clock.bootNanos();
+    Interval time = anchor.read(bootNanos, clock.wallMicros());
+    LogEnd synced = jraft.syncedLogEnd();
+    return ProbeReply.newBuilder()
+        .setIncarnation(self.incarnation())
+        .setBootNanos(bootNanos)
+        .setEarliestMicros(time.earliestMicros())
+        .setLatestMicros(time.latestMicros())
+        .setLearned(gate.isLearned())
+        .setLineage(mark.lineage())
+        .setWarming(isWarming())
+        .setSyncedIndex(synced.index())
+        .setSyncedTerm(synced.term())
+        .setTrouble(Objects.requireNonNullElse(ownTrouble(), ""))
+        .build();
+  }
+
+  Stamp now() {
+    readNanos = System.nanoTime();
+    List<Reading> readings = new ArrayList<>();
+    heard.values().forEach(answer -> readings.add(answer.reading()));
+    long nowNanos = clock.bootNanos();
+    Interval own = anchor.read(nowNanos, clock.wallMicros());
+    Interval time =
+        ClusterTime.now(nowNanos, own, readings, jraft.recentMembership().current().size());
+    return new Stamp(nowNanos, time);
+  }
+
+  /** Whether this node has started so lately that it would be slow to take over. */
+  private boolean isWarming() {
+    return clock.bootNanos() - startedNanos < WARMING_NANOS;
+  }
+
+  /** Why this node should give up the lead now, if there is a reason. */
+  @Nullable String reasonToResign() {
+    return clockOrDisk(disk.isStalled());
+  }
+
+  /** Why this node should not be given the lead, if there is a reason. */
+  private @Nullable String ownTrouble() {
+    String gateTrouble = gate.trouble();
+    return gateTrouble != null ? gateTrouble : clockOrDisk(disk.hasStalledRecently());
+  }
+
+  private @Nullable String clockOrDisk(boolean stalled) {
+    return switch (ownRate) {
+      case FAST -> "its clock runs too fast against the majority's";
+      case SLOW -> "its clock runs too slowly against the majority's";
+      case POSSIBLE -> stalled ? "its disk has stalled" : null;
+    };
+  }
+
+  /** In place of a stalled disk, only one that has been seen to get further will do. */
+  boolean canTakeOver(Member member) {
+    LastReply answer = heard.get(member);
+    return answer != null
+        && isRecent(answer)
+        && peers.isConnected(member)
+        && answer.probe().getTrouble().isEmpty()
+        && (!disk.isStalled() || answer.probe().getSyncedIndex() > jraft.syncedIndex());
+  }
+
+  ReplicatedLog.NodeView view(Member member) {
+    if (member.equals(self.member())) {
+      return new ReplicatedLog.NodeView(member.name(), member.address(), true, ownTrouble());
+    }
+    LastReply answer = heard.get(member);
+    if (answer == null || !isRecent(answer)) {
+      return new ReplicatedLog.NodeView(member.name(), member.address(), false, null);
+    }
+    String trouble = answer.probe().getTrouble();
+    return new ReplicatedLog.NodeView(
+        member.name(), member.address(), true, trouble.isEmpty() ? null : trouble);
+  }
+
+  private boolean isRecent(LastReply answer) {
+    return clock.bootNanos() - answer.reading().answeredNanos() < REACHABLE_NANOS;
+  }
+}

@@ -1,4 +1,0 @@
-package io.fenceline.raft;
-
-/** Where the wall time was when this node's boot clock read {@code bootNanos}. */
-public record Stamp(long bootNanos, Interval time) {}

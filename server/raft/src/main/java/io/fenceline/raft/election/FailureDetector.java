@@ -1,0 +1,75 @@
+package io.fenceline.raft.election;
+
+import io.fenceline.raft.group.Member;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A follower's opinion of whether its leader is gone. It reads no clock: times are milliseconds on
+ * the caller's. Being wrong costs little, since a campaign needs a majority that thinks the same.
+ */
+public final class FailureDetector {
+  /** Longer than a lost packet takes to be sent again, which is 200 ms and a round trip. */
+  public static final int SILENCE_MILLIS = 250;
+
+  /** For a leader that has lately come back from long silences. */
+  public static final int LONGEST_SILENCE_MILLIS = 400;
+
+  /** What a dead leader sent before its connection closed has arrived within this long. */
+  static final int IN_FLIGHT_MILLIS = 15;
+
+  private static final int MEMORY_MILLIS = 10_000;
+  private static final long CONNECTED = Long.MAX_VALUE;
+
+  private @Nullable Member leader;
+  private long term;
+  private long heardMillis;
+  private long closedMillis = CONNECTED;
+  private long longestGapMillis;
+  private long longestGapEndMillis;
+
+  public void heard(Member from, long inTerm, long nowMillis) {
+    long gapMillis = leader != null && inTerm == term ? nowMillis - heardMillis : 0;
+    // A leader that outlasts the longest silence was heard by others, so the trouble was here.
+    gapMillis = gapMillis > LONGEST_SILENCE_MILLIS ? 0 : gapMillis;
+    if (inTerm != term
+        || gapMillis >= longestGapMillis
+        || nowMillis - longestGapEndMillis > MEMORY_MILLIS) {
+      longestGapMillis = gapMillis;
+      longestGapEndMillis = nowMillis;
+    }
+    leader = from;
+    term = inTerm;
+    heardMillis = nowMillis;
+  }
+
+  /** This node did not run for so long, which is no fault of the leader's. */
+  void discountOwnPause(long millis, long nowMillis) {
+    heardMillis = Math.min(heardMillis + millis, nowMillis);
+  }
+
+  /** The leader that was heard last, in any term. */
+  public @Nullable Member leader() {
+    return leader;
+  }
+
+  public long term() {
+    return term;
+  }
+
+  public long heardMillis() {
+    return heardMillis;
+  }
+
+  /** Call often: it also notes when the connection to the leader closed. */
+  boolean isGone(Predicate<Member> connected, int extraMillis, long nowMillis) {
+    if (leader == null) {
+      return true;
+    }
+    closedMillis = connected.test(leader) ? CONNECTED : Math.min(closedMillis, nowMillis);
+    // A leader that speaks after the close is alive, and only this node's way to it is broken.
+    boolean died = closedMillis != CONNECTED && heardMillis - closedMillis < IN_FLIGHT_MILLIS;
+    long limitMillis = Math.clamp(2 * longestGapMillis, SILENCE_MILLIS, LONGEST_SILENCE_MILLIS);
+    return nowMillis - heardMillis >= (died ? IN_FLIGHT_MILLIS : limitMillis + extraMillis);
+  }
+}

@@ -1,0 +1,245 @@
+package io.fenceline.raft.jraft;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.StateMachine;
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import io.fenceline.raft.election.Election;
+import io.fenceline.raft.election.FailureDetector;
+import io.fenceline.raft.group.LocalNode;
+import io.fenceline.raft.group.LogEnd;
+import io.fenceline.raft.group.Member;
+import io.fenceline.raft.group.Membership;
+import io.fenceline.raft.storage.Storage;
+import io.fenceline.raft.transport.AdaptiveTimeout;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** The Raft library's node: its settings, and what the rest of this package needs to know of it. */
+public final class JRaftNode {
+  /** A leader steps down after this long without a majority, and its {@link AdaptiveTimeout}. */
+  private static final int TIMEOUT_MILLIS = FailureDetector.LONGEST_SILENCE_MILLIS;
+
+  /** The most that a leader may have proposed and not yet applied. */
+  public static final long MAX_UNAPPLIED_BYTES = 128L << 20;
+
+  private static final String GROUP = "fenceline";
+
+  private final LocalNode self;
+  private final Storage storage;
+  private final NodeImpl node;
+  private final TimerFactory.ElectionTimers timers =
+      new TimerFactory.ElectionTimers(new ManualTimer(), new ManualTimer());
+  private volatile Membership recentMembership;
+  private volatile boolean started;
+
+  public JRaftNode(LocalNode self, Storage storage) {
+    this.self = self;
+    this.storage = storage;
+    this.node = new NodeImpl(GROUP, self.member().peerId());
+    this.recentMembership = self.configured();
+  }
+
+  /** Turns one of the library's calls into a future, which fails with the library's reason. */
+  public static CompletableFuture<Void> await(String action, Consumer<Closure> call) {
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    Consumer<String> fail =
+        reason ->
+            done.completeExceptionally(
+                new IllegalStateException("cannot " + action + ": " + reason));
+    try {
+      call.accept(status -> {
+        if (status.isOk()) {
+          done.complete(null);
+        } else {
+          fail.accept(status.getErrorMsg());
+        }
+      });
+    } catch (IllegalArgumentException | IllegalStateException e) {
+      fail.accept(String.valueOf(e.getMessage()));
+    }
+    return done;
+  }
+
+  /** Loads the latest snapshot into the state machine, and starts the timers. */
+  public void start(
+      StateMachine machine,
+      OutboundRpc outbound,
+      Path snapshots,
+      Election election,
+      AdaptiveTimeout timeout)
+      throws IOException {
+    NodeOptions options =
+        new RaftClient.Options(outbound) {
+          /**
+           * The library neither campaigns nor grants a pre-vote within this long of a heartbeat.
+           */
+          @Override
+          public int getElectionTimeoutMs() {
+            boolean following = node.getNodeState() == State.STATE_FOLLOWER;
+            return following && election.isLeaderless() && started ? 0 : getLeaderLeaseTimeoutMs();
+          }
+
+          @Override
+          public int getLeaderLeaseTimeoutMs() {
+            return TIMEOUT_MILLIS + timeout.extraMillis();
+          }
+        };
+    configure(options);
+    options.setFsm(machine);
+    options.setServiceFactory(storage);
+    options.setSnapshotUri(snapshots.toString());
+    if (!self.joining()) {
+      options.setInitialConf(
+          new Configuration(self.configured().current().stream().map(Member::peerId).toList()));
+    }
+    NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
+    if (!ScopedValue.where(TimerFactory.STARTING, timers).call(() -> node.init(options))) {
+      throw new IOException("the Raft library could not start from " + snapshots.getParent());
+    }
+    started = true;
+    membership();
+  }
+
+  private static void configure(NodeOptions options) {
+    options.setSnapshotIntervalSecs(0); // The Compactor decides when.
+    // Resuming throws on files from another leader's snapshot, and then no install ever works.
+    options.setFilterBeforeCopyRemote(false);
+    options.setRpcInstallSnapshotTimeout(3_600_000); // A broken link ends it sooner.
+    options.setRpcProcessorThreadPoolSize(12);
+    options.setTimerPoolSize(2);
+    var raft = options.getRaftOptions();
+    raft.setSync(true);
+    raft.setMaxByteCountPerRpc(SnapshotSender.CHUNK_BYTES);
+    // The leader fills this window for a lagging follower under a lock that heartbeats also need.
+    raft.setMaxReplicatorInflightMsgs(8);
+    raft.setMaxEntriesSize(256);
+    raft.setMaxAppendBufferSize(4 << 20);
+    raft.setApplyBatch(256);
+    // Above what a leader leaves uncommitted, so a follower always has room for the next leader.
+    raft.setMaxLogsInMemoryBytes(3 * MAX_UNAPPLIED_BYTES);
+  }
+
+  public NodeImpl node() {
+    return node;
+  }
+
+  public Election.Role role() {
+    return switch (node.getNodeState()) {
+      case STATE_LEADER, STATE_TRANSFERRING -> Election.Role.LEADER;
+      case STATE_CANDIDATE -> Election.Role.CANDIDATE;
+      case STATE_FOLLOWER -> Election.Role.FOLLOWER;
+      default -> Election.Role.STARTING;
+    };
+  }
+
+  /** Gives up any candidacy, and asks for pre-votes. It waits for the disk. */
+  public void campaign(Election.Role role) {
+    (role == Election.Role.CANDIDATE ? timers.candidate() : timers.follower()).fire();
+  }
+
+  public long term() {
+    return storage.vote().getTerm();
+  }
+
+  public boolean isLeading() {
+    return node.isLeader(false);
+  }
+
+  /**
+   * The end of the log on the disk, or later if this node has led since: its followers can commit
+   * an entry before its own disk has it.
+   */
+  public LogEnd logEnd() {
+    long heldIndex = heldIndex();
+    LogEnd synced = syncedLogEnd();
+    long stoodTerm = storage.vote().lastVoteFor(self.member());
+    return heldIndex > synced.index() && stoodTerm >= Math.max(1, synced.term())
+        ? new LogEnd(stoodTerm, heldIndex)
+        : synced;
+  }
+
+  /** The end of the log on the disk. It never waits. */
+  public LogEnd syncedLogEnd() {
+    return storage.log().end();
+  }
+
+  /** The last entry on the disk. It never waits. */
+  public long syncedIndex() {
+    return storage.log().getLastLogIndex();
+  }
+
+  /** The members according to the log, or to the options while it is empty. */
+  public Membership membership() {
+    var _ = heldIndex(); // Takes the locks under which the library changes the members.
+    ConfigurationEntry latest = storage.log().latestConfiguration();
+    recentMembership = latest.isEmpty() ? self.configured() : Membership.of(latest);
+    return recentMembership;
+  }
+
+  /** What {@link #membership} last returned. It never waits for a lock. */
+  public Membership recentMembership() {
+    return recentMembership;
+  }
+
+  /** Moves on to at least this term, by way of a request for a vote that no log would grant. */
+  public void raiseTerm(long term) {
+    if (term > term()) {
+      node.handleRequestVoteRequest(
+          RequestVoteRequest.newBuilder()
+              .setGroupId(GROUP)
+              .setServerId(node.getServerId().toString())
+              .setPeerId(node.getServerId().toString())
+              .setPreVote(false)
+              .setTerm(term)
+              .setLastLogTerm(-1)
+              .setLastLogIndex(-1)
+              .build());
+    }
+  }
+
+  /**
+   * Applies up to an entry that the leader of its term has committed, if the log holds it. To the
+   * library that news is a heartbeat.
+   */
+  public boolean commitIfHeld(Member leader, long term, long index) {
+    if (term != term() || index > heldIndex()) {
+      return term < term();
+    }
+    AppendEntriesRequest heartbeat =
+        AppendEntriesRequest.newBuilder()
+            .setGroupId(GROUP)
+            .setServerId(leader.peerId().toString())
+            .setPeerId(node.getServerId().toString())
+            .setTerm(term)
+            .setPrevLogTerm(term)
+            .setPrevLogIndex(index)
+            .setCommittedIndex(index)
+            .build();
+    return node.handleAppendEntriesRequest(heartbeat, null) instanceof AppendEntriesResponse answer
+        && answer.getSuccess();
+  }
+
+  /** Completes once the library's threads have ended. */
+  public CompletableFuture<Void> stop() {
+    return await("stop the log", node::shutdown);
+  }
+
+  /** The last entry, on the disk or on its way there. */
+  private long heldIndex() {
+    try {
+      return node.getLastLogIndex();
+    } catch (IllegalStateException stopped) {
+      return syncedIndex();
+    }
+  }
+}

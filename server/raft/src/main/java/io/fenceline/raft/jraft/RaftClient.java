@@ -1,0 +1,75 @@
+package io.fenceline.raft.jraft;
+
+import com.alipay.sofa.jraft.ReplicatorGroup;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RpcOptions;
+import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.alipay.sofa.jraft.rpc.InvokeContext;
+import com.alipay.sofa.jraft.rpc.RpcClient;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
+import com.alipay.sofa.jraft.util.Endpoint;
+import io.fenceline.raft.group.Member;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The library's view of {@link OutboundRpc}. */
+final class RaftClient implements RpcClient {
+  /** The library makes its client itself, and the options are all that it passes on. */
+  static class Options extends NodeOptions {
+    private final OutboundRpc outbound;
+
+    Options(OutboundRpc outbound) {
+      this.outbound = outbound;
+    }
+  }
+
+  private @Nullable OutboundRpc outbound;
+
+  @Override
+  public boolean init(RpcOptions options) {
+    outbound = ((Options) options).outbound;
+    return true;
+  }
+
+  @Override
+  public boolean checkConnection(Endpoint endpoint) {
+    return Objects.requireNonNull(outbound).isConnected(Member.of(endpoint));
+  }
+
+  @Override
+  public boolean checkConnection(Endpoint endpoint, boolean createIfAbsent) {
+    return checkConnection(endpoint);
+  }
+
+  /** Only used to ping a node that is not connected, with locks held, so it fails at once. */
+  @Override
+  public Object invokeSync(Endpoint to, Object request, InvokeContext context, long timeoutMillis) {
+    return ErrorResponse.newBuilder().setErrorCode(RaftError.EHOSTDOWN.getNumber()).build();
+  }
+
+  @Override
+  public void invokeAsync(
+      Endpoint to,
+      Object request,
+      InvokeContext context,
+      InvokeCallback callback,
+      long timeoutMillis) {
+    Objects.requireNonNull(outbound).call(Member.of(to), request, callback, timeoutMillis);
+  }
+
+  @Override
+  public void closeConnection(Endpoint endpoint) {
+    // Peers opens and closes all links.
+  }
+
+  @Override
+  public void registerConnectEventListener(ReplicatorGroup replicators) {
+    // The leader retries unconnected followers on its own timer.
+  }
+
+  @Override
+  public void shutdown() {
+    // The links outlive the library, to carry its last messages.
+  }
+}

@@ -1,0 +1,123 @@
+package io.fenceline.raft.jraft;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.storage.FileService;
+import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
+import com.google.protobuf.Message;
+import com.google.protobuf.UnsafeByteOperations;
+import io.fenceline.raft.storage.CorruptionException;
+import io.fenceline.raft.storage.SnapshotFiles;
+import io.fenceline.raft.transport.ReplyHandler;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the files of snapshots that this node has asked followers to install. It checks each file
+ * as it goes, so damage stops the node that has it and does not spread.
+ */
+public final class SnapshotSender {
+  public static final int CHUNK_BYTES = 1 << 20;
+
+  private final Path snapshots;
+  private final Consumer<Throwable> fatal;
+  private final Map<Long, Transfer> transfers = new ConcurrentHashMap<>();
+
+  public SnapshotSender(Path snapshots, Consumer<Throwable> fatal) {
+    this.snapshots = snapshots;
+    this.fatal = fatal;
+  }
+
+  /** Serves the request's snapshot until the returned reply has its outcome. */
+  ReplyHandler offer(InstallSnapshotRequest request, ReplyHandler reply) {
+    long reader = Long.parseLong(request.getUri().substring(request.getUri().lastIndexOf('/') + 1));
+    String name = Snapshot.JRAFT_SNAPSHOT_PREFIX + request.getMeta().getLastIncludedIndex();
+    transfers.put(reader, new Transfer(snapshots.resolve(name)));
+    return ReplyHandler.of(
+        body -> {
+          transfers.remove(reader);
+          reply.answer(body);
+        },
+        reason -> {
+          transfers.remove(reader);
+          reply.fail(reason);
+        });
+  }
+
+  public boolean isSending() {
+    return !transfers.isEmpty();
+  }
+
+  public Message read(GetFileRequest request) throws IOException {
+    Transfer transfer = transfers.get(request.getReaderId());
+    if (transfer == null) {
+      throw new IOException("that snapshot is no longer on offer");
+    }
+    if (request.getFilename().equals(Snapshot.JRAFT_SNAPSHOT_META_FILE)) {
+      return FileService.getInstance().handleGetFile(request, null);
+    }
+    try {
+      return transfer.read(request.getFilename(), request.getOffset());
+    } catch (CorruptionException e) {
+      fatal.accept(e);
+      throw e;
+    }
+  }
+
+  /** One follower's reading of one snapshot: file by file, each from its start. */
+  private static final class Transfer {
+    private final Path snapshot;
+    private final CRC32C crc = new CRC32C();
+    private @Nullable Map<String, String> checksums;
+    private long checkedBytes;
+
+    Transfer(Path snapshot) {
+      this.snapshot = snapshot;
+    }
+
+    synchronized GetFileResponse read(String name, long offset) throws IOException {
+      if (checksums == null) {
+        checksums = SnapshotFiles.listed(snapshot);
+      }
+      String expected = checksums.get(name);
+      if (expected == null) {
+        throw new IOException(name + " is not in the snapshot");
+      }
+      try (RandomAccessFile file = new RandomAccessFile(snapshot.resolve(name).toFile(), "r")) {
+        byte[] chunk = new byte[Math.clamp(file.length() - offset, 0, CHUNK_BYTES)];
+        file.seek(offset);
+        file.readFully(chunk);
+        boolean end = offset + chunk.length >= file.length();
+        if (!matchesSoFar(offset, chunk, end, expected)) {
+          throw new CorruptionException(snapshot.resolve(name) + " does not match its checksum");
+        }
+        return GetFileResponse.newBuilder()
+            .setData(UnsafeByteOperations.unsafeWrap(chunk))
+            .setReadSize(chunk.length)
+            .setEof(end)
+            .build();
+      }
+    }
+
+    /** A chunk that is asked for again has been checked already. */
+    private boolean matchesSoFar(long offset, byte[] chunk, boolean end, String expected) {
+      if (offset == 0) {
+        crc.reset();
+        checkedBytes = 0;
+      }
+      if (offset != checkedBytes) {
+        return true;
+      }
+      crc.update(chunk);
+      checkedBytes += chunk.length;
+      return !end || SnapshotFiles.checksum(checkedBytes, crc).equals(expected);
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package io.fenceline.raft.startup;
+
+import io.fenceline.raft.group.LogEnd;
+import io.fenceline.raft.group.Membership;
+import io.fenceline.raft.storage.MarkProof;
+import io.fenceline.raft.transport.pb.EntryId;
+import io.fenceline.raft.transport.pb.PeerStateReply;
+import java.util.Set;
+
+/**
+ * What a node says about itself to one that is at the start gate.
+ *
+ * @param incarnation differs with each start
+ * @param learned it has itself learned, since it started, the term that it must respect
+ * @param leading it leads in {@code term}
+ * @param repairing it found its data damaged and set it aside
+ * @param trusted the incarnations that an operator has told to start without the absent members
+ */
+public record PeerState(
+    long incarnation,
+    long term,
+    LogEnd last,
+    boolean learned,
+    boolean leading,
+    boolean repairing,
+    Membership membership,
+    MarkProof proof,
+    Set<Long> trusted) {
+
+  public static PeerState of(PeerStateReply answer) {
+    return new PeerState(
+        answer.getIncarnation(),
+        answer.getTerm(),
+        new LogEnd(answer.getLast().getTerm(), answer.getLast().getIndex()),
+        answer.getLearned(),
+        answer.getLeading(),
+        answer.getRepairing(),
+        Membership.parse(answer.getMembersList(), answer.getOldMembersList()),
+        MarkProof.of(answer.getProof()),
+        Set.copyOf(answer.getTrustedList()));
+  }
+
+  public PeerStateReply toAnswer() {
+    return PeerStateReply.newBuilder()
+        .setIncarnation(incarnation)
+        .setTerm(term)
+        .setLast(EntryId.newBuilder().setTerm(last.term()).setIndex(last.index()))
+        .setLearned(learned)
+        .setLeading(leading)
+        .setRepairing(repairing)
+        .addAllMembers(Membership.texts(membership.current()))
+        .addAllOldMembers(Membership.texts(membership.old()))
+        .setProof(proof.toMessage())
+        .addAllTrusted(trusted)
+        .build();
+  }
+}

@@ -1,0 +1,188 @@
+package io.fenceline.raft.startup;
+
+import static java.util.Comparator.comparing;
+
+import io.fenceline.raft.group.LogEnd;
+import io.fenceline.raft.group.Member;
+import io.fenceline.raft.group.Membership;
+import io.fenceline.raft.storage.MarkProof;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * Decides what a starting node must respect, from the others' answers. Its own disk is not trusted
+ * without proof, since an old one looks like any restart. verification/models/gate.pml and
+ * verification/models/mark.pml check these rules.
+ *
+ * <p>They assume that the nodes which have lost synced data and not yet caught up are never a
+ * majority.
+ */
+public final class RecoveryQuorum {
+  sealed interface Outcome {}
+
+  /**
+   * Every promise of this node's earlier lives is in a term up to this, and in a log up to this.
+   *
+   * @param byMark that is just what its disk holds, as its mark has proved
+   */
+  public record Floor(long term, LogEnd last, boolean byMark) implements Outcome {
+    Floor(long term, LogEnd last) {
+      this(term, last, false);
+    }
+  }
+
+  record Waiting(String reason) implements Outcome {}
+
+  private RecoveryQuorum() {}
+
+  /**
+   * @param answers one round of answers, asked for since this node started, with its own among them
+   * @param earlier a round that had ended before that one began
+   */
+  static Outcome decide(
+      Member self, Map<Member, PeerState> answers, Map<Member, PeerState> earlier) {
+    PeerState own = Objects.requireNonNull(answers.get(self));
+    if (isProven(self, own, answers)) {
+      return new Floor(own.term(), own.last(), true);
+    }
+    if (answers.values().stream().anyMatch(each -> each.trusted().contains(own.incarnation()))) {
+      return fromRunning(answers, earlier);
+    }
+    return fromLeader(self, answers, term(answers)).orElseGet(() -> fromAll(own, answers, earlier));
+  }
+
+  /** On an operator's word, a majority stands for everyone. It may lack an accepted entry. */
+  static Outcome fromRunning(Map<Member, PeerState> answers, Map<Member, PeerState> earlier) {
+    Membership members = longest(answers).membership();
+    Predicate<Member> running = member -> answeredTwice(member, answers, earlier);
+    return members.isQuorum(running)
+        ? unlessMostAreLost(answers)
+        : new Waiting(
+            "only %s can be reached, which is no majority"
+                .formatted(String.join(", ", names(members, running))));
+  }
+
+  /**
+   * The disk holds all that the mark does, and a quorum knows of no run since the mark's. A later
+   * run would have surveyed one of them. A node that is itself starting may have been replaced
+   * meanwhile, so it counts only if the rest confirm it in turn.
+   */
+  private static boolean isProven(Member self, PeerState own, Map<Member, PeerState> answers) {
+    Map<Member, PeerState> confirmers = new HashMap<>(answers);
+    confirmers
+        .entrySet()
+        .removeIf(each ->
+            each.getValue().proof().disk() != MarkProof.Disk.CURRENT
+                || !(each.getKey().equals(self)
+                    || each.getValue().proof().confirms(self, own.proof())));
+    confirmers.keySet().retainAll(own.proof().membership().all());
+    List<Member> unconfirmed;
+    do {
+      unconfirmed =
+          confirmers.entrySet().stream()
+              .filter(each -> !each.getValue().learned())
+              .filter(each -> !isConfirmed(each.getKey(), each.getValue(), confirmers))
+              .map(Map.Entry::getKey)
+              .toList();
+    } while (confirmers.keySet().removeAll(unconfirmed));
+    return confirmers.containsKey(self)
+        && own.proof().membership().isQuorum(confirmers::containsKey);
+  }
+
+  private static boolean isConfirmed(Member member, PeerState its, Map<Member, PeerState> by) {
+    List<String> holders = its.proof().holders();
+    long held = by.keySet().stream().filter(each -> holders.contains(each.name())).count();
+    return held >= its.proof().holdersNeeded()
+        && by.entrySet().stream()
+            .allMatch(each ->
+                each.getKey().equals(member)
+                    || each.getValue().proof().confirms(member, its.proof()));
+  }
+
+  /**
+   * Nodes that have passed the gate meet every quorum, so no term above theirs has had a leader.
+   * The leader of their term holds all that this node ever acknowledged and that can still commit.
+   */
+  private static Optional<Outcome> fromLeader(
+      Member self, Map<Member, PeerState> answers, long term) {
+    Predicate<Member> recovered =
+        member -> {
+          PeerState answer = answers.get(member);
+          return !member.equals(self) && answer != null && answer.learned();
+        };
+    return answers.values().stream()
+        .filter(answer -> answer.leading() && answer.term() == term)
+        .filter(leader -> !leader.membership().couldBeQuorum(recovered.negate()))
+        .<Outcome>map(leader -> new Floor(term, leader.last()))
+        .findAny();
+  }
+
+  /**
+   * If every member answers twice without restarting, all ran at one moment between the rounds.
+   * Then every finished quorum had a member with a sound disk, and every leader still counting
+   * acknowledgements was among them.
+   */
+  private static Outcome fromAll(
+      PeerState own, Map<Member, PeerState> answers, Map<Member, PeerState> earlier) {
+    Membership members = longest(answers).membership();
+    Predicate<Member> running = member -> answeredTwice(member, answers, earlier);
+    List<String> silent = names(members, running.negate());
+    if (silent.isEmpty()) {
+      return unlessMostAreLost(answers);
+    }
+    String waiting = "waiting to hear from " + String.join(", ", silent);
+    if (!members.isQuorum(running) || longest(answers).last().equals(LogEnd.EMPTY)) {
+      return new Waiting(waiting);
+    }
+    String why =
+        switch (own.proof().disk()) {
+          case OLD -> "its disk lacks entries that it had confirmed";
+          case UNKNOWN -> "nothing shows that its disk is the one that it stopped with";
+          case CURRENT -> "too few nodes can confirm that its disk is the one that it stopped with";
+        };
+    return new Waiting("%s (see 'fenceline node trust'), so it is %s".formatted(why, waiting));
+  }
+
+  private static Outcome unlessMostAreLost(Map<Member, PeerState> answers) {
+    PeerState longest = longest(answers);
+    Membership members = longest.membership();
+    // Each term adds at most one entry until some entry has been on a majority.
+    boolean founded = longest.last().index() > longest.last().term();
+    Predicate<Member> lost =
+        member -> {
+          PeerState answer = answers.get(member);
+          return answer != null
+              && (answer.repairing() || (founded && answer.last().equals(LogEnd.EMPTY)));
+        };
+    if (members.couldBeQuorum(lost)) {
+      return new Waiting(
+          "%s have lost their data, and they are a majority: accepted revokes may be gone, so the log will not start by itself"
+              .formatted(String.join(", ", names(members, lost))));
+    }
+    return new Floor(term(answers), longest.last());
+  }
+
+  private static long term(Map<Member, PeerState> answers) {
+    return answers.values().stream().mapToLong(PeerState::term).max().orElseThrow();
+  }
+
+  private static PeerState longest(Map<Member, PeerState> answers) {
+    return Collections.max(answers.values(), comparing(PeerState::last));
+  }
+
+  private static boolean answeredTwice(
+      Member member, Map<Member, PeerState> answers, Map<Member, PeerState> earlier) {
+    PeerState first = earlier.get(member);
+    PeerState second = answers.get(member);
+    return first != null && second != null && first.incarnation() == second.incarnation();
+  }
+
+  private static List<String> names(Membership members, Predicate<Member> which) {
+    return members.all().stream().filter(which).map(Member::name).sorted().toList();
+  }
+}

@@ -1,0 +1,224 @@
+package io.fenceline.raft.storage;
+
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.conf.ConfigurationManager;
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.error.LogEntryCorruptedException;
+import com.alipay.sofa.jraft.option.LogStorageOptions;
+import com.alipay.sofa.jraft.storage.LogStorage;
+import io.fenceline.raft.group.LogEnd;
+import io.fenceline.raft.group.Membership;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The Raft library's log, on {@link EntryDb}. Unlike the library's own store it names the cause of
+ * a failure, checks every entry at the start, and compacts off the thread that appends.
+ */
+public final class LogStore implements LogStorage, AutoCloseable {
+  private final EntryDb db;
+  private final DiskMonitor disk;
+  private final RestartMark mark;
+  private final List<LogEntry> configurations = new ArrayList<>();
+
+  /** The library's disk thread writes these. It will ask for no entry before {@code first}. */
+  private volatile long first = 1;
+
+  private volatile long last;
+
+  /** The library asks for the last entry's term with each append and heartbeat. */
+  private volatile @Nullable LogEntry newest;
+
+  private volatile LogEnd stored = LogEnd.EMPTY;
+
+  private record Configured(LogId id, Membership members) {}
+
+  /** Saves the disk thread reading the members anew for each write. */
+  private Configured configured = new Configured(new LogId(), Membership.of(Map.of()));
+
+  /** The library keeps this up to date, with the latest snapshot and each change of members. */
+  private volatile ConfigurationManager members = new ConfigurationManager();
+
+  /** Only the thread that calls {@link #compact} uses these. */
+  private long firstAtLastCompaction = 1;
+
+  private long deletedBefore = 1;
+
+  public LogStore(Path directory, boolean mayBeNew, DiskMonitor disk, RestartMark mark)
+      throws IOException {
+    this.mark = mark;
+    this.db = new EntryDb(directory, mayBeNew);
+    this.disk = disk;
+    try {
+      scan(directory);
+    } catch (IOException e) {
+      db.close();
+      throw e;
+    }
+  }
+
+  private void scan(Path directory) throws IOException {
+    var indexes = new LongSummaryStatistics();
+    db.forEach(entry -> {
+      indexes.accept(entry.getId().getIndex());
+      stored = LogEnd.of(entry.getId());
+      if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
+        configurations.add(entry);
+      }
+    });
+    if (indexes.getCount() > 0) {
+      first = indexes.getMin();
+      last = indexes.getMax();
+    }
+    if (indexes.getCount() != last - first + 1) {
+      throw new CorruptionException("entries are missing from the log in " + directory);
+    }
+  }
+
+  /** The last entry on the disk, in this store or in the latest snapshot. It never waits. */
+  public LogEnd end() {
+    LogEnd snapshot = LogEnd.of(members.getSnapshot().getId());
+    LogEnd entries = stored;
+    return entries.index() > snapshot.index() ? entries : snapshot;
+  }
+
+  /** The last change of members in the log, synced or not. It is empty if the log is. */
+  public ConfigurationEntry latestConfiguration() {
+    ConfigurationEntry latest;
+    do {
+      latest = members.getLastConfiguration(); // Null while the library is removing the last one.
+    } while (latest == null);
+    return latest;
+  }
+
+  @Override
+  public boolean init(LogStorageOptions options) {
+    members = options.getConfigurationManager();
+    for (LogEntry entry : configurations) {
+      List<PeerId> old = Objects.requireNonNullElse(entry.getOldPeers(), List.of());
+      members.add(
+          new ConfigurationEntry(
+              entry.getId(), new Configuration(entry.getPeers()), new Configuration(old)));
+    }
+    return true;
+  }
+
+  @Override
+  public long getFirstLogIndex() {
+    return first;
+  }
+
+  @Override
+  public long getLastLogIndex() {
+    return last;
+  }
+
+  @Override
+  public @Nullable LogEntry getEntry(long index) {
+    LogEntry cached = newest;
+    if (cached != null && cached.getId().getIndex() == index) {
+      return cached;
+    }
+    try {
+      return db.get(index);
+    } catch (IOException e) {
+      disk.fail(e);
+      throw new LogEntryCorruptedException(e);
+    }
+  }
+
+  @Override
+  @Deprecated
+  public long getTerm(long index) {
+    LogEntry entry = getEntry(index);
+    return entry == null ? 0 : entry.getId().getTerm();
+  }
+
+  @Override
+  public boolean appendEntry(LogEntry entry) {
+    return appendEntries(List.of(entry)) == 1;
+  }
+
+  @Override
+  public int appendEntries(List<LogEntry> entries) {
+    if (entries.isEmpty() || !disk.sync(() -> put(entries))) {
+      return 0;
+    }
+    newest = entries.getLast();
+    stored = LogEnd.of(entries.getLast().getId());
+    last = entries.getLast().getId().getIndex();
+    return entries.size();
+  }
+
+  private void put(List<LogEntry> entries) throws IOException {
+    db.put(entries);
+    ConfigurationEntry latest = latestConfiguration();
+    if (!latest.getId().equals(configured.id())) {
+      configured = new Configured(latest.getId().copy(), Membership.of(latest));
+    }
+    mark.synced(LogEnd.of(entries.getLast().getId()), configured.members());
+  }
+
+  @Override
+  public boolean truncatePrefix(long firstKept) {
+    if (firstKept > last + 1) {
+      return reset(firstKept);
+    }
+    first = Math.max(first, firstKept);
+    return true;
+  }
+
+  @Override
+  public boolean truncateSuffix(long lastKept) {
+    LogEntry kept = lastKept < first ? null : getEntry(lastKept);
+    stored = kept == null ? LogEnd.EMPTY : LogEnd.of(kept.getId());
+    return drop(lastKept + 1, lastKept);
+  }
+
+  @Override
+  public boolean reset(long nextIndex) {
+    first = nextIndex;
+    stored = LogEnd.EMPTY;
+    return drop(0, nextIndex - 1);
+  }
+
+  private boolean drop(long from, long newLast) {
+    newest = null;
+    last = newLast;
+    return disk.sync(() -> db.delete(from, Long.MAX_VALUE));
+  }
+
+  /**
+   * Deletes the entries that had been given up by the previous call. The delay lets a read that
+   * began just before they were given up succeed: the library takes a failed one for damage.
+   */
+  public void compact() throws IOException {
+    long before = firstAtLastCompaction;
+    firstAtLastCompaction = first;
+    if (before > deletedBefore) {
+      db.delete(0, before);
+      db.reclaim(before);
+      deletedBefore = before;
+    }
+  }
+
+  @Override
+  public void shutdown() {
+    // Storage closes the database, whether or not the library got as far as starting.
+  }
+
+  @Override
+  public void close() {
+    db.close();
+  }
+}

@@ -1,0 +1,95 @@
+package io.fenceline.raft.storage;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.fenceline.raft.storage.pb.Mark;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a {@link RestartMark} in a file in memory, and after an orderly stop on the disk too. Each
+ * holds a length, the mark and a checksum. One that cannot be understood counts as none.
+ */
+public final class MarkFiles implements AutoCloseable {
+  private final Path onDisk;
+  private final RandomAccessFile inMemory;
+  private final Consumer<Throwable> fatal;
+  private final RestartMark mark;
+
+  public MarkFiles(Path memoryFile, Path onDisk, Consumer<Throwable> fatal) throws IOException {
+    this.onDisk = onDisk;
+    this.fatal = fatal;
+    Mark left = read(memoryFile);
+    // Other users can write to the directory, so the file is always one of this run's making.
+    Path own = Files.createTempFile(memoryFile.getParent(), "fenceline-", ".partial");
+    inMemory = new RandomAccessFile(own.toFile(), "rw");
+    mark = new RestartMark(left, read(onDisk), new SecureRandom(), this::write);
+    Files.move(own, memoryFile, ATOMIC_MOVE);
+    Files.deleteIfExists(onDisk);
+  }
+
+  public RestartMark mark() {
+    return mark;
+  }
+
+  /** Call once the node has stopped in order. */
+  public void leaveOnDisk(Map<String, Long> silentMillis) throws IOException {
+    Mark last = mark.end(silentMillis);
+    if (last != null) {
+      DurableFiles.replace(onDisk, encode(last));
+    }
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    inMemory.close();
+  }
+
+  /** A failure is thrown as well, so that what the mark lacks is never promised. */
+  private synchronized void write(Mark next) {
+    try {
+      inMemory.seek(0);
+      inMemory.write(encode(next));
+    } catch (IOException e) {
+      var failure = new IllegalStateException("cannot keep the restart mark in /dev/shm: " + e, e);
+      fatal.accept(failure);
+      throw failure;
+    }
+  }
+
+  private static byte[] encode(Mark mark) {
+    byte[] sealed = DurableFiles.seal(mark.toByteArray());
+    return ByteBuffer.allocate(Integer.BYTES + sealed.length)
+        .putInt(sealed.length)
+        .put(sealed)
+        .array();
+  }
+
+  private static @Nullable Mark read(Path file) throws IOException {
+    if (!Files.isRegularFile(file, NOFOLLOW_LINKS)) {
+      return null;
+    }
+    byte[] bytes = Files.readAllBytes(file);
+    int length = bytes.length < Integer.BYTES ? 0 : ByteBuffer.wrap(bytes).getInt();
+    if (length <= 0 || length > bytes.length - Integer.BYTES) {
+      return null;
+    }
+    try {
+      byte[] sealed = Arrays.copyOfRange(bytes, Integer.BYTES, Integer.BYTES + length);
+      Mark mark = Mark.parseFrom(DurableFiles.unseal(sealed, file));
+      return mark.getVersion() == RestartMark.VERSION ? mark : null;
+    } catch (CorruptionException | InvalidProtocolBufferException e) {
+      return null;
+    }
+  }
+}

@@ -1,0 +1,217 @@
+package io.fenceline.raft.storage;
+
+import io.fenceline.raft.group.LogEnd;
+import io.fenceline.raft.group.Membership;
+import io.fenceline.raft.startup.RecoveryQuorum;
+import io.fenceline.raft.storage.pb.Mark;
+import io.fenceline.raft.transport.pb.PeerStateRequest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Proves after a restart that a disk is the one that the node stopped with.
+ * verification/models/mark.pml checks these rules, and {@link RecoveryQuorum} judges the proof.
+ *
+ * <p>The mark is kept in memory that outlives the process, and is updated after each sync, before
+ * anything is promised. So it cannot be rolled back with the disk. The runs that share one mark are
+ * a lineage. The other nodes remember each node's latest lineage, which shows that it has not run
+ * anywhere else since.
+ *
+ * <p>An orderly stop ends the lineage, and also leaves its last mark on the disk, for after a
+ * reboot. That one can be copied, so the others let only one successor claim it.
+ */
+public final class RestartMark {
+  public static final int VERSION = 1;
+
+  /** A node that has been silent for this long may be gone. */
+  public static final long ANSWERING_MILLIS = 250;
+
+  private final RandomGenerator random;
+  private final Consumer<Mark> memory;
+  private final Mark.Builder mark;
+  private final Map<String, Long> restartCounts = new HashMap<>();
+  private Membership membership;
+  private boolean learned;
+  private boolean proven;
+  private LogEnd floor = LogEnd.EMPTY;
+
+  /**
+   * @param inMemory what the last run on this machine left, unless it has been rebooted
+   * @param onDisk what an orderly stop left
+   * @param random names new lineages
+   * @param memory keeps the mark, all or nothing, before it returns
+   */
+  public RestartMark(
+      @Nullable Mark inMemory,
+      @Nullable Mark onDisk,
+      RandomGenerator random,
+      Consumer<Mark> memory) {
+    this.random = random;
+    this.memory = memory;
+    if (inMemory != null && (onDisk == null || last(inMemory).reaches(last(onDisk)))) {
+      mark = inMemory.toBuilder();
+    } else if (onDisk != null) {
+      mark = onDisk.toBuilder().setPredecessor(onDisk.getLineage()).setLineage(freshLineage());
+    } else {
+      mark = Mark.newBuilder().setVersion(VERSION).setLineage(freshLineage());
+    }
+    membership = Membership.parse(mark.getMembersList(), mark.getOldMembersList());
+    save();
+  }
+
+  /** Compares the disk, as it was found, with the mark. */
+  public synchronized void check(long term, LogEnd last) {
+    proven = mark.getTerm() > 0 && term >= mark.getTerm() && last.reaches(last(mark.build()));
+  }
+
+  public synchronized long lineage() {
+    return mark.getLineage();
+  }
+
+  public synchronized PeerStateRequest request() {
+    return PeerStateRequest.newBuilder()
+        .setLineage(mark.getLineage())
+        .setPredecessor(mark.getPredecessor())
+        .build();
+  }
+
+  public synchronized MarkProof proof() {
+    MarkProof.Disk unproven = mark.getTerm() == 0 ? MarkProof.Disk.UNKNOWN : MarkProof.Disk.OLD;
+    return new MarkProof(
+        mark.getLineage(),
+        proven ? MarkProof.Disk.CURRENT : unproven,
+        membership,
+        mark.getHoldersList(),
+        mark.getHoldersNeeded(),
+        mark.getPeersMap());
+  }
+
+  /** Another node is starting. Unless it follows on from its latest lineage, that one is over. */
+  public synchronized void peerStarting(String node, PeerStateRequest request) {
+    long held = mark.getPeersOrDefault(node, 0);
+    if (held != 0 && held == request.getLineage()) {
+      return;
+    }
+    restartCounts.merge(node, 1L, Long::sum);
+    if (held != 0 && held == request.getPredecessor()) {
+      mark.putPeers(node, request.getLineage());
+    } else {
+      mark.removePeers(node);
+    }
+    save();
+  }
+
+  /**
+   * Call before asking a node for its lineage, and give the result its answer if it has passed its
+   * gate. An answer that a later run's survey has overtaken is ignored.
+   */
+  public synchronized Consumer<Long> expectLineage(String node) {
+    long before = restartCounts.getOrDefault(node, 0L);
+    return lineage -> {
+      synchronized (this) {
+        if (restartCounts.getOrDefault(node, 0L) == before
+            && mark.getPeersOrDefault(node, 0) != lineage) {
+          mark.putPeers(node, lineage);
+          save();
+        }
+      }
+    };
+  }
+
+  /** The node is about to take part in Raft, or has learned a lower floor. */
+  public synchronized void learn(
+      RecoveryQuorum.Floor next, long term, LogEnd last, Membership members) {
+    if (!learned && !next.byMark()) {
+      // It may have run elsewhere meanwhile, and have been told there of other nodes' restarts.
+      mark.clearPeers().setLineage(freshLineage());
+      proven = false;
+    }
+    learned = true;
+    floor = next.last();
+    mark.clearPredecessor().clearHolders().clearHoldersNeeded().setTerm(term);
+    synced(last, members);
+  }
+
+  public synchronized void open(Membership members) {
+    proven = true;
+    floor = LogEnd.EMPTY;
+    setMembers(members);
+    save();
+  }
+
+  public synchronized void synced(long term) {
+    if (learned) {
+      mark.setTerm(term);
+      save();
+    }
+  }
+
+  public synchronized void synced(LogEnd last, Membership members) {
+    if (learned) {
+      LogEnd most = last.reaches(floor) ? last : floor;
+      mark.setLastTerm(most.term()).setLastIndex(most.index());
+      setMembers(members);
+      save();
+    }
+  }
+
+  /**
+   * Ends the lineage, once the node can promise no more, and returns the mark for its disk.
+   *
+   * <p>It relies on the nodes that answer now, or else on those that answered last. Any two claims
+   * must share one of them. The disk's mark may be claimed many times, so it needs most of them.
+   * The one in memory is claimed once, so half are enough.
+   *
+   * @param silentMillis how long ago each other node last answered
+   */
+  public synchronized @Nullable Mark end(Map<String, Long> silentMillis) {
+    if (!learned) {
+      return null;
+    }
+    learned = false;
+    List<Map.Entry<String, Long>> latestFirst = new ArrayList<>(silentMillis.entrySet());
+    latestFirst.sort(Map.Entry.comparingByValue());
+    for (Map.Entry<String, Long> each : latestFirst) {
+      if (each.getValue() < ANSWERING_MILLIS
+          || mark.getHoldersCount() < membership.current().size() / 2) {
+        mark.addHolders(each.getKey());
+      }
+    }
+    int holders = mark.getHoldersCount();
+    Mark onDisk = mark.clone().clearPeers().setHoldersNeeded(holders / 2 + 1).build();
+    mark.setPredecessor(mark.getLineage())
+        .setLineage(freshLineage())
+        .setHoldersNeeded(holders - holders / 2);
+    save();
+    return onDisk;
+  }
+
+  /** Under other members, a node could pass its gate without this one hearing of it. */
+  private void setMembers(Membership members) {
+    if (!members.equals(membership)) {
+      membership = members;
+      mark.clearPeers().clearMembers().clearOldMembers();
+      mark.addAllMembers(Membership.texts(members.current()));
+      mark.addAllOldMembers(Membership.texts(members.old()));
+      members.all().forEach(member -> restartCounts.merge(member.name(), 1L, Long::sum));
+    }
+  }
+
+  /** Never 0, which stands for none. */
+  private long freshLineage() {
+    return random.nextLong() | 1;
+  }
+
+  private void save() {
+    memory.accept(mark.build());
+  }
+
+  private static LogEnd last(Mark mark) {
+    return new LogEnd(mark.getLastTerm(), mark.getLastIndex());
+  }
+}

@@ -1,0 +1,43 @@
+package io.fenceline.raft.storage;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * A RocksDB sequence number that is known to have been synced. It tells damage from the last write,
+ * which a power cut may tear. The file itself is never synced, so it may be behind, but not ahead.
+ */
+final class SyncedSequence implements AutoCloseable {
+  private static final String NAME = "synced";
+
+  private final RandomAccessFile file;
+
+  SyncedSequence(Path directory) throws IOException {
+    file = new RandomAccessFile(directory.resolve(NAME).toFile(), "rw");
+  }
+
+  /** 0 if there is no record of one. */
+  static long read(Path directory) throws IOException {
+    Path path = directory.resolve(NAME);
+    try {
+      byte[] bytes = Files.exists(path) ? Files.readAllBytes(path) : new byte[0];
+      byte[] number = DurableFiles.unseal(bytes, path);
+      return number.length == Long.BYTES ? ByteBuffer.wrap(number).getLong() : 0;
+    } catch (CorruptionException e) {
+      return 0;
+    }
+  }
+
+  void write(long sequence) throws IOException {
+    file.seek(0);
+    file.write(DurableFiles.seal(ByteBuffer.allocate(Long.BYTES).putLong(sequence).array()));
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+}

@@ -1,0 +1,51 @@
+package io.fenceline.raft.transport;
+
+import com.google.protobuf.ByteString;
+import io.fenceline.raft.transport.pb.Frame;
+import io.fenceline.raft.transport.pb.Kind;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.zip.Deflater;
+import java.util.zip.InflaterInputStream;
+
+/** Shrinks batches of entries, which a leader sends to every follower through one network card. */
+final class FrameCompression {
+  /** Single revokes are never held up for it. */
+  private static final int LEAST_BYTES = 64 << 10;
+
+  /** More would keep the connection's thread from its other work for too long. */
+  private static final int MOST_BYTES = 1 << 20;
+
+  private FrameCompression() {}
+
+  /** The same frame, unless deflating it is worth while. */
+  static Frame deflate(Frame frame) {
+    int size = frame.getBody().size();
+    if (frame.getKind() != Kind.KIND_APPEND || size < LEAST_BYTES || size > MOST_BYTES) {
+      return frame;
+    }
+    try (Deflater deflater = new Deflater(Deflater.BEST_SPEED)) {
+      ByteBuffer smaller = ByteBuffer.allocate(size);
+      deflater.setInput(frame.getBody().asReadOnlyByteBuffer());
+      deflater.finish();
+      deflater.deflate(smaller);
+      return deflater.finished()
+          ? frame.toBuilder().setDeflated(true).setBody(ByteString.copyFrom(smaller.flip())).build()
+          : frame;
+    }
+  }
+
+  static Frame inflate(Frame frame) throws IOException {
+    if (!frame.getDeflated()) {
+      return frame;
+    }
+    try (InputStream in = new InflaterInputStream(frame.getBody().newInput())) {
+      byte[] body = in.readNBytes(MOST_BYTES + 1);
+      if (body.length > MOST_BYTES) {
+        throw new IllegalArgumentException("a frame inflates to over " + MOST_BYTES + " bytes");
+      }
+      return frame.toBuilder().clearDeflated().setBody(ByteString.copyFrom(body)).build();
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package io.fenceline.raft.transport;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import io.fenceline.protocol.Addresses;
+import io.fenceline.protocol.Framing;
+import io.fenceline.protocol.Identity;
+import io.fenceline.protocol.Tls;
+import io.fenceline.raft.RaftOptions;
+import io.fenceline.raft.group.Member;
+import io.fenceline.raft.transport.pb.Frame;
+import io.fenceline.raft.transport.pb.Hello;
+import io.fenceline.raft.transport.pb.Kind;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.util.function.Predicate;
+
+/** Listens for the other log nodes, and hands their calls on. */
+public final class PeerServer implements AutoCloseable {
+  /** One for each lane from each of four other nodes. They start only when needed. */
+  private static final int THREADS = 16;
+
+  /** A call or message from a log node. Any thread may answer it, once. */
+  public record Call(String from, Frame frame, Connection connection) {
+    public void answer(MessageLite answer) {
+      connection.write(frame.getCall(), Kind.KIND_ANSWER, answer.toByteString());
+    }
+
+    public void refuse(String reason) {
+      connection.write(frame.getCall(), Kind.KIND_REFUSAL, ByteString.copyFromUtf8(reason));
+    }
+  }
+
+  /** Runs on a network thread. */
+  public interface Handler {
+    void handle(Call call) throws InvalidProtocolBufferException;
+  }
+
+  private final EventLoopGroup threads;
+  private final Channel listener;
+
+  public PeerServer(RaftOptions options, Member self, AdaptiveTimeout timeout, Handler handler)
+      throws IOException {
+    var address = Addresses.resolve(options.bindAddress());
+    threads = Framing.threads("raft-from", THREADS);
+    ChannelFuture bound =
+        Framing.server(threads)
+            .childHandler(
+                Framing.pipeline(
+                    Tls.server(options.credential()),
+                    Frame.getDefaultInstance(),
+                    Connection.MAX_FRAME_BYTES,
+                    () -> new ServerConnection(self, options.withdrawn(), timeout, handler)))
+            .bind(address)
+            .awaitUninterruptibly();
+    listener = bound.channel();
+    if (!bound.isSuccess()) {
+      close();
+      throw new IOException(
+          "cannot listen for log nodes on %s: %s"
+              .formatted(options.bindAddress(), bound.cause().getMessage()),
+          bound.cause());
+    }
+  }
+
+  @Override
+  public void close() {
+    if (listener.isOpen()) {
+      listener.close().awaitUninterruptibly(1, SECONDS);
+    }
+    threads.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly(2, SECONDS);
+  }
+
+  /** The answering end of one connection. */
+  private static final class ServerConnection extends Connection {
+    private final Member self;
+    private final Handler handler;
+    private boolean greeted;
+
+    ServerConnection(
+        Member self, Predicate<String> withdrawn, AdaptiveTimeout timeout, Handler handler) {
+      super(withdrawn, timeout);
+      this.self = self;
+      this.handler = handler;
+    }
+
+    @Override
+    int handshakeMillis() {
+      return PeerLink.LONGEST_HANDSHAKE_MILLIS;
+    }
+
+    @Override
+    void opened(Identity node) {}
+
+    @Override
+    void received(Identity node, Frame frame) throws InvalidProtocolBufferException {
+      Call call = new Call(node.name(), frame, this);
+      if (greeted) {
+        handler.handle(call);
+      } else if (frame.getKind() == Kind.KIND_HELLO) {
+        greet(call, Hello.parseFrom(frame.getBody()));
+      } else {
+        reject(node.name() + " did not say hello");
+      }
+    }
+
+    private void greet(Call call, Hello hello) {
+      if (hello.getVersion() != VERSION) {
+        call.refuse(
+            "%s speaks version %d of the log link, not version %d"
+                .formatted(self.name(), VERSION, hello.getVersion()));
+      } else if (!hello.getTo().equals(self.toString())) {
+        call.refuse(
+            "this is %s, not %s: a member keeps the address that it joined with"
+                .formatted(self, hello.getTo()));
+      } else {
+        greeted = true;
+        call.answer(Hello.getDefaultInstance());
+      }
+    }
+  }
+}

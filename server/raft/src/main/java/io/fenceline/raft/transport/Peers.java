@@ -1,0 +1,111 @@
+package io.fenceline.raft.transport;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.fenceline.protocol.Addresses;
+import io.fenceline.protocol.Framing;
+import io.fenceline.protocol.Tls;
+import io.fenceline.raft.RaftOptions;
+import io.fenceline.raft.group.Member;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
+import java.net.InetSocketAddress;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+
+/** This node's links to the others. A node is dialled from its first use until it falls idle. */
+public final class Peers implements AutoCloseable {
+  /** Each has its own connection and thread, so that none waits behind another's bytes. */
+  public enum Lane {
+    /** Entries, and notice of their commit. */
+    ENTRIES,
+    /** Heartbeats, votes, surveys and pulses. */
+    CONTROL,
+    /** The replicas' own messages. */
+    MESSAGES,
+    /** Snapshot files. */
+    FILES
+  }
+
+  private static final long IDLE_NANOS = SECONDS.toNanos(10);
+
+  private final RaftOptions options;
+  private final AdaptiveTimeout timeout;
+  private final SslContext tls;
+  private final Map<Member, Peer> peers = new ConcurrentHashMap<>();
+  private volatile boolean closed;
+
+  public Peers(RaftOptions options, AdaptiveTimeout timeout) {
+    this.timeout = timeout;
+    this.options = options;
+    this.tls = Tls.client(options.credential());
+  }
+
+  public PeerLink link(Member member, Lane lane) {
+    Peer peer = peers.get(member);
+    if (peer == null) {
+      peer = open(member);
+    }
+    peer.usedNanos = System.nanoTime();
+    return Objects.requireNonNull(peer.links.get(lane));
+  }
+
+  public boolean isConnected(Member member) {
+    return link(member, Lane.CONTROL).connection() != null;
+  }
+
+  /** Hangs up on nodes that have left. Members are pulsed, so they never fall idle. */
+  public void dropIdle() {
+    long nowNanos = System.nanoTime();
+    peers.forEach((member, peer) -> {
+      if (nowNanos - peer.usedNanos > IDLE_NANOS && peers.remove(member, peer)) {
+        peer.close();
+      }
+    });
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    peers.values().forEach(Peer::close);
+  }
+
+  private synchronized Peer open(Member member) {
+    return peers.computeIfAbsent(
+        member,
+        absent -> {
+          Peer peer = new Peer(member);
+          if (closed) {
+            peer.close();
+          } else {
+            peer.links.values().forEach(PeerLink::dial);
+          }
+          return peer;
+        });
+  }
+
+  private final class Peer {
+    final EventLoopGroup threads;
+    final Map<Lane, PeerLink> links = new EnumMap<>(Lane.class);
+    volatile long usedNanos = System.nanoTime();
+
+    Peer(Member member) {
+      InetSocketAddress address =
+          Addresses.parse(options.routes().getOrDefault(member.address(), member.address()));
+      threads = Framing.threads("raft-to-" + member.name(), Lane.values().length);
+      IntFunction<ClientConnection> connections =
+          millis -> new ClientConnection(member, options.withdrawn(), timeout, millis);
+      for (Lane lane : Lane.values()) {
+        links.put(lane, new PeerLink(threads.next(), tls, address, timeout, connections));
+      }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // Nothing needs these threads to have ended.
+    void close() {
+      threads.shutdownGracefully(0, 1, SECONDS);
+    }
+  }
+}

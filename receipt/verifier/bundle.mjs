@@ -1,4 +1,4 @@
-// Verifies a bundle, as docs/bundle-format.md describes.
+// Verifies a bundle, as docs/receipt-format.md describes.
 import { createHash } from 'node:crypto';
 import { gunzipSync } from 'node:zlib';
 import { base64, check, micros, moment, only, parseStrictly, same, sha256, text, u64, u8 } from './encodings.mjs';

@@ -1,4 +1,4 @@
-// Derives a bundle's summary from its revokes, as docs/bundle-format.md describes.
+// Derives a bundle's summary from its revokes, as docs/receipt-format.md describes.
 import { check, micros } from './encodings.mjs';
 import { shortfalls } from './leaves.mjs';
 

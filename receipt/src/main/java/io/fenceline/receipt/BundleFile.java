@@ -22,7 +22,7 @@ import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
-/** A bundle as JSON Lines in gzip, as docs/bundle-format.md lays it out. */
+/** A bundle as JSON Lines in gzip, as docs/receipt-format.md lays it out. */
 public final class BundleFile {
   public static final int MAX_BYTES = 48 << 20;
   private static final int MAX_UNPACKED_BYTES = 256 << 20;

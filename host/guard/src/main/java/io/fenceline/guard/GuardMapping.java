@@ -17,7 +17,7 @@ import java.util.List;
  * A table and a slot that the agent sent, with the descriptor store that carries them to the next
  * agent.
  *
- * @param noticeLock tells an agent that starts that someone has the descriptor store
+ * @param generationLock tells an agent that starts that someone has the descriptor store
  */
 record GuardMapping(
     HostDirectory directory,

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What an agent sends to whoever connects to it.
  *
- * @param vault keeps the table and all slots alive between agents. Only an agent can use them.
+ * @param fdStore keeps the table and all slots alive between agents. Only an agent can use them.
  * @param table for reading
  * @param slot a new one, locked for as long as its receiver lives
  */

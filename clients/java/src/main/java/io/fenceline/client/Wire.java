@@ -11,7 +11,6 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the client and the server agree on in version 1 of the HTTP API. */
@@ -94,14 +93,6 @@ public final class Wire {
       }
     }
     return !text.isEmpty() && text.length() <= 128;
-  }
-
-  /** Studies these types now, which would otherwise hold up the first reply that has one. */
-  public static void prepareToEncode(Class<?>... types) {
-    Stream.of(types)
-        .forEach(type -> {
-          var unused = JSON.writerFor(type);
-        });
   }
 
   /** The JSON of one of the API's records, on one line. */

@@ -19,14 +19,12 @@ public final class Server implements AutoCloseable {
 
   private final LogNode node;
   private final HttpApi api;
-  private final Thread rehearsal;
   private final CompletableFuture<Void> stopped;
   private final AtomicBoolean closed = new AtomicBoolean();
 
-  private Server(LogNode node, HttpApi api, Thread rehearsal, CompletableFuture<Void> stopped) {
+  private Server(LogNode node, HttpApi api, CompletableFuture<Void> stopped) {
     this.node = node;
     this.api = api;
-    this.rehearsal = rehearsal;
     this.stopped = stopped;
   }
 
@@ -73,7 +71,7 @@ public final class Server implements AutoCloseable {
                 stopped::completeExceptionally));
     try {
       HttpApi api = HttpApi.start(config, keys, node, node.history(), meters, ApiLimits.DEFAULT);
-      return new Server(node, api, Rehearsal.start(config, keys.tokens()), stopped);
+      return new Server(node, api, stopped);
     } catch (IOException | RuntimeException e) {
       node.close();
       throw e;
@@ -97,7 +95,6 @@ public final class Server implements AutoCloseable {
   public void close() {
     if (!closed.getAndSet(true)) {
       try (node) {
-        rehearsal.interrupt();
         api.close();
       } finally {
         stopped.complete(null);

@@ -15,6 +15,7 @@
   <modules>
     <module>common/base</module>
     <module>common/protocol</module>
+    <module>common/http-types</module>
     <module>receipt</module>
     <module>server/raft</module>
     <module>server/history</module>

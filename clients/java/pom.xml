@@ -20,6 +20,11 @@
     </dependency>
     <dependency>
       <groupId>io.fenceline</groupId>
+      <artifactId>fenceline-http-types</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.fenceline</groupId>
       <artifactId>fenceline-receipt</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -17,7 +17,7 @@
     </dependency>
     <dependency>
       <groupId>io.fenceline</groupId>
-      <artifactId>fenceline-client-core</artifactId>
+      <artifactId>fenceline-http-types</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -32,6 +32,12 @@
     <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.fenceline</groupId>
+      <artifactId>fenceline-client-core</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.fenceline</groupId>

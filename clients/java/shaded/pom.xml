@@ -32,6 +32,23 @@
     <sourceDirectory>../src/main/java</sourceDirectory>
     <plugins>
       <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>build-helper-maven-plugin</artifactId>
+        <version>3.6.1</version>
+        <executions>
+          <execution>
+            <goals>
+              <goal>add-source</goal>
+            </goals>
+            <configuration>
+              <sources>
+                <source>../../../common/http-types/src/main/java</source>
+              </sources>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>
           <!-- Or the last build's jar would be shaded again, and its classes would win. -->
@@ -51,6 +68,7 @@
               <artifactSet>
                 <includes>
                   <include>io.fenceline:fenceline-client-core</include>
+                  <include>io.fenceline:fenceline-http-types</include>
                   <include>io.fenceline:fenceline-base</include>
                   <include>io.vertx:*</include>
                   <include>io.netty:*</include>

@@ -2,7 +2,7 @@ package io.fenceline.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.fenceline.client.Wire;
+import io.fenceline.client.ApiProtocol;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import picocli.CommandLine.Model.CommandSpec;
@@ -26,7 +26,7 @@ abstract class Action implements Callable<Integer> {
   }
 
   final void print(Object result, Supplier<String> asText) {
-    String text = json ? new String(Wire.encode(result), UTF_8) : asText.get().stripTrailing();
+    String text = json ? new String(ApiProtocol.encode(result), UTF_8) : asText.get().stripTrailing();
     spec.commandLine().getOut().println(text);
   }
 

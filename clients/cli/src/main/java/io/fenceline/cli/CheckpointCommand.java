@@ -6,7 +6,7 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.fenceline.client.FencelineClient;
-import io.fenceline.client.Wire;
+import io.fenceline.client.ApiProtocol;
 import io.fenceline.receipt.Checkpoint;
 import io.fenceline.receipt.ConsistencyProof;
 import io.fenceline.receipt.VerificationException;
@@ -66,7 +66,7 @@ final class CheckpointCommand extends ClientAction {
 
   static Checkpoint.Signed readKept(Path file) throws IOException {
     try {
-      return Wire.decode(Files.readAllBytes(file), Checkpoint.Signed.class);
+      return ApiProtocol.decode(Files.readAllBytes(file), Checkpoint.Signed.class);
     } catch (UncheckedIOException e) {
       throw new IllegalArgumentException(file + " is not a kept checkpoint", e);
     }
@@ -82,7 +82,7 @@ final class CheckpointCommand extends ClientAction {
 
   private void keep(Checkpoint.Signed signed) throws IOException {
     Path partial = Files.createTempFile(file.resolveSibling("."), "checkpoint", ".tmp");
-    Files.write(partial, Wire.encode(signed), WRITE, SYNC);
+    Files.write(partial, ApiProtocol.encode(signed), WRITE, SYNC);
     Files.move(partial, file, ATOMIC_MOVE);
   }
 }

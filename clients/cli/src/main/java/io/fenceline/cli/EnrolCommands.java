@@ -9,7 +9,7 @@ import io.fenceline.client.Enrolment;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.IssuedToken;
 import io.fenceline.client.Profile;
-import io.fenceline.client.Wire;
+import io.fenceline.client.ApiProtocol;
 import io.fenceline.protocol.Credential;
 import io.fenceline.protocol.HostCertificates;
 import java.io.IOException;
@@ -65,7 +65,7 @@ final class EnrolCommands {
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         String authority = Files.readString(profile.authority());
         Files.write(
-            file, Wire.encode(new JoinFile(FORMAT, profile.nodes(), authority, token.token())));
+            file, ApiProtocol.encode(new JoinFile(FORMAT, profile.nodes(), authority, token.token())));
         print(
             Map.of("id", token.id(), "file", file.toString(), "ends", token.ends()),
             () ->
@@ -129,7 +129,7 @@ final class EnrolCommands {
     private JoinFile read() throws IOException {
       byte[] json = Files.readAllBytes(file);
       try {
-        JoinFile join = Wire.decode(json, JoinFile.class);
+        JoinFile join = ApiProtocol.decode(json, JoinFile.class);
         if (join.format() == FORMAT
             && Objects.nonNull(join.nodes())
             && Objects.nonNull(join.authority())

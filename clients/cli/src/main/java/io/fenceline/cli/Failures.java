@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.Problem;
-import io.fenceline.client.Wire;
+import io.fenceline.client.ApiProtocol;
 import io.fenceline.receipt.Printable;
 import io.fenceline.receipt.VerificationException;
 import java.io.IOException;
@@ -73,7 +73,7 @@ final class Failures {
     String safe = message.lines().map(Printable::of).collect(Collectors.joining("\n"));
     command.getErr().println("fenceline: " + safe);
     if (args.contains("--json")) {
-      byte[] json = Wire.encode(new Failure(message, exit.status));
+      byte[] json = ApiProtocol.encode(new Failure(message, exit.status));
       command.getOut().println(new String(json, StandardCharsets.UTF_8));
     }
     return exit.status;

@@ -125,12 +125,12 @@ final class CallStream {
     }
     call.begin();
     switch (line.word()) {
-      case Wire.LINE_ACCEPTED, Wire.LINE_RECEIPTS -> {
+      case ApiProtocol.LINE_ACCEPTED, ApiProtocol.LINE_RECEIPTS -> {
         Document part = new Document(line.rest());
         inTurn(call, () -> call.reader.accept(part));
         call.accepted = true;
       }
-      case Wire.LINE_DONE -> {
+      case ApiProtocol.LINE_DONE -> {
         waiting.remove(number);
         Document reply = new Document(line.rest());
         inTurn(
@@ -140,7 +140,7 @@ final class CallStream {
               call.ended.complete();
             });
       }
-      case Wire.LINE_PROBLEM -> {
+      case ApiProtocol.LINE_PROBLEM -> {
         FencelineException refusal = Replies.refusal(line.rest());
         waiting.remove(number);
         inTurn(call, () -> call.ended.fail(refusal));

@@ -12,7 +12,7 @@ import java.util.function.Supplier;
  */
 final class Connections {
   /** Leaves room for probes. */
-  private static final int FULL = Wire.MAX_STREAMS - 24;
+  private static final int FULL = ApiProtocol.MAX_STREAMS - 24;
 
   private static final int HALF_FULL = FULL / 2;
 

@@ -13,6 +13,6 @@ final class Document {
   }
 
   <T> T as(Class<T> type) {
-    return Wire.decode(json, type);
+    return ApiProtocol.decode(json, type);
   }
 }

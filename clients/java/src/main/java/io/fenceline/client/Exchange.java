@@ -58,8 +58,8 @@ record Exchange(
             "content-type",
             "application/json",
             "accept",
-            Wire.JSON_LINES,
-            Wire.IDEMPOTENCY_KEY,
+            ApiProtocol.JSON_LINES,
+            ApiProtocol.IDEMPOTENCY_KEY,
             idempotencyKey);
     return new Exchange(HttpMethod.POST, uri, headers, Buffer.buffer(json), 1, null);
   }
@@ -70,7 +70,7 @@ record Exchange(
   }
 
   Exchange asLine(String words, int lineWeight) {
-    boolean fits = body.length() <= Wire.MAX_SMALL_BODY_BYTES;
+    boolean fits = body.length() <= ApiProtocol.MAX_SMALL_BODY_BYTES;
     return fits ? new Exchange(method, uri, headers, body, lineWeight, words) : this;
   }
 }

@@ -101,7 +101,7 @@ public final class FencelineClient implements AutoCloseable {
         batch.complete().thenCompose(done -> completeReceipt(done.first())));
   }
 
-  /** Revokes up to {@link Wire#MAX_BATCH} targets, all or none. Each gets its own receipt. */
+  /** Revokes up to {@link ApiProtocol#MAX_BATCH} targets, all or none. Each gets its own receipt. */
   public Revocation<Accepted> revokeBatch(List<Target> targets) {
     return revokeBatch(targets, UUID.randomUUID().toString());
   }
@@ -155,7 +155,7 @@ public final class FencelineClient implements AutoCloseable {
         query(Exchange.post("/v1/grants", Bodies.of(grant)).asLine("grant"), GrantState.class));
   }
 
-  /** Grants up to {@link Wire#MAX_BATCH} items. A bulk load is quicker without the tickets. */
+  /** Grants up to {@link ApiProtocol#MAX_BATCH} items. A bulk load is quicker without the tickets. */
   public CompletableFuture<Granted> grantBatch(List<Grant> grants, boolean withTickets) {
     String uri = "/v1/grants/batch?tickets=" + withTickets;
     return bulk(query(Exchange.post(uri, Bodies.grants(grants)), Granted.class));
@@ -212,7 +212,7 @@ public final class FencelineClient implements AutoCloseable {
     return quick(query(rangeWait(first, last), Completion.class).until(Completion::complete));
   }
 
-  /** Sums up at most {@link Wire#MAX_BATCH} receipts as they stand now. */
+  /** Sums up at most {@link ApiProtocol#MAX_BATCH} receipts as they stand now. */
   public CompletableFuture<Summary> summary(long first, long last) {
     return bulk(query(Exchange.get("/v1/summary?first=" + first + "&last=" + last), Summary.class));
   }
@@ -233,7 +233,7 @@ public final class FencelineClient implements AutoCloseable {
   /** Replaces the list of components that must be registered. An empty one declares none. */
   public CompletableFuture<Void> declare(List<Declaration> declared) {
     return act(
-        Exchange.put("/v1/declarations", Wire.encode(Map.of("declared", declared))), Route.HEALTHY);
+        Exchange.put("/v1/declarations", ApiProtocol.encode(Map.of("declared", declared))), Route.HEALTHY);
   }
 
   /**
@@ -242,7 +242,7 @@ public final class FencelineClient implements AutoCloseable {
    */
   public CompletableFuture<byte[]> bundleFile(Manifest.Selection selection) {
     return bulk(
-        new Query<>(Exchange.slowPost("/v1/bundles", Wire.encode(selection)), Function.identity()));
+        new Query<>(Exchange.slowPost("/v1/bundles", ApiProtocol.encode(selection)), Function.identity()));
   }
 
   public CompletableFuture<Checkpoint.Signed> checkpoint() {
@@ -293,14 +293,14 @@ public final class FencelineClient implements AutoCloseable {
 
   /** A join token, with which this one host can {@link #enrol} once. */
   public CompletableFuture<IssuedToken> inviteHost(String host, Duration lifetime) {
-    byte[] body = Wire.encode(Map.of("host", host, "seconds", lifetime.toSeconds()));
+    byte[] body = ApiProtocol.encode(Map.of("host", host, "seconds", lifetime.toSeconds()));
     return quick(query(Exchange.post("/v1/join-tokens", body), IssuedToken.class));
   }
 
   /** Has a host's key certified. The profile's token must be that host's join token. */
   public CompletableFuture<Enrolment> enrol(PublicKey key) {
     byte[] body =
-        Wire.encode(Map.of("public_key", Base64.getEncoder().encodeToString(key.getEncoded())));
+        ApiProtocol.encode(Map.of("public_key", Base64.getEncoder().encodeToString(key.getEncoded())));
     return quick(query(Exchange.post("/v1/enrolments", body), Enrolment.class));
   }
 
@@ -318,7 +318,7 @@ public final class FencelineClient implements AutoCloseable {
 
   /** Adds a running node that was started to join. */
   public CompletableFuture<Void> addNode(String name, String peerAddress) {
-    byte[] body = Wire.encode(Map.of("address", peerAddress));
+    byte[] body = ApiProtocol.encode(Map.of("address", peerAddress));
     return act(Exchange.put("/v1/nodes/" + segment(name), body), Route.HEALTHY);
   }
 
@@ -328,7 +328,7 @@ public final class FencelineClient implements AutoCloseable {
 
   /** Sets the directories, the same on every node, that old history moves to. */
   public CompletableFuture<Void> setArchive(List<String> directories) {
-    byte[] body = Wire.encode(Map.of("directories", directories));
+    byte[] body = ApiProtocol.encode(Map.of("directories", directories));
     return act(Exchange.put("/v1/archive", body), Route.HEALTHY);
   }
 
@@ -374,7 +374,7 @@ public final class FencelineClient implements AutoCloseable {
   }
 
   private static <T> Query<T> query(Exchange exchange, Class<T> type) {
-    return new Query<>(exchange, json -> Wire.decode(json, type));
+    return new Query<>(exchange, json -> ApiProtocol.decode(json, type));
   }
 
   private CompletableFuture<Void> act(Exchange exchange, Route route) {

@@ -211,7 +211,7 @@ final class Link {
     RequestOptions options =
         new RequestOptions()
             .setMethod(exchange.method())
-            .setHost(Wire.SERVER_NAME)
+            .setHost(ApiProtocol.SERVER_NAME)
             .setPort(address.port())
             .setURI(exchange.uri());
     // A probe also goes to a node that may turn out to have been withdrawn.
@@ -225,7 +225,7 @@ final class Link {
 
   private HttpClientResponse heard(HttpClientResponse response) {
     silentNanos = 0;
-    boolean leadsNow = "true".equals(response.getHeader(Wire.LEADS));
+    boolean leadsNow = "true".equals(response.getHeader(ApiProtocol.LEADS));
     if (leadsNow && !leads) {
       leadsSinceNanos = System.nanoTime();
     }
@@ -237,7 +237,7 @@ final class Link {
     HttpConnectOptions options =
         new HttpConnectOptions()
             .setServer(SocketAddress.inetSocketAddress(address.port(), address.host()))
-            .setHost(Wire.SERVER_NAME)
+            .setHost(ApiProtocol.SERVER_NAME)
             .setPort(address.port())
             .setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
     // This way a client that is closing fails the future, and throws nothing.
@@ -287,7 +287,7 @@ final class Link {
     askedNanos = nowNanos;
     request(on.first(), PROBE)
         .compose(Replies::body)
-        .map(body -> Wire.decode(body.getBytes(), Readiness.class))
+        .map(body -> ApiProtocol.decode(body.getBytes(), Readiness.class))
         .onComplete(
             answer -> {
               if (on.equals(connections)) {

@@ -24,7 +24,7 @@ final class Replies {
       return body(response).compose(body -> Future.failedFuture(refusal(body.getBytes())));
     }
     Consumer<Buffer> documents = json -> reader.accept(new Document(json.getBytes()));
-    if (Wire.JSON_LINES.equals(response.getHeader("content-type"))) {
+    if (ApiProtocol.JSON_LINES.equals(response.getHeader("content-type"))) {
       return feed(response, RecordParser.newDelimited("\n", documents::accept));
     }
     return body(response).onSuccess(documents::accept).mapEmpty();
@@ -50,6 +50,6 @@ final class Replies {
   }
 
   static FencelineException refusal(byte[] problem) {
-    return new FencelineException(Wire.decode(problem, Problem.class));
+    return new FencelineException(ApiProtocol.decode(problem, Problem.class));
   }
 }

@@ -23,8 +23,8 @@ public record Revocation<T>(
   }
 
   static <T> Revocation<T> open(String idempotencyKey) {
-    if (!Wire.isIdempotencyKey(idempotencyKey)) {
-      throw new IllegalArgumentException(Wire.IDEMPOTENCY_KEY_RULE);
+    if (!ApiProtocol.isIdempotencyKey(idempotencyKey)) {
+      throw new IllegalArgumentException(ApiProtocol.IDEMPOTENCY_KEY_RULE);
     }
     return new Revocation<>(idempotencyKey, new CompletableFuture<>(), new CompletableFuture<>());
   }

@@ -34,7 +34,7 @@ final class RevokeGroupCall implements Call {
     }
     Exchange exchange =
         Exchange.post("/v1/calls", Bodies.group(revokes))
-            .asLine(Wire.CALL_REVOKES, 1 + (revokes.size() - 1) / REVOKES_PER_CALL);
+            .asLine(ApiProtocol.CALL_REVOKES, 1 + (revokes.size() - 1) / REVOKES_PER_CALL);
     if (exchange.line() != null) {
       lane.submit(new RevokeGroupCall(revokes, exchange), Route.HEALTHY);
     } else if (revokes.size() == 1) {

@@ -8,7 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.client.ConfigFile;
 import io.fenceline.client.Profile;
-import io.fenceline.client.Wire;
+import io.fenceline.client.ApiProtocol;
 import io.fenceline.protocol.Addresses;
 import io.fenceline.protocol.Authority;
 import io.fenceline.protocol.Credential;
@@ -306,7 +306,7 @@ public record ClusterFiles(Path directory) {
 
   private static List<String> hostsOf(ServerConfig config) {
     String apiHost = Addresses.parse(config.apiListen()).getHostString();
-    return List.of(Wire.SERVER_NAME, apiHost, "localhost", "127.0.0.1", "::1");
+    return List.of(ApiProtocol.SERVER_NAME, apiHost, "localhost", "127.0.0.1", "::1");
   }
 
   private void writeReceiptKeys(ServerConfig config, int quorum) throws IOException {

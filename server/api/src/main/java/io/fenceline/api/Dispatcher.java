@@ -10,7 +10,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.Problem;
-import io.fenceline.client.Wire;
+import io.fenceline.client.ApiProtocol;
 import io.netty.handler.codec.TooLongFrameException;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpServerRequest;
@@ -45,7 +45,7 @@ final class Dispatcher {
     HttpServerRequest request = http.request();
     request
         .response()
-        .putHeader(Wire.LEADS, Boolean.toString(access.service().leads()))
+        .putHeader(ApiProtocol.LEADS, Boolean.toString(access.service().leads()))
         .putHeader("cache-control", "no-store");
     String label = NO_ENDPOINT;
     try {

@@ -4,7 +4,7 @@ import static io.fenceline.client.Problem.Kind.INVALID;
 
 import io.fenceline.base.Texts;
 import io.fenceline.client.FencelineException;
-import io.fenceline.client.Wire;
+import io.fenceline.client.ApiProtocol;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
@@ -104,9 +104,9 @@ record Fields(Map<String, String> values, String noun) {
         parts.matches()
             ? Integer.parseInt(parts.group(1)) * (parts.group(2).equals("s") ? 1_000 : 1)
             : -1;
-    if (millis < 0 || millis > Wire.MAX_WAIT_MILLIS) {
+    if (millis < 0 || millis > ApiProtocol.MAX_WAIT_MILLIS) {
       throw invalid(
-          "wait", "must be like 500ms or 5s, and at most " + Wire.MAX_WAIT_MILLIS / 1_000 + "s");
+          "wait", "must be like 500ms or 5s, and at most " + ApiProtocol.MAX_WAIT_MILLIS / 1_000 + "s");
     }
     return millis;
   }

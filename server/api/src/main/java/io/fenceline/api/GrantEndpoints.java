@@ -11,7 +11,7 @@ import io.fenceline.base.Texts;
 import io.fenceline.client.GrantState;
 import io.fenceline.client.Granted;
 import io.fenceline.client.ListedGrant;
-import io.fenceline.client.Wire;
+import io.fenceline.client.ApiProtocol;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.GrantRequest;
@@ -105,7 +105,7 @@ record GrantEndpoints(Submitter log, Executor workers) {
                     new Target(name, g.getApp(), g.getScope()),
                     g.getEpoch(),
                     g.getLive(),
-                    Wire.end(g.getEndsMicros())))
+                    ApiProtocol.end(g.getEndsMicros())))
             .toList();
     return Reply.json(Map.of("grants", grants));
   }
@@ -144,6 +144,6 @@ record GrantEndpoints(Submitter log, Executor workers) {
     return new GrantState(
         state.getEpoch(),
         state.getTicket().isEmpty() ? null : state.getTicket(),
-        Wire.end(state.getEndsMicros()));
+        ApiProtocol.end(state.getEndsMicros()));
   }
 }

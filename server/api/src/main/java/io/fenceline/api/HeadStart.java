@@ -2,7 +2,7 @@ package io.fenceline.api;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.fenceline.client.Wire;
+import io.fenceline.client.ApiProtocol;
 import io.fenceline.receipt.Receipt;
 import io.netty.handler.ssl.OpenSsl;
 import io.vertx.core.Vertx;
@@ -29,7 +29,7 @@ public final class HeadStart {
 
   /** For a command that makes one call. */
   public static void begin() {
-    start(() -> Wire.decode("null".getBytes(US_ASCII), Receipt.class));
+    start(() -> ApiProtocol.decode("null".getBytes(US_ASCII), Receipt.class));
     start(() -> keyPair("EC", new ECGenParameterSpec("secp256r1")));
     start(() -> keyPair("XDH", NamedParameterSpec.X25519));
     start(HeadStart::tlsEngine);
@@ -37,7 +37,7 @@ public final class HeadStart {
   }
 
   public static void beginForLogNode() {
-    start(() -> Wire.decode("null".getBytes(US_ASCII), Receipt.class));
+    start(() -> ApiProtocol.decode("null".getBytes(US_ASCII), Receipt.class));
     start(() -> keyPair("Ed25519", NamedParameterSpec.ED25519));
     start(() -> {
       // The libraries log as they load, and what is logged during the logger's set-up is lost.

@@ -3,7 +3,7 @@ package io.fenceline.api;
 import static io.fenceline.api.ApiLimits.EVENT_LOOPS;
 import static io.fenceline.api.ApiLimits.STREAM_WINDOW_BYTES;
 
-import io.fenceline.client.Wire;
+import io.fenceline.client.ApiProtocol;
 import io.fenceline.history.History;
 import io.fenceline.log.CredentialRecords;
 import io.fenceline.log.Service;
@@ -161,7 +161,7 @@ final class HttpApi implements AutoCloseable {
         .setHttp2RstFloodWindowDuration(1)
         .setInitialSettings(
             new Http2Settings()
-                .setMaxConcurrentStreams(Wire.MAX_STREAMS)
+                .setMaxConcurrentStreams(ApiProtocol.MAX_STREAMS)
                 .setInitialWindowSize(STREAM_WINDOW_BYTES))
         .setHttp2ConnectionWindowSize(CONNECTION_WINDOW_BYTES);
   }

@@ -3,7 +3,7 @@ package io.fenceline.api;
 import static io.fenceline.client.Problem.Kind.TOO_SLOW;
 
 import io.fenceline.client.FencelineException;
-import io.fenceline.client.Wire;
+import io.fenceline.client.ApiProtocol;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
@@ -97,12 +97,12 @@ record HttpIncoming(HttpServerRequest request, ApiConnection connection) impleme
   /** Starts a streamed reply. The handler's result becomes its last line. */
   @Override
   public void announce(Object acceptance) {
-    if (header("accept").filter(accept -> accept.contains(Wire.JSON_LINES)).isPresent()) {
+    if (header("accept").filter(accept -> accept.contains(ApiProtocol.JSON_LINES)).isPresent()) {
       var _ =
           request
               .response()
               .setChunked(true)
-              .putHeader("content-type", Wire.JSON_LINES)
+              .putHeader("content-type", ApiProtocol.JSON_LINES)
               .write(Reply.json(acceptance).body());
     }
   }

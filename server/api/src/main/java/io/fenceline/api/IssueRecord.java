@@ -5,7 +5,7 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Comparator.comparing;
 
-import io.fenceline.client.Wire;
+import io.fenceline.client.ApiProtocol;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -44,7 +44,7 @@ public record IssueRecord(Path directory) {
     List<String> roleNames = roles.stream().sorted().map(Role::toString).toList();
     Path partial = Files.createTempFile(Files.createDirectories(directory), id, ".tmp");
     Files.write(
-        partial, Wire.encode(new Entry(FORMAT, id, kind, name, roleNames, now)), WRITE, SYNC);
+        partial, ApiProtocol.encode(new Entry(FORMAT, id, kind, name, roleNames, now)), WRITE, SYNC);
     Files.move(partial, directory.resolve(id + ".json"), ATOMIC_MOVE);
     try (FileChannel names = FileChannel.open(directory)) {
       names.force(true);
@@ -73,7 +73,7 @@ public record IssueRecord(Path directory) {
 
   private static Entry read(Path file) throws IOException {
     try {
-      Entry entry = Wire.decode(Files.readAllBytes(file), Entry.class);
+      Entry entry = ApiProtocol.decode(Files.readAllBytes(file), Entry.class);
       if (entry.format() != FORMAT) {
         throw new IOException(file + " is not of format version " + FORMAT);
       }

@@ -4,7 +4,7 @@ import static io.fenceline.client.Problem.Kind.FORBIDDEN;
 
 import io.fenceline.client.Completion;
 import io.fenceline.client.Summary;
-import io.fenceline.client.Wire;
+import io.fenceline.client.ApiProtocol;
 import io.fenceline.receipt.Proof;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.ReceiptHtml;
@@ -111,7 +111,7 @@ record ReceiptEndpoints(Receipts receipts, Cosigning cosigning, Executor workers
 
   private Future<Reply> summary(Call call) {
     long first = call.parameters().number("first", 1, Long.MAX_VALUE);
-    long last = call.parameters().number("last", first, first + Wire.MAX_BATCH - 1);
+    long last = call.parameters().number("last", first, first + ApiProtocol.MAX_BATCH - 1);
     return receipts
         .upToDate(call)
         .compose(_ -> receipts.exists(call, last))

@@ -3,7 +3,7 @@ package io.fenceline.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.client.Problem;
-import io.fenceline.client.Wire;
+import io.fenceline.client.ApiProtocol;
 import io.vertx.core.buffer.Buffer;
 
 /** An HTTP reply, or the last line of a streamed one. */
@@ -13,7 +13,7 @@ record Reply(int status, String contentType, Buffer body) {
   static final String HTML = "text/html; charset=utf-8";
 
   static Reply json(Object value) {
-    return json(200, Wire.encode(value));
+    return json(200, ApiProtocol.encode(value));
   }
 
   static Reply json(int status, byte[] json) {

@@ -15,7 +15,7 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.google.common.base.Utf8;
 import io.fenceline.client.FencelineException;
-import io.fenceline.client.Wire;
+import io.fenceline.client.ApiProtocol;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.protocol.pb.Target;
@@ -85,8 +85,8 @@ final class RequestReader {
   static List<RevokeRequest> group(byte[] body) {
     List<RevokeRequest> revokes =
         whole(body, reader -> reader.list("revokes", RequestReader::keyed));
-    if (revokes.isEmpty() || revokes.size() > Wire.MAX_GROUP) {
-      throw INVALID.because("'revokes' takes 1 to " + Wire.MAX_GROUP + " items");
+    if (revokes.isEmpty() || revokes.size() > ApiProtocol.MAX_GROUP) {
+      throw INVALID.because("'revokes' takes 1 to " + ApiProtocol.MAX_GROUP + " items");
     }
     return revokes;
   }
@@ -159,8 +159,8 @@ final class RequestReader {
     List<T> items = new ArrayList<>();
     inList = true;
     for (; parser.nextToken() != END_ARRAY; index++) {
-      if (index == Wire.MAX_BATCH) {
-        throw TOO_LARGE.because("a batch holds at most " + Wire.MAX_BATCH + " items");
+      if (index == ApiProtocol.MAX_BATCH) {
+        throw TOO_LARGE.because("a batch holds at most " + ApiProtocol.MAX_BATCH + " items");
       }
       items.add(element.read(this));
     }
@@ -176,8 +176,8 @@ final class RequestReader {
   private RevokeRequest keyed() throws IOException {
     key = "";
     Target target = item(Shape.TARGET, KEYED_FIELDS).getTarget();
-    if (!key.isEmpty() && !Wire.isIdempotencyKey(key)) {
-      throw invalid(Wire.IDEMPOTENCY_KEY_RULE);
+    if (!key.isEmpty() && !ApiProtocol.isIdempotencyKey(key)) {
+      throw invalid(ApiProtocol.IDEMPOTENCY_KEY_RULE);
     }
     return RevokeRequest.newBuilder().addTargets(target).setIdempotencyKey(key).build();
   }
@@ -278,7 +278,7 @@ final class RequestReader {
 
   private long micros(String name) throws IOException {
     try {
-      return Wire.endMicros(text(name));
+      return ApiProtocol.endMicros(text(name));
     } catch (IllegalArgumentException e) {
       throw invalid("'" + name + "' " + e.getMessage());
     }

@@ -9,7 +9,7 @@ import com.google.common.collect.Lists;
 import io.fenceline.client.Accepted;
 import io.fenceline.client.Completion;
 import io.fenceline.client.LiveAgain;
-import io.fenceline.client.Wire;
+import io.fenceline.client.ApiProtocol;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.LookupRequest;
@@ -86,7 +86,7 @@ record RevokeEndpoints(Submitter log, Receipts receipts, Executor workers, ApiMe
         .compose(answer -> {
           Accepted accepted = Tallies.accepted(answer, request.getTargetsList());
           request.clear();
-          return call.header("accept").orElse("").contains(Wire.JSON_LINES)
+          return call.header("accept").orElse("").contains(ApiProtocol.JSON_LINES)
               ? inTwoLines(call, accepted, waitMillis)
               : inOneReply(call, accepted, waitMillis);
         });
@@ -126,9 +126,9 @@ record RevokeEndpoints(Submitter log, Receipts receipts, Executor workers, ApiMe
   }
 
   private static RevokeRequest.Builder request(Call call) {
-    String key = call.header(Wire.IDEMPOTENCY_KEY).orElse("");
-    if (call.header(Wire.IDEMPOTENCY_KEY).isPresent() && !Wire.isIdempotencyKey(key)) {
-      throw INVALID.because(Wire.IDEMPOTENCY_KEY_RULE);
+    String key = call.header(ApiProtocol.IDEMPOTENCY_KEY).orElse("");
+    if (call.header(ApiProtocol.IDEMPOTENCY_KEY).isPresent() && !ApiProtocol.isIdempotencyKey(key)) {
+      throw INVALID.because(ApiProtocol.IDEMPOTENCY_KEY_RULE);
     }
     return RevokeRequest.newBuilder()
         .setRequester(call.token().name())

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.fenceline.client.GroupReplies;
-import io.fenceline.client.Wire;
+import io.fenceline.client.ApiProtocol;
 import io.fenceline.history.History;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Request;
@@ -131,7 +131,7 @@ record RevokeGroups(Submitter log, Receipts receipts, Access access, ApiMeters m
       return api.access
           .confirm(call)
           .compose(_ -> {
-            ((StreamSession.Streamed) call.incoming()).tell(Wire.LINE_RECEIPTS, line);
+            ((StreamSession.Streamed) call.incoming()).tell(ApiProtocol.LINE_RECEIPTS, line);
             return next();
           });
     }

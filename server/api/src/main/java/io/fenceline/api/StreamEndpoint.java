@@ -1,6 +1,6 @@
 package io.fenceline.api;
 
-import io.fenceline.client.Wire;
+import io.fenceline.client.ApiProtocol;
 import io.vertx.core.Future;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +22,7 @@ final class StreamEndpoint {
         Map.of(
             REVOKE,
             at.apply("/v1/revokes"),
-            Wire.CALL_REVOKES,
+            ApiProtocol.CALL_REVOKES,
             groups,
             "grant",
             at.apply("/v1/grants"),

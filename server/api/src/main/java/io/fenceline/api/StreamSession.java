@@ -3,7 +3,7 @@ package io.fenceline.api;
 import static io.fenceline.client.Problem.Kind.INVALID;
 
 import io.fenceline.client.Lines;
-import io.fenceline.client.Wire;
+import io.fenceline.client.ApiProtocol;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Timer;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** One open call stream. Its connection's event loop owns it. */
 final class StreamSession {
   /** A body, and the words before it. */
-  private static final int MAX_LINE_BYTES = Wire.MAX_SMALL_BODY_BYTES + 256;
+  private static final int MAX_LINE_BYTES = ApiProtocol.MAX_SMALL_BODY_BYTES + 256;
 
   /** A call's objects, from its line to its answer. */
   private static final int CALL_BYTES = 2 << 10;
@@ -82,7 +82,7 @@ final class StreamSession {
   }
 
   private void refuseRest(String why) {
-    out.write(0, Wire.LINE_PROBLEM, Wire.encode(INVALID.because(why).problem()));
+    out.write(0, ApiProtocol.LINE_PROBLEM, ApiProtocol.encode(INVALID.because(why).problem()));
     stopReading();
   }
 
@@ -101,7 +101,7 @@ final class StreamSession {
   }
 
   private void answer(long number, Reply reply) {
-    String kind = reply.status() < 300 ? Wire.LINE_DONE : Wire.LINE_PROBLEM;
+    String kind = reply.status() < 300 ? ApiProtocol.LINE_DONE : ApiProtocol.LINE_PROBLEM;
     out.write(number, kind, reply.body().getBytes());
     open--;
     endIfIdle();
@@ -204,7 +204,7 @@ final class StreamSession {
 
     @Override
     public Optional<String> header(String name) {
-      return Optional.ofNullable(name.equals(Wire.IDEMPOTENCY_KEY) ? key : null);
+      return Optional.ofNullable(name.equals(ApiProtocol.IDEMPOTENCY_KEY) ? key : null);
     }
 
     @Override
@@ -233,7 +233,7 @@ final class StreamSession {
 
     @Override
     public void announce(Object acceptance) {
-      tell(Wire.LINE_ACCEPTED, acceptance);
+      tell(ApiProtocol.LINE_ACCEPTED, acceptance);
     }
 
     @Override
@@ -243,7 +243,7 @@ final class StreamSession {
 
     /** Sends a line of this call's ahead of its reply. */
     void tell(String kind, Object value) {
-      out.write(number, kind, Wire.encode(value));
+      out.write(number, kind, ApiProtocol.encode(value));
     }
   }
 }

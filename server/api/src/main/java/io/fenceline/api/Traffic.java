@@ -3,7 +3,7 @@ package io.fenceline.api;
 import static io.fenceline.client.Problem.Kind.TOO_LARGE;
 
 import io.fenceline.client.FencelineException;
-import io.fenceline.client.Wire;
+import io.fenceline.client.ApiProtocol;
 import java.util.Locale;
 
 /** The kinds of request. Each has its own limits, so that no kind can crowd out another. */
@@ -29,7 +29,7 @@ enum Traffic {
    */
   PUBLIC(Integer.MAX_VALUE, 0, 0, false);
 
-  private static final int SMALL = Wire.MAX_SMALL_BODY_BYTES;
+  private static final int SMALL = ApiProtocol.MAX_SMALL_BODY_BYTES;
   private static final int LARGE = 8 << 20;
 
   final int maxOpen;

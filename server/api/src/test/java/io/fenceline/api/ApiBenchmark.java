@@ -8,7 +8,7 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.Search;
 import io.fenceline.client.Targets;
-import io.fenceline.client.Wire;
+import io.fenceline.client.ApiProtocol;
 import io.fenceline.guard.Guard;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -176,7 +176,7 @@ class ApiBenchmark {
     client.grantBatch(grants(batch), false).join();
     String body =
         new String(
-            Wire.encode(Map.of("targets", grants(batch).stream().map(Grant::target).toList())),
+            ApiProtocol.encode(Map.of("targets", grants(batch).stream().map(Grant::target).toList())),
             UTF_8);
     IntFunction<CompletableFuture<?>> revoke =
         i -> client.revoke(Targets.patient("o" + i)).complete();

@@ -14,7 +14,7 @@ import io.fenceline.client.Grant;
 import io.fenceline.client.Profile;
 import io.fenceline.client.Revocation;
 import io.fenceline.client.Targets;
-import io.fenceline.client.Wire;
+import io.fenceline.client.ApiProtocol;
 import io.fenceline.protocol.Credential;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Rejection;
@@ -145,7 +145,7 @@ class ClientTest {
     }
     revocations.forEach(revocation -> await(revocation.accepted()));
     // The window of 512 calls, of which four grouped revokes take one.
-    assertThat(first.service().held).hasSizeLessThan(4 * 512 + Wire.MAX_GROUP);
+    assertThat(first.service().held).hasSizeLessThan(4 * 512 + ApiProtocol.MAX_GROUP);
   }
 
   @Test

@@ -12,7 +12,7 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Profile;
 import io.fenceline.client.Status;
 import io.fenceline.client.Targets;
-import io.fenceline.client.Wire;
+import io.fenceline.client.ApiProtocol;
 import io.fenceline.protocol.Authority;
 import io.fenceline.protocol.CertificateTerms;
 import io.fenceline.protocol.Credential;
@@ -155,7 +155,7 @@ class ExpiryTest {
   @Test
   void nodesThatHaveExpiredElectAndServeAndAreRenewedWithoutARestart() throws Exception {
     for (ServerConfig config : cluster.files.configs()) {
-      List<String> names = List.of(Wire.SERVER_NAME, "127.0.0.1");
+      List<String> names = List.of(ApiProtocol.SERVER_NAME, "127.0.0.1");
       authority()
           .issueNode(config.name(), names, Instant.now().minusSeconds(60))
           .save(config.keys());
@@ -178,7 +178,7 @@ class ExpiryTest {
   @Test
   void whatHasNoEndKeepsWorkingAndIsListedUntilItIsWithdrawn() throws Exception {
     authority()
-        .issueNode("n2", List.of(Wire.SERVER_NAME), CertificateTerms.NO_END)
+        .issueNode("n2", List.of(ApiProtocol.SERVER_NAME), CertificateTerms.NO_END)
         .save(cluster.files.config("n2").keys());
     FencelineClient admin = start(Duration.ZERO);
     String claims = "flt1~0123456789abcdef~old~revoke";

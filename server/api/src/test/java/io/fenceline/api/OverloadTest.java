@@ -9,7 +9,7 @@ import io.fenceline.base.Clock;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Problem;
 import io.fenceline.client.Targets;
-import io.fenceline.client.Wire;
+import io.fenceline.client.ApiProtocol;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.util.List;
@@ -67,8 +67,8 @@ class OverloadTest {
     return lines
         .lines()
         .map(line -> line.split(" ", 3))
-        .filter(words -> words[1].equals(Wire.LINE_PROBLEM))
-        .map(words -> Wire.decode(words[2].getBytes(UTF_8), Problem.class))
+        .filter(words -> words[1].equals(ApiProtocol.LINE_PROBLEM))
+        .map(words -> ApiProtocol.decode(words[2].getBytes(UTF_8), Problem.class))
         .filter(problem -> problem.is(Problem.Kind.OVERLOADED))
         .toList();
   }

@@ -13,7 +13,7 @@ import io.fenceline.client.GroupReplies;
 import io.fenceline.client.Problem;
 import io.fenceline.client.Revocation;
 import io.fenceline.client.Targets;
-import io.fenceline.client.Wire;
+import io.fenceline.client.ApiProtocol;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.receipt.Receipt;
@@ -122,7 +122,7 @@ class RevokeGroupsTest {
         post(
             String.join(
                 ",",
-                IntStream.range(0, Wire.MAX_GROUP)
+                IntStream.range(0, ApiProtocol.MAX_GROUP)
                     .mapToObj(n -> "{'patient':'shared" + n + "'}")
                     .toList()));
 
@@ -132,9 +132,9 @@ class RevokeGroupsTest {
             .lines()
             .skip(1)
             .map(line -> line.split(" ", 3)[2].getBytes(UTF_8))
-            .flatMap(json -> Wire.decode(json, GroupReplies.Receipts.class).runs().stream())
+            .flatMap(json -> ApiProtocol.decode(json, GroupReplies.Receipts.class).runs().stream())
             .toList();
-    assertThat(runs).singleElement().matches(run -> run.alike().size() == Wire.MAX_GROUP - 1);
+    assertThat(runs).singleElement().matches(run -> run.alike().size() == ApiProtocol.MAX_GROUP - 1);
   }
 
   @Test
@@ -164,7 +164,7 @@ class RevokeGroupsTest {
     assertThat(post("{'patient':'dan'},{'patiend':'eve'}"))
         .startsWith("1 problem ")
         .contains("item 2");
-    assertThat(post("{'patient':'dan'},".repeat(Wire.MAX_GROUP) + "{'patient':'dan'}"))
+    assertThat(post("{'patient':'dan'},".repeat(ApiProtocol.MAX_GROUP) + "{'patient':'dan'}"))
         .startsWith("1 problem ");
     assertThat(await(client.preview(List.of(Targets.patient("dan")))).ended()).isOne();
   }
@@ -173,7 +173,7 @@ class RevokeGroupsTest {
     String line = post(String.join(",", revokes)).lines().findFirst().orElseThrow();
     assertThat(line).startsWith("1 accepted ");
     byte[] json = line.split(" ", 3)[2].getBytes(UTF_8);
-    return Wire.decode(json, GroupReplies.Outcomes.class).revokes();
+    return ApiProtocol.decode(json, GroupReplies.Outcomes.class).revokes();
   }
 
   private static String post(String items) {

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.base.FreePorts;
 import io.fenceline.client.Targets;
-import io.fenceline.client.Wire;
+import io.fenceline.client.ApiProtocol;
 import io.fenceline.receipt.Checkpoint;
 import io.fenceline.testkit.Child;
 import java.nio.file.Files;
@@ -69,12 +69,12 @@ class WitnessIT extends OnSite {
       revoke("other" + i);
     }
     Checkpoint.Signed older =
-        Wire.decode(Files.readAllBytes(site.file("old.json")), Checkpoint.Signed.class);
+        ApiProtocol.decode(Files.readAllBytes(site.file("old.json")), Checkpoint.Signed.class);
     Checkpoint.Signed newer = client.checkpoint().get();
-    Files.write(site.file("new.json"), Wire.encode(newer));
+    Files.write(site.file("new.json"), ApiProtocol.encode(newer));
     Files.write(
         site.file("proof.json"),
-        Wire.encode(
+        ApiProtocol.encode(
             client.consistency(older.unverified().size(), newer.unverified().size()).get()));
 
     String command =

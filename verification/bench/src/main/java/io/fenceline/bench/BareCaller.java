@@ -1,7 +1,7 @@
 package io.fenceline.bench;
 
 import io.fenceline.client.Profile;
-import io.fenceline.client.Wire;
+import io.fenceline.client.ApiProtocol;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -44,7 +44,7 @@ final class BareCaller implements AutoCloseable {
       var _ =
           send(request(node, "/readyz"))
               .thenAccept(reply -> {
-                if (reply.headers().allValues(Wire.LEADS).equals(List.of("true"))) {
+                if (reply.headers().allValues(ApiProtocol.LEADS).equals(List.of("true"))) {
                   leader = node;
                 }
               });

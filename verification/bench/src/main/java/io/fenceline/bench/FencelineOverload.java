@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fenceline.client.Revocation;
 import io.fenceline.client.Targets;
-import io.fenceline.client.Wire;
+import io.fenceline.client.ApiProtocol;
 import io.fenceline.receipt.Receipt;
 import java.util.List;
 import java.util.Map;
@@ -99,7 +99,7 @@ final class FencelineOverload implements Callable<Integer> {
       batches =
           IntStream.range(0, Math.max(1, grants / batch))
               .mapToObj(i -> Map.of("targets", population.shuffled((long) i * batch, batch)))
-              .map(Wire::encode)
+              .map(ApiProtocol::encode)
               .toList();
     }
 
@@ -131,7 +131,7 @@ final class FencelineOverload implements Callable<Integer> {
 
     private CompletableFuture<String> ask(String uri, int call) {
       String patient = population.prefix() + "-kept-" + call;
-      return small.post(uri, Wire.encode(Targets.grant(patient, "kept", "scope")));
+      return small.post(uri, ApiProtocol.encode(Targets.grant(patient, "kept", "scope")));
     }
 
     private CompletableFuture<String> revoke(int call, Histogram acceptNanos) {

@@ -7,7 +7,7 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
 import io.fenceline.client.Targets;
-import io.fenceline.client.Wire;
+import io.fenceline.client.ApiProtocol;
 import io.fenceline.receipt.Target;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,14 +56,14 @@ record Population(String prefix, int size, int apps) {
     ClosedLoop.Call call =
         (_, batch) -> {
           List<Grant> grants =
-              LongStream.range(batch * Wire.MAX_BATCH, Math.min((batch + 1) * Wire.MAX_BATCH, size))
+              LongStream.range(batch * ApiProtocol.MAX_BATCH, Math.min((batch + 1) * ApiProtocol.MAX_BATCH, size))
                   .mapToObj(number -> new Grant(grant(number), 0))
                   .toList();
           if (await(client.grantBatch(grants, false)).granted() != grants.size()) {
             throw new IllegalStateException("some grants were not granted");
           }
         };
-    ClosedLoop.Result result = ClosedLoop.forCalls(Math.ceilDiv(size, Wire.MAX_BATCH), 8, call);
+    ClosedLoop.Result result = ClosedLoop.forCalls(Math.ceilDiv(size, ApiProtocol.MAX_BATCH), 8, call);
     return Report.perSecond(size, result.elapsedNanos());
   }
 
@@ -81,9 +81,9 @@ record Population(String prefix, int size, int apps) {
 
   private List<GrantState> states(FencelineClient client, int count) {
     List<GrantState> states = new ArrayList<>();
-    for (int first = 0; first < Math.min(count, size); first += Wire.MAX_BATCH) {
+    for (int first = 0; first < Math.min(count, size); first += ApiProtocol.MAX_BATCH) {
       states.addAll(
-          await(client.lookUpBatch(shuffled(first, Math.min(Wire.MAX_BATCH, count - first)))));
+          await(client.lookUpBatch(shuffled(first, Math.min(ApiProtocol.MAX_BATCH, count - first)))));
     }
     return states;
   }

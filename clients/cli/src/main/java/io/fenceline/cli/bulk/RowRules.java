@@ -3,7 +3,7 @@ package io.fenceline.cli.bulk;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Sets;
-import io.fenceline.client.Wire;
+import io.fenceline.client.ApiProtocol;
 import io.fenceline.log.Limits;
 import io.fenceline.receipt.Printable;
 import io.fenceline.receipt.Target;
@@ -115,7 +115,7 @@ public record RowRules(boolean granting, Reach reach, Headings headings) {
   private @Nullable Instant ends(Map<Column, String> cells) {
     String value = text(cells, Column.ENDS);
     try {
-      return granting && !value.isEmpty() ? Wire.end(Wire.endMicros(value)) : null;
+      return granting && !value.isEmpty() ? ApiProtocol.end(ApiProtocol.endMicros(value)) : null;
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException("the end " + e.getMessage(), e);
     }

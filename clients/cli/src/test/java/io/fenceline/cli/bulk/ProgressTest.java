@@ -5,7 +5,7 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fenceline.client.Wire;
+import io.fenceline.client.ApiProtocol;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,7 +46,7 @@ class ProgressTest {
     try (Progress progress = Progress.open(path, rows, "c1", null, true)) {
       assertThat(progress.firstReceipt("0")).isEmpty();
       key = progress.idempotencyKey("999999" + "ab".repeat(7));
-      assertThat(Wire.isIdempotencyKey(key)).isTrue();
+      assertThat(ApiProtocol.isIdempotencyKey(key)).isTrue();
       assertThat(progress.idempotencyKey("0")).isNotEqualTo(firstKey);
     }
     try (Progress progress = Progress.open(path, rows, "c1", null, false)) {

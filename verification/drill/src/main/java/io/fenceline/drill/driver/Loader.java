@@ -6,7 +6,7 @@ import com.google.common.collect.Lists;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
-import io.fenceline.client.Wire;
+import io.fenceline.client.ApiProtocol;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -47,8 +47,8 @@ final class Loader {
   private void load() {
     int count = tickets.population().loaded();
     try {
-      for (int first; (first = next.getAndAdd(Wire.MAX_BATCH)) < count; ) {
-        load(first, Math.min(count, first + Wire.MAX_BATCH));
+      for (int first; (first = next.getAndAdd(ApiProtocol.MAX_BATCH)) < count; ) {
+        load(first, Math.min(count, first + ApiProtocol.MAX_BATCH));
       }
     } finally {
       next.set(count);
@@ -75,9 +75,9 @@ final class Loader {
   private void learnTickets() {
     int count = tickets.population().loaded();
     List<Integer> firsts =
-        IntStream.iterate(0, i -> i < count, i -> i + Wire.MAX_BATCH).boxed().toList();
+        IntStream.iterate(0, i -> i < count, i -> i + ApiProtocol.MAX_BATCH).boxed().toList();
     List<Integer> lasts =
-        firsts.stream().map(i -> Math.min(count, i + Wire.MAX_BATCH) - 1).toList();
+        firsts.stream().map(i -> Math.min(count, i + ApiProtocol.MAX_BATCH) - 1).toList();
     List<Ticket> ofFirsts = lookUp(firsts);
     List<Ticket> ofLasts = lookUp(lasts);
     for (int i = 0; i < firsts.size(); i++) {
@@ -91,7 +91,7 @@ final class Loader {
   }
 
   private List<Ticket> lookUp(List<Integer> grants) {
-    return Lists.partition(grants.stream().map(tickets::targetOf).toList(), Wire.MAX_BATCH).stream()
+    return Lists.partition(grants.stream().map(tickets::targetOf).toList(), ApiProtocol.MAX_BATCH).stream()
         .flatMap(targets -> await(client.lookUpBatch(targets)).stream())
         .map(state -> Ticket.parse(Objects.requireNonNull(state.ticket())))
         .toList();

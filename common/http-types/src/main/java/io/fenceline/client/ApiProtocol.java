@@ -14,7 +14,7 @@ import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
 
 /** What the client and the server agree on in version 1 of the HTTP API. */
-public final class Wire {
+public final class ApiProtocol {
   public static final String JSON_LINES = "application/jsonl";
   public static final String IDEMPOTENCY_KEY = "idempotency-key";
 
@@ -61,7 +61,7 @@ public final class Wire {
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .build();
 
-  private Wire() {}
+  private ApiProtocol() {}
 
   /**
    * Reads a grant's end, as microseconds since 1970.

@@ -2,7 +2,7 @@ package io.fenceline.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.fenceline.api.HeadStart;
+import io.fenceline.api.Preloader;
 import io.fenceline.sidecar.SidecarCommand;
 import java.io.PrintWriter;
 import java.time.Instant;
@@ -87,10 +87,10 @@ public final class Main {
     if (args.length > 0 && EVERYDAY_CALLS.contains(args[0])) {
       // A second key share would cost each handshake 30 ms, and every node takes this one.
       System.setProperty("jdk.tls.namedGroups", "x25519");
-      HeadStart.begin();
+      Preloader.begin();
     }
     if (args.length > 0 && args[0].equals("log")) {
-      HeadStart.beginForLogNode();
+      Preloader.beginForLogNode();
     }
     PrintWriter out = new PrintWriter(System.out, true, UTF_8);
     System.exit(run(out, new PrintWriter(System.err, true, UTF_8), args));

@@ -1,7 +1,32 @@
 package io.fenceline.api;
 
-import static io.fenceline.api.ApiLimits.EVENT_LOOPS;
-import static io.fenceline.api.ApiLimits.STREAM_WINDOW_BYTES;
+import io.fenceline.api.http.CredentialReport;
+import io.fenceline.api.http.Listener;
+import io.fenceline.api.http.StreamEndpoint;
+import io.fenceline.api.http.Access;
+import io.fenceline.api.http.Admission;
+import io.fenceline.api.http.ApiMeters;
+import io.fenceline.api.http.Dispatcher;
+import io.fenceline.api.http.ApiLimits;
+import io.fenceline.api.http.Endpoint;
+import io.fenceline.api.endpoint.DeclarationEndpoints;
+import io.fenceline.api.endpoint.StaticFiles;
+import io.fenceline.api.endpoint.BundleEndpoints;
+import io.fenceline.api.endpoint.LogClient;
+import io.fenceline.api.endpoint.Cosigning;
+import io.fenceline.api.endpoint.AdminEndpoints;
+import io.fenceline.api.endpoint.AuditEndpoints;
+import io.fenceline.api.endpoint.RevokeEndpoints;
+import io.fenceline.api.endpoint.ReceiptEndpoints;
+import io.fenceline.api.endpoint.CredentialEndpoints;
+import io.fenceline.api.endpoint.HistoryReader;
+import io.fenceline.api.endpoint.MonitorEndpoints;
+import io.fenceline.api.endpoint.GrantEndpoints;
+import io.fenceline.api.endpoint.RevokeGroupEndpoint;
+import io.fenceline.api.endpoint.RollCallEndpoints;
+
+import static io.fenceline.api.http.ApiLimits.EVENT_LOOPS;
+import static io.fenceline.api.http.ApiLimits.STREAM_WINDOW_BYTES;
 
 import io.fenceline.client.ApiProtocol;
 import io.fenceline.history.History;
@@ -48,7 +73,7 @@ final class HttpApi implements AutoCloseable {
               .setEventLoopPoolSize(EVENT_LOOPS)
               .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
   private final List<ExecutorService> pools = new ArrayList<>();
-  private final ScheduledExecutorService chores =
+  private final ScheduledExecutorService certificateTimer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("api-certificate").daemon().factory());
   private final List<Endpoint> endpoints;
@@ -68,8 +93,8 @@ final class HttpApi implements AutoCloseable {
     Gauge.builder(
             "fenceline.credentials.in.trouble", () -> credentials.list(List.of(node)).inTrouble())
         .register(registry);
-    Submitter log = new Submitter(service);
-    Receipts receipts = new Receipts(log, history, pool("receipts", 2));
+    LogClient log = new LogClient(service);
+    HistoryReader receipts = new HistoryReader(log, history, pool("receipts", 2));
     Executor queries = pool("queries", 2);
     Cosigning cosigning = new Cosigning(service, keys);
     List<Endpoint> plain =
@@ -90,7 +115,7 @@ final class HttpApi implements AutoCloseable {
             .flatMap(List::stream)
             .toList();
     Access access = new Access(keys.tokens(), service, credentials);
-    Endpoint groups = new RevokeGroups(log, receipts, access, meters).endpoint();
+    Endpoint groups = new RevokeGroupEndpoint(log, receipts, access, meters).endpoint();
     Endpoint calls = new StreamEndpoint(plain, groups, access, meters).endpoint();
     endpoints = Stream.concat(Stream.of(calls), plain.stream()).toList();
     dispatcher = new Dispatcher(endpoints, access, admission, meters);
@@ -116,7 +141,7 @@ final class HttpApi implements AutoCloseable {
           .toCompletionStage()
           .toCompletableFuture()
           .join();
-      var _ = api.chores.scheduleWithFixedDelay(certificate::tend, 0, 500, TimeUnit.MILLISECONDS);
+      var _ = api.certificateTimer.scheduleWithFixedDelay(certificate::tend, 0, 500, TimeUnit.MILLISECONDS);
       return api;
     } catch (CompletionException e) {
       api.close();
@@ -134,7 +159,7 @@ final class HttpApi implements AutoCloseable {
     // The listeners go first, or a connection could be accepted onto a loop that has stopped.
     List.copyOf(vertx.deploymentIDs()).forEach(id -> vertx.undeploy(id).await());
     vertx.close().await();
-    chores.close();
+    certificateTimer.close();
     pools.forEach(ExecutorService::close);
   }
 

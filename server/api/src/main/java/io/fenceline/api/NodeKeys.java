@@ -13,7 +13,7 @@ import java.util.function.Function;
  *
  * @param publicKey the text of the cluster's public key file
  */
-record NodeKeys(Credential credential, Tokens tokens, Signer signer, String publicKey) {
+public record NodeKeys(Credential credential, Tokens tokens, Signer signer, String publicKey) {
   static final String TOKEN_KEY_FILE = "token.key";
   static final String SIGNER_FILE = "receipt-signer.key";
   static final String PUBLIC_KEY_FILE = "receipt.pub";
@@ -29,7 +29,7 @@ record NodeKeys(Credential credential, Tokens tokens, Signer signer, String publ
   }
 
   /** Reads a key file, and names it in any complaint. */
-  static <T> T parse(Path file, Function<String, T> parser) throws IOException {
+  public static <T> T parse(Path file, Function<String, T> parser) throws IOException {
     try {
       return parser.apply(Files.readString(file));
     } catch (IllegalArgumentException e) {

@@ -19,11 +19,11 @@ public record Token(
     roles = Set.copyOf(roles);
   }
 
-  boolean isEndless() {
+  public boolean isEndless() {
     return ends.equals(CertificateTerms.NO_END);
   }
 
-  Duration lifetime() {
+  public Duration lifetime() {
     return Duration.between(starts, ends);
   }
 

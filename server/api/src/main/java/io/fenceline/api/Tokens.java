@@ -58,7 +58,7 @@ public final class Tokens {
     return issue(name, roles, Instant.now(), LIFETIME);
   }
 
-  Token issue(String name, Set<Role> roles, Instant now, Duration lifetime) {
+  public Token issue(String name, Set<Role> roles, Instant now, Duration lifetime) {
     if (!name.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,63}")) {
       throw new IllegalArgumentException(
           "a token's name is 1 to 64 letters, digits, dots, dashes and underscores");
@@ -70,7 +70,7 @@ public final class Tokens {
   }
 
   /** The same token with a later end, once half of its life is over. Until then, itself. */
-  Token renew(Token token, Instant now) {
+  public Token renew(Token token, Instant now) {
     boolean due =
         !token.isEndless() && now.isAfter(token.starts().plus(token.lifetime().dividedBy(2)));
     return due ? make(token.id(), token.name(), token.roles(), now, token.lifetime()) : token;

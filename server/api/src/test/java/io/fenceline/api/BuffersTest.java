@@ -1,5 +1,8 @@
 package io.fenceline.api;
 
+import io.fenceline.api.http.Dispatcher;
+import io.fenceline.api.http.ApiLimits;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;

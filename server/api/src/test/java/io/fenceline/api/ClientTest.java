@@ -1,5 +1,7 @@
 package io.fenceline.api;
 
+import io.fenceline.api.http.ApiLimits;
+
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static io.fenceline.client.FencelineClient.await;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;

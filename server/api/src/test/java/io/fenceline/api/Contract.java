@@ -1,5 +1,6 @@
 package io.fenceline.api;
 
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -91,7 +92,7 @@ final class Contract {
   private static JsonNode read() {
     try {
       JsonNode document =
-          new YAMLMapper().readTree(StaticFiles.class.getResource("openapi.yaml").openStream());
+          new YAMLMapper().readTree(Server.class.getResource("openapi.yaml").openStream());
       close(document);
       return document;
     } catch (IOException e) {

@@ -1,5 +1,7 @@
 package io.fenceline.api;
 
+import io.fenceline.api.http.ApiLimits;
+
 import com.google.protobuf.ByteString;
 import io.fenceline.history.History;
 import io.fenceline.protocol.pb.Cause;

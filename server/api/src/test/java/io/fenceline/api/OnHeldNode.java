@@ -1,5 +1,7 @@
 package io.fenceline.api;
 
+import io.fenceline.api.http.ApiLimits;
+
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Path;

@@ -1,5 +1,7 @@
 package io.fenceline.api;
 
+import io.fenceline.api.http.RequestKind;
+
 import static io.fenceline.client.FencelineClient.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
@@ -24,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A real node, whose disk is held until it has turned some of a flood away. */
 @Timeout(120)
 class OverloadTest {
-  private static final int OFFERED = 5 * Traffic.REVOKE.maxOpen;
+  private static final int OFFERED = 5 * RequestKind.REVOKE.maxOpen;
   private static final String REFUSALS = "endpoint=\"POST /v1/revokes\",status=\"429\"";
 
   @Test
@@ -57,7 +59,7 @@ class OverloadTest {
       List<Problem> refused = overloads(reply.get().raw().body());
       int admitted = OFFERED - refused.size();
       assertThat(refused).isNotEmpty().allMatch(each -> each.retryAfterMillis() > 0);
-      assertThat(admitted).isGreaterThanOrEqualTo(Traffic.REVOKE.maxOpen);
+      assertThat(admitted).isGreaterThanOrEqualTo(RequestKind.REVOKE.maxOpen);
       assertThat(client.revoke(Targets.patient("last")).await().id()).isEqualTo(admitted + 1L);
       assertThat(await(client.completion(1, admitted)).complete()).isTrue();
     }

@@ -1,5 +1,10 @@
 package io.fenceline.api;
 
+import io.fenceline.api.http.Problems;
+import io.fenceline.api.http.RequestKind;
+import io.fenceline.api.http.Endpoint;
+import io.fenceline.api.endpoint.StaticFiles;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -131,7 +136,7 @@ class RefusalTest extends OnHeldNode {
     }
     assertThat(http.get("/v1/status").status()).isEqualTo(200);
 
-    queueRevokes(Traffic.REVOKE.maxOpen);
+    queueRevokes(RequestKind.REVOKE.maxOpen);
     assertThat(http.post("/v1/revokes", GRANT).json().get("retry_after_millis").asInt())
         .isPositive();
   }

@@ -1,5 +1,7 @@
 package io.fenceline.api;
 
+import io.fenceline.api.http.ApiLimits;
+
 import static io.fenceline.client.FencelineClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
 

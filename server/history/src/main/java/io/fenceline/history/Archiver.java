@@ -34,12 +34,12 @@ final class Archiver {
 
   private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
 
-  private final Store store;
+  private final HistoryStore store;
   private final List<Path> directories;
   private final String node;
 
   /** Throws unless the directories exist, and are enough. */
-  Archiver(Store store, List<Path> directories, String node) throws IOException {
+  Archiver(HistoryStore store, List<Path> directories, String node) throws IOException {
     Set<Path> distinct = new LinkedHashSet<>();
     for (Path directory : directories) {
       if (!directory.isAbsolute() || !Files.isDirectory(directory)) {

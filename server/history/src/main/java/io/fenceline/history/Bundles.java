@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** Ties evidence and its logged manifest to a checkpoint. */
-record Bundles(Reading reading) {
+record Bundles(HistoryView view) {
   Bundle prove(Evidence evidence, Evidence.Findings findings, long event, Signer signer) {
     Unpacker stored = storedManifest(event);
     long leaf = stored.number();
@@ -24,10 +24,10 @@ record Bundles(Reading reading) {
     } catch (InvalidProtocolBufferException e) {
       throw new HistoryException("the history is damaged", e);
     }
-    Receipts receipts = new Receipts(reading);
+    ReceiptBuilder receipts = new ReceiptBuilder(view);
     Checkpoint.Signed signed = receipts.checkpoint(signer);
-    Merkle.Subtrees subtrees = reading.subtrees();
-    Tree tree = reading.head.tree();
+    Merkle.Subtrees subtrees = view.subtrees();
+    Tree tree = view.head.tree();
     List<byte[]> hashes = MultiProof.of(subtrees, findings.leaves().navigableKeySet(), tree.size());
     if (!MultiProof.includes(tree.root(), tree.size(), findings.leaves(), hashes)) {
       throw new HistoryException("the history is damaged: a leaf does not match its record");
@@ -41,18 +41,18 @@ record Bundles(Reading reading) {
             signed.endorsement(),
             null);
     return new Bundle(
-        header, findings.summary(), evidence, Lists.transform(hashes, Receipts::base64));
+        header, findings.summary(), evidence, Lists.transform(hashes, ReceiptBuilder::base64));
   }
 
   /** It was logged a moment ago, so it is in the newest era, or seldom the one before. */
   private Unpacker storedManifest(long event) {
-    int newest = reading.head.eras().size();
+    int newest = view.head.eras().size();
     for (int era = newest; era >= Math.max(1, newest - 1); era--) {
-      Optional<Cursor.Entry> found = reading.shelves.ceiling(Key.of(era, Key.Kind.MANIFEST, event));
+      Optional<Cursor.Entry> found = view.records.ceiling(Key.of(era, Key.Kind.MANIFEST, event));
       if (found.isPresent() && found.get().number == event) {
         return found.get().unpacker();
       }
     }
-    throw Shelves.lacks(Key.of(newest, Key.Kind.MANIFEST, event));
+    throw RecordLookup.lacks(Key.of(newest, Key.Kind.MANIFEST, event));
   }
 }

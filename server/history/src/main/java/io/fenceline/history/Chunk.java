@@ -11,7 +11,7 @@ record Chunk(long firstLeaf, List<Revoke> revokes) {
   /** Enough to share out the request's own fields, and few enough to read for a single revoke. */
   static final int MAX_REVOKES = 64;
 
-  static Chunk unpack(long last, Unpacker in, Founding founding) {
+  static Chunk unpack(long last, Unpacker in, ClusterIdentity founding) {
     long firstLeaf = last + in.number();
     String requester = in.text();
     Moment requested = in.moment(0);

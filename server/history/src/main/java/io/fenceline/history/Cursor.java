@@ -58,20 +58,20 @@ final class Cursor implements AutoCloseable {
 
   /** Sees the store as it is now, whatever is dropped from it later. */
   static Cursor over(RocksDB db) {
-    RocksIterator iterator = db.newIterator(Tuning.READ);
+    RocksIterator iterator = db.newIterator(StoreOptions.READ);
     return new Cursor(
         "the history in " + db.getName(), iterator, iterator::key, iterator::value, () -> {});
   }
 
   static Cursor over(Path segment) {
-    SstFileReader reader = new SstFileReader(Tuning.SEGMENT);
+    SstFileReader reader = new SstFileReader(StoreOptions.SEGMENT);
     try {
       reader.open(segment.toString());
     } catch (RocksDBException e) {
       reader.close();
       throw new HistoryException("the segment " + segment + " is missing or damaged", e);
     }
-    SstFileReaderIterator iterator = reader.newIterator(Tuning.READ);
+    SstFileReaderIterator iterator = reader.newIterator(StoreOptions.READ);
     return new Cursor(
         "the segment " + segment, iterator, iterator::key, iterator::value, reader::close);
   }

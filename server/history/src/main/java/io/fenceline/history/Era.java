@@ -15,20 +15,20 @@ import java.util.HexFormat;
 record Era(
     int number,
     int format,
-    Founding founding,
+    ClusterIdentity founding,
     long firstLeaf,
     long firstVersion,
-    Span revokes,
+    PositionSpan revokes,
     ByteString root,
     ByteString archivedDigest) {
   static Era unpack(int format, Unpacker in) {
     return new Era(
         in.integer(),
         format,
-        Founding.unpack(in),
+        ClusterIdentity.unpack(in),
         in.number(),
         in.number(),
-        Span.unpack(in),
+        PositionSpan.unpack(in),
         in.bytes(),
         in.bytes());
   }
@@ -38,7 +38,7 @@ record Era(
     revokes.pack(out.number(firstLeaf).number(firstVersion)).bytes(root).bytes(archivedDigest);
   }
 
-  Era with(Span span) {
+  Era with(PositionSpan span) {
     return new Era(number, format, founding, firstLeaf, firstVersion, span, root, archivedDigest);
   }
 

@@ -37,7 +37,7 @@ final class Events {
     return Moment.ofMicros(moment.getEarliestMicros(), moment.getLatestMicros());
   }
 
-  static List<Revoke> revokes(Revoked request, Founding founding) {
+  static List<Revoke> revokes(Revoked request, ClusterIdentity founding) {
     Moment requested = moment(request.getRequested());
     Moment accepted = moment(request.getAccepted());
     List<Revoke> revokes = new ArrayList<>(request.getItemsCount());

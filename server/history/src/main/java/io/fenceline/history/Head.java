@@ -21,7 +21,7 @@ record Head(
     long calledThrough,
     RegistryVersion registry,
     RangeSet<Long> open,
-    Span zone,
+    PositionSpan zone,
     Postings postings,
     List<Era> eras,
     Tree tree) {

@@ -53,7 +53,7 @@ public final class History implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(History.class);
 
   private final String node;
-  private final Writer writer;
+  private final HistoryWriter writer;
   private final ScheduledExecutorService archiveThread =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("history-archiver").daemon().factory());
@@ -63,7 +63,7 @@ public final class History implements AutoCloseable {
   History(Path directory, String node, Consumer<Throwable> fatal, long eraLeaves)
       throws IOException {
     this.node = node;
-    this.writer = new Writer(directory, Store.create(directory, eraLeaves), fatal);
+    this.writer = new HistoryWriter(directory, HistoryStore.create(directory, eraLeaves), fatal);
   }
 
   /**
@@ -168,7 +168,7 @@ public final class History implements AutoCloseable {
     long first = ids.first();
     long last = first - 1;
     for (long id : ids) {
-      if (id != last + 1 || id - first == Writer.LONGEST_RUN) {
+      if (id != last + 1 || id - first == HistoryWriter.LONGEST_RUN) {
         runs.add(writer.anySealed(first, last));
         first = id;
       }
@@ -186,7 +186,7 @@ public final class History implements AutoCloseable {
 
   /** The compact receipts of those that are complete, in the order given. */
   public List<Receipt> complete(Collection<Long> ids) {
-    return read(reading -> new Receipts(reading).complete(ids));
+    return read(view -> new ReceiptBuilder(view).complete(ids));
   }
 
   /**
@@ -200,7 +200,7 @@ public final class History implements AutoCloseable {
 
   /** A receipt's roll call. One from before there were roll calls has none. */
   public Optional<RollCall> rollCall(long position, Signer signer) {
-    return read(reading -> new RollCalls(reading).of(position, signer));
+    return read(view -> new RollCallBuilder(view).of(position, signer));
   }
 
   /** The id of the newest receipt, or 0. */
@@ -214,23 +214,23 @@ public final class History implements AutoCloseable {
 
   /** The compact receipt. While it is pending, every component counts as pending. */
   public Optional<Receipt> compact(long position) {
-    return read(reading -> new Receipts(reading).compact(position));
+    return read(view -> new ReceiptBuilder(view).compact(position));
   }
 
   /** The receipt with every component, and with its proof if it is complete. */
   public Optional<Receipt> full(long position, Signer signer) {
-    return read(reading -> new Receipts(reading).full(position, signer));
+    return read(view -> new ReceiptBuilder(view).full(position, signer));
   }
 
   /**
    * The receipt with every component and no proof: by its seal if that is here, or by the leader.
    */
   public Optional<Receipt> pending(long position, Progress progress) {
-    return read(reading -> new Receipts(reading).pending(position, progress));
+    return read(view -> new ReceiptBuilder(view).pending(position, progress));
   }
 
   public Page search(Query query) {
-    return read(reading -> Search.page(reading, query));
+    return read(view -> PageSearch.page(view, query));
   }
 
   /**
@@ -242,12 +242,12 @@ public final class History implements AutoCloseable {
    *     take over {@code maxBytes} of heap
    */
   public Optional<Evidence> evidence(Manifest.Selection selection, long through, long maxBytes) {
-    return read(reading -> new Gathering(reading, maxBytes).gather(selection, through));
+    return read(view -> new EvidenceReader(view, maxBytes).gather(selection, through));
   }
 
   /** Proves evidence, and the manifest of it that was logged as this event, which must be held. */
   public Bundle bundle(Evidence evidence, Evidence.Findings findings, long event, Signer signer) {
-    return read(reading -> new Bundles(reading).prove(evidence, findings, event, signer));
+    return read(view -> new Bundles(view).prove(evidence, findings, event, signer));
   }
 
   /** The newest registry version. It is in memory. */
@@ -256,13 +256,13 @@ public final class History implements AutoCloseable {
   }
 
   public Optional<Roster> roster(long version) {
-    return read(reading -> {
-      RegistryVersion newest = reading.head.registry();
+    return read(view -> {
+      RegistryVersion newest = view.head.registry();
       if (version < 0 || version > newest.version()) {
         return Optional.empty();
       }
       return Optional.of(
-          (version == newest.version() ? newest : reading.registry(version)).roster());
+          (version == newest.version() ? newest : view.registry(version)).roster());
     });
   }
 
@@ -273,12 +273,12 @@ public final class History implements AutoCloseable {
 
   /** Signs the log as this node has it now. */
   public Checkpoint.Signed checkpoint(Signer signer) {
-    return read(reading -> new Receipts(reading).checkpoint(signer));
+    return read(view -> new ReceiptBuilder(view).checkpoint(signer));
   }
 
   /** The log as it was at this size, or empty if it has not reached it. */
   public Optional<Checkpoint> checkpointAt(long size) {
-    return read(reading -> new Receipts(reading).checkpointAt(size));
+    return read(view -> new ReceiptBuilder(view).checkpointAt(size));
   }
 
   /**
@@ -287,7 +287,7 @@ public final class History implements AutoCloseable {
    * @throws IllegalArgumentException if this node's log has not had both sizes
    */
   public ConsistencyProof consistency(long from, long to) {
-    return read(reading -> new Receipts(reading).consistency(from, to));
+    return read(view -> new ReceiptBuilder(view).consistency(from, to));
   }
 
   @Override
@@ -312,7 +312,7 @@ public final class History implements AutoCloseable {
     archiveTrouble = trouble;
   }
 
-  private List<String> archive(Store store, long scrub) throws IOException {
+  private List<String> archive(HistoryStore store, long scrub) throws IOException {
     try {
       return new Archiver(store, archives, node)
           .round(
@@ -328,9 +328,9 @@ public final class History implements AutoCloseable {
     }
   }
 
-  private <T> T read(Function<Reading, T> question) {
-    try (Reading reading = new Reading(writer.acquire(), archives)) {
-      return question.apply(reading);
+  private <T> T read(Function<HistoryView, T> question) {
+    try (HistoryView view = new HistoryView(writer.acquire(), archives)) {
+      return question.apply(view);
     }
   }
 }

@@ -32,7 +32,7 @@ record Key(int era, Kind kind, int group, long number) {
     REGISTRY('V'),
     /** A full tile of the {@link Tree}. */
     TILE('T'),
-    /** A {@link Span} of about a thousand revokes, under its last position. */
+    /** A {@link PositionSpan} of about a thousand revokes, under its last position. */
     ZONE('Z'),
     /** One bucket of {@link Postings}, under the last position that they reach. */
     INDEX('I');

@@ -139,7 +139,7 @@ final class Postings {
     return pack(out, IntStream.range(0, size).toArray());
   }
 
-  void store(int era, Recorder.Sink sink) {
+  void store(int era, EventRecorder.Sink sink) {
     IntStream.Builder[] buckets = new IntStream.Builder[BUCKETS];
     Arrays.setAll(buckets, _ -> IntStream.builder());
     for (int i = 0; i < size; i++) {

@@ -52,7 +52,7 @@ final class Segment {
       throws IOException, RocksDBException {
     Path draft = file.resolveSibling(file.getFileName() + "." + node + ".draft");
     try (EnvOptions env = new EnvOptions();
-        SstFileWriter writer = new SstFileWriter(env, Tuning.SEGMENT)) {
+        SstFileWriter writer = new SstFileWriter(env, StoreOptions.SEGMENT)) {
       Files.deleteIfExists(draft);
       Files.createFile(
           draft,

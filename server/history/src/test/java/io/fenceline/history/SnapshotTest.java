@@ -94,7 +94,7 @@ class SnapshotTest extends Nodes {
 
   @Test
   void anotherFormatIsRefusedByName() {
-    assertThatThrownBy(() -> Recorder.restore(new Packer().number(3).finish()))
+    assertThatThrownBy(() -> EventRecorder.restore(new Packer().number(3).finish()))
         .hasMessageContaining("history format 3");
   }
 

@@ -1,7 +1,7 @@
 package io.fenceline.log;
 
 import io.fenceline.base.Texts;
-import io.fenceline.log.ledger.Loads;
+import io.fenceline.log.ledger.RequestCosts;
 import io.fenceline.protocol.pb.ComponentInfo;
 import io.fenceline.protocol.pb.Declared;
 import io.fenceline.protocol.pb.GrantItem;
@@ -34,7 +34,7 @@ public final class Limits {
   /** Half of what a log entry or a message between log nodes can hold. */
   public static final int REQUEST_BYTES = 4 << 20;
 
-  /** The grants of large rows that one request may go through: see {@link Loads}. */
+  /** The grants of large rows that one request may go through: see {@link RequestCosts}. */
   public static final int REQUEST_LOAD = 500_000;
 
   public static final int TABLES = 100_000;

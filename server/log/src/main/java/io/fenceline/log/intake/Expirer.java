@@ -3,7 +3,7 @@ package io.fenceline.log.intake;
 import io.fenceline.log.Limits;
 import io.fenceline.log.ledger.EndDates;
 import io.fenceline.log.ledger.Ledger;
-import io.fenceline.log.ledger.Loads;
+import io.fenceline.log.ledger.RequestCosts;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Ending;
 import io.fenceline.protocol.pb.Expiry;
@@ -30,7 +30,7 @@ public final class Expirer {
   private static final long OVERDUE_MICROS = TimeUnit.MILLISECONDS.toMicros(500);
 
   private final EndDates ends;
-  private final Loads loads;
+  private final RequestCosts loads;
   private final Supplier<Moment> time;
   private final BiConsumer<LogEntry.Builder, Consumer<@Nullable Answer>> propose;
   private @Nullable Ending firstProposed;
@@ -87,6 +87,6 @@ public final class Expirer {
     due.forEach(ending -> asRevoke.getRevokeBuilder().addTargets(ending.getTarget()));
     Request request = asRevoke.build();
     return request.getSerializedSize() > Limits.REQUEST_BYTES
-        || Loads.excess(loads.of(request, Map.of())) != null;
+        || RequestCosts.excess(loads.of(request, Map.of())) != null;
   }
 }

@@ -1,7 +1,7 @@
 package io.fenceline.log.intake;
 
 import io.fenceline.log.Limits;
-import io.fenceline.log.ledger.Loads;
+import io.fenceline.log.ledger.RequestCosts;
 import io.fenceline.log.ledger.Requests;
 import io.fenceline.protocol.pb.GrantRequest;
 import io.fenceline.protocol.pb.Rejection;
@@ -22,32 +22,32 @@ public final class Scale {
 
   private static final int BYTES_PER_ITEM = 256;
 
-  private final Loads loads;
+  private final RequestCosts loads;
   private final Intake intake;
 
   /** What unanswered grant requests may add to patients' rows, which the ledger does not show. */
   private final Map<String, Integer> growing = new HashMap<>();
 
-  public Scale(Loads loads, Intake intake) {
+  public Scale(RequestCosts loads, Intake intake) {
     this.loads = loads;
     this.intake = intake;
   }
 
   public void offer(Request request, Consumer<Reply> reply, long nowNanos) {
-    Rejection excess = Loads.excess(loads.of(request, Map.of()));
+    Rejection excess = RequestCosts.excess(loads.of(request, Map.of()));
     if (excess != null) {
       reply.accept(Reply.newBuilder().setRejection(excess).build());
       return;
     }
     long load = Math.min(loads.of(request, growing), Limits.REQUEST_LOAD);
-    int items = Math.max(Requests.targets(request).size(), (int) load / Loads.OF_AN_ITEM);
+    int items = Math.max(Requests.targets(request).size(), (int) load / RequestCosts.OF_AN_ITEM);
     int weight = ENTRY_WEIGHT + Math.max(items, request.getSerializedSize() / BYTES_PER_ITEM);
     Consumer<Reply> answer = request.hasGrant() ? growingUntil(request.getGrant(), reply) : reply;
     intake.offer(new Intake.Asking(request, weight, answer, nowNanos));
   }
 
   private Consumer<Reply> growingUntil(GrantRequest request, Consumer<Reply> reply) {
-    Map<String, Integer> growth = Map.copyOf(Loads.growth(request));
+    Map<String, Integer> growth = Map.copyOf(RequestCosts.growth(request));
     growth.forEach(this::grow);
     return answer -> {
       growth.forEach((patient, load) -> grow(patient, -load));

@@ -13,14 +13,14 @@ import java.util.stream.Stream;
 /** The apps that have numbers. There are few enough to keep in memory. */
 public final class Apps {
   private final Rows rows;
-  private final Stamps stamps;
+  private final TicketMaker stamps;
   private final List<App> byNumber = new ArrayList<>();
   private final Map<String, List<App>> byCanonicalName = new ConcurrentHashMap<>();
   private final Set<App> changed = new LinkedHashSet<>();
   private int granted;
   private int liveGrants;
 
-  Apps(Rows rows, Stamps stamps) {
+  Apps(Rows rows, TicketMaker stamps) {
     this.stamps = stamps;
     this.rows = rows;
     rows.scan(Rows.APP, AppRow.parser(), this::remember);

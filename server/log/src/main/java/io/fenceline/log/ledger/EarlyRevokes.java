@@ -41,12 +41,12 @@ final class EarlyRevokes {
 
   /** Counts a revoke of an app, and returns how many there have been. */
   int add(Target app) {
-    return set(app, Stamps.oneMore(of(app)));
+    return set(app, TicketMaker.oneMore(of(app)));
   }
 
   /** The same for a target that names this patient. */
   int add(Patient patient, Target target) {
-    int count = set(target, Stamps.oneMore(of(patient, target)));
+    int count = set(target, TicketMaker.oneMore(of(patient, target)));
     patient.markEarlyRevokes();
     return count;
   }

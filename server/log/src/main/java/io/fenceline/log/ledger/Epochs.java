@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * to lose to. A grant is live while its epoch is the one in which it was last granted.
  */
 record Epochs(
-    HeadRow.Builder head, Apps apps, StoredCells cells, EarlyRevokes early, Stamps stamps) {
+    HeadRow.Builder head, Apps apps, StoredCells cells, EarlyRevokes early, TicketMaker stamps) {
   /** The places in the patient's row of the grants that a target covers. */
   List<Integer> find(Patient patient, Target target) {
     return patient.find(target, apps.named(target.getApp()));

@@ -25,11 +25,11 @@ final class Grants {
   private final Epochs epochs;
   private final HeadRow.Builder head;
   private final Apps apps;
-  private final Loads loads;
+  private final RequestCosts loads;
   private final EndDates ends;
   private long grantedAgain;
 
-  Grants(Rows rows, Epochs epochs, Loads loads, EndDates ends) {
+  Grants(Rows rows, Epochs epochs, RequestCosts loads, EndDates ends) {
     this.ends = ends;
     this.rows = rows;
     this.epochs = epochs;
@@ -102,7 +102,7 @@ final class Grants {
     int expectedEpoch = item.getEpoch();
     List<Integer> places = epochs.find(patient, target);
     if (epochs.of(patient, target, places) != expectedEpoch
-        || expectedEpoch - head.getEpochFloor() >= Stamps.MOST_REVOKES) {
+        || expectedEpoch - head.getEpochFloor() >= TicketMaker.MOST_REVOKES) {
       return false;
     }
     boolean inTime = !EndDates.hasPassed(item.getEndsMicros(), nowMicros);

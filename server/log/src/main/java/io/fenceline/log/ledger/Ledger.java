@@ -82,12 +82,12 @@ public final class Ledger {
 
   private final Rows rows;
   private final HeadRow.Builder head = HeadRow.newBuilder().setVersion(2);
-  private final Stamps stamps = new Stamps(head);
+  private final TicketMaker stamps = new TicketMaker(head);
   private final Consumer<Event> history;
   private final StoredCells cells;
   private final RecentRevokes recent;
   private final Apps apps;
-  private final Loads loads;
+  private final RequestCosts loads;
   private final Epochs epochs;
   private final EndDates ends;
   private final Grants grants;
@@ -126,7 +126,7 @@ public final class Ledger {
     rows.scan(Rows.SETTING, SettingRequest.parser(), s -> settings.put(s.getKey(), s.getValue()));
     recent = new RecentRevokes(retention.recentRevokes(), head.getPosition(), head.getDigest());
     apps = new Apps(rows, stamps);
-    loads = new Loads(rows);
+    loads = new RequestCosts(rows);
     epochs = new Epochs(head, apps, cells, new EarlyRevokes(rows), stamps);
     ends = new EndDates(rows, epochs);
     grants = new Grants(rows, epochs, loads, ends);
@@ -248,7 +248,7 @@ public final class Ledger {
     return ends;
   }
 
-  public Loads loads() {
+  public RequestCosts loads() {
     return loads;
   }
 
@@ -350,7 +350,7 @@ public final class Ledger {
       OrderedRequest ordered, ReadAhead ahead, Answer.Builder answer, boolean answered) {
     Request request = ordered.getRequest();
     // The leader has weighed it, but an earlier leader's entries may have made its rows larger.
-    Rejection excess = Loads.excess(loads.of(request, Map.of()));
+    Rejection excess = RequestCosts.excess(loads.of(request, Map.of()));
     if (excess != null) {
       answer.setRejection(excess);
       return;

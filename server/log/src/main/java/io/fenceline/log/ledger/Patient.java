@@ -82,7 +82,7 @@ final class Patient {
   }
 
   void countRevoke() {
-    revokes = Stamps.oneMore(revokes);
+    revokes = TicketMaker.oneMore(revokes);
     changed = true;
   }
 
@@ -105,7 +105,7 @@ final class Patient {
   }
 
   int load() {
-    return Loads.of(size(), scopeBytes);
+    return RequestCosts.of(size(), scopeBytes);
   }
 
   boolean hasGrown() {

@@ -45,7 +45,7 @@ public final class ReadAhead {
 
   /** Reads the rows, but for large ones, which a request may name many times. */
   static ReadAhead of(
-      Request request, Rows rows, Apps apps, Loads loads, IdempotencyKeys keys, AsOf asOf) {
+      Request request, Rows rows, Apps apps, RequestCosts loads, IdempotencyKeys keys, AsOf asOf) {
     List<Target> targets = Requests.targets(request);
     ReadAhead ahead = new ReadAhead(targets.size(), asOf);
     IntStream items = IntStream.range(0, targets.size());

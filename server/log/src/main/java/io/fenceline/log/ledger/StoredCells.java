@@ -22,12 +22,12 @@ final class StoredCells {
   private static final int ROW_WEIGHT = 16;
 
   private final Rows rows;
-  private final Stamps stamps;
+  private final TicketMaker stamps;
   private final Sweep.Builder sweep;
   private final Cells cells = new Cells();
   private final ChangedCells.Builder changed = ChangedCells.newBuilder();
 
-  StoredCells(Rows rows, HeadRow.Builder head, Stamps stamps) {
+  StoredCells(Rows rows, HeadRow.Builder head, TicketMaker stamps) {
     this.stamps = stamps;
     this.rows = rows;
     this.sweep = head.getSweepBuilder();

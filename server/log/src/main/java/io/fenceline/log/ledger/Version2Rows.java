@@ -24,7 +24,7 @@ final class Version2Rows {
         + IntStream.range(0, apps.count()).map(apps::revokes).max().orElse(0);
   }
 
-  static void upgrade(Rows rows, Epochs epochs, Loads loads) {
+  static void upgrade(Rows rows, Epochs epochs, RequestCosts loads) {
     Apps apps = epochs.apps();
     Map<String, Patient> moved = new LinkedHashMap<>();
     rows.scanNamed(
@@ -38,7 +38,7 @@ final class Version2Rows {
           }
           String canonical = Texts.canonical(name);
           if (canonical.equals(name)) {
-            loads.record(name, Loads.of(row.getGrantsCount(), scopeBytes));
+            loads.record(name, RequestCosts.of(row.getGrantsCount(), scopeBytes));
           } else {
             moved.computeIfAbsent(canonical, _ -> read(rows, canonical)).absorb(row);
             rows.delete(Rows.key(Rows.PATIENT, name));

@@ -1,6 +1,6 @@
 package io.fenceline.drill.log;
 
-import io.fenceline.api.HeadStart;
+import io.fenceline.api.Preloader;
 import io.fenceline.api.Server;
 import io.fenceline.api.ServerConfig;
 import io.fenceline.base.Clock;
@@ -14,7 +14,7 @@ public final class LogNodeMain {
   private LogNodeMain() {}
 
   public static void main(String[] args) {
-    HeadStart.beginForLogNode();
+    Preloader.beginForLogNode();
     Signals.dieWithParent();
     try {
       run(ServerConfig.read(Path.of(args[0])), SkewFile.clockAt(Path.of(args[1])));

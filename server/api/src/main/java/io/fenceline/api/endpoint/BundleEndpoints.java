@@ -1,0 +1,151 @@
+package io.fenceline.api.endpoint;
+
+import io.fenceline.api.Role;
+import io.fenceline.api.http.ApiCall;
+import io.fenceline.api.http.Reply;
+import io.fenceline.api.http.RequestFields;
+import io.fenceline.api.http.RequestKind;
+import io.fenceline.api.http.Endpoint;
+
+import static io.fenceline.client.Problem.Kind.INVALID;
+import static io.fenceline.client.Problem.Kind.NOT_FOUND;
+import static io.fenceline.client.Problem.Kind.TOO_LARGE;
+import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
+import static java.time.temporal.ChronoUnit.MICROS;
+
+import com.google.protobuf.ByteString;
+import io.fenceline.protocol.pb.Manifest;
+import io.fenceline.protocol.pb.Request;
+import io.fenceline.receipt.Bundle;
+import io.fenceline.receipt.BundleFile;
+import io.fenceline.receipt.Evidence;
+import io.fenceline.receipt.Manifest.Selection;
+import io.fenceline.receipt.Moment;
+import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/**
+ * Bundles. One is gathered, its manifest is logged, and then both are proven against a checkpoint.
+ */
+public record BundleEndpoints(HistoryReader receipts, Cosigning cosigning, Executor worker) {
+  /** A silent host holds a receipt open for a lease. */
+  private static final int SEAL_WAIT_MILLIS = 6_000;
+
+  private static final int ROLL_CALL_WAIT_MILLIS = 2_000;
+  private static final int RETRY_MILLIS = 500;
+
+  private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 5;
+
+  private record Gathered(Evidence evidence, Evidence.Findings findings) {}
+
+  public List<Endpoint> all() {
+    return List.of(
+        Endpoint.of("POST /v1/bundles", Set.of(Role.AUDIT), RequestKind.BUNDLE, this::export));
+  }
+
+  private Future<Reply> export(ApiCall call) {
+    return call.body()
+        .map(body -> selection(RequestReader.fields(body, List.of("case", "from", "until"))))
+        .compose(of ->
+            receipts.upToDate(call).compose(_ -> export(call, of, receipts.history().position())));
+  }
+
+  private Future<Reply> export(ApiCall call, Selection of, long through) {
+    return settled(call, through)
+        .compose(_ -> call.offload(worker, () -> withinLimits(() -> gather(of, through))))
+        .compose(gathered -> prove(call, gathered, manifest(call, of, through, gathered)))
+        .compose(bundle -> call.offload(worker, () -> withinLimits(() -> BundleFile.write(bundle))))
+        .map(file -> new Reply(200, "application/gzip", Buffer.buffer(file)));
+  }
+
+  /**
+   * Waits for what is under way. If that runs out, the revokes that are still open may be of no
+   * concern.
+   */
+  private Future<?> settled(ApiCall call, long through) {
+    if (through == 0) {
+      return Future.succeededFuture();
+    }
+    CompletableFuture<Void> called = receipts.history().called(through);
+    return receipts
+        .complete(call, 1, through, SEAL_WAIT_MILLIS)
+        .compose(_ -> HistoryReader.within(call, ROLL_CALL_WAIT_MILLIS, called))
+        .andThen(_ -> called.cancel(false));
+  }
+
+  private Gathered gather(Selection of, long through) {
+    Evidence evidence =
+        receipts
+            .history()
+            .evidence(of, through, MAX_HEAP_BYTES)
+            .orElseThrow(() ->
+                UNAVAILABLE.retryAfter(
+                    RETRY_MILLIS, "some of these revokes await their seal or their roll call"));
+    if (evidence.requests().isEmpty()) {
+      throw NOT_FOUND.because("no revoke is of this case and time; a case must be spelled exactly");
+    }
+    return new Gathered(evidence, evidence.examine());
+  }
+
+  private Future<Bundle> prove(ApiCall call, Gathered gathered, Manifest.Builder manifest) {
+    return receipts
+        .log()
+        .submit(call, Request.newBuilder().setManifest(manifest))
+        .compose(answer -> receipts.held(call, answer.getEvent()).map(answer.getEvent()))
+        .compose(event ->
+            call.offload(
+                worker,
+                () ->
+                    receipts
+                        .history()
+                        .bundle(
+                            gathered.evidence(), gathered.findings(), event, cosigning.signer())))
+        .compose(own -> cosigning.byMajority(call, own.signed()).map(all -> own.with(all, null)));
+  }
+
+  private static Manifest.Builder manifest(
+      ApiCall call, Selection of, long through, Gathered gathered) {
+    Manifest.Builder manifest =
+        Manifest.newBuilder()
+            .setThrough(through)
+            .setRequester(call.token().name())
+            .setContents(
+                ByteString.copyFrom(Base64.getDecoder().decode(gathered.findings().contents())));
+    Optional.ofNullable(of.caseReference()).ifPresent(manifest::setCaseReference);
+    Optional.ofNullable(of.from()).map(Moment::micros).ifPresent(manifest::setFromMicros);
+    Optional.ofNullable(of.until()).map(Moment::micros).ifPresent(manifest::setUntilMicros);
+    return manifest;
+  }
+
+  private static Selection selection(RequestFields fields) {
+    try {
+      return new Selection(
+          fields.caseReference().orElse(null),
+          micros(fields, "from").orElse(null),
+          micros(fields, "until").orElse(null));
+    } catch (IllegalArgumentException e) {
+      throw INVALID.because(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** The manifest holds microseconds, and must say what was searched for. */
+  private static Optional<Instant> micros(RequestFields fields, String name) {
+    return fields.time(name).map(time -> time.truncatedTo(MICROS));
+  }
+
+  private static <T> T withinLimits(Supplier<T> work) {
+    try {
+      return work.get();
+    } catch (IllegalArgumentException e) {
+      throw TOO_LARGE.because(e.getMessage() + "; export it in parts, by time");
+    }
+  }
+}

@@ -1,0 +1,190 @@
+package io.fenceline.api.endpoint;
+
+import io.fenceline.api.Role;
+import io.fenceline.api.Token;
+import io.fenceline.api.NodeKeys;
+import io.fenceline.api.http.ApiCall;
+import io.fenceline.api.http.Reply;
+import io.fenceline.api.http.Access;
+import io.fenceline.api.http.RequestFields;
+import io.fenceline.api.http.RequestKind;
+import io.fenceline.api.http.Endpoint;
+
+import static io.fenceline.client.Problem.Kind.FORBIDDEN;
+import static io.fenceline.client.Problem.Kind.INVALID;
+import static io.fenceline.client.Problem.Kind.NOT_DONE;
+import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
+import static java.util.Comparator.comparing;
+
+import io.fenceline.client.Enrolment;
+import io.fenceline.client.IssuedToken;
+import io.fenceline.client.KnownHost;
+import io.fenceline.log.CredentialRecord;
+import io.fenceline.log.CredentialRecords;
+import io.fenceline.protocol.Authority;
+import io.fenceline.protocol.CertificateTerms;
+import io.fenceline.protocol.Credential;
+import io.fenceline.protocol.HostCertificates;
+import io.fenceline.protocol.Identity;
+import io.fenceline.protocol.pb.ClusterStatus;
+import io.fenceline.protocol.pb.NodeStatus;
+import io.vertx.core.Future;
+import java.security.PublicKey;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Renewing a token, and enrolling a host. Neither needs the authority's key. */
+public record CredentialEndpoints(
+    LogClient log, NodeKeys keys, CredentialRecords records, Executor workers) {
+  private static final Logger LOG = LoggerFactory.getLogger(CredentialEndpoints.class);
+  private static final long JOIN_SECONDS = Duration.ofHours(1).toSeconds();
+  private static final long MAX_JOIN_SECONDS = Duration.ofDays(1).toSeconds();
+
+  /** With a join token's id after it, a credential's id. So one token enrols one key. */
+  private static final String ENROLLED = "40000000";
+
+  public List<Endpoint> all() {
+    return List.of(
+        Endpoint.of("POST /v1/tokens/renewal", Role.ORDINARY, RequestKind.QUERY, this::renewToken),
+        Endpoint.of("POST /v1/join-tokens", Set.of(Role.ADMIN), RequestKind.QUERY, this::invite),
+        Endpoint.of("GET /v1/credentials", Set.of(Role.ADMIN), RequestKind.QUERY, this::hosts),
+        Endpoint.of("POST /v1/enrolments", Set.of(Role.JOIN), RequestKind.QUERY, this::enrol));
+  }
+
+  private Future<Reply> renewToken(ApiCall call) {
+    return Future.succeededFuture(describe(keys.tokens().renew(call.token(), now())));
+  }
+
+  private Future<Reply> hosts(ApiCall call) {
+    Supplier<List<KnownHost>> known =
+        () ->
+            records.all().stream()
+                .filter(each -> each.kind().equals(CredentialRecord.HOST))
+                .map(each -> new KnownHost(each.id(), each.name()))
+                .sorted(comparing(KnownHost::name))
+                .toList();
+    return catchUp(call)
+        .compose(_ -> call.offload(workers, () -> Reply.json(Map.of("hosts", known.get()))));
+  }
+
+  private Future<Reply> invite(ApiCall call) {
+    return call.body()
+        .map(body -> {
+          RequestFields fields = RequestReader.fields(body, List.of("host", "seconds"));
+          String host = valid(() -> Identity.checkName(fields.requiredText("host")));
+          Duration lifetime =
+              Duration.ofSeconds(fields.number("seconds", 1, MAX_JOIN_SECONDS, JOIN_SECONDS));
+          Token token = keys.tokens().issue(host, Set.of(Role.JOIN), now(), lifetime);
+          LOG.atInfo().addKeyValue("by", call.token()).log("Issued the join {}", token);
+          return describe(token);
+        });
+  }
+
+  private Future<Reply> enrol(ApiCall call) {
+    return call.body()
+        .map(body -> RequestReader.fields(body, List.of("public_key")).requiredText("public_key"))
+        .map(text -> valid(() -> HostCertificates.readKey(Base64.getDecoder().decode(text))))
+        .compose(key -> enrol(call, key));
+  }
+
+  /** The first key is recorded. Only that one gets a certificate, however often it is sent. */
+  private Future<Reply> enrol(ApiCall call, PublicKey key) {
+    Identity host =
+        new Identity(Credential.Role.HOST, call.token().name(), ENROLLED + call.token().id());
+    if (log.service().settings().size() >= CredentialRecords.MOST_SETTINGS) {
+      throw NOT_DONE.because("the log holds as many credentials and withdrawals as it can");
+    }
+    Instant now = now();
+    String digest = CertificateTerms.digest(key);
+    CredentialRecord record =
+        new CredentialRecord(
+            host.id(),
+            CredentialRecord.HOST,
+            host.name(),
+            now.plus(Authority.HOST_LIFETIME),
+            0,
+            digest);
+    return log.submit(call, records.claim(record))
+        .compose(_ -> catchUp(call))
+        .compose(_ -> call.await(log.service().status()))
+        .compose(status ->
+            call.offload(
+                workers,
+                () -> {
+                  if (records
+                      .find(host.id())
+                      .filter(first -> first.detail().equals(digest))
+                      .isEmpty()) {
+                    throw FORBIDDEN.because(
+                        "this join token has been used. If not by you, withdraw the credential "
+                            + host.id());
+                  }
+                  byte[] chain =
+                      HostCertificates.issue(
+                              keys.credential(), host, 0, key, now, Authority.HOST_LIFETIME)
+                          .toByteArray();
+                  LOG.info("Enrolled the host {} with the credential {}", host.name(), host.id());
+                  return Reply.json(
+                      new Enrolment(Base64.getEncoder().encodeToString(chain), logs(status)));
+                }));
+  }
+
+  /** Where agents reach the members. Each records its own address once it has started. */
+  private List<String> logs(ClusterStatus status) {
+    List<CredentialRecord> nodes =
+        records.all().stream()
+            .filter(each ->
+                each.kind().equals(CredentialRecord.NODE) && !records.isWithdrawn(each.id()))
+            .toList();
+    return status.getNodesList().stream()
+        .map(NodeStatus::getName)
+        .map(name ->
+            nodes.stream()
+                .filter(node -> node.name().equals(name))
+                .max(
+                    comparing(CredentialRecord::isEndless)
+                        .reversed()
+                        .thenComparing(CredentialRecord::ends))
+                .orElseThrow(() ->
+                    UNAVAILABLE.retryAfter(
+                        500, "the log node " + name + " has not said where agents reach it"))
+                .detail())
+        .toList();
+  }
+
+  private Instant now() {
+    return log.service()
+        .agreedTime()
+        .orElseThrow(() ->
+            UNAVAILABLE.retryAfter(
+                Access.UNAVAILABLE_RETRY_MILLIS, "no majority says what time it is"));
+  }
+
+  private Future<Void> catchUp(ApiCall call) {
+    return call.await(log.service().catchUp())
+        .recover(_ ->
+            Future.failedFuture(
+                UNAVAILABLE.retryAfter(
+                    Access.UNAVAILABLE_RETRY_MILLIS, "this node lags; try another")));
+  }
+
+  private static Reply describe(Token token) {
+    return Reply.json(new IssuedToken(token.id(), token.text(), token.ends().toString()));
+  }
+
+  private static <T> T valid(Supplier<T> reader) {
+    try {
+      return reader.get();
+    } catch (IllegalArgumentException e) {
+      throw INVALID.because(String.valueOf(e.getMessage()));
+    }
+  }
+}

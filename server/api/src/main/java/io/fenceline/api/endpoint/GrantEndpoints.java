@@ -1,0 +1,155 @@
+package io.fenceline.api.endpoint;
+
+import io.fenceline.api.Role;
+import io.fenceline.api.http.ApiCall;
+import io.fenceline.api.http.Reply;
+import io.fenceline.api.http.RequestKind;
+import io.fenceline.api.http.Endpoint;
+
+import static io.fenceline.api.endpoint.RequestReader.Shape.GRANT;
+import static io.fenceline.api.endpoint.RequestReader.Shape.GRANT_WITH_EPOCH;
+import static io.fenceline.api.endpoint.RequestReader.Shape.PATIENT;
+import static io.fenceline.client.Problem.Kind.EPOCH_MISMATCH;
+import static io.fenceline.client.Problem.Kind.INVALID;
+
+import com.google.common.collect.Lists;
+import io.fenceline.base.Texts;
+import io.fenceline.client.GrantState;
+import io.fenceline.client.Granted;
+import io.fenceline.client.ListedGrant;
+import io.fenceline.client.ApiProtocol;
+import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.GrantItem;
+import io.fenceline.protocol.pb.GrantRequest;
+import io.fenceline.protocol.pb.LookupRequest;
+import io.fenceline.protocol.pb.Request;
+import io.fenceline.receipt.Target;
+import io.vertx.core.Future;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Granting, looking grants up and listing them. */
+public record GrantEndpoints(LogClient log, Executor workers) {
+  public List<Endpoint> all() {
+    Set<Role> roles = Set.of(Role.GRANT);
+    Set<Role> readers = Set.of(Role.GRANT, Role.LOOKUP);
+    return List.of(
+        Endpoint.of("POST /v1/grants", roles, RequestKind.GRANT, this::grant),
+        Endpoint.of("POST /v1/grants/batch?tickets", roles, RequestKind.GRANT_BATCH, this::grantBatch),
+        Endpoint.of(
+            "POST /v1/grants/list",
+            Set.of(Role.GRANT, Role.LOOKUP, Role.AUDIT),
+            RequestKind.GRANT_BATCH,
+            this::list),
+        Endpoint.of("POST /v1/lookups", readers, RequestKind.GRANT, this::lookUp),
+        Endpoint.of("POST /v1/lookups/batch", readers, RequestKind.GRANT_BATCH, this::lookUpBatch));
+  }
+
+  private Future<Reply> grant(ApiCall call) {
+    return call.body()
+        .map(body -> RequestReader.one(body, GRANT_WITH_EPOCH))
+        .compose(item ->
+            log.submit(call, grants(List.of(item))).map(answer -> issued(item, state(answer, 0))));
+  }
+
+  private static Reply issued(GrantItem item, GrantState state) {
+    if (state.ticket() != null) {
+      return Reply.json(state);
+    }
+    if (state.epoch() == item.getEpoch() && item.getEndsMicros() != 0) {
+      throw INVALID.because("the grant's end has passed by the cluster's time");
+    }
+    throw EPOCH_MISMATCH.atEpoch(
+        state.epoch(),
+        "the grant is in epoch %d; name that epoch only if consent was given after the last revoke"
+            .formatted(state.epoch()));
+  }
+
+  private Future<Reply> grantBatch(ApiCall call) {
+    boolean tickets = call.parameters().choice("tickets", "true", "false").equals("true");
+    return call.body()
+        .compose(body ->
+            log.submit(
+                call, workers, () -> grants(RequestReader.batch(body, "grants", GRANT_WITH_EPOCH))))
+        .compose(answer -> call.offload(workers, () -> Reply.json(granted(answer, tickets))));
+  }
+
+  private Future<Reply> lookUp(ApiCall call) {
+    return call.body()
+        .compose(body -> log.submit(call, lookups(List.of(RequestReader.one(body, GRANT)))))
+        .map(answer -> Reply.json(state(answer, 0)));
+  }
+
+  private Future<Reply> lookUpBatch(ApiCall call) {
+    return call.body()
+        .compose(body ->
+            log.submit(call, workers, () -> lookups(RequestReader.batch(body, "grants", GRANT))))
+        .compose(
+            answer -> call.offload(workers, () -> Reply.json(Map.of("grants", states(answer)))));
+  }
+
+  private Future<Reply> list(ApiCall call) {
+    return call.body()
+        .map(body -> RequestReader.one(body, PATIENT).getTarget())
+        .compose(target ->
+            log.submit(call, Request.newBuilder().setList(target))
+                .compose(
+                    answer -> call.offload(workers, () -> listed(target.getPatient(), answer))));
+  }
+
+  private static Reply listed(String patient, Answer answer) {
+    String name = Texts.canonical(patient);
+    List<ListedGrant> grants =
+        answer.getListedList().stream()
+            .map(g ->
+                new ListedGrant(
+                    new Target(name, g.getApp(), g.getScope()),
+                    g.getEpoch(),
+                    g.getLive(),
+                    ApiProtocol.end(g.getEndsMicros())))
+            .toList();
+    return Reply.json(Map.of("grants", grants));
+  }
+
+  private static Request.Builder grants(List<GrantItem> items) {
+    return Request.newBuilder().setGrant(GrantRequest.newBuilder().addAllItems(items));
+  }
+
+  private static Request.Builder lookups(List<GrantItem> items) {
+    return Request.newBuilder()
+        .setLookup(
+            LookupRequest.newBuilder().addAllTargets(Lists.transform(items, GrantItem::getTarget)));
+  }
+
+  private static Granted granted(Answer answer, boolean withTickets) {
+    List<Granted.Conflict> conflicts = new ArrayList<>();
+    List<@Nullable String> tickets = new ArrayList<>();
+    for (int i = 0; i < answer.getGrantsCount(); i++) {
+      GrantState state = state(answer, i);
+      if (state.ticket() == null) {
+        conflicts.add(new Granted.Conflict(i, state.epoch()));
+      }
+      if (withTickets) {
+        tickets.add(state.ticket());
+      }
+    }
+    return new Granted(answer.getGrantsCount() - conflicts.size(), conflicts, tickets);
+  }
+
+  private static List<GrantState> states(Answer answer) {
+    return IntStream.range(0, answer.getGrantsCount()).mapToObj(i -> state(answer, i)).toList();
+  }
+
+  private static GrantState state(Answer answer, int index) {
+    var state = answer.getGrants(index);
+    return new GrantState(
+        state.getEpoch(),
+        state.getTicket().isEmpty() ? null : state.getTicket(),
+        ApiProtocol.end(state.getEndsMicros()));
+  }
+}

@@ -1,0 +1,103 @@
+package io.fenceline.api.endpoint;
+
+import io.fenceline.api.http.ApiCall;
+import io.fenceline.api.http.Access;
+
+import static io.fenceline.client.Problem.Kind.NOT_FOUND;
+import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.fenceline.history.History;
+import io.fenceline.protocol.pb.Progress;
+import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.SyncRequest;
+import io.fenceline.receipt.Receipt;
+import io.vertx.core.Future;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** Reads this node's history in such a way that its lag never shows in an answer. */
+public record HistoryReader(LogClient log, History history, Executor workers) {
+  private static final long CATCH_UP_MILLIS = 2_000;
+
+  /** Completes once the history holds all that was committed before now. */
+  Future<Void> upToDate(ApiCall call) {
+    Request.Builder sync = Request.newBuilder().setSync(SyncRequest.getDefaultInstance());
+    return log.submit(call, sync).compose(answer -> held(call, answer.getEvent()));
+  }
+
+  Future<Void> held(ApiCall call, long event) {
+    return call.await(history.held(event).orTimeout(CATCH_UP_MILLIS, MILLISECONDS))
+        .recover(_ -> unavailable("this node's history lags; try another"));
+  }
+
+  /** Completes once the history holds a receipt, and fails if the cluster has no such receipt. */
+  Future<Void> exists(ApiCall call, long id) {
+    if (id <= history.position()) {
+      return Future.succeededFuture();
+    }
+    return upToDate(call)
+        .compose(_ ->
+            id <= history.position()
+                ? Future.succeededFuture()
+                : Future.failedFuture(NOT_FOUND.because("there is no receipt " + id)));
+  }
+
+  /** Waits for {@code completion}, and tells whether it came in time. */
+  static Future<Boolean> within(ApiCall call, int waitMillis, CompletableFuture<Void> completion) {
+    if (completion.isDone() || waitMillis == 0) {
+      return Future.succeededFuture(completion.isDone() && !completion.isCompletedExceptionally());
+    }
+    return call.await(completion).timeout(waitMillis, MILLISECONDS).map(true).otherwise(false);
+  }
+
+  /** Waits for a range of receipts that exist, and tells whether all are complete. */
+  Future<Boolean> complete(ApiCall call, long first, long last, int waitMillis) {
+    CompletableFuture<Void> completion = history.completion(first, last);
+    if (completion.isCompletedExceptionally()) {
+      return unavailable("this node can take no more waits");
+    }
+    return within(call, waitMillis, completion).andThen(_ -> completion.cancel(false));
+  }
+
+  /** The compact form of a receipt that exists, as this node has it. */
+  Future<Receipt> compact(ApiCall call, long id) {
+    return call.offload(workers, () -> read(id));
+  }
+
+  /** Blocks. A restore leaves a gap in the ids, so one that {@link #exists} may still be absent. */
+  Receipt read(long id) {
+    return history
+        .compact(id)
+        .orElseThrow(() -> NOT_FOUND.because("there is no receipt " + id + " since a restore"));
+  }
+
+  /** Completes if the cluster has every receipt from first to last. */
+  Future<Void> allExist(ApiCall call, long first, long last) {
+    return exists(call, last)
+        .compose(
+            _ -> call.offload(workers, () -> read(first).cluster().equals(read(last).cluster())))
+        .compose(unbroken ->
+            unbroken
+                ? Future.succeededFuture()
+                : Future.failedFuture(
+                    NOT_FOUND.because("a restore skipped ids between " + first + " and " + last)));
+  }
+
+  /** A receipt that is pending here, as the leader sees it: complete, or with every component. */
+  Future<Receipt> current(ApiCall call, long id) {
+    return call.await(log.service().progress(id))
+        .recover(_ -> unavailable("no leader says how far the receipt has come"))
+        .compose(progress -> withProgress(call, id, progress));
+  }
+
+  private Future<Receipt> withProgress(ApiCall call, long id, Progress progress) {
+    return progress.getSealed()
+        ? held(call, progress.getEvent()).compose(_ -> compact(call, id))
+        : call.offload(workers, () -> history.pending(id, progress).orElseThrow());
+  }
+
+  private static <T> Future<T> unavailable(String why) {
+    return Future.failedFuture(UNAVAILABLE.retryAfter(Access.UNAVAILABLE_RETRY_MILLIS, why));
+  }
+}

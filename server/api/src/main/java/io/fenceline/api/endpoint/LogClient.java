@@ -1,0 +1,65 @@
+package io.fenceline.api.endpoint;
+
+import io.fenceline.api.http.ApiCall;
+import io.fenceline.api.http.Access;
+
+import static io.fenceline.client.Problem.Kind.INVALID;
+import static io.fenceline.client.Problem.Kind.KEY_REUSED;
+import static io.fenceline.client.Problem.Kind.OVERLOADED;
+import static io.fenceline.client.Problem.Kind.TOO_LARGE;
+import static io.fenceline.client.Problem.Kind.UNAUTHENTICATED;
+import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
+
+import io.fenceline.client.FencelineException;
+import io.fenceline.log.Service;
+import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.Rejection;
+import io.fenceline.protocol.pb.Request;
+import io.vertx.core.Future;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/** Submits requests to the log, and turns its rejections into the API's refusals. */
+public record LogClient(Service service) {
+  private static final int OVERLOADED_RETRY_MILLIS = 50;
+
+  Future<Answer> submit(ApiCall call, Request.Builder request) {
+    return checked(call, call.await(service.submit(request.build(), call.token().id())));
+  }
+
+  /** Makes a large request, and hands it to the log, without using the event loop. */
+  Future<Answer> submit(ApiCall call, Executor workers, Supplier<Request.Builder> request) {
+    String token = call.token().id();
+    return checked(
+        call,
+        call.await(
+            CompletableFuture.completedFuture(request)
+                .thenComposeAsync(made -> service.submit(made.get().build(), token), workers)));
+  }
+
+  private static Future<Answer> checked(ApiCall call, Future<Answer> answered) {
+    return answered.map(answer -> {
+      if (answer.hasRejection()) {
+        throw refusal(answer.getRejection());
+      }
+      if (answer.getIndex() != 0) {
+        call.wasCommitted();
+      }
+      return answer;
+    });
+  }
+
+  static FencelineException refusal(Rejection rejection) {
+    String reason = rejection.getReason();
+    return switch (rejection.getKind()) {
+      case KIND_WITHDRAWN -> UNAUTHENTICATED.because(reason);
+      case KIND_INVALID -> INVALID.because(reason);
+      case KIND_TOO_LARGE -> TOO_LARGE.because(reason);
+      case KIND_KEY_REUSED -> KEY_REUSED.because(reason);
+      case KIND_OVERLOADED -> OVERLOADED.retryAfter(OVERLOADED_RETRY_MILLIS, reason);
+      case KIND_UNAVAILABLE, KIND_UNSPECIFIED, UNRECOGNIZED ->
+          UNAVAILABLE.retryAfter(Access.UNAVAILABLE_RETRY_MILLIS, reason);
+    };
+  }
+}

@@ -1,0 +1,184 @@
+package io.fenceline.api.endpoint;
+
+import io.fenceline.api.Role;
+import io.fenceline.api.http.ApiCall;
+import io.fenceline.api.http.Reply;
+import io.fenceline.api.http.Access;
+import io.fenceline.api.http.ApiMeters;
+import io.fenceline.api.http.RequestKind;
+import io.fenceline.api.http.Endpoint;
+
+import static io.fenceline.api.endpoint.RequestReader.Shape.TARGET;
+import static io.fenceline.client.Problem.Kind.INVALID;
+import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.google.common.collect.Lists;
+import io.fenceline.client.Accepted;
+import io.fenceline.client.Completion;
+import io.fenceline.client.LiveAgain;
+import io.fenceline.client.ApiProtocol;
+import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.GrantItem;
+import io.fenceline.protocol.pb.LookupRequest;
+import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.RevokeRequest;
+import io.fenceline.receipt.Receipt;
+import io.vertx.core.Future;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/**
+ * Revoking. A single revoke stays on its connection's event loop from the request to the receipt.
+ *
+ * @param workers for batches only
+ */
+public record RevokeEndpoints(LogClient log, HistoryReader receipts, Executor workers, ApiMeters meters) {
+  /** A reply that names more targets than this is too large to wait among the small ones. */
+  private static final int FEW_NAMES = 16;
+
+  /** The reply to a single revoke whose key had been seen. */
+  private record Repeated(
+      @JsonUnwrapped Receipt receipt, boolean repeated, List<LiveAgain> liveAgain) {}
+
+  /** The reply to a batch, unless its acceptance has been sent ahead. */
+  private record Batch(@JsonUnwrapped Accepted accepted, boolean complete) {}
+
+  public List<Endpoint> all() {
+    Set<Role> roles = Set.of(Role.REVOKE);
+    return List.of(
+        Endpoint.of("POST /v1/revokes?wait&case", roles, RequestKind.REVOKE, this::revoke),
+        Endpoint.of(
+            "POST /v1/revokes/batch?wait&case", roles, RequestKind.REVOKE_BATCH, this::revokeBatch),
+        Endpoint.of("POST /v1/revokes/preview", roles, RequestKind.GRANT_BATCH, this::preview));
+  }
+
+  private Future<Reply> revoke(ApiCall call) {
+    int waitMillis = call.parameters().waitMillis();
+    RevokeRequest.Builder request = request(call);
+    return call.body()
+        .compose(
+            body -> log.submit(call, naming(request, List.of(RequestReader.one(body, TARGET)))))
+        .compose(answer -> {
+          Accepted accepted = RevokeReplies.accepted(answer, request.getTargetsList());
+          return announce(call, accepted, waitMillis, false)
+              .compose(complete ->
+                  complete
+                      ? call.paced(() -> reply(call, answer, accepted, true))
+                      : reply(call, answer, accepted, false));
+        });
+  }
+
+  private Future<Reply> reply(ApiCall call, Answer answer, Accepted accepted, boolean complete) {
+    return receipt(call, answer, complete)
+        .map(receipt ->
+            Reply.json(
+                    accepted.repeated()
+                        ? new Repeated(receipt, true, accepted.liveAgain())
+                        : receipt)
+                .withStatus(receipt.isComplete() ? 200 : 202));
+  }
+
+  private Future<Reply> revokeBatch(ApiCall call) {
+    int waitMillis = call.parameters().waitMillis();
+    RevokeRequest.Builder request = request(call);
+    return call.body()
+        .compose(body -> {
+          Supplier<Request.Builder> parse =
+              () -> naming(request, RequestReader.batch(body, "targets", TARGET));
+          return log.submit(call, workers, parse);
+        })
+        .compose(answer -> {
+          Accepted accepted = RevokeReplies.accepted(answer, request.getTargetsList());
+          request.clear();
+          return call.header("accept").orElse("").contains(ApiProtocol.JSON_LINES)
+              ? inTwoLines(call, accepted, waitMillis)
+              : inOneReply(call, accepted, waitMillis);
+        });
+  }
+
+  private Future<Reply> inTwoLines(ApiCall call, Accepted accepted, int waitMillis) {
+    long first = accepted.first();
+    long last = accepted.last();
+    return announce(call, accepted, waitMillis, false)
+        .map(complete -> Reply.json(new Completion(first, last, complete)));
+  }
+
+  private Future<Reply> inOneReply(ApiCall call, Accepted accepted, int waitMillis) {
+    boolean large = accepted.endedNothing().size() + accepted.liveAgain().size() > FEW_NAMES;
+    return announce(call, accepted, waitMillis, large)
+        .compose(complete ->
+            call.offload(
+                workers,
+                () -> Reply.json(new Batch(accepted, complete)).withStatus(complete ? 200 : 202)));
+  }
+
+  private Future<Reply> preview(ApiCall call) {
+    LookupRequest.Builder request = LookupRequest.newBuilder();
+    return call.body()
+        .compose(body ->
+            log.submit(
+                call,
+                workers,
+                () -> {
+                  RequestReader.batch(body, "targets", TARGET)
+                      .forEach(item -> request.addTargets(item.getTarget()));
+                  return Request.newBuilder().setPreview(request);
+                }))
+        .compose(answer ->
+            call.offload(
+                workers, () -> Reply.json(RevokeReplies.preview(answer, request.getTargetsList()))));
+  }
+
+  private static RevokeRequest.Builder request(ApiCall call) {
+    String key = call.header(ApiProtocol.IDEMPOTENCY_KEY).orElse("");
+    if (call.header(ApiProtocol.IDEMPOTENCY_KEY).isPresent() && !ApiProtocol.isIdempotencyKey(key)) {
+      throw INVALID.because(ApiProtocol.IDEMPOTENCY_KEY_RULE);
+    }
+    return RevokeRequest.newBuilder()
+        .setRequester(call.token().name())
+        .setIdempotencyKey(key)
+        .setCaseReference(call.parameters().caseReference().orElse(""));
+  }
+
+  private static Request.Builder naming(RevokeRequest.Builder request, List<GrantItem> items) {
+    return Request.newBuilder()
+        .setRevoke(request.addAllTargets(Lists.transform(items, GrantItem::getTarget)));
+  }
+
+  /**
+   * Announces the acceptance, waits if asked to, and tells whether the revokes are complete.
+   *
+   * @param keepPlace whether it waits in its own place, of which there are few
+   */
+  private Future<Boolean> announce(
+      ApiCall call, Accepted accepted, int waitMillis, boolean keepPlace) {
+    long first = accepted.first();
+    call.setReplyHeader("idempotent-replayed", Boolean.toString(accepted.repeated()));
+    call.transport().sendAhead(ApiProtocol.LINE_ACCEPTED, accepted);
+    CompletableFuture<Void> completion = receipts.history().completion(first, accepted.last());
+    if (!accepted.repeated()) {
+      meters.accepted((int) (accepted.last() - first + 1), call.elapsedNanos());
+      var _ = completion.thenRun(() -> meters.completed(call.elapsedNanos()));
+    }
+    // With no room to wait, the revoke still stands, and the reply says that it is pending.
+    return HistoryReader.within(call, keepPlace || call.tryToWait() ? waitMillis : 0, completion);
+  }
+
+  private Future<Receipt> receipt(ApiCall call, Answer answer, boolean complete) {
+    long id = answer.getFirstPosition();
+    if (complete && !answer.getRepeated()) {
+      // So recent a receipt is in memory.
+      return Future.succeededFuture(receipts.history().compact(id).orElseThrow());
+    }
+    String lag = "the revoke was accepted, but this node lags; ask for receipt " + id;
+    return receipts
+        .held(call, answer.getEvent())
+        .recover(
+            _ -> Future.failedFuture(UNAVAILABLE.retryAfter(Access.UNAVAILABLE_RETRY_MILLIS, lag)))
+        .compose(_ -> receipts.compact(call, id));
+  }
+}

@@ -1,0 +1,147 @@
+package io.fenceline.api.endpoint;
+
+import io.fenceline.api.Role;
+import io.fenceline.api.http.ApiCall;
+import io.fenceline.api.http.Reply;
+import io.fenceline.api.http.Access;
+import io.fenceline.api.http.ApiMeters;
+import io.fenceline.api.http.RequestKind;
+import io.fenceline.api.http.Endpoint;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.fenceline.client.GroupReplies;
+import io.fenceline.client.ApiProtocol;
+import io.fenceline.history.History;
+import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.RevokeGroup;
+import io.fenceline.protocol.pb.RevokeRequest;
+import io.fenceline.receipt.Receipt;
+import io.vertx.core.Future;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Single revokes that come as one line of a call stream. They share that line's log entry, wait and
+ * replies, but each has its own key, outcome and receipt.
+ */
+public record RevokeGroupEndpoint(LogClient log, HistoryReader receipts, Access access, ApiMeters meters) {
+  /** A revoke's objects, from its request to its receipt. */
+  private static final int BYTES_PER_REVOKE = 512;
+
+  public Endpoint endpoint() {
+    return Endpoint.of("POST /v1/revokes?wait", Set.of(Role.REVOKE), RequestKind.REVOKE, this::revoke);
+  }
+
+  private Future<Reply> revoke(ApiCall call) {
+    return call.body()
+        .compose(body -> {
+          List<RevokeRequest> revokes = RequestReader.group(body);
+          call.standFor(revokes.size());
+          if (!call.tryToHold((long) BYTES_PER_REVOKE * revokes.size())) {
+            throw call.noMemory();
+          }
+          RevokeGroup.Builder group =
+              RevokeGroup.newBuilder().setRequester(call.token().name()).addAllRevokes(revokes);
+          return log.submit(call, Request.newBuilder().setGroup(group))
+              .compose(answer -> accepted(call, revokes, answer.getEachList()));
+        });
+  }
+
+  private Future<Reply> accepted(ApiCall call, List<RevokeRequest> revokes, List<Answer> answers) {
+    List<GroupReplies.Outcome> outcomes = new ArrayList<>(answers.size());
+    Wait wait = new Wait(this, call);
+    for (int i = 0; i < answers.size(); i++) {
+      Answer answer = answers.get(i);
+      if (answer.hasRejection()) {
+        outcomes.add(
+            new GroupReplies.Outcome(null, LogClient.refusal(answer.getRejection()).problem()));
+      } else {
+        outcomes.add(
+            new GroupReplies.Outcome(
+                RevokeReplies.accepted(answer, revokes.get(i).getTargetsList()), null));
+        wait.add(answer.getFirstPosition(), answer.getRepeated());
+      }
+    }
+    call.transport().sendAhead(ApiProtocol.LINE_ACCEPTED, new GroupReplies.Outcomes(outcomes));
+    return wait.start();
+  }
+
+  /** Sends a group's receipts as they complete, since an open effect holds back only its own. */
+  private static final class Wait {
+    private final RevokeGroupEndpoint api;
+    private final ApiCall call;
+    private final History history;
+    private final SortedSet<Long> open = new TreeSet<>();
+    private final Set<Long> repeated = new HashSet<>();
+    private long endNanos;
+
+    Wait(RevokeGroupEndpoint api, ApiCall call) {
+      this.api = api;
+      this.call = call;
+      this.history = api.receipts.history();
+    }
+
+    void add(long id, boolean isRepeat) {
+      if (open.add(id) && isRepeat) {
+        repeated.add(id);
+      }
+      if (!isRepeat) {
+        api.meters.accepted(1, call.elapsedNanos());
+      }
+    }
+
+    /** With no room to wait, the revokes still stand, and the caller asks again. */
+    Future<Reply> start() {
+      int waitMillis = call.tryToWait() ? call.parameters().waitMillis() : 0;
+      endNanos = System.nanoTime() + MILLISECONDS.toNanos(waitMillis);
+      return next();
+    }
+
+    private Future<Reply> next() {
+      if (open.isEmpty()) {
+        return Future.succeededFuture(Reply.json(GroupReplies.Receipts.of(List.of())));
+      }
+      int leftMillis = (int) Math.max(0, NANOSECONDS.toMillis(endNanos - System.nanoTime()));
+      CompletableFuture<Void> progress = history.anyCompletion(open);
+      return HistoryReader.within(call, leftMillis, progress)
+          .compose(came -> {
+            progress.cancel(false);
+            return call.paced(() -> read().compose(complete -> send(complete, came)));
+          });
+    }
+
+    /** A new receipt is in memory, but a repeated key may name one of any age. */
+    private Future<List<Receipt>> read() {
+      return repeated.isEmpty()
+          ? Future.succeededFuture(history.complete(open))
+          : call.offload(api.receipts.workers(), () -> history.complete(open));
+    }
+
+    private Future<Reply> send(List<Receipt> complete, boolean waitOn) {
+      for (Receipt receipt : complete) {
+        open.remove(receipt.id());
+        if (!repeated.remove(receipt.id())) {
+          api.meters.completed(call.elapsedNanos());
+        }
+      }
+      GroupReplies.Receipts line = GroupReplies.Receipts.of(complete);
+      if (open.isEmpty() || !waitOn) {
+        return Future.succeededFuture(Reply.json(line));
+      }
+      return api.access
+          .confirm(call)
+          .compose(_ -> {
+            call.transport().sendAhead(ApiProtocol.LINE_RECEIPTS, line);
+            return next();
+          });
+    }
+  }
+}

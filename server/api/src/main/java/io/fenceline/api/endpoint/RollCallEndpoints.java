@@ -1,0 +1,65 @@
+package io.fenceline.api.endpoint;
+
+import io.fenceline.api.Role;
+import io.fenceline.api.Token;
+import io.fenceline.api.http.ApiCall;
+import io.fenceline.api.http.Reply;
+import io.fenceline.api.http.Access;
+import io.fenceline.api.http.RequestFields;
+import io.fenceline.api.http.RequestKind;
+import io.fenceline.api.http.Endpoint;
+
+import static io.fenceline.client.Problem.Kind.NOT_FOUND;
+import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
+
+import io.fenceline.receipt.ReceiptJson;
+import io.fenceline.receipt.RollCall;
+import io.vertx.core.Future;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** A receipt's roll call, for those who may read the receipt. */
+public record RollCallEndpoints(HistoryReader receipts, Cosigning cosigning, Executor workers) {
+  /** One normally comes within a second of the revoke, so every request waits for it. */
+  private static final int WAIT_MILLIS = 2_000;
+
+  public List<Endpoint> all() {
+    Set<Role> roles = Set.of(Role.AUDIT, Role.REVOKE);
+    return List.of(Endpoint.of("GET /v1/roll-calls/{id}", roles, RequestKind.WAIT, this::rollCall));
+  }
+
+  private Future<Reply> rollCall(ApiCall call) {
+    long id =
+        new RequestFields(Map.of("id", call.variable()), "receipt's").number("id", 1, Long.MAX_VALUE);
+    return receipts
+        .exists(call, id)
+        .compose(_ -> {
+          CompletableFuture<Void> called = receipts.history().called(id);
+          return HistoryReader.within(call, WAIT_MILLIS, called).andThen(_ -> called.cancel(false));
+        })
+        .compose(called -> {
+          if (!called) {
+            throw UNAVAILABLE.retryAfter(
+                Access.UNAVAILABLE_RETRY_MILLIS, "receipt " + id + " has had no roll call yet");
+          }
+          call.become(RequestKind.QUERY);
+          return call.offload(workers, () -> read(call.token(), id));
+        })
+        .compose(own -> cosigning.byMajority(call, own.proof().signed()).map(own::with))
+        .compose(signed -> call.offload(workers, () -> Reply.json(200, ReceiptJson.write(signed))));
+  }
+
+  private RollCall read(Token reader, long id) {
+    ReceiptEndpoints.checkReader(reader, receipts.read(id));
+    return receipts
+        .history()
+        .rollCall(id, cosigning.signer())
+        .orElseThrow(() ->
+            NOT_FOUND.because(
+                "receipt %d has no roll call: it is from before an upgrade or a restore"
+                    .formatted(id)));
+  }
+}

@@ -1,0 +1,72 @@
+package io.fenceline.api.endpoint;
+
+import io.fenceline.api.http.CredentialReport;
+
+import static com.google.common.base.Strings.emptyToNull;
+
+import io.fenceline.base.LeaseTerms;
+import io.fenceline.client.Status;
+import io.fenceline.protocol.pb.Cause;
+import io.fenceline.protocol.pb.ClusterStatus;
+import io.fenceline.protocol.pb.HostStatus;
+import io.fenceline.protocol.pb.LaggardStatus;
+import io.fenceline.protocol.pb.NodeStatus;
+import io.fenceline.receipt.Absent;
+import java.util.HexFormat;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Puts the log's status into the API's form. */
+final class StatusReplies {
+  private StatusReplies() {}
+
+  static Status of(
+      String node, ClusterStatus status, @Nullable Absent absent, CredentialReport credentials) {
+    int leaseMillis = status.getLeaseMillis();
+    return new Status(
+        HexFormat.of().toHexDigits(status.getCluster()),
+        node,
+        emptyToNull(status.getLeader()),
+        status.getTerm(),
+        leaseMillis,
+        leaseMillis == 0 ? 0 : new LeaseTerms(leaseMillis).boundMillis(),
+        status.getPosition(),
+        status.getRevokes(),
+        status.getOpenReceipts(),
+        status.getGrants(),
+        status.getRegistryVersion(),
+        status.getNodesList().stream().map(StatusReplies::node).toList(),
+        status.getHostsList().stream().map(StatusReplies::host).toList(),
+        absent,
+        credentials.list(status.getNodesList().stream().map(NodeStatus::getName).toList()));
+  }
+
+  private static Status.Node node(NodeStatus node) {
+    return new Status.Node(
+        node.getName(), node.getAddress(), node.getReachable(), emptyToNull(node.getTrouble()));
+  }
+
+  private static Status.Host host(HostStatus host) {
+    return new Status.Host(
+        host.getHost(),
+        host.getTable(),
+        host.getComponents(),
+        host.getMillisSinceRenewal(),
+        host.getLeaseExpired(),
+        host.getReportedThrough(),
+        emptyToNull(host.getTrouble()),
+        host.getLaggardsList().stream().map(StatusReplies::laggard).toList(),
+        host.getMoreLaggards());
+  }
+
+  private static Status.Laggard laggard(LaggardStatus laggard) {
+    Cause cause = laggard.getCause();
+    return new Status.Laggard(
+        laggard.getComponent(),
+        laggard.getAcknowledgedThrough(),
+        cause == Cause.CAUSE_UNSPECIFIED
+            ? null
+            : cause.name().replace("CAUSE_", "").toLowerCase(Locale.ROOT),
+        laggard.getHeldList());
+  }
+}

@@ -1,0 +1,98 @@
+package io.fenceline.api.http;
+
+import io.fenceline.api.Role;
+import io.fenceline.api.Token;
+import io.fenceline.api.Tokens;
+
+import static io.fenceline.client.Problem.Kind.FORBIDDEN;
+import static io.fenceline.client.Problem.Kind.UNAUTHENTICATED;
+import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
+import static java.util.stream.Collectors.joining;
+
+import io.fenceline.log.LogNode;
+import io.fenceline.log.Service;
+import io.vertx.core.Future;
+import java.util.Collections;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Decides who may use an endpoint. */
+public record Access(Tokens tokens, Service service, CredentialReport report) {
+
+  public static final int UNAVAILABLE_RETRY_MILLIS = 20;
+  private static final String BEARER = "Bearer ";
+
+  /** How long after a withdrawal a call that was already open may still be answered. */
+  private static final long VOUCHED_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Returns the caller's token, or null if the endpoint needs none. Throws a refusal. */
+  @Nullable Token check(Endpoint endpoint, @Nullable String authorization) {
+    if (endpoint.roles().isEmpty()) {
+      return null;
+    }
+    if (authorization == null
+        || !authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+      throw UNAUTHENTICATED.because("send a token in the header 'Authorization: Bearer TOKEN'");
+    }
+    Token token = tokens.check(authorization.substring(BEARER.length()));
+    allow(endpoint, token);
+    service.agreedTime().ifPresent(now -> report.sawInUse(token, now));
+    return token;
+  }
+
+  /** Throws a refusal unless a genuine token may use the endpoint now. */
+  void allow(Endpoint endpoint, Token token) {
+    refuseIfEnded(token);
+    if (Collections.disjoint(token.roles(), endpoint.roles())) {
+      throw FORBIDDEN.because(
+          "this needs the role %s, which the %s lacks"
+              .formatted(
+                  endpoint.roles().stream().sorted().map(Role::toString).collect(joining(" or ")),
+                  token));
+    }
+    // A node that is out of touch may have missed a withdrawal, so it shows nothing of any patient.
+    if (endpoint.kind() != RequestKind.MONITOR && !service.inTouch()) {
+      throw UNAVAILABLE.retryAfter(
+          UNAVAILABLE_RETRY_MILLIS, "this node is not in touch with a leader; try another");
+    }
+  }
+
+  /**
+   * Runs an endpoint, and holds its reply until the majority has shown that the token is good. A
+   * node that was paused or cut off cannot tell by itself what it has missed.
+   */
+  Future<Reply> serve(Endpoint endpoint, ApiCall call) {
+    Future<Reply> reply = Future.succeededFuture(call).compose(endpoint.handler());
+    return endpoint.kind().needsMajority()
+        ? reply.compose(ready -> confirm(call).map(ready))
+        : reply;
+  }
+
+  /** Completes once a part of a reply may be sent ahead of the rest. */
+  public Future<Void> confirm(ApiCall call) {
+    if (call.isVouchedForWithin(VOUCHED_NANOS)) {
+      return Future.succeededFuture();
+    }
+    return call.await(service.catchUp())
+        .transform(caughtUp -> {
+          refuseIfEnded(call.token());
+          if (caughtUp.failed()) {
+            throw UNAVAILABLE.retryAfter(
+                UNAVAILABLE_RETRY_MILLIS, "no majority confirms that the token is good; try again");
+          }
+          return Future.succeededFuture();
+        });
+  }
+
+  private void refuseIfEnded(Token token) {
+    // Only the majority's time counts, so one wrong clock ends no token.
+    if (service.agreedTime().filter(token.ends()::isBefore).isPresent()) {
+      throw UNAUTHENTICATED.because(
+          "the %s expired at %s; an administrator can issue another"
+              .formatted(token, token.ends()));
+    }
+    if (service.settings().containsKey(LogNode.WITHDRAWN + token.id())) {
+      throw UNAUTHENTICATED.because("the " + token + " has been withdrawn");
+    }
+  }
+}

@@ -1,0 +1,201 @@
+package io.fenceline.api.http;
+
+import io.fenceline.api.Token;
+
+import static io.fenceline.client.Problem.Kind.OVERLOADED;
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.base.Clock;
+import io.fenceline.client.FencelineException;
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One admitted request. Its futures complete on the event loop of its connection. */
+public final class ApiCall {
+  /** A body is also held as parsed items, as a log entry and as that entry decoded. */
+  private static final int COPIES_OF_A_BODY = 4;
+
+  private final CallTransport transport;
+  private final Context loop;
+  private final @Nullable Token token;
+  private final RequestFields parameters;
+  private final Admission admission;
+  private final ByteBudget.Account account;
+  private final ByteBudget.Account bodyAccount;
+  private final boolean keepsConnection;
+  private final long arrivedNanos = Clock.system().bootNanos();
+  private RequestKind kind;
+  private int places = 1;
+  private boolean committed;
+  private long heldBytes;
+  private long heldBodyBytes;
+
+  /** Takes a place among {@code kind} and some memory, which {@link #leave} gives back. */
+  ApiCall(
+      CallTransport transport,
+      @Nullable Token token,
+      RequestFields parameters,
+      Admission admission,
+      RequestKind kind) {
+    this.transport = transport;
+    this.loop = transport.connection().loop();
+    this.token = token;
+    this.parameters = parameters;
+    this.admission = admission;
+    this.kind = kind;
+    String caller = token == null ? "" : token.id();
+    account = admission.calls.of(caller);
+    bodyAccount = kind.isBatch() ? admission.batches.of(caller) : account;
+    admission.enter(kind, places);
+    if (token != null && !tryToHold(transport.overheadBytes())) {
+      admission.leave(kind, places);
+      throw noMemory();
+    }
+    // A stream is as busy as the calls on it.
+    keepsConnection = kind != RequestKind.STREAM;
+    if (keepsConnection) {
+      transport.connection().callBegan();
+    }
+  }
+
+  /** A further call under the same token and parameters, with a place of its own. */
+  ApiCall another(CallTransport next, RequestKind kind) {
+    return new ApiCall(next, token, parameters, admission, kind);
+  }
+
+  /** Its token's share of the node's memory. */
+  ByteBudget.Account account() {
+    return account;
+  }
+
+  /** Takes memory until the call ends, if its token's share allows. */
+  public boolean tryToHold(long bytes) {
+    boolean taken = account.tryTake(bytes);
+    heldBytes += taken ? bytes : 0;
+    return taken;
+  }
+
+  public boolean tryToHold(Reply reply) {
+    boolean taken = account.tryTakeForReply(reply.heldBytes());
+    heldBytes += taken ? reply.heldBytes() : 0;
+    return taken;
+  }
+
+  /** The log has committed a request of this call's, and so its token was good when it arrived. */
+  public void wasCommitted() {
+    committed = true;
+  }
+
+  /** Whether the majority has shown the token to be good at a moment no longer ago than this. */
+  boolean isVouchedForWithin(long nanos) {
+    return committed && Clock.system().bootNanos() - arrivedNanos < nanos;
+  }
+
+  boolean hasToken() {
+    return token != null;
+  }
+
+  public CallTransport transport() {
+    return transport;
+  }
+
+  public Token token() {
+    return requireNonNull(token);
+  }
+
+  public RequestFields parameters() {
+    return parameters;
+  }
+
+  /** The last part of the path. */
+  public String variable() {
+    return transport.path().substring(transport.path().lastIndexOf('/') + 1);
+  }
+
+  public Optional<String> header(String name) {
+    return transport.header(name);
+  }
+
+  public void setReplyHeader(String name, String value) {
+    transport.setReplyHeader(name, value);
+  }
+
+  public long elapsedNanos() {
+    return Clock.system().bootNanos() - arrivedNanos;
+  }
+
+  /** Reads the body, within the limits on size and time. Call it before the handler returns. */
+  public Future<byte[]> body() {
+    return transport.body(kind, this::reserveBody);
+  }
+
+  private void reserveBody(int bytes) {
+    long weight = (long) COPIES_OF_A_BODY * bytes;
+    if (weight > 0 && !bodyAccount.tryTake(weight)) {
+      throw noMemory();
+    }
+    heldBodyBytes += weight;
+  }
+
+  public FencelineException noMemory() {
+    return OVERLOADED.retryAfter(
+        kind.retryMillis,
+        "this token's open requests and unread replies fill its share of the node's memory");
+  }
+
+  /** Brings a result from another thread. */
+  public <T> Future<T> await(CompletableFuture<T> result) {
+    return Future.fromCompletionStage(result, loop);
+  }
+
+  /** Runs the rest of a call when it is its receipts' turn. */
+  public Future<Reply> paced(Supplier<Future<Reply>> rest) {
+    Promise<Void> turn = Promise.promise();
+    Future<Reply> reply = turn.future().compose(_ -> rest.get());
+    transport.receiptTurns().execute(turn::complete);
+    return reply;
+  }
+
+  /** Does heavy work off the event loops. */
+  public <T> Future<T> offload(Executor workers, Supplier<T> work) {
+    return await(CompletableFuture.supplyAsync(work, workers));
+  }
+
+  /** Takes further places, for a call that stands for so many, or throws if there are none. */
+  public void standFor(int calls) {
+    admission.enter(kind, calls - places);
+    places = calls;
+  }
+
+  /** Gives up this request's place for one among {@code other}, or throws if there is none. */
+  public void become(RequestKind other) {
+    admission.enter(other, places);
+    admission.leave(kind, places);
+    kind = other;
+  }
+
+  /** Gives up this request's place for one among those that wait, if there is one. */
+  public boolean tryToWait() {
+    boolean taken = admission.tryEnter(RequestKind.WAIT, places);
+    if (taken) {
+      admission.leave(kind, places);
+      kind = RequestKind.WAIT;
+    }
+    return taken;
+  }
+
+  void leave() {
+    account.giveBack(heldBytes);
+    bodyAccount.giveBack(heldBodyBytes);
+    if (keepsConnection) {
+      transport.connection().callEnded();
+    }
+    admission.leave(kind, places);
+  }
+}

@@ -1,0 +1,103 @@
+package io.fenceline.api.http;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.util.ReferenceCountUtil;
+import io.vertx.core.Context;
+import io.vertx.core.http.HttpConnection;
+import io.vertx.core.net.impl.ConnectionBase;
+import java.time.Duration;
+import java.util.Optional;
+
+/** One caller's connection, and whether it is in use. Its event loop owns it. */
+final class ApiConnection {
+  /** Only a whole request head keeps a connection open, so trickling bytes does not. */
+  private static final long FIRST_REQUEST_NANOS = SECONDS.toNanos(5);
+
+  /** Heads and pieces of bodies that HTTP/1.1 may queue behind the request being served. */
+  private static final int MAX_PIPELINED = 256;
+
+  private final Context loop;
+  private final UnsentReplies unsent;
+  private final ChannelHandlerContext channel;
+  private final long idleNanos;
+  private long deadlineNanos = System.nanoTime() + FIRST_REQUEST_NANOS;
+  private int openCalls;
+  private long headsDecoded;
+  private long headsServed;
+
+  ApiConnection(HttpConnection connection, Context loop, UnsentReplies unsent, Duration idle) {
+    this.loop = loop;
+    this.unsent = unsent;
+    idleNanos = idle.toNanos();
+    channel = ((ConnectionBase) connection).channelHandlerContext();
+    // A pause takes effect only after a turn's reads, which would otherwise be a megabyte.
+    if (channel.channel().config().getRecvByteBufAllocator()
+        instanceof AdaptiveRecvByteBufAllocator reads) {
+      reads.maxMessagesPerRead(2);
+    }
+    channel.pipeline().addBefore(channel.name(), null, new PipelineLimit());
+  }
+
+  Context loop() {
+    return loop;
+  }
+
+  UnsentReplies unsent() {
+    return unsent;
+  }
+
+  void requested() {
+    headsServed++;
+    deadlineNanos = System.nanoTime() + idleNanos;
+  }
+
+  void callBegan() {
+    openCalls++;
+  }
+
+  void callEnded() {
+    if (--openCalls == 0) {
+      deadlineNanos = System.nanoTime() + idleNanos;
+    }
+  }
+
+  boolean isIdle(long nowNanos) {
+    return openCalls == 0 && nowNanos - deadlineNanos > 0;
+  }
+
+  /** Whether the caller takes what is written to the socket. */
+  boolean isWritable() {
+    return channel.channel().isWritable();
+  }
+
+  /** Closes below HTTP and TLS, which would first wait for the caller to read what is queued. */
+  void cutOff() {
+    var _ =
+        Optional.ofNullable(channel.pipeline().firstContext()).map(ChannelHandlerContext::close);
+  }
+
+  /** Vert.x queues all that one read decodes, at a hundred times its size on the wire. */
+  private final class PipelineLimit extends ChannelInboundHandlerAdapter {
+    private int queued;
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      if (message instanceof HttpObject) {
+        queued = headsDecoded > headsServed ? queued + 1 : 0;
+        headsDecoded += message instanceof HttpRequest ? 1 : 0;
+      }
+      if (queued > MAX_PIPELINED) {
+        ReferenceCountUtil.release(message);
+        cutOff();
+      } else {
+        context.fireChannelRead(message);
+      }
+    }
+  }
+}

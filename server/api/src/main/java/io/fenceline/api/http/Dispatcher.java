@@ -1,0 +1,183 @@
+package io.fenceline.api.http;
+
+import io.fenceline.api.Token;
+
+import static io.fenceline.client.Problem.Kind.INVALID;
+import static io.fenceline.client.Problem.Kind.METHOD_NOT_ALLOWED;
+import static io.fenceline.client.Problem.Kind.NOT_FOUND;
+import static io.fenceline.client.Problem.Kind.TOO_LARGE;
+import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.joining;
+
+import io.fenceline.client.FencelineException;
+import io.fenceline.client.Problem;
+import io.fenceline.client.ApiProtocol;
+import io.netty.handler.codec.TooLongFrameException;
+import io.vertx.core.Future;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
+import java.util.List;
+
+/** Takes a request through routing, access and admission to its endpoint, and sends the reply. */
+public final class Dispatcher {
+  private static final String NO_ENDPOINT = "none";
+  public static final long SEND_MILLIS = 10_000;
+  private static final long DRAIN_MILLIS = 1_000;
+  private static final int NO_MEMORY_RETRY_MILLIS = 100;
+
+  /** A receipt's page brings its own styles; no page may load or run anything from elsewhere. */
+  private static final String PAGE_POLICY =
+      "default-src 'self'; style-src 'self' 'unsafe-inline'; base-uri 'none'; form-action 'none';"
+          + " frame-ancestors 'none'";
+
+  private final List<Endpoint> endpoints;
+  private final Access access;
+  private final Admission admission;
+  private final ApiMeters meters;
+
+  public Dispatcher(List<Endpoint> endpoints, Access access, Admission admission, ApiMeters meters) {
+    this.endpoints = List.copyOf(endpoints);
+    this.access = access;
+    this.admission = admission;
+    this.meters = meters;
+  }
+
+  void dispatch(HttpTransport http) {
+    HttpServerRequest request = http.request();
+    request
+        .response()
+        .putHeader(ApiProtocol.LEADS, Boolean.toString(access.service().leads()))
+        .putHeader("cache-control", "no-store");
+    String label = NO_ENDPOINT;
+    try {
+      Endpoint endpoint = route(request);
+      label = endpoint.label();
+      Token token = access.check(endpoint, request.getHeader("authorization"));
+      RequestFields parameters = parameters(request, endpoint);
+      run(endpoint, new ApiCall(http, token, parameters, admission, endpoint.kind()), http);
+    } catch (RuntimeException e) {
+      var _ = sendUnpaid(http, label, refusal(request, label, e));
+    }
+  }
+
+  /** Answers what the HTTP/1.1 decoder could not read. */
+  void dispatchMalformed(HttpTransport http) {
+    HttpServerRequest request = http.request();
+    FencelineException why =
+        request.decoderResult().cause() instanceof TooLongFrameException
+            ? TOO_LARGE.because("the request line or the headers are too long")
+            : INVALID.because("that is not valid HTTP");
+    sendUnpaid(http, NO_ENDPOINT, Reply.of(why.problem()))
+        .onComplete(_ -> request.connection().close());
+  }
+
+  private void run(Endpoint endpoint, ApiCall call, HttpTransport http) {
+    String label = endpoint.label();
+    access
+        .serve(endpoint, call)
+        .map(reply -> paidFor(call, reply))
+        .otherwise(cause -> refusal(http.request(), label, cause))
+        .compose(
+            reply -> call.hasToken() ? send(http, label, reply) : sendUnpaid(http, label, reply))
+        .onComplete(_ -> call.leave());
+  }
+
+  /** The request may have taken effect by now, so this is not a refusal for overload. */
+  private static Reply paidFor(ApiCall call, Reply reply) {
+    if (call.hasToken() && reply.isLarge() && !call.tryToHold(reply)) {
+      throw UNAVAILABLE.retryAfter(
+          NO_MEMORY_RETRY_MILLIS, "this token's unread replies fill its share of the node's memory");
+    }
+    return reply;
+  }
+
+  /** For a reply that no token's share of memory covers. */
+  private Future<Void> sendUnpaid(HttpTransport http, String label, Reply reply) {
+    Future<Void> sent = send(http, label, reply);
+    if (!sent.isComplete()) {
+      ApiConnection connection = http.connection();
+      connection.unsent().add(connection, http.overheadBytes() + reply.heldBytes(), sent);
+    }
+    return sent;
+  }
+
+  private Endpoint route(HttpServerRequest request) {
+    String path = request.path() == null ? "" : request.path();
+    for (Endpoint endpoint : endpoints) {
+      if (endpoint.matches(path) && endpoint.method().equals(request.method().name())) {
+        return endpoint;
+      }
+    }
+    String allowed =
+        endpoints.stream()
+            .filter(e -> e.matches(path))
+            .map(Endpoint::method)
+            .collect(joining(", "));
+    if (allowed.isEmpty()) {
+      throw NOT_FOUND.because("no such path; /openapi.yaml lists those of API version 1");
+    }
+    request.response().putHeader("allow", allowed);
+    throw METHOD_NOT_ALLOWED.because("this path takes " + allowed);
+  }
+
+  private static RequestFields parameters(HttpServerRequest request, Endpoint endpoint) {
+    try {
+      return RequestFields.ofQuery(request.params(), endpoint.parameters());
+    } catch (IllegalArgumentException _) {
+      throw INVALID.because("the query string is not properly percent-encoded");
+    }
+  }
+
+  private static Reply refusal(HttpServerRequest request, String label, Throwable failure) {
+    Problem problem = Problems.of(label, failure);
+    HttpServerResponse response = request.response();
+    if (!response.headWritten() && problem.retryAfterMillis() != null) {
+      response.putHeader("retry-after", "" + Math.ceilDiv(problem.retryAfterMillis(), 1_000));
+    }
+    if (!response.headWritten() && problem.status() == 401) {
+      response.putHeader("www-authenticate", "Bearer");
+    }
+    return Reply.of(problem);
+  }
+
+  /** Completes when the reply has left, so that a slow reader still counts against the limits. */
+  private Future<Void> send(HttpTransport http, String label, Reply reply) {
+    HttpServerRequest request = http.request();
+    meters.answered(label, reply.status());
+    HttpServerResponse response = request.response();
+    if (response.closed()) {
+      return Future.succeededFuture();
+    }
+    if (response.headWritten() && reply.status() >= 300) {
+      // A streamed reply has only its acceptance then, and its reader asks for the receipt.
+      return withinTime(response.end(), http);
+    }
+    if (!response.headWritten()) {
+      response
+          .setStatusCode(reply.status())
+          .putHeader("content-type", reply.contentType())
+          .putHeader("x-content-type-options", "nosniff");
+      if (reply.contentType().equals(Reply.HTML)) {
+        response.putHeader("content-security-policy", PAGE_POLICY);
+      }
+    }
+    Future<Void> sent = response.end(reply.body());
+    if (!request.isEnded()) {
+      http.loop().owner().setTimer(DRAIN_MILLIS, _ -> cutOffUnlessEnded(http));
+    }
+    return withinTime(sent, http);
+  }
+
+  private static Future<Void> withinTime(Future<Void> sent, HttpTransport http) {
+    return sent.isComplete()
+        ? sent
+        : sent.timeout(SEND_MILLIS, MILLISECONDS).onFailure(_ -> http.cutOff());
+  }
+
+  private static void cutOffUnlessEnded(HttpTransport http) {
+    if (!http.request().isEnded()) {
+      http.cutOff();
+    }
+  }
+}

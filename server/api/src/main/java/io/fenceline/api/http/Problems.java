@@ -1,0 +1,45 @@
+package io.fenceline.api.http;
+
+import static io.fenceline.client.Problem.Kind.INTERNAL;
+
+import com.google.common.base.Throwables;
+import io.fenceline.client.FencelineException;
+import io.fenceline.client.Problem;
+import io.fenceline.history.HistoryException;
+import java.util.Arrays;
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Turns a call's failure into what its caller is told. */
+public final class Problems {
+  private static final Logger LOG = LoggerFactory.getLogger(Problems.class);
+
+  private Problems() {}
+
+  /** The label names the endpoint, for the log. */
+  public static Problem of(String label, Throwable failure) {
+    Throwable cause =
+        failure instanceof CompletionException && failure.getCause() != null
+            ? failure.getCause()
+            : failure;
+    return switch (cause) {
+      case FencelineException refusal -> refusal.problem();
+      case HistoryException damage ->
+          INTERNAL.because("this node cannot read its history: " + damage.getMessage()).problem();
+      default -> bug(label, cause).problem();
+    };
+  }
+
+  /** Logs where it failed but not the exception's message, which might quote the request. */
+  private static FencelineException bug(String label, Throwable cause) {
+    Throwable root = Throwables.getRootCause(cause);
+    LOG.atError()
+        .addKeyValue("endpoint", label)
+        .addKeyValue("exception", root.getClass().getName())
+        .addKeyValue("stack", Arrays.toString(root.getStackTrace()))
+        .log("A request failed");
+    return INTERNAL.because(
+        "this node failed with " + root.getClass().getSimpleName() + "; see its log");
+  }
+}

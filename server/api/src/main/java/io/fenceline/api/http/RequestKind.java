@@ -1,0 +1,66 @@
+package io.fenceline.api.http;
+
+import static io.fenceline.client.Problem.Kind.TOO_LARGE;
+
+import io.fenceline.client.FencelineException;
+import io.fenceline.client.ApiProtocol;
+import java.util.Locale;
+
+/** The kinds of request. Each has its own limits, so that no kind can crowd out another. */
+public enum RequestKind {
+  REVOKE(4_096, RequestKind.SMALL, 20, false),
+  REVOKE_BATCH(16, RequestKind.LARGE, 50, false),
+  /** Following a revoke: reading its compact receipt. */
+  RECEIPT(4_096, 0, 100, false),
+  /** A request that only waits for completion has left its first kind for this one. */
+  WAIT(65_536, 0, 250, false),
+  /** Each call on a stream takes a place of its own kind as well. */
+  STREAM(16_384, 0, 100, false),
+  GRANT(1_024, RequestKind.SMALL, 100, true),
+  GRANT_BATCH(16, RequestKind.LARGE, 50, true),
+  QUERY(64, RequestKind.SMALL, 200, true),
+  /** Each takes seconds, and much memory. */
+  BUNDLE(1, RequestKind.SMALL, 1_000, true),
+  /** Status and metrics matter most when the node is busy. */
+  MONITOR(64, 0, 200, false),
+  ADMIN(8, RequestKind.SMALL, 500, false),
+  /**
+   * Answered from memory at once, with no token. A probe is never refused for being one too many.
+   */
+  PUBLIC(Integer.MAX_VALUE, 0, 0, false);
+
+  private static final int SMALL = ApiProtocol.MAX_SMALL_BODY_BYTES;
+  private static final int LARGE = 8 << 20;
+
+  public final int maxOpen;
+  final int maxBodyBytes;
+  final int retryMillis;
+  final boolean yieldsToRevokes;
+
+  RequestKind(int maxOpen, int maxBodyBytes, int retryMillis, boolean yieldsToRevokes) {
+    this.maxOpen = maxOpen;
+    this.maxBodyBytes = maxBodyBytes;
+    this.retryMillis = retryMillis;
+    this.yieldsToRevokes = yieldsToRevokes;
+  }
+
+  FencelineException tooLarge() {
+    return TOO_LARGE.because("the body is over this path's limit of " + maxBodyBytes + " bytes");
+  }
+
+  /**
+   * Whether its replies may tell of patients. A stream's calls are judged one by one, and
+   * administration asks the majority before it acts.
+   */
+  boolean needsMajority() {
+    return this != PUBLIC && this != MONITOR && this != STREAM && this != ADMIN;
+  }
+
+  boolean isBatch() {
+    return maxBodyBytes == LARGE;
+  }
+
+  public String label() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,35 @@
+package io.fenceline.history;
+
+import com.google.common.collect.Lists;
+import io.fenceline.receipt.Leaves;
+import io.fenceline.receipt.Revoke;
+import java.util.List;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+
+/** A chunk with all that can be worked out from it alone, which is most of what it costs. */
+final class EncodedChunk {
+  final Chunk chunk;
+  final List<byte[]> leaves;
+  final byte[] packed;
+  final int[] terms;
+
+  private EncodedChunk(Chunk chunk, ClusterIdentity founding) {
+    LongFunction<byte[]> salts = founding.salts();
+    this.chunk = chunk;
+    leaves = chunk.revokes().stream().map(r -> Leaves.revoke(r, salts.apply(r.id()))).toList();
+    packed = chunk.pack();
+    terms = Postings.termsOf(chunk);
+  }
+
+  /** Splits one request's revokes into chunks, and encodes several at once. */
+  static List<EncodedChunk> chunks(List<Revoke> revokes, long firstLeaf, ClusterIdentity founding) {
+    List<List<Revoke>> parts = Lists.partition(revokes, Chunk.MAX_REVOKES);
+    IntStream indexes = IntStream.range(0, parts.size());
+    return (parts.size() > 1 ? indexes.parallel() : indexes)
+        .mapToObj(
+            i -> new Chunk(firstLeaf + (long) i * Chunk.MAX_REVOKES, List.copyOf(parts.get(i))))
+        .map(chunk -> new EncodedChunk(chunk, founding))
+        .toList();
+  }
+}

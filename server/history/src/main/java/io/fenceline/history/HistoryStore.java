@@ -1,0 +1,166 @@
+package io.fenceline.history;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.protobuf.ByteString;
+import io.fenceline.protocol.pb.Event;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One RocksDB instance and what is in memory about it. Loading a snapshot makes a new one; the old
+ * one is closed and deleted once its last user has released it, so nobody waits for a lock.
+ */
+final class HistoryStore {
+  private static final Logger LOG = LoggerFactory.getLogger(HistoryStore.class);
+  private static final String PREFIX = "store-";
+  private static final String SNAPSHOT = "store";
+
+  private final Path directory;
+  private final RocksDB db;
+  private final EventRecorder recorder;
+  private final AtomicInteger users = new AtomicInteger(1);
+  private volatile Head head;
+
+  private HistoryStore(Path directory, RocksDB db, EventRecorder recorder) {
+    this.directory = directory;
+    this.db = db;
+    this.recorder = recorder;
+    this.head = recorder.head();
+  }
+
+  /** Deletes the stores of earlier runs, and nothing else, and starts an empty one. */
+  static HistoryStore create(Path parent, long eraLeaves) throws IOException {
+    try (var old = Files.newDirectoryStream(Files.createDirectories(parent), PREFIX + "*")) {
+      for (Path directory : old) {
+        delete(directory);
+      }
+    }
+    Path directory = Files.createTempDirectory(parent, PREFIX);
+    try {
+      return new HistoryStore(directory, StoreOptions.openStore(directory), new EventRecorder(eraLeaves));
+    } catch (RocksDBException e) {
+      throw new IOException("cannot make the history in " + directory + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Opens a copy of what {@link #checkpoint} wrote. */
+  static HistoryStore restore(Path parent, Path snapshot) throws IOException {
+    Path directory = Files.createTempDirectory(parent, PREFIX);
+    RocksDB db = null;
+    try {
+      linkOrCopy(snapshot.resolve(SNAPSHOT), directory);
+      db = StoreOptions.openStore(directory);
+      byte[] saved = db.get(Key.SAVED_STATE.bytes());
+      if (saved == null) {
+        throw new IOException("it holds no saved state");
+      }
+      return new HistoryStore(directory, db, EventRecorder.restore(saved));
+    } catch (IOException | RocksDBException | HistoryException e) {
+      if (db != null) {
+        db.close();
+      }
+      delete(directory);
+      throw new IOException("cannot load the history from " + snapshot + ": " + e, e);
+    }
+  }
+
+  Head head() {
+    return head;
+  }
+
+  RecordCache recent() {
+    return recorder.recent();
+  }
+
+  Cursor cursor() {
+    return Cursor.over(db);
+  }
+
+  /** For the writer thread. */
+  void append(List<Event> events) throws RocksDBException {
+    try (WriteBatch batch = new WriteBatch()) {
+      for (Event event : events) {
+        recorder.record(event, (key, value) -> put(batch, key, value));
+      }
+      db.write(StoreOptions.WRITE, batch);
+    }
+    head = recorder.head();
+  }
+
+  /**
+   * For the writer thread. A later checkpoint restores to this point. It may hold records beyond
+   * it, which the replayed events write again with the same contents.
+   */
+  void markSavePoint() throws RocksDBException {
+    db.put(StoreOptions.WRITE, Key.SAVED_STATE.bytes(), recorder.save());
+  }
+
+  /** For the writer thread. Readers must learn that the era is archived before its records go. */
+  void drop(int era, ByteString digest) throws RocksDBException {
+    recorder.archived(era, digest);
+    head = recorder.head();
+    db.deleteRange(StoreOptions.WRITE, Key.startOf(era), Key.startOf(era + 1));
+  }
+
+  /** Frees the disk space of a dropped era. Slow. */
+  void reclaim(int era) throws RocksDBException {
+    db.compactRange(Key.startOf(era), Key.startOf(era + 1));
+  }
+
+  void checkpoint(Path snapshot) throws IOException, RocksDBException {
+    try (var checkpoint = org.rocksdb.Checkpoint.create(db)) {
+      checkpoint.createCheckpoint(Files.createDirectories(snapshot).resolve(SNAPSHOT).toString());
+    }
+  }
+
+  /** False if the store has been closed. Otherwise it stays open until {@link #release}. */
+  boolean acquire() {
+    return users.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
+  }
+
+  void release() {
+    if (users.decrementAndGet() == 0) {
+      db.close();
+      try {
+        delete(directory);
+      } catch (IOException e) {
+        LOG.warn("cannot delete {}; the next start will try again", directory, e);
+      }
+    }
+  }
+
+  private static void put(WriteBatch batch, Key key, byte[] value) {
+    try {
+      batch.put(key.bytes(), value);
+    } catch (RocksDBException e) {
+      throw new HistoryException("cannot write the history", e);
+    }
+  }
+
+  /** RocksDB never changes a table file, but does change the others. */
+  private static void linkOrCopy(Path from, Path to) throws IOException {
+    try (var files = Files.newDirectoryStream(from)) {
+      for (Path file : files) {
+        Path copy = to.resolve(file.getFileName());
+        if (file.toString().endsWith(".sst")) {
+          Files.createLink(copy, file);
+        } else {
+          Files.copy(file, copy);
+        }
+      }
+    }
+  }
+
+  private static void delete(Path directory) throws IOException {
+    MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+}

@@ -1,0 +1,247 @@
+package io.fenceline.history;
+
+import com.google.protobuf.ByteString;
+import io.fenceline.protocol.pb.Event;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+
+/** The one thread that changes the history, its bounded queue, and those who wait for it. */
+final class HistoryWriter {
+  private interface Step {
+    void run() throws IOException, RocksDBException;
+  }
+
+  /** In revokes or components; an event weighs at least {@link #EVENT_WEIGHT}. */
+  private static final int QUEUE_WEIGHT = 1 << 17;
+
+  private static final int EVENT_WEIGHT = 8;
+  private static final int BYTES_PER_WEIGHT = 256;
+
+  /** Keeps a seal's waiters from waiting for the large batches that came after it. */
+  private static final int MERGED_WEIGHT = 512;
+
+  /** The most positions that one {@link #anySealed} may wait for. */
+  static final int LONGEST_RUN = 64;
+
+  final Waiters forEvents = new Waiters();
+  final Waiters forSeals = new Waiters();
+  final Waiters forRollCalls = new Waiters();
+
+  private final Path directory;
+  private final Consumer<Throwable> fatal;
+  private final ExecutorService thread =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("history-writer").daemon().factory());
+  private final ExecutorService saver =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("history-saver").daemon().factory());
+  private final Semaphore room = new Semaphore(QUEUE_WEIGHT);
+  private final AtomicInteger saving = new AtomicInteger();
+  private final AtomicBoolean closed = new AtomicBoolean();
+
+  /** Appends that may share one write, so that a backlog gets cheaper as it grows. */
+  private volatile Queue<List<Event>> queued = new ConcurrentLinkedQueue<>();
+
+  private volatile HistoryStore store;
+  private volatile @Nullable HistoryException stopped;
+
+  HistoryWriter(Path directory, HistoryStore store, Consumer<Throwable> fatal) {
+    this.directory = directory;
+    this.store = store;
+    this.fatal = fatal;
+  }
+
+  Head head() {
+    return store.head();
+  }
+
+  /** It waits under its first position, so each seal also wakes those that start just before it. */
+  CompletableFuture<Void> anySealed(long first, long last) {
+    return forSeals.await(() -> head().anyComplete(first, last) ? 0 : first);
+  }
+
+  /** The current store, which the caller must release. */
+  HistoryStore acquire() {
+    while (true) {
+      requireRunning();
+      HistoryStore current = store;
+      if (current.acquire()) {
+        return current;
+      }
+    }
+  }
+
+  void append(List<Event> events) {
+    List<Event> own = List.copyOf(events);
+    int weight = (int) Math.min(QUEUE_WEIGHT, weight(own));
+    room.acquireUninterruptibly(weight);
+    Queue<List<Event>> queue = queued;
+    queue.add(own);
+    var _ = submit(() -> vital(() -> write(queue))).whenComplete((_, _) -> room.release(weight));
+  }
+
+  CompletableFuture<Void> save(Path snapshot) {
+    CompletableFuture<HistoryStore> marked = new CompletableFuture<>();
+    return between(
+            () -> {
+              vital(store::markSavePoint);
+              marked.complete(acquire());
+              saving.incrementAndGet();
+            })
+        .thenComposeAsync(_ -> checkpoint(marked.resultNow(), snapshot), saver);
+  }
+
+  CompletableFuture<Void> saveExactly(Path snapshot) {
+    return between(() -> {
+      vital(store::markSavePoint);
+      store.checkpoint(snapshot);
+    });
+  }
+
+  CompletableFuture<Void> load(Path snapshot) {
+    return between(() -> {
+      HistoryStore old = store;
+      store = HistoryStore.restore(directory, snapshot);
+      old.release();
+      forEvents.wake(1, Long.MAX_VALUE);
+      forSeals.wake(1, Long.MAX_VALUE);
+      forRollCalls.wake(1, Long.MAX_VALUE);
+    });
+  }
+
+  /**
+   * Drops an era, unless the store has been replaced or a save is under way: that save's state has
+   * the era as not archived, so its checkpoint must have the records.
+   */
+  CompletableFuture<Void> drop(HistoryStore from, int era, ByteString digest) {
+    return submit(() -> {
+      if (from == store && saving.get() == 0) {
+        vital(() -> from.drop(era, digest));
+      }
+    });
+  }
+
+  /** Lets what is queued finish. */
+  void close() {
+    if (closed.compareAndSet(false, true)) {
+      thread.close();
+      saver.close();
+      stop(new HistoryException("the history is closed"));
+      store.release();
+    }
+  }
+
+  private void write(Queue<List<Event>> queue) throws RocksDBException {
+    List<Event> events = new ArrayList<>();
+    for (long weight = 0; weight < MERGED_WEIGHT && !queue.isEmpty(); ) {
+      weight += weight(queue.element());
+      events.addAll(queue.remove());
+    }
+    if (events.isEmpty()) {
+      return;
+    }
+    store.append(events);
+    for (Event event : events) {
+      event
+          .getSealed()
+          .getSealsList()
+          .forEach(seal -> forSeals.wake(seal.getFirst() - LONGEST_RUN + 1, seal.getLast()));
+    }
+    forEvents.wake(1, head().event());
+    forRollCalls.wake(1, head().calledThrough());
+  }
+
+  private CompletableFuture<Void> checkpoint(HistoryStore marked, Path snapshot) {
+    try {
+      marked.checkpoint(snapshot);
+      return CompletableFuture.completedFuture(null);
+    } catch (IOException | RocksDBException e) {
+      return CompletableFuture.failedFuture(
+          new IOException("cannot save the history in " + snapshot + ": " + e.getMessage(), e));
+    } finally {
+      saving.decrementAndGet();
+      marked.release();
+    }
+  }
+
+  /** Runs a step whose failure leaves the history in doubt, so that it must stop answering. */
+  private void vital(Step step) {
+    try {
+      step.run();
+    } catch (IOException | RocksDBException | RuntimeException | Error e) {
+      HistoryException failure = new HistoryException("the history has stopped", e);
+      stop(failure);
+      fatal.accept(failure);
+      throw failure;
+    }
+  }
+
+  /** Runs a step after every append so far and before any later one. */
+  private CompletableFuture<Void> between(Step step) {
+    queued = new ConcurrentLinkedQueue<>();
+    return submit(step);
+  }
+
+  private CompletableFuture<Void> submit(Step step) {
+    try {
+      return CompletableFuture.runAsync(
+          () -> {
+            requireRunning();
+            try {
+              step.run();
+            } catch (IOException | RocksDBException e) {
+              throw new CompletionException(e);
+            }
+          },
+          thread);
+    } catch (RejectedExecutionException e) {
+      return CompletableFuture.failedFuture(new HistoryException("the history is closed"));
+    }
+  }
+
+  private void requireRunning() {
+    HistoryException cause = stopped;
+    if (cause != null) {
+      throw cause;
+    }
+  }
+
+  private void stop(HistoryException cause) {
+    stopped = cause;
+    forEvents.fail(cause);
+    forSeals.fail(cause);
+    forRollCalls.fail(cause);
+  }
+
+  private static long weight(List<Event> events) {
+    return events.stream().mapToLong(HistoryWriter::weightOf).sum();
+  }
+
+  private static long weightOf(Event event) {
+    long exceptions =
+        event.getSealed().getSealsList().stream()
+            .mapToLong(seal -> seal.getFencedCount() + seal.getExpiredTablesCount())
+            .sum();
+    return EVENT_WEIGHT
+        + exceptions / EVENT_WEIGHT
+        + Math.max(
+            event.getRevoked().getItemsCount(),
+            event.getRevoked().getSerializedSize() / BYTES_PER_WEIGHT)
+        + event.getRegistryChanged().getJoinedCount();
+  }
+}

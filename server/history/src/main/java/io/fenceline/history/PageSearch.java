@@ -1,0 +1,148 @@
+package io.fenceline.history;
+
+import io.fenceline.receipt.Receipt;
+import io.fenceline.receipt.Revoke;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Fills one page. Each step moves past an era, a zone, an index record or a chunk. */
+final class PageSearch {
+  private static final int MAX_STEPS = 10_000;
+  private static final int MAX_SLOW_STEPS = 32;
+
+  /** One term's place in the index. */
+  private final class Term {
+    private final int term;
+    private final Deque<Long> chunks = new ArrayDeque<>();
+
+    /** {@link #chunks} has every chunk with the term up to this position. */
+    private long known;
+
+    Term(int term) {
+      this.term = term;
+    }
+
+    /** The last position of the term's next chunk, or else how far there is known to be none. */
+    long next(Era era) {
+      if (known <= done) {
+        known = done;
+        chunks.clear();
+        // A term's records lie side by side, so reading several in a row decompresses a block once.
+        while (known < era.revokes().last() && chunks.size() < query.limit()) {
+          readRecord(era);
+        }
+      }
+      while (!chunks.isEmpty() && chunks.element() <= done) {
+        chunks.remove();
+      }
+      return chunks.isEmpty() ? known : Math.min(known, chunks.element());
+    }
+
+    private void readRecord(Era era) {
+      steps++;
+      long last = era.revokes().last();
+      Optional<Cursor.Entry> stored =
+          view.records.ceiling(Postings.key(era.number(), term, known + 1));
+      if (stored.isPresent()) {
+        chunks.addAll(Postings.find(term, stored.get().unpacker()));
+      } else if (last == view.head.position()) {
+        chunks.addAll(view.head.postings().find(term));
+      }
+      known = Math.min(last, stored.map(entry -> entry.number).orElse(last));
+    }
+
+    boolean isIn(long chunk) {
+      return !chunks.isEmpty() && chunks.element() == chunk;
+    }
+  }
+
+  private final HistoryView view;
+  private final BiConsumer<Chunk, Revoke> finds;
+  private final int slowStepsBefore;
+  private final Query query;
+  private final List<Term> terms;
+  private int found;
+
+  /** Every position up to here has been dealt with. */
+  private long done;
+
+  private int steps;
+
+  PageSearch(HistoryView view, Query query, BiConsumer<Chunk, Revoke> finds) {
+    this.view = view;
+    this.finds = finds;
+    this.slowStepsBefore = view.slowSteps();
+    this.query = query;
+    this.terms = Arrays.stream(Postings.termsFor(query)).mapToObj(Term::new).toList();
+    this.done = query.after();
+  }
+
+  static Page page(HistoryView view, Query query) {
+    ReceiptBuilder receipts = new ReceiptBuilder(view);
+    List<Receipt> found = new ArrayList<>();
+    Long next =
+        new PageSearch(view, query, (_, revoke) -> found.add(receipts.compact(revoke))).run();
+    return new Page(List.copyOf(found), next);
+  }
+
+  /** Hands over a page's finds, and returns what to search after next, or null at the end. */
+  @Nullable Long run() {
+    long end = view.head.position();
+    for (;
+        done < end
+            && found < query.limit()
+            && steps < MAX_STEPS
+            && view.slowSteps() - slowStepsBefore < MAX_SLOW_STEPS;
+        steps++) {
+      step(view.head.eraOfPosition(done + 1));
+    }
+    return done < end ? Long.valueOf(done) : null;
+  }
+
+  private void step(Era era) {
+    PositionSpan revokes = era.revokes();
+    if (!revokes.mayMatch(query)) {
+      done = revokes.last();
+      return;
+    }
+    long candidate = terms.stream().mapToLong(term -> term.next(era)).min().orElse(done + 1);
+    if (!terms.isEmpty() && terms.stream().noneMatch(term -> term.isIn(candidate))) {
+      done = candidate;
+      return;
+    }
+    PositionSpan zone = query.from() == null && query.until() == null ? revokes : zone(era, candidate);
+    if (zone.mayMatch(query)) {
+      examine(view.chunkFrom(candidate));
+    } else {
+      done = zone.last();
+    }
+  }
+
+  private PositionSpan zone(Era era, long position) {
+    PositionSpan unstored = view.head.zone();
+    if (position >= unstored.first()) {
+      return unstored;
+    }
+    Key key = Key.of(era.number(), Key.Kind.ZONE, position);
+    return PositionSpan.unpack(
+        view.records.ceiling(key).orElseThrow(() -> RecordLookup.lacks(key)).unpacker());
+  }
+
+  private void examine(Chunk chunk) {
+    for (Revoke revoke : chunk.revokes()) {
+      if (revoke.id() > done && found < query.limit()) {
+        done = revoke.id();
+        if (query.matches(revoke)) {
+          found++;
+          finds.accept(chunk, revoke);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package io.fenceline.history;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** The newest records, ready for use, so that a fresh receipt needs no read of the store. */
+final class RecordCache {
+  /** The largest chunk that is kept when it is recorded. Any single revoke is smaller. */
+  static final int CHUNK_BYTES = 16 << 10;
+
+  /** Larger entries are batches, whose receipts nobody is about to read. */
+  static final int ENTRY_REVOKES = 512;
+
+  /** The last values put, by key. Any thread may call. */
+  static final class Window<T> {
+    private final ConcurrentSkipListMap<Long, T> values = new ConcurrentSkipListMap<>();
+    private final Deque<Long> ages = new ArrayDeque<>();
+    private final int limit;
+
+    Window(int limit) {
+      this.limit = limit;
+    }
+
+    synchronized void put(long key, T value) {
+      values.put(key, value);
+      ages.add(key);
+      if (ages.size() > limit) {
+        values.remove(ages.remove());
+      }
+    }
+
+    /** The value with the lowest key at or above this one. */
+    Optional<T> ceiling(long key) {
+      return Optional.ofNullable(values.ceilingEntry(key)).map(Map.Entry::getValue);
+    }
+  }
+
+  /**
+   * Of small requests only: copying a batch's revokes would be most of the collector's work. It
+   * holds the revokes that wait out a lease at the storm's rate.
+   */
+  final Window<Chunk> chunks = new Window<>(4_096);
+
+  /** Chunks that were read back from the store, since a batch's receipts are read in a row. */
+  final Window<Chunk> rereadChunks = new Window<>(64);
+
+  final Window<StoredSeal> seals = new Window<>(512);
+
+  /** These share nearly all of their memory. */
+  final Window<RegistryVersion> versions = new Window<>(512);
+
+  /** Versions that were read back from the store, which share little. */
+  final Cache<Long, RegistryVersion> reread =
+      CacheBuilder.newBuilder().maximumSize(4).concurrencyLevel(1).build();
+
+  /** The last summary worked out. The revokes of a batch nearly all have the same one. */
+  final AtomicReference<ReceiptBuilder.@Nullable Memo> summary = new AtomicReference<>();
+}

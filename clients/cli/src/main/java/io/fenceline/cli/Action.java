@@ -26,7 +26,8 @@ abstract class Action implements Callable<Integer> {
   }
 
   final void print(Object result, Supplier<String> asText) {
-    String text = json ? new String(ApiProtocol.encode(result), UTF_8) : asText.get().stripTrailing();
+    String text =
+        json ? new String(ApiProtocol.encode(result), UTF_8) : asText.get().stripTrailing();
     spec.commandLine().getOut().println(text);
   }
 

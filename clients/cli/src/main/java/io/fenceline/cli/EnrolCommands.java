@@ -5,11 +5,11 @@ import static io.fenceline.client.FencelineClient.await;
 import com.google.protobuf.ByteString;
 import io.fenceline.agent.Pace;
 import io.fenceline.cli.local.AgentConfig;
+import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.Enrolment;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.IssuedToken;
 import io.fenceline.client.Profile;
-import io.fenceline.client.ApiProtocol;
 import io.fenceline.protocol.Credential;
 import io.fenceline.protocol.HostCertificates;
 import java.io.IOException;
@@ -65,7 +65,8 @@ final class EnrolCommands {
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         String authority = Files.readString(profile.authority());
         Files.write(
-            file, ApiProtocol.encode(new JoinFile(FORMAT, profile.nodes(), authority, token.token())));
+            file,
+            ApiProtocol.encode(new JoinFile(FORMAT, profile.nodes(), authority, token.token())));
         print(
             Map.of("id", token.id(), "file", file.toString(), "ends", token.ends()),
             () ->

@@ -2,9 +2,9 @@ package io.fenceline.cli;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.Problem;
-import io.fenceline.client.ApiProtocol;
 import io.fenceline.receipt.Printable;
 import io.fenceline.receipt.VerificationException;
 import java.io.IOException;

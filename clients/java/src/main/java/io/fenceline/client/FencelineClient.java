@@ -101,7 +101,9 @@ public final class FencelineClient implements AutoCloseable {
         batch.complete().thenCompose(done -> completeReceipt(done.first())));
   }
 
-  /** Revokes up to {@link ApiProtocol#MAX_BATCH} targets, all or none. Each gets its own receipt. */
+  /**
+   * Revokes up to {@link ApiProtocol#MAX_BATCH} targets, all or none. Each gets its own receipt.
+   */
   public Revocation<Accepted> revokeBatch(List<Target> targets) {
     return revokeBatch(targets, UUID.randomUUID().toString());
   }
@@ -155,7 +157,9 @@ public final class FencelineClient implements AutoCloseable {
         query(Exchange.post("/v1/grants", Bodies.of(grant)).asLine("grant"), GrantState.class));
   }
 
-  /** Grants up to {@link ApiProtocol#MAX_BATCH} items. A bulk load is quicker without the tickets. */
+  /**
+   * Grants up to {@link ApiProtocol#MAX_BATCH} items. A bulk load is quicker without the tickets.
+   */
   public CompletableFuture<Granted> grantBatch(List<Grant> grants, boolean withTickets) {
     String uri = "/v1/grants/batch?tickets=" + withTickets;
     return bulk(query(Exchange.post(uri, Bodies.grants(grants)), Granted.class));
@@ -233,7 +237,8 @@ public final class FencelineClient implements AutoCloseable {
   /** Replaces the list of components that must be registered. An empty one declares none. */
   public CompletableFuture<Void> declare(List<Declaration> declared) {
     return act(
-        Exchange.put("/v1/declarations", ApiProtocol.encode(Map.of("declared", declared))), Route.HEALTHY);
+        Exchange.put("/v1/declarations", ApiProtocol.encode(Map.of("declared", declared))),
+        Route.HEALTHY);
   }
 
   /**
@@ -242,7 +247,8 @@ public final class FencelineClient implements AutoCloseable {
    */
   public CompletableFuture<byte[]> bundleFile(Manifest.Selection selection) {
     return bulk(
-        new Query<>(Exchange.slowPost("/v1/bundles", ApiProtocol.encode(selection)), Function.identity()));
+        new Query<>(
+            Exchange.slowPost("/v1/bundles", ApiProtocol.encode(selection)), Function.identity()));
   }
 
   public CompletableFuture<Checkpoint.Signed> checkpoint() {
@@ -300,7 +306,8 @@ public final class FencelineClient implements AutoCloseable {
   /** Has a host's key certified. The profile's token must be that host's join token. */
   public CompletableFuture<Enrolment> enrol(PublicKey key) {
     byte[] body =
-        ApiProtocol.encode(Map.of("public_key", Base64.getEncoder().encodeToString(key.getEncoded())));
+        ApiProtocol.encode(
+            Map.of("public_key", Base64.getEncoder().encodeToString(key.getEncoded())));
     return quick(query(Exchange.post("/v1/enrolments", body), Enrolment.class));
   }
 

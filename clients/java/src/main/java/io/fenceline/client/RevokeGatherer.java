@@ -78,7 +78,8 @@ final class RevokeGatherer {
   private void sendGroup() {
     List<SingleRevoke> group = new ArrayList<>();
     int bytes = 0;
-    while (group.size() < ApiProtocol.MAX_GROUP && bytes < ApiProtocol.MAX_SMALL_BODY_BYTES * 7 / 8) {
+    while (group.size() < ApiProtocol.MAX_GROUP
+        && bytes < ApiProtocol.MAX_SMALL_BODY_BYTES * 7 / 8) {
       SingleRevoke next = group.size() < 2 ? waiting.poll() : nextOfRun();
       if (next == null) {
         break;

@@ -1,33 +1,32 @@
 package io.fenceline.api;
 
-import io.fenceline.api.http.CredentialReport;
-import io.fenceline.api.http.Listener;
-import io.fenceline.api.http.StreamEndpoint;
-import io.fenceline.api.http.Access;
-import io.fenceline.api.http.Admission;
-import io.fenceline.api.http.ApiMeters;
-import io.fenceline.api.http.Dispatcher;
-import io.fenceline.api.http.ApiLimits;
-import io.fenceline.api.http.Endpoint;
-import io.fenceline.api.endpoint.DeclarationEndpoints;
-import io.fenceline.api.endpoint.StaticFiles;
-import io.fenceline.api.endpoint.BundleEndpoints;
-import io.fenceline.api.endpoint.LogClient;
-import io.fenceline.api.endpoint.Cosigning;
-import io.fenceline.api.endpoint.AdminEndpoints;
-import io.fenceline.api.endpoint.AuditEndpoints;
-import io.fenceline.api.endpoint.RevokeEndpoints;
-import io.fenceline.api.endpoint.ReceiptEndpoints;
-import io.fenceline.api.endpoint.CredentialEndpoints;
-import io.fenceline.api.endpoint.HistoryReader;
-import io.fenceline.api.endpoint.MonitorEndpoints;
-import io.fenceline.api.endpoint.GrantEndpoints;
-import io.fenceline.api.endpoint.RevokeGroupEndpoint;
-import io.fenceline.api.endpoint.RollCallEndpoints;
-
 import static io.fenceline.api.http.ApiLimits.EVENT_LOOPS;
 import static io.fenceline.api.http.ApiLimits.STREAM_WINDOW_BYTES;
 
+import io.fenceline.api.endpoint.AdminEndpoints;
+import io.fenceline.api.endpoint.AuditEndpoints;
+import io.fenceline.api.endpoint.BundleEndpoints;
+import io.fenceline.api.endpoint.Cosigning;
+import io.fenceline.api.endpoint.CredentialEndpoints;
+import io.fenceline.api.endpoint.DeclarationEndpoints;
+import io.fenceline.api.endpoint.GrantEndpoints;
+import io.fenceline.api.endpoint.HistoryReader;
+import io.fenceline.api.endpoint.LogClient;
+import io.fenceline.api.endpoint.MonitorEndpoints;
+import io.fenceline.api.endpoint.ReceiptEndpoints;
+import io.fenceline.api.endpoint.RevokeEndpoints;
+import io.fenceline.api.endpoint.RevokeGroupEndpoint;
+import io.fenceline.api.endpoint.RollCallEndpoints;
+import io.fenceline.api.endpoint.StaticFiles;
+import io.fenceline.api.http.Access;
+import io.fenceline.api.http.Admission;
+import io.fenceline.api.http.ApiLimits;
+import io.fenceline.api.http.ApiMeters;
+import io.fenceline.api.http.CredentialReport;
+import io.fenceline.api.http.Dispatcher;
+import io.fenceline.api.http.Endpoint;
+import io.fenceline.api.http.Listener;
+import io.fenceline.api.http.StreamEndpoint;
 import io.fenceline.client.ApiProtocol;
 import io.fenceline.history.History;
 import io.fenceline.log.CredentialRecords;
@@ -141,7 +140,9 @@ final class HttpApi implements AutoCloseable {
           .toCompletionStage()
           .toCompletableFuture()
           .join();
-      var _ = api.certificateTimer.scheduleWithFixedDelay(certificate::tend, 0, 500, TimeUnit.MILLISECONDS);
+      var _ =
+          api.certificateTimer.scheduleWithFixedDelay(
+              certificate::tend, 0, 500, TimeUnit.MILLISECONDS);
       return api;
     } catch (CompletionException e) {
       api.close();

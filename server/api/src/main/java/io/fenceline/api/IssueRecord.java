@@ -44,7 +44,10 @@ public record IssueRecord(Path directory) {
     List<String> roleNames = roles.stream().sorted().map(Role::toString).toList();
     Path partial = Files.createTempFile(Files.createDirectories(directory), id, ".tmp");
     Files.write(
-        partial, ApiProtocol.encode(new Entry(FORMAT, id, kind, name, roleNames, now)), WRITE, SYNC);
+        partial,
+        ApiProtocol.encode(new Entry(FORMAT, id, kind, name, roleNames, now)),
+        WRITE,
+        SYNC);
     Files.move(partial, directory.resolve(id + ".json"), ATOMIC_MOVE);
     try (FileChannel names = FileChannel.open(directory)) {
       names.force(true);

@@ -1,7 +1,6 @@
 package io.fenceline.api;
 
 import io.fenceline.api.http.ApiLimits;
-
 import io.fenceline.base.Clock;
 import io.fenceline.log.LogNode;
 import io.fenceline.log.LogOptions;

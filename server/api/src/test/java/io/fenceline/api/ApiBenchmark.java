@@ -4,11 +4,11 @@ import static io.fenceline.client.FencelineClient.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Maps;
+import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.Search;
 import io.fenceline.client.Targets;
-import io.fenceline.client.ApiProtocol;
 import io.fenceline.guard.Guard;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -176,7 +176,8 @@ class ApiBenchmark {
     client.grantBatch(grants(batch), false).join();
     String body =
         new String(
-            ApiProtocol.encode(Map.of("targets", grants(batch).stream().map(Grant::target).toList())),
+            ApiProtocol.encode(
+                Map.of("targets", grants(batch).stream().map(Grant::target).toList())),
             UTF_8);
     IntFunction<CompletableFuture<?>> revoke =
         i -> client.revoke(Targets.patient("o" + i)).complete();

@@ -1,12 +1,11 @@
 package io.fenceline.api;
 
-import io.fenceline.api.http.Dispatcher;
-import io.fenceline.api.http.ApiLimits;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.fenceline.api.http.ApiLimits;
+import io.fenceline.api.http.Dispatcher;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.Grant;

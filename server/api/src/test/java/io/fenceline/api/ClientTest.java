@@ -1,7 +1,5 @@
 package io.fenceline.api;
 
-import io.fenceline.api.http.ApiLimits;
-
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static io.fenceline.client.FencelineClient.await;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
@@ -11,12 +9,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.fenceline.api.HeldService.Held;
+import io.fenceline.api.http.ApiLimits;
+import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.Profile;
 import io.fenceline.client.Revocation;
 import io.fenceline.client.Targets;
-import io.fenceline.client.ApiProtocol;
 import io.fenceline.protocol.Credential;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Rejection;

@@ -8,11 +8,11 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.hash.Hashing;
 import io.fenceline.base.Clock;
+import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Profile;
 import io.fenceline.client.Status;
 import io.fenceline.client.Targets;
-import io.fenceline.client.ApiProtocol;
 import io.fenceline.protocol.Authority;
 import io.fenceline.protocol.CertificateTerms;
 import io.fenceline.protocol.Credential;

@@ -1,8 +1,7 @@
 package io.fenceline.api;
 
-import io.fenceline.api.http.ApiLimits;
-
 import com.google.protobuf.ByteString;
+import io.fenceline.api.http.ApiLimits;
 import io.fenceline.history.History;
 import io.fenceline.protocol.pb.Cause;
 import io.fenceline.protocol.pb.ComponentInfo;

@@ -1,7 +1,6 @@
 package io.fenceline.api;
 
 import io.fenceline.api.http.ApiLimits;
-
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Path;

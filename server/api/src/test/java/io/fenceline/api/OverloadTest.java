@@ -1,17 +1,16 @@
 package io.fenceline.api;
 
-import io.fenceline.api.http.RequestKind;
-
 import static io.fenceline.client.FencelineClient.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.api.http.RequestKind;
 import io.fenceline.base.Clock;
+import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Problem;
 import io.fenceline.client.Targets;
-import io.fenceline.client.ApiProtocol;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,10 +1,5 @@
 package io.fenceline.api;
 
-import io.fenceline.api.http.Problems;
-import io.fenceline.api.http.RequestKind;
-import io.fenceline.api.http.Endpoint;
-import io.fenceline.api.endpoint.StaticFiles;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +9,10 @@ import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.encoder.JsonEncoder;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.read.ListAppender;
+import io.fenceline.api.endpoint.StaticFiles;
+import io.fenceline.api.http.Endpoint;
+import io.fenceline.api.http.Problems;
+import io.fenceline.api.http.RequestKind;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Problem;
 import io.fenceline.client.Targets;

@@ -7,13 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.client.Accepted;
+import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.GroupReplies;
 import io.fenceline.client.Problem;
 import io.fenceline.client.Revocation;
 import io.fenceline.client.Targets;
-import io.fenceline.client.ApiProtocol;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.receipt.Receipt;
@@ -134,7 +134,9 @@ class RevokeGroupsTest {
             .map(line -> line.split(" ", 3)[2].getBytes(UTF_8))
             .flatMap(json -> ApiProtocol.decode(json, GroupReplies.Receipts.class).runs().stream())
             .toList();
-    assertThat(runs).singleElement().matches(run -> run.alike().size() == ApiProtocol.MAX_GROUP - 1);
+    assertThat(runs)
+        .singleElement()
+        .matches(run -> run.alike().size() == ApiProtocol.MAX_GROUP - 1);
   }
 
   @Test

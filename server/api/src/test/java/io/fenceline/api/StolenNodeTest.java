@@ -1,12 +1,11 @@
 package io.fenceline.api;
 
-import io.fenceline.api.http.ApiLimits;
-
 import static io.fenceline.client.FencelineClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.fenceline.agent.Agent;
+import io.fenceline.api.http.ApiLimits;
 import io.fenceline.client.Enrolment;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Profile;

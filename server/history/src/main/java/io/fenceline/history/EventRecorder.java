@@ -185,7 +185,8 @@ final class EventRecorder {
       if (postings.isFull()) {
         closePostings(sink);
       }
-      if (revokes.size() <= RecordCache.ENTRY_REVOKES && encoded.packed.length <= RecordCache.CHUNK_BYTES) {
+      if (revokes.size() <= RecordCache.ENTRY_REVOKES
+          && encoded.packed.length <= RecordCache.CHUNK_BYTES) {
         recent.chunks.put(chunk.last(), chunk);
       }
     }

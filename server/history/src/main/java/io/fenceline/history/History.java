@@ -261,8 +261,7 @@ public final class History implements AutoCloseable {
       if (version < 0 || version > newest.version()) {
         return Optional.empty();
       }
-      return Optional.of(
-          (version == newest.version() ? newest : view.registry(version)).roster());
+      return Optional.of((version == newest.version() ? newest : view.registry(version)).roster());
     });
   }
 

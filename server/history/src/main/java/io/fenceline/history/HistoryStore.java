@@ -46,7 +46,8 @@ final class HistoryStore {
     }
     Path directory = Files.createTempDirectory(parent, PREFIX);
     try {
-      return new HistoryStore(directory, StoreOptions.openStore(directory), new EventRecorder(eraLeaves));
+      return new HistoryStore(
+          directory, StoreOptions.openStore(directory), new EventRecorder(eraLeaves));
     } catch (RocksDBException e) {
       throw new IOException("cannot make the history in " + directory + ": " + e.getMessage(), e);
     }

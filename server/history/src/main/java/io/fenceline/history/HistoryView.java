@@ -10,7 +10,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 
-/** One thread's view of the history at one head. It tries memory first, and then the store and the archive. */
+/**
+ * One thread's view of the history at one head. It tries memory first, and then the store and the
+ * archive.
+ */
 final class HistoryView implements AutoCloseable {
   /** A bundle's proof can touch a tile for each of its leaves. */
   private static final int TILES_KEPT = 256;

@@ -116,7 +116,8 @@ final class PageSearch {
       done = candidate;
       return;
     }
-    PositionSpan zone = query.from() == null && query.until() == null ? revokes : zone(era, candidate);
+    PositionSpan zone =
+        query.from() == null && query.until() == null ? revokes : zone(era, candidate);
     if (zone.mayMatch(query)) {
       examine(view.chunkFrom(candidate));
     } else {

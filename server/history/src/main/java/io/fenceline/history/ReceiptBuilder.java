@@ -39,8 +39,7 @@ final class ReceiptBuilder {
   }
 
   Receipt compact(Revoke revoke) {
-    return view
-        .seal(revoke.id())
+    return view.seal(revoke.id())
         .map(seal ->
             Receipt.of(revoke, seal.at(), seal.exceptions().restored(), summary(revoke, seal)))
         .orElseGet(() -> Receipt.of(revoke, null, Outcomes.Summary.allPending(roster(revoke))));
@@ -57,18 +56,15 @@ final class ReceiptBuilder {
   }
 
   Optional<Receipt> full(long position, Signer signer) {
-    return view
-        .chunk(position)
+    return view.chunk(position)
         .map(chunk ->
-            view
-                .seal(position)
+            view.seal(position)
                 .map(seal -> proven(chunk, position, seal, signer))
                 .orElseGet(() -> unsealed(chunk.revoke(position))));
   }
 
   Optional<Receipt> pending(long position, Progress progress) {
-    return view
-        .chunk(position)
+    return view.chunk(position)
         .map(chunk -> chunk.revoke(position))
         .map(revoke -> {
           Optional<StoredSeal> seal = view.seal(position);

@@ -11,8 +11,7 @@ import java.util.Optional;
 record RollCallBuilder(HistoryView view) {
 
   Optional<RollCall> of(long position, Signer signer) {
-    return view
-        .chunk(position)
+    return view.chunk(position)
         .flatMap(chunk -> stored(position).map(c -> proven(chunk.revoke(position), c, signer)));
   }
 
@@ -23,8 +22,7 @@ record RollCallBuilder(HistoryView view) {
       return Optional.empty();
     }
     for (int era = head.eraOfPosition(position).number(); era <= head.eras().size(); era++) {
-      Optional<Cursor.Entry> next =
-          view.records.ceiling(Key.of(era, Key.Kind.ROLL_CALL, position));
+      Optional<Cursor.Entry> next = view.records.ceiling(Key.of(era, Key.Kind.ROLL_CALL, position));
       if (next.isPresent()) {
         return next.map(entry -> StoredRollCall.unpack(entry.number, entry.unpacker()))
             .filter(call -> call.statement().first() <= position);

@@ -1,7 +1,7 @@
 package io.fenceline.acceptance;
 
-import static io.fenceline.client.FencelineClient.await;
 import static io.fenceline.client.ApiProtocol.MAX_BATCH;
+import static io.fenceline.client.FencelineClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

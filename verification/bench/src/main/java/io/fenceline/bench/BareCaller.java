@@ -1,7 +1,7 @@
 package io.fenceline.bench;
 
-import io.fenceline.client.Profile;
 import io.fenceline.client.ApiProtocol;
+import io.fenceline.client.Profile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;

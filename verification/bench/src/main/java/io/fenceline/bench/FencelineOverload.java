@@ -4,9 +4,9 @@ import static io.fenceline.client.FencelineClient.await;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.Revocation;
 import io.fenceline.client.Targets;
-import io.fenceline.client.ApiProtocol;
 import io.fenceline.receipt.Receipt;
 import java.util.List;
 import java.util.Map;

@@ -3,11 +3,11 @@ package io.fenceline.bench;
 import static io.fenceline.client.FencelineClient.await;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
 import io.fenceline.client.Targets;
-import io.fenceline.client.ApiProtocol;
 import io.fenceline.receipt.Target;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,14 +56,17 @@ record Population(String prefix, int size, int apps) {
     ClosedLoop.Call call =
         (_, batch) -> {
           List<Grant> grants =
-              LongStream.range(batch * ApiProtocol.MAX_BATCH, Math.min((batch + 1) * ApiProtocol.MAX_BATCH, size))
+              LongStream.range(
+                      batch * ApiProtocol.MAX_BATCH,
+                      Math.min((batch + 1) * ApiProtocol.MAX_BATCH, size))
                   .mapToObj(number -> new Grant(grant(number), 0))
                   .toList();
           if (await(client.grantBatch(grants, false)).granted() != grants.size()) {
             throw new IllegalStateException("some grants were not granted");
           }
         };
-    ClosedLoop.Result result = ClosedLoop.forCalls(Math.ceilDiv(size, ApiProtocol.MAX_BATCH), 8, call);
+    ClosedLoop.Result result =
+        ClosedLoop.forCalls(Math.ceilDiv(size, ApiProtocol.MAX_BATCH), 8, call);
     return Report.perSecond(size, result.elapsedNanos());
   }
 
@@ -83,7 +86,8 @@ record Population(String prefix, int size, int apps) {
     List<GrantState> states = new ArrayList<>();
     for (int first = 0; first < Math.min(count, size); first += ApiProtocol.MAX_BATCH) {
       states.addAll(
-          await(client.lookUpBatch(shuffled(first, Math.min(ApiProtocol.MAX_BATCH, count - first)))));
+          await(
+              client.lookUpBatch(shuffled(first, Math.min(ApiProtocol.MAX_BATCH, count - first)))));
     }
     return states;
   }

@@ -1,17 +1,16 @@
 package io.fenceline.api.endpoint;
 
-import io.fenceline.api.Role;
-import io.fenceline.api.http.ApiCall;
-import io.fenceline.api.http.Reply;
-import io.fenceline.api.http.RequestFields;
-import io.fenceline.api.http.RequestKind;
-import io.fenceline.api.http.Endpoint;
-
 import static io.fenceline.client.Problem.Kind.INVALID;
 import static io.fenceline.client.Problem.Kind.NOT_DONE;
 
 import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
+import io.fenceline.api.Role;
+import io.fenceline.api.http.ApiCall;
+import io.fenceline.api.http.Endpoint;
+import io.fenceline.api.http.Reply;
+import io.fenceline.api.http.RequestFields;
+import io.fenceline.api.http.RequestKind;
 import io.fenceline.client.Archive;
 import io.fenceline.client.Backup;
 import io.fenceline.history.ArchivedFile;

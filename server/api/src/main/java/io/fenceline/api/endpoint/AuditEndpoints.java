@@ -1,16 +1,15 @@
 package io.fenceline.api.endpoint;
 
-import io.fenceline.api.Role;
-import io.fenceline.api.NodeKeys;
-import io.fenceline.api.http.ApiCall;
-import io.fenceline.api.http.Reply;
-import io.fenceline.api.http.RequestFields;
-import io.fenceline.api.http.RequestKind;
-import io.fenceline.api.http.Endpoint;
-
 import static io.fenceline.client.Problem.Kind.INVALID;
 import static io.fenceline.client.Problem.Kind.NOT_FOUND;
 
+import io.fenceline.api.NodeKeys;
+import io.fenceline.api.Role;
+import io.fenceline.api.http.ApiCall;
+import io.fenceline.api.http.Endpoint;
+import io.fenceline.api.http.Reply;
+import io.fenceline.api.http.RequestFields;
+import io.fenceline.api.http.RequestKind;
 import io.fenceline.client.Registry;
 import io.fenceline.history.History;
 import io.fenceline.history.Query;
@@ -22,7 +21,8 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 
 /** Search, the registry and the proofs. Each answer reflects all that was committed before. */
-public record AuditEndpoints(HistoryReader receipts, NodeKeys keys, Cosigning cosigning, Executor workers) {
+public record AuditEndpoints(
+    HistoryReader receipts, NodeKeys keys, Cosigning cosigning, Executor workers) {
   private static final List<String> SEARCH_FIELDS =
       List.of("patient", "app", "scope", "case", "from", "until", "after", "limit");
 

@@ -1,12 +1,5 @@
 package io.fenceline.api.endpoint;
 
-import io.fenceline.api.Role;
-import io.fenceline.api.http.ApiCall;
-import io.fenceline.api.http.Reply;
-import io.fenceline.api.http.RequestFields;
-import io.fenceline.api.http.RequestKind;
-import io.fenceline.api.http.Endpoint;
-
 import static io.fenceline.client.Problem.Kind.INVALID;
 import static io.fenceline.client.Problem.Kind.NOT_FOUND;
 import static io.fenceline.client.Problem.Kind.TOO_LARGE;
@@ -14,6 +7,12 @@ import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
 import static java.time.temporal.ChronoUnit.MICROS;
 
 import com.google.protobuf.ByteString;
+import io.fenceline.api.Role;
+import io.fenceline.api.http.ApiCall;
+import io.fenceline.api.http.Endpoint;
+import io.fenceline.api.http.Reply;
+import io.fenceline.api.http.RequestFields;
+import io.fenceline.api.http.RequestKind;
 import io.fenceline.protocol.pb.Manifest;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.receipt.Bundle;

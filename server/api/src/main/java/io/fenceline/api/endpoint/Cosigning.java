@@ -1,11 +1,10 @@
 package io.fenceline.api.endpoint;
 
-import io.fenceline.api.NodeKeys;
-import io.fenceline.api.http.ApiCall;
-import io.fenceline.api.http.Access;
-
 import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
 
+import io.fenceline.api.NodeKeys;
+import io.fenceline.api.http.Access;
+import io.fenceline.api.http.ApiCall;
 import io.fenceline.log.Service;
 import io.fenceline.receipt.Checkpoint;
 import io.fenceline.receipt.Signatures;

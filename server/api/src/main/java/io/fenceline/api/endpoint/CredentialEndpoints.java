@@ -1,21 +1,20 @@
 package io.fenceline.api.endpoint;
 
-import io.fenceline.api.Role;
-import io.fenceline.api.Token;
-import io.fenceline.api.NodeKeys;
-import io.fenceline.api.http.ApiCall;
-import io.fenceline.api.http.Reply;
-import io.fenceline.api.http.Access;
-import io.fenceline.api.http.RequestFields;
-import io.fenceline.api.http.RequestKind;
-import io.fenceline.api.http.Endpoint;
-
 import static io.fenceline.client.Problem.Kind.FORBIDDEN;
 import static io.fenceline.client.Problem.Kind.INVALID;
 import static io.fenceline.client.Problem.Kind.NOT_DONE;
 import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
 import static java.util.Comparator.comparing;
 
+import io.fenceline.api.NodeKeys;
+import io.fenceline.api.Role;
+import io.fenceline.api.Token;
+import io.fenceline.api.http.Access;
+import io.fenceline.api.http.ApiCall;
+import io.fenceline.api.http.Endpoint;
+import io.fenceline.api.http.Reply;
+import io.fenceline.api.http.RequestFields;
+import io.fenceline.api.http.RequestKind;
 import io.fenceline.client.Enrolment;
 import io.fenceline.client.IssuedToken;
 import io.fenceline.client.KnownHost;

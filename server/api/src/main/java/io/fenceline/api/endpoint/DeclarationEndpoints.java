@@ -2,11 +2,10 @@ package io.fenceline.api.endpoint;
 
 import io.fenceline.api.Role;
 import io.fenceline.api.http.ApiCall;
+import io.fenceline.api.http.Endpoint;
 import io.fenceline.api.http.Reply;
 import io.fenceline.api.http.RequestFields;
 import io.fenceline.api.http.RequestKind;
-import io.fenceline.api.http.Endpoint;
-
 import io.fenceline.protocol.pb.Declaration;
 import io.fenceline.protocol.pb.Declared;
 import io.fenceline.protocol.pb.Request;

@@ -1,11 +1,5 @@
 package io.fenceline.api.endpoint;
 
-import io.fenceline.api.Role;
-import io.fenceline.api.http.ApiCall;
-import io.fenceline.api.http.Reply;
-import io.fenceline.api.http.RequestKind;
-import io.fenceline.api.http.Endpoint;
-
 import static io.fenceline.api.endpoint.RequestReader.Shape.GRANT;
 import static io.fenceline.api.endpoint.RequestReader.Shape.GRANT_WITH_EPOCH;
 import static io.fenceline.api.endpoint.RequestReader.Shape.PATIENT;
@@ -13,11 +7,16 @@ import static io.fenceline.client.Problem.Kind.EPOCH_MISMATCH;
 import static io.fenceline.client.Problem.Kind.INVALID;
 
 import com.google.common.collect.Lists;
+import io.fenceline.api.Role;
+import io.fenceline.api.http.ApiCall;
+import io.fenceline.api.http.Endpoint;
+import io.fenceline.api.http.Reply;
+import io.fenceline.api.http.RequestKind;
 import io.fenceline.base.Texts;
+import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.GrantState;
 import io.fenceline.client.Granted;
 import io.fenceline.client.ListedGrant;
-import io.fenceline.client.ApiProtocol;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.GrantRequest;
@@ -40,7 +39,8 @@ public record GrantEndpoints(LogClient log, Executor workers) {
     Set<Role> readers = Set.of(Role.GRANT, Role.LOOKUP);
     return List.of(
         Endpoint.of("POST /v1/grants", roles, RequestKind.GRANT, this::grant),
-        Endpoint.of("POST /v1/grants/batch?tickets", roles, RequestKind.GRANT_BATCH, this::grantBatch),
+        Endpoint.of(
+            "POST /v1/grants/batch?tickets", roles, RequestKind.GRANT_BATCH, this::grantBatch),
         Endpoint.of(
             "POST /v1/grants/list",
             Set.of(Role.GRANT, Role.LOOKUP, Role.AUDIT),

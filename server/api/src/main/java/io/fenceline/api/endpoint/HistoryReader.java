@@ -1,12 +1,11 @@
 package io.fenceline.api.endpoint;
 
-import io.fenceline.api.http.ApiCall;
-import io.fenceline.api.http.Access;
-
 import static io.fenceline.client.Problem.Kind.NOT_FOUND;
 import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.fenceline.api.http.Access;
+import io.fenceline.api.http.ApiCall;
 import io.fenceline.history.History;
 import io.fenceline.protocol.pb.Progress;
 import io.fenceline.protocol.pb.Request;

@@ -1,8 +1,5 @@
 package io.fenceline.api.endpoint;
 
-import io.fenceline.api.http.ApiCall;
-import io.fenceline.api.http.Access;
-
 import static io.fenceline.client.Problem.Kind.INVALID;
 import static io.fenceline.client.Problem.Kind.KEY_REUSED;
 import static io.fenceline.client.Problem.Kind.OVERLOADED;
@@ -10,6 +7,8 @@ import static io.fenceline.client.Problem.Kind.TOO_LARGE;
 import static io.fenceline.client.Problem.Kind.UNAUTHENTICATED;
 import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
 
+import io.fenceline.api.http.Access;
+import io.fenceline.api.http.ApiCall;
 import io.fenceline.client.FencelineException;
 import io.fenceline.log.Service;
 import io.fenceline.protocol.pb.Answer;

@@ -1,13 +1,12 @@
 package io.fenceline.api.endpoint;
 
 import io.fenceline.api.Role;
-import io.fenceline.api.http.CredentialReport;
 import io.fenceline.api.http.ApiCall;
-import io.fenceline.api.http.Reply;
 import io.fenceline.api.http.ApiMeters;
-import io.fenceline.api.http.RequestKind;
+import io.fenceline.api.http.CredentialReport;
 import io.fenceline.api.http.Endpoint;
-
+import io.fenceline.api.http.Reply;
+import io.fenceline.api.http.RequestKind;
 import io.fenceline.client.Readiness;
 import io.fenceline.history.History;
 import io.fenceline.log.Service;
@@ -50,7 +49,8 @@ public record MonitorEndpoints(
             .status()
             .thenApplyAsync(
                 status ->
-                    Reply.json(StatusReplies.of(node, status, history.roster().absent(), credentials)),
+                    Reply.json(
+                        StatusReplies.of(node, status, history.roster().absent(), credentials)),
                 workers));
   }
 

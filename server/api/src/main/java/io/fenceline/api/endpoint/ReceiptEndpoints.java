@@ -1,18 +1,17 @@
 package io.fenceline.api.endpoint;
 
+import static io.fenceline.client.Problem.Kind.FORBIDDEN;
+
 import io.fenceline.api.Role;
 import io.fenceline.api.Token;
 import io.fenceline.api.http.ApiCall;
+import io.fenceline.api.http.Endpoint;
 import io.fenceline.api.http.Reply;
 import io.fenceline.api.http.RequestFields;
 import io.fenceline.api.http.RequestKind;
-import io.fenceline.api.http.Endpoint;
-
-import static io.fenceline.client.Problem.Kind.FORBIDDEN;
-
+import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.Completion;
 import io.fenceline.client.Summary;
-import io.fenceline.client.ApiProtocol;
 import io.fenceline.receipt.Proof;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.ReceiptHtml;
@@ -40,13 +39,15 @@ public record ReceiptEndpoints(HistoryReader receipts, Cosigning cosigning, Exec
     Set<Role> roles = Set.of(Role.AUDIT, Role.REVOKE);
     return List.of(
         Endpoint.of("GET /v1/receipts/{id}?wait&format", roles, RequestKind.RECEIPT, this::receipt),
-        Endpoint.of("GET /v1/completion?first&last&wait", roles, RequestKind.WAIT, this::completion),
+        Endpoint.of(
+            "GET /v1/completion?first&last&wait", roles, RequestKind.WAIT, this::completion),
         Endpoint.of("GET /v1/summary?first&last", roles, RequestKind.QUERY, this::summary));
   }
 
   private Future<Reply> receipt(ApiCall call) {
     long id =
-        new RequestFields(Map.of("id", call.variable()), "receipt's").number("id", 1, Long.MAX_VALUE);
+        new RequestFields(Map.of("id", call.variable()), "receipt's")
+            .number("id", 1, Long.MAX_VALUE);
     int waitMillis = call.parameters().waitMillis();
     String format = call.parameters().choice("format", "compact", "full", "text", "html");
     if (waitMillis > 0) {

@@ -1,7 +1,5 @@
 package io.fenceline.api.endpoint;
 
-import io.fenceline.api.http.RequestFields;
-
 import static com.fasterxml.jackson.core.JsonToken.END_ARRAY;
 import static com.fasterxml.jackson.core.JsonToken.START_ARRAY;
 import static com.fasterxml.jackson.core.JsonToken.START_OBJECT;
@@ -16,8 +14,9 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.google.common.base.Utf8;
-import io.fenceline.client.FencelineException;
+import io.fenceline.api.http.RequestFields;
 import io.fenceline.client.ApiProtocol;
+import io.fenceline.client.FencelineException;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.protocol.pb.Target;

@@ -1,23 +1,22 @@
 package io.fenceline.api.endpoint;
 
-import io.fenceline.api.Role;
-import io.fenceline.api.http.ApiCall;
-import io.fenceline.api.http.Reply;
-import io.fenceline.api.http.Access;
-import io.fenceline.api.http.ApiMeters;
-import io.fenceline.api.http.RequestKind;
-import io.fenceline.api.http.Endpoint;
-
 import static io.fenceline.api.endpoint.RequestReader.Shape.TARGET;
 import static io.fenceline.client.Problem.Kind.INVALID;
 import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.google.common.collect.Lists;
+import io.fenceline.api.Role;
+import io.fenceline.api.http.Access;
+import io.fenceline.api.http.ApiCall;
+import io.fenceline.api.http.ApiMeters;
+import io.fenceline.api.http.Endpoint;
+import io.fenceline.api.http.Reply;
+import io.fenceline.api.http.RequestKind;
 import io.fenceline.client.Accepted;
+import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.Completion;
 import io.fenceline.client.LiveAgain;
-import io.fenceline.client.ApiProtocol;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.LookupRequest;
@@ -36,7 +35,8 @@ import java.util.function.Supplier;
  *
  * @param workers for batches only
  */
-public record RevokeEndpoints(LogClient log, HistoryReader receipts, Executor workers, ApiMeters meters) {
+public record RevokeEndpoints(
+    LogClient log, HistoryReader receipts, Executor workers, ApiMeters meters) {
   /** A reply that names more targets than this is too large to wait among the small ones. */
   private static final int FEW_NAMES = 16;
 
@@ -130,12 +130,14 @@ public record RevokeEndpoints(LogClient log, HistoryReader receipts, Executor wo
                 }))
         .compose(answer ->
             call.offload(
-                workers, () -> Reply.json(RevokeReplies.preview(answer, request.getTargetsList()))));
+                workers,
+                () -> Reply.json(RevokeReplies.preview(answer, request.getTargetsList()))));
   }
 
   private static RevokeRequest.Builder request(ApiCall call) {
     String key = call.header(ApiProtocol.IDEMPOTENCY_KEY).orElse("");
-    if (call.header(ApiProtocol.IDEMPOTENCY_KEY).isPresent() && !ApiProtocol.isIdempotencyKey(key)) {
+    if (call.header(ApiProtocol.IDEMPOTENCY_KEY).isPresent()
+        && !ApiProtocol.isIdempotencyKey(key)) {
       throw INVALID.because(ApiProtocol.IDEMPOTENCY_KEY_RULE);
     }
     return RevokeRequest.newBuilder()

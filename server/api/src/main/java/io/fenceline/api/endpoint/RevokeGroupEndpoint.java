@@ -1,18 +1,17 @@
 package io.fenceline.api.endpoint;
 
-import io.fenceline.api.Role;
-import io.fenceline.api.http.ApiCall;
-import io.fenceline.api.http.Reply;
-import io.fenceline.api.http.Access;
-import io.fenceline.api.http.ApiMeters;
-import io.fenceline.api.http.RequestKind;
-import io.fenceline.api.http.Endpoint;
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.fenceline.client.GroupReplies;
+import io.fenceline.api.Role;
+import io.fenceline.api.http.Access;
+import io.fenceline.api.http.ApiCall;
+import io.fenceline.api.http.ApiMeters;
+import io.fenceline.api.http.Endpoint;
+import io.fenceline.api.http.Reply;
+import io.fenceline.api.http.RequestKind;
 import io.fenceline.client.ApiProtocol;
+import io.fenceline.client.GroupReplies;
 import io.fenceline.history.History;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Request;
@@ -32,12 +31,14 @@ import java.util.concurrent.CompletableFuture;
  * Single revokes that come as one line of a call stream. They share that line's log entry, wait and
  * replies, but each has its own key, outcome and receipt.
  */
-public record RevokeGroupEndpoint(LogClient log, HistoryReader receipts, Access access, ApiMeters meters) {
+public record RevokeGroupEndpoint(
+    LogClient log, HistoryReader receipts, Access access, ApiMeters meters) {
   /** A revoke's objects, from its request to its receipt. */
   private static final int BYTES_PER_REVOKE = 512;
 
   public Endpoint endpoint() {
-    return Endpoint.of("POST /v1/revokes?wait", Set.of(Role.REVOKE), RequestKind.REVOKE, this::revoke);
+    return Endpoint.of(
+        "POST /v1/revokes?wait", Set.of(Role.REVOKE), RequestKind.REVOKE, this::revoke);
   }
 
   private Future<Reply> revoke(ApiCall call) {

@@ -1,17 +1,16 @@
 package io.fenceline.api.endpoint;
 
-import io.fenceline.api.Role;
-import io.fenceline.api.Token;
-import io.fenceline.api.http.ApiCall;
-import io.fenceline.api.http.Reply;
-import io.fenceline.api.http.Access;
-import io.fenceline.api.http.RequestFields;
-import io.fenceline.api.http.RequestKind;
-import io.fenceline.api.http.Endpoint;
-
 import static io.fenceline.client.Problem.Kind.NOT_FOUND;
 import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
 
+import io.fenceline.api.Role;
+import io.fenceline.api.Token;
+import io.fenceline.api.http.Access;
+import io.fenceline.api.http.ApiCall;
+import io.fenceline.api.http.Endpoint;
+import io.fenceline.api.http.Reply;
+import io.fenceline.api.http.RequestFields;
+import io.fenceline.api.http.RequestKind;
 import io.fenceline.receipt.ReceiptJson;
 import io.fenceline.receipt.RollCall;
 import io.vertx.core.Future;
@@ -33,7 +32,8 @@ public record RollCallEndpoints(HistoryReader receipts, Cosigning cosigning, Exe
 
   private Future<Reply> rollCall(ApiCall call) {
     long id =
-        new RequestFields(Map.of("id", call.variable()), "receipt's").number("id", 1, Long.MAX_VALUE);
+        new RequestFields(Map.of("id", call.variable()), "receipt's")
+            .number("id", 1, Long.MAX_VALUE);
     return receipts
         .exists(call, id)
         .compose(_ -> {

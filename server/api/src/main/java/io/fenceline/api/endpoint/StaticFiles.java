@@ -1,11 +1,10 @@
 package io.fenceline.api.endpoint;
 
-import io.fenceline.api.http.Reply;
-import io.fenceline.api.http.Endpoint;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
+import io.fenceline.api.http.Endpoint;
+import io.fenceline.api.http.Reply;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -38,7 +37,9 @@ public final class StaticFiles {
   private static Reply read(String name, String contentType) {
     try {
       return Reply.of(
-          contentType, Resources.toString(Resources.getResource(StaticFiles.class, "/io/fenceline/api/" + name), UTF_8));
+          contentType,
+          Resources.toString(
+              Resources.getResource(StaticFiles.class, "/io/fenceline/api/" + name), UTF_8));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,9 +1,8 @@
 package io.fenceline.api.endpoint;
 
-import io.fenceline.api.http.CredentialReport;
-
 import static com.google.common.base.Strings.emptyToNull;
 
+import io.fenceline.api.http.CredentialReport;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.client.Status;
 import io.fenceline.protocol.pb.Cause;

@@ -1,14 +1,13 @@
 package io.fenceline.api.http;
 
-import io.fenceline.api.Role;
-import io.fenceline.api.Token;
-import io.fenceline.api.Tokens;
-
 import static io.fenceline.client.Problem.Kind.FORBIDDEN;
 import static io.fenceline.client.Problem.Kind.UNAUTHENTICATED;
 import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
 import static java.util.stream.Collectors.joining;
 
+import io.fenceline.api.Role;
+import io.fenceline.api.Token;
+import io.fenceline.api.Tokens;
 import io.fenceline.log.LogNode;
 import io.fenceline.log.Service;
 import io.vertx.core.Future;

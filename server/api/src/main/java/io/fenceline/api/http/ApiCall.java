@@ -1,10 +1,9 @@
 package io.fenceline.api.http;
 
-import io.fenceline.api.Token;
-
 import static io.fenceline.client.Problem.Kind.OVERLOADED;
 import static java.util.Objects.requireNonNull;
 
+import io.fenceline.api.Token;
 import io.fenceline.base.Clock;
 import io.fenceline.client.FencelineException;
 import io.vertx.core.Context;

@@ -11,7 +11,8 @@ public record ApiLimits(long heapBytes, Duration idle) {
   public static final ApiLimits DEFAULT =
       new ApiLimits(Runtime.getRuntime().maxMemory(), Duration.ofSeconds(150));
 
-  public static final int EVENT_LOOPS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4);
+  public static final int EVENT_LOOPS =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4);
 
   /** What an HTTP/2 caller may send ahead of what the node has read. */
   public static final int STREAM_WINDOW_BYTES = 1 << 20;

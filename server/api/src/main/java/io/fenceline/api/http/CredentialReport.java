@@ -1,9 +1,8 @@
 package io.fenceline.api.http;
 
-import io.fenceline.api.Token;
-
 import static java.util.Comparator.comparing;
 
+import io.fenceline.api.Token;
 import io.fenceline.client.Status;
 import io.fenceline.log.CredentialRecord;
 import io.fenceline.log.CredentialRecords;

@@ -1,7 +1,5 @@
 package io.fenceline.api.http;
 
-import io.fenceline.api.Token;
-
 import static io.fenceline.client.Problem.Kind.INVALID;
 import static io.fenceline.client.Problem.Kind.METHOD_NOT_ALLOWED;
 import static io.fenceline.client.Problem.Kind.NOT_FOUND;
@@ -10,9 +8,10 @@ import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.joining;
 
+import io.fenceline.api.Token;
+import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.Problem;
-import io.fenceline.client.ApiProtocol;
 import io.netty.handler.codec.TooLongFrameException;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpServerRequest;
@@ -36,7 +35,8 @@ public final class Dispatcher {
   private final Admission admission;
   private final ApiMeters meters;
 
-  public Dispatcher(List<Endpoint> endpoints, Access access, Admission admission, ApiMeters meters) {
+  public Dispatcher(
+      List<Endpoint> endpoints, Access access, Admission admission, ApiMeters meters) {
     this.endpoints = List.copyOf(endpoints);
     this.access = access;
     this.admission = admission;
@@ -87,7 +87,8 @@ public final class Dispatcher {
   private static Reply paidFor(ApiCall call, Reply reply) {
     if (call.hasToken() && reply.isLarge() && !call.tryToHold(reply)) {
       throw UNAVAILABLE.retryAfter(
-          NO_MEMORY_RETRY_MILLIS, "this token's unread replies fill its share of the node's memory");
+          NO_MEMORY_RETRY_MILLIS,
+          "this token's unread replies fill its share of the node's memory");
     }
     return reply;
   }

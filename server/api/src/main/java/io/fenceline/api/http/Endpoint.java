@@ -1,7 +1,6 @@
 package io.fenceline.api.http;
 
 import io.fenceline.api.Role;
-
 import io.vertx.core.Future;
 import java.util.List;
 import java.util.Set;

@@ -2,8 +2,8 @@ package io.fenceline.api.http;
 
 import static io.fenceline.client.Problem.Kind.TOO_SLOW;
 
-import io.fenceline.client.FencelineException;
 import io.fenceline.client.ApiProtocol;
+import io.fenceline.client.FencelineException;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;

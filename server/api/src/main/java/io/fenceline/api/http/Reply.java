@@ -2,8 +2,8 @@ package io.fenceline.api.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.fenceline.client.Problem;
 import io.fenceline.client.ApiProtocol;
+import io.fenceline.client.Problem;
 import io.vertx.core.buffer.Buffer;
 
 /** An HTTP reply, or the last line of a streamed one. */

@@ -1,12 +1,11 @@
 package io.fenceline.api.http;
 
-import io.fenceline.api.endpoint.RequestReader;
-
 import static io.fenceline.client.Problem.Kind.INVALID;
 
+import io.fenceline.api.endpoint.RequestReader;
 import io.fenceline.base.Texts;
-import io.fenceline.client.FencelineException;
 import io.fenceline.client.ApiProtocol;
+import io.fenceline.client.FencelineException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
@@ -108,7 +107,8 @@ public record RequestFields(Map<String, String> values, String noun) {
             : -1;
     if (millis < 0 || millis > ApiProtocol.MAX_WAIT_MILLIS) {
       throw invalid(
-          "wait", "must be like 500ms or 5s, and at most " + ApiProtocol.MAX_WAIT_MILLIS / 1_000 + "s");
+          "wait",
+          "must be like 500ms or 5s, and at most " + ApiProtocol.MAX_WAIT_MILLIS / 1_000 + "s");
     }
     return millis;
   }

@@ -2,8 +2,8 @@ package io.fenceline.api.http;
 
 import static io.fenceline.client.Problem.Kind.TOO_LARGE;
 
-import io.fenceline.client.FencelineException;
 import io.fenceline.client.ApiProtocol;
+import io.fenceline.client.FencelineException;
 import java.util.Locale;
 
 /** The kinds of request. Each has its own limits, so that no kind can crowd out another. */

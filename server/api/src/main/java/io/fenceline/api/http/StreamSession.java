@@ -2,8 +2,8 @@ package io.fenceline.api.http;
 
 import static io.fenceline.client.Problem.Kind.INVALID;
 
-import io.fenceline.client.Lines;
 import io.fenceline.client.ApiProtocol;
+import io.fenceline.client.Lines;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Timer;

@@ -1,9 +1,5 @@
 package io.fenceline.api.endpoint;
 
-import io.fenceline.api.http.RequestFields;
-import io.fenceline.api.endpoint.RequestReader;
-import io.fenceline.api.endpoint.AuditEndpoints;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +10,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fenceline.api.endpoint.RequestReader.Shape;
+import io.fenceline.api.http.RequestFields;
 import io.fenceline.client.FencelineException;
 import io.fenceline.protocol.pb.GrantItem;
 import java.io.IOException;
@@ -55,7 +52,8 @@ public final class RequestFuzzer {
         + attempt(() -> AuditEndpoints.query(RequestReader.fields(input, names)))
         + attempt(() -> RequestReader.texts(input, "targets"))
         + attempt(() ->
-            assertThat(new RequestFields(Map.of("wait", text), "").waitMillis()).isBetween(0, 30_000));
+            assertThat(new RequestFields(Map.of("wait", text), "").waitMillis())
+                .isBetween(0, 30_000));
   }
 
   private static int attempt(Attempt attempt) throws IOException {

@@ -90,7 +90,7 @@ public final class Core {
   private final AgentSessions agents;
   private final Hedger hedger;
   private final Calls calls;
-  private final Stages stages;
+  private final StageTimers stages;
   private final long clockId;
   private final List<AgentMessage> forLeader = new ArrayList<>();
   private int forLeaderBytes;
@@ -115,7 +115,7 @@ public final class Core {
     hedger = new Hedger(ledger, hosts);
     calls = new Calls(setting.random().nextLong());
     versions = new PeerVersions(setting.node(), log);
-    stages = new Stages(clock, setting.meters());
+    stages = new StageTimers(clock, setting.meters());
     lastChoresNanos = nowNanos;
     forwardedNanos = nowNanos;
   }

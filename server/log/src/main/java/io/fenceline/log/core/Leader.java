@@ -5,8 +5,8 @@ import com.google.common.collect.TreeRangeSet;
 import io.fenceline.log.feed.Placement;
 import io.fenceline.log.intake.Expirer;
 import io.fenceline.log.intake.Intake;
+import io.fenceline.log.intake.RequestWeigher;
 import io.fenceline.log.intake.RevokeGatherer;
-import io.fenceline.log.intake.Scale;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.ReadAhead;
 import io.fenceline.log.ledger.Registry.TableKey;
@@ -87,9 +87,9 @@ final class Leader {
   private final Sealer sealer;
   private final RollCaller rollCaller;
   private final Expirer expirer;
-  private final Stages stages;
+  private final StageTimers stages;
   private final Intake intake;
-  private final Scale scale;
+  private final RequestWeigher weigher;
   private final RevokeGatherer gatherer = new RevokeGatherer(this::order);
   private final RangeSet<Long> sealing = TreeRangeSet.create();
   private final Map<HostState, Asked> renewals = new LinkedHashMap<>();
@@ -107,7 +107,7 @@ final class Leader {
       Function<LogEntry, CompletableFuture<ReadAhead>> reader,
       Ledger ledger,
       HostStates hosts,
-      Stages stages,
+      StageTimers stages,
       long nowNanos) {
     this.term = term;
     this.log = log;
@@ -120,7 +120,7 @@ final class Leader {
     this.expirer = new Expirer(ledger, time, this::propose);
     this.stages = stages;
     this.intake = new Intake(this::admit, this::refuse, hosts::keepsUp, nowNanos);
-    this.scale = new Scale(ledger.loads(), intake);
+    this.weigher = new RequestWeigher(ledger.loads(), intake);
     this.lastRenewalsNanos = nowNanos - RENEWAL_SPACING_NANOS;
     this.lastEvictionNanos = nowNanos;
     this.nextSealNanos = nowNanos;
@@ -146,23 +146,23 @@ final class Leader {
   }
 
   void request(Request request, Consumer<Reply> reply, long nowNanos) {
-    scale.offer(request, reply, nowNanos);
+    weigher.offer(request, reply, nowNanos);
   }
 
-  private void refuse(Intake.Asking asking) {
+  private void refuse(Intake.PendingRequest pending) {
     stages.overloaded();
-    asking
+    pending
         .reply()
         .accept(Calls.rejected(Rejection.Kind.KIND_OVERLOADED, "the log is at its capacity"));
   }
 
-  private void admit(Intake.Asking asking) {
+  private void admit(Intake.PendingRequest pending) {
     gatherer.add(
-        asking.request(),
-        asking.weight(),
+        pending.request(),
+        pending.weight(),
         answer -> {
-          intake.settled(asking);
-          asking
+          intake.settled(pending);
+          pending
               .reply()
               .accept(
                   answer == null

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 
 /**
  * Decides when a request goes into the log. Entries are applied in order, so what is let in is what
- * a later revoke or renewal waits behind. Work is weighed in items: see {@link Scale}.
+ * a later revoke or renewal waits behind. Work is weighed in items: see {@link RequestWeigher}.
  *
  * <p>A large batch of grants or lookups waits here for its turn, since sending it again would cost
  * more than applying it. So does a large batch of revokes while the hosts are still being fed the
@@ -19,21 +19,21 @@ import java.util.function.Consumer;
  */
 public final class Intake {
   /** Work in flight above which revokes are refused. */
-  private static final int REVOKE_ROOM = 60_000;
+  private static final int REVOKE_BUDGET = 60_000;
 
-  /** Further room for small ones, so that a flood of batches shuts no patient out. */
-  private static final int SMALL_REVOKE_ROOM = 20_000;
+  /** Further budget for small ones, so that a flood of batches shuts no patient out. */
+  private static final int SMALL_REVOKE_BUDGET = 20_000;
 
   /** What large revokes get while small ones are about, which wait behind them: two batches. */
-  private static final int SHARED_REVOKE_ROOM = 25_000;
+  private static final int SHARED_REVOKE_BUDGET = 25_000;
 
   /** Grants and queries are refused earlier, which leaves revokes the rest. */
-  private static final int OTHER_ROOM = 30_000;
+  private static final int OTHER_BUDGET = 30_000;
 
   private static final int BULK_ABOVE = 500;
 
   /** Enough batches in flight to keep the network, the disks and the ledger busy together. */
-  private static final int BULK_ROOM = 45_000;
+  private static final int BULK_BUDGET = 45_000;
 
   /** Until this long after a revoke, batches go in one at a time. */
   private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -51,7 +51,8 @@ public final class Intake {
   }
 
   /** A request, and where its one reply goes. */
-  public record Asking(Request request, int weight, Consumer<Reply> reply, long sinceNanos) {
+  public record PendingRequest(
+      Request request, int weight, Consumer<Reply> reply, long sinceNanos) {
 
     boolean isLarge() {
       return weight() > BULK_ABOVE;
@@ -62,10 +63,10 @@ public final class Intake {
     }
   }
 
-  private final Consumer<Asking> admit;
-  private final Consumer<Asking> refuse;
-  private final Deque<Asking> waiting = new ArrayDeque<>();
-  private final Deque<Asking> waitingForHosts = new ArrayDeque<>();
+  private final Consumer<PendingRequest> admit;
+  private final Consumer<PendingRequest> refuse;
+  private final Deque<PendingRequest> waiting = new ArrayDeque<>();
+  private final Deque<PendingRequest> waitingForHosts = new ArrayDeque<>();
   private final Hosts hosts;
   private long lookedNanos;
   private int bulkInFlight;
@@ -74,7 +75,8 @@ public final class Intake {
   private long noSmallRevokesFromNanos;
 
   /** Whatever is admitted must later be {@link #settled}. */
-  public Intake(Consumer<Asking> admit, Consumer<Asking> refuse, Hosts hosts, long nowNanos) {
+  public Intake(
+      Consumer<PendingRequest> admit, Consumer<PendingRequest> refuse, Hosts hosts, long nowNanos) {
     this.hosts = hosts;
     this.lookedNanos = nowNanos;
     this.admit = admit;
@@ -83,46 +85,46 @@ public final class Intake {
     this.noSmallRevokesFromNanos = nowNanos;
   }
 
-  public void offer(Asking asking) {
-    boolean revoke = Requests.revokes(asking.request());
+  public void offer(PendingRequest pending) {
+    boolean revoke = Requests.revokes(pending.request());
     if (revoke) {
-      quietFromNanos = asking.sinceNanos() + QUIET_NANOS;
+      quietFromNanos = pending.sinceNanos() + QUIET_NANOS;
     }
-    if (revoke && !asking.isLarge()) {
+    if (revoke && !pending.isLarge()) {
       noSmallRevokesFromNanos = quietFromNanos;
     }
-    if (asking.isBulk()) {
-      enqueue(asking, waiting);
-    } else if (asking.isLarge()
-        && !(waitingForHosts.isEmpty() && hosts.keepUp(otherInFlight, asking.sinceNanos()))) {
-      enqueue(asking, waitingForHosts);
+    if (pending.isBulk()) {
+      enqueue(pending, waiting);
+    } else if (pending.isLarge()
+        && !(waitingForHosts.isEmpty() && hosts.keepUp(otherInFlight, pending.sinceNanos()))) {
+      enqueue(pending, waitingForHosts);
     } else {
-      admitOrRefuse(asking);
+      admitOrRefuse(pending);
     }
   }
 
-  private void enqueue(Asking asking, Deque<Asking> queue) {
+  private void enqueue(PendingRequest pending, Deque<PendingRequest> queue) {
     if (queue.size() < WAITING_BATCHES) {
-      queue.add(asking);
+      queue.add(pending);
     } else {
-      refuse.accept(asking);
+      refuse.accept(pending);
     }
   }
 
-  private void admitOrRefuse(Asking asking) {
-    if (otherInFlight + asking.weight() > roomFor(asking)) {
-      refuse.accept(asking);
+  private void admitOrRefuse(PendingRequest pending) {
+    if (otherInFlight + pending.weight() > budgetFor(pending)) {
+      refuse.accept(pending);
     } else {
-      otherInFlight += asking.weight();
-      admit.accept(asking);
+      otherInFlight += pending.weight();
+      admit.accept(pending);
     }
   }
 
-  public void settled(Asking asking) {
-    if (asking.isBulk()) {
-      bulkInFlight -= asking.weight();
+  public void settled(PendingRequest pending) {
+    if (pending.isBulk()) {
+      bulkInFlight -= pending.weight();
     } else {
-      otherInFlight -= asking.weight();
+      otherInFlight -= pending.weight();
     }
   }
 
@@ -133,37 +135,39 @@ public final class Intake {
         admitOrRefuse(waitingForHosts.removeFirst());
       }
     }
-    while (hasWaiting(waiting, nowNanos) && hasRoomFor(waiting.getFirst(), nowNanos)) {
+    while (hasWaiting(waiting, nowNanos) && fitsBudget(waiting.getFirst(), nowNanos)) {
       bulkInFlight += waiting.getFirst().weight();
       admit.accept(waiting.removeFirst());
     }
   }
 
   /** First refuses those that have waited too long. */
-  private boolean hasWaiting(Deque<Asking> queue, long nowNanos) {
+  private boolean hasWaiting(Deque<PendingRequest> queue, long nowNanos) {
     while (!queue.isEmpty() && nowNanos - queue.getFirst().sinceNanos() > MAX_WAIT_NANOS) {
       refuse.accept(queue.removeFirst());
     }
     return !queue.isEmpty();
   }
 
-  private int roomFor(Asking asking) {
+  private int budgetFor(PendingRequest pending) {
     // Receipts wait for these, and the API has few of them open.
-    if (asking.request().hasSync()) {
-      return REVOKE_ROOM + SMALL_REVOKE_ROOM;
+    if (pending.request().hasSync()) {
+      return REVOKE_BUDGET + SMALL_REVOKE_BUDGET;
     }
-    if (!Requests.revokes(asking.request())) {
-      return OTHER_ROOM;
+    if (!Requests.revokes(pending.request())) {
+      return OTHER_BUDGET;
     }
-    if (!asking.isLarge()) {
-      return REVOKE_ROOM + SMALL_REVOKE_ROOM;
+    if (!pending.isLarge()) {
+      return REVOKE_BUDGET + SMALL_REVOKE_BUDGET;
     }
-    return asking.sinceNanos() - noSmallRevokesFromNanos >= 0 ? REVOKE_ROOM : SHARED_REVOKE_ROOM;
+    return pending.sinceNanos() - noSmallRevokesFromNanos >= 0
+        ? REVOKE_BUDGET
+        : SHARED_REVOKE_BUDGET;
   }
 
-  private boolean hasRoomFor(Asking batch, long nowNanos) {
+  private boolean fitsBudget(PendingRequest batch, long nowNanos) {
     boolean quiet = nowNanos - quietFromNanos >= 0;
-    return otherInFlight + batch.weight() <= OTHER_ROOM
-        && (bulkInFlight == 0 || (quiet && bulkInFlight + batch.weight() <= BULK_ROOM));
+    return otherInFlight + batch.weight() <= OTHER_BUDGET
+        && (bulkInFlight == 0 || (quiet && bulkInFlight + batch.weight() <= BULK_BUDGET));
   }
 }

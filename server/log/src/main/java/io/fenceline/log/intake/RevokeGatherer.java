@@ -66,7 +66,7 @@ public final class RevokeGatherer {
     group.members.add(new Member(request, group.request.getRevokesCount(), then));
     group.request.setRequester(added.getRequester()).setRequested(requested);
     group.request.addAllRevokes(added.getRevokesList());
-    group.weight += weight - Scale.ENTRY_WEIGHT;
+    group.weight += weight - RequestWeigher.ENTRY_WEIGHT;
   }
 
   public void flush() {

@@ -7,11 +7,11 @@ import com.google.common.collect.Lists;
 import io.fenceline.checker.Line;
 import io.fenceline.checker.Recorder;
 import io.fenceline.client.Accepted;
+import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.GrantState;
 import io.fenceline.client.Problem;
-import io.fenceline.client.ApiProtocol;
 import io.fenceline.drill.workload.Population;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.ReceiptJson;
@@ -49,7 +49,8 @@ record Audit(FencelineClient client, Verifier verifier, Tickets tickets, Recorde
     Stream.concat(sample(requests, true, FENCED_SAMPLES), sample(requests, false, PLAIN_SAMPLES))
         .forEach(request -> fetches.add(() -> verify(request)));
     List<Integer> grants = requests.stream().map(request -> request.witness).distinct().toList();
-    Lists.partition(grants, ApiProtocol.MAX_BATCH).forEach(batch -> fetches.add(() -> readEpochs(batch)));
+    Lists.partition(grants, ApiProtocol.MAX_BATCH)
+        .forEach(batch -> fetches.add(() -> readEpochs(batch)));
     try (ExecutorService threads = Executors.newFixedThreadPool(FETCHES_AT_ONCE)) {
       try {
         fetches.stream()

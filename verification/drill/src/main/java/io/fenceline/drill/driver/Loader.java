@@ -4,9 +4,9 @@ import static io.fenceline.client.FencelineClient.await;
 
 import com.google.common.collect.Lists;
 import io.fenceline.base.Ticket;
+import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
-import io.fenceline.client.ApiProtocol;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -91,7 +91,8 @@ final class Loader {
   }
 
   private List<Ticket> lookUp(List<Integer> grants) {
-    return Lists.partition(grants.stream().map(tickets::targetOf).toList(), ApiProtocol.MAX_BATCH).stream()
+    return Lists.partition(grants.stream().map(tickets::targetOf).toList(), ApiProtocol.MAX_BATCH)
+        .stream()
         .flatMap(targets -> await(client.lookUpBatch(targets)).stream())
         .map(state -> Ticket.parse(Objects.requireNonNull(state.ticket())))
         .toList();

@@ -15,7 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /** Times a revoke's stages on the leader: commit, gathering acknowledgements, and the seal. */
-final class Stages {
+final class StageTimers {
   private final Clock clock;
   private final Timer commit;
   private final Timer gather;
@@ -23,7 +23,7 @@ final class Stages {
   private final Counter overloads;
   private final NavigableMap<Long, Long> appliedNanos = new TreeMap<>();
 
-  Stages(Clock clock, MeterRegistry meters) {
+  StageTimers(Clock clock, MeterRegistry meters) {
     this.clock = clock;
     commit = stage("commit", meters);
     gather = stage("gather", meters);

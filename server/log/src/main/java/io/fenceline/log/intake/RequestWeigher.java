@@ -16,7 +16,7 @@ import java.util.function.Consumer;
  * node to apply at once. The unit is the time and memory that an ordinary item takes. A request
  * weighs as much as its items, its bytes or the grants that it goes through, whichever is most.
  */
-public final class Scale {
+public final class RequestWeigher {
   /** What an entry costs beside its items. */
   static final int ENTRY_WEIGHT = 10;
 
@@ -28,7 +28,7 @@ public final class Scale {
   /** What unanswered grant requests may add to patients' rows, which the ledger does not show. */
   private final Map<String, Integer> growing = new HashMap<>();
 
-  public Scale(RequestCosts loads, Intake intake) {
+  public RequestWeigher(RequestCosts loads, Intake intake) {
     this.loads = loads;
     this.intake = intake;
   }
@@ -43,7 +43,7 @@ public final class Scale {
     int items = Math.max(Requests.targets(request).size(), (int) load / RequestCosts.OF_AN_ITEM);
     int weight = ENTRY_WEIGHT + Math.max(items, request.getSerializedSize() / BYTES_PER_ITEM);
     Consumer<Reply> answer = request.hasGrant() ? growingUntil(request.getGrant(), reply) : reply;
-    intake.offer(new Intake.Asking(request, weight, answer, nowNanos));
+    intake.offer(new Intake.PendingRequest(request, weight, answer, nowNanos));
   }
 
   private Consumer<Reply> growingUntil(GrantRequest request, Consumer<Reply> reply) {

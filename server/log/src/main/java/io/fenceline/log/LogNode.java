@@ -7,7 +7,7 @@ import io.fenceline.history.History;
 import io.fenceline.log.core.Core;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.Requests;
-import io.fenceline.log.time.Witnesses;
+import io.fenceline.log.time.HostClockSamples;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Call;
 import io.fenceline.protocol.pb.ClusterStatus;
@@ -54,7 +54,7 @@ public final class LogNode implements Service, AutoCloseable {
   private final String name;
   private final MeterRegistry meters;
   private final Clock clock;
-  private final Witnesses witnesses = new Witnesses();
+  private final HostClockSamples hostClocks = new HostClockSamples();
   private final WorkingState state;
   private final CoreHost host;
   private final ReplicatedLog log;
@@ -97,7 +97,7 @@ public final class LogNode implements Service, AutoCloseable {
     state = new WorkingState(options.directory(), name, onFatal);
     parts.register(state::close);
     parts.register(
-        WitnessFile.keep(options.directory().resolve("witnesses"), witnesses, clock)::close);
+        ClockSampleFile.keep(options.directory().resolve("witnesses"), hostClocks, clock)::close);
     host = new CoreHost(state, this::chores, onFatal);
     parts.register(host::close);
     log = RaftLog.start(raft, host);
@@ -120,7 +120,7 @@ public final class LogNode implements Service, AutoCloseable {
             name,
             log,
             clock,
-            witnesses,
+            hostClocks,
             this::now,
             new SecureRandom(),
             options.terms(),
@@ -248,7 +248,7 @@ public final class LogNode implements Service, AutoCloseable {
   }
 
   private Moment now() {
-    return witnesses.check(log::now);
+    return hostClocks.check(log::now);
   }
 
   private CompletableFuture<Reply> call(Call.Builder builder) {

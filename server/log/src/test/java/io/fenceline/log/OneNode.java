@@ -8,7 +8,7 @@ import io.fenceline.log.core.Core;
 import io.fenceline.log.feed.AgentConnection;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.Requests;
-import io.fenceline.log.time.Witnesses;
+import io.fenceline.log.time.HostClockSamples;
 import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Call;
@@ -49,7 +49,7 @@ final class OneNode implements ReplicatedLog, Clock {
   private final RocksStore store;
   private final WriteBehind writes;
   final Ledger ledger;
-  final Witnesses witnesses = new Witnesses();
+  final HostClockSamples hostClocks = new HostClockSamples();
   final Core core;
   BiConsumer<String, byte[]> peers =
       (_, _) -> {
@@ -78,7 +78,7 @@ final class OneNode implements ReplicatedLog, Clock {
                 "n1",
                 this,
                 this,
-                witnesses,
+                hostClocks,
                 () -> now().time().toMoment(),
                 random,
                 LeaseTerms.DEFAULT,

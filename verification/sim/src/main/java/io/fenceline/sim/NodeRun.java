@@ -6,7 +6,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.fenceline.log.core.Committed;
 import io.fenceline.log.core.Core;
 import io.fenceline.log.ledger.Ledger;
-import io.fenceline.log.time.Witnesses;
+import io.fenceline.log.time.HostClockSamples;
 import io.fenceline.protocol.pb.PeerMessage;
 import io.fenceline.raft.Replica;
 import io.fenceline.raft.ReplicatedLog;
@@ -171,7 +171,7 @@ final class NodeRun implements ReplicatedLog {
                 node.toString(),
                 this,
                 program,
-                new Witnesses(),
+                new HostClockSamples(),
                 () -> now().time().toMoment(),
                 random,
                 world.terms,

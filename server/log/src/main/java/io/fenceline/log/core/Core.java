@@ -14,8 +14,8 @@ import io.fenceline.log.ledger.Registry.TableKey;
 import io.fenceline.log.seal.HostState;
 import io.fenceline.log.seal.HostStates;
 import io.fenceline.log.seal.Sealer;
-import io.fenceline.log.time.ClockPoll;
-import io.fenceline.log.time.Witnesses;
+import io.fenceline.log.time.HostClockPoller;
+import io.fenceline.log.time.HostClockSamples;
 import io.fenceline.protocol.pb.AgentMessage;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Call;
@@ -70,7 +70,7 @@ public final class Core {
       String node,
       ReplicatedLog log,
       Clock clock,
-      Witnesses witnesses,
+      HostClockSamples hostClocks,
       Supplier<Moment> time,
       RandomGenerator random,
       LeaseTerms terms,
@@ -86,7 +86,7 @@ public final class Core {
   private final Clock clock;
   private final Ledger ledger;
   private final HostStates hosts;
-  private final ClockPoll clocks;
+  private final HostClockPoller clocks;
   private final AgentSessions agents;
   private final Hedger hedger;
   private final Calls calls;
@@ -110,7 +110,9 @@ public final class Core {
     long nowNanos = clock.bootNanos();
     hosts = new HostStates(ledger, nowNanos);
     clockId = setting.random().nextLong();
-    clocks = new ClockPoll(setting.witnesses(), clockId, setting.random(), this::toPeers, nowNanos);
+    clocks =
+        new HostClockPoller(
+            setting.hostClocks(), clockId, setting.random(), this::toPeers, nowNanos);
     agents = new AgentSessions(ledger, this::toLeader, clocks, nowNanos);
     hedger = new Hedger(ledger, hosts);
     calls = new Calls(setting.random().nextLong());
@@ -184,11 +186,11 @@ public final class Core {
       calls.complete(message.getReply().getId(), message.getReply());
     }
     if (message.hasClockQuestion()) {
-      var testimony = clocks.answer(message.getClockQuestion(), clock.bootNanos());
-      send(node, PeerMessage.newBuilder().setTestimony(testimony));
+      var samples = clocks.answer(message.getClockQuestion(), clock.bootNanos());
+      send(node, PeerMessage.newBuilder().setClockSamples(samples));
     }
-    if (message.hasTestimony()) {
-      clocks.answered(message.getTestimony(), clock.bootNanos());
+    if (message.hasClockSamples()) {
+      clocks.answered(message.getClockSamples(), clock.bootNanos());
     }
     if (message.hasCall()) {
       long id = message.getCall().getId();

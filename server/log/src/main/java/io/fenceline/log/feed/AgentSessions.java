@@ -5,7 +5,7 @@ import com.google.common.collect.Multimap;
 import io.fenceline.log.Limits;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.Registry.TableKey;
-import io.fenceline.log.time.ClockPoll;
+import io.fenceline.log.time.HostClockPoller;
 import io.fenceline.protocol.AgentLink;
 import io.fenceline.protocol.pb.AgentMessage;
 import io.fenceline.protocol.pb.Cause;
@@ -55,7 +55,7 @@ public final class AgentSessions {
 
   private final Ledger ledger;
   private final Consumer<AgentMessage> toLeader;
-  private final ClockPoll clocks;
+  private final HostClockPoller clocks;
   private final Feeder feeder;
   private final Map<AgentConnection, Session> sessions = new LinkedHashMap<>();
 
@@ -63,7 +63,7 @@ public final class AgentSessions {
   private final Multimap<TableKey, Subscriber> subscribed = ArrayListMultimap.create(0, 1);
 
   public AgentSessions(
-      Ledger ledger, Consumer<AgentMessage> toLeader, ClockPoll clocks, long nowNanos) {
+      Ledger ledger, Consumer<AgentMessage> toLeader, HostClockPoller clocks, long nowNanos) {
     this.ledger = ledger;
     this.clocks = clocks;
     this.toLeader = toLeader;

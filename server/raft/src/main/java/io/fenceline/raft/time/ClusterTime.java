@@ -70,7 +70,7 @@ public final class ClusterTime {
    * result covers them all. Either way it holds the true time if the nodes' time does, or if most
    * of the hosts were right.
    */
-  public static Interval witnessed(Interval nodes, List<Interval> hosts) {
+  public static Interval combine(Interval nodes, List<Interval> hosts) {
     List<Interval> narrow = new ArrayList<>();
     Interval everyone = nodes;
     for (Interval clock : hosts) {

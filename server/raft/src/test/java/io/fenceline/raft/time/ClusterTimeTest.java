@@ -69,7 +69,7 @@ class ClusterTimeTest {
   }
 
   @Test
-  void witnessedTimeIsTrueIfTheNodesOrMostHostsAreRight() {
+  void combinedTimeIsTrueIfTheNodesOrMostHostsAreRight() {
     Random random = new Random(2);
     for (int trial = 0; trial < 50_000; trial++) {
       int count = random.nextInt(1, 6);
@@ -82,7 +82,7 @@ class ClusterTimeTest {
         hosts.add(around(i < rightHosts ? 0 : lie, random));
       }
 
-      Interval time = ClusterTime.witnessed(around(nodesRight ? 0 : lie, random), hosts);
+      Interval time = ClusterTime.combine(around(nodesRight ? 0 : lie, random), hosts);
 
       assertThat(time.earliestMicros()).as("trial %d", trial).isNotPositive();
       assertThat(time.latestMicros()).as("trial %d", trial).isNotNegative();
@@ -93,17 +93,17 @@ class ClusterTimeTest {
   void aWildHostIsIgnoredOnlyWhileMostHostsConfirmTheNodes() {
     List<Interval> hosts = List.of(at(0), at(0), at(HOUR_MICROS));
 
-    assertThat(ClusterTime.witnessed(at(0), hosts)).isEqualTo(new Interval(-100, 100));
-    assertThat(ClusterTime.witnessed(at(-9_000), hosts))
+    assertThat(ClusterTime.combine(at(0), hosts)).isEqualTo(new Interval(-100, 100));
+    assertThat(ClusterTime.combine(at(-9_000), hosts))
         .isEqualTo(new Interval(-9_000, HOUR_MICROS + 100));
-    assertThat(ClusterTime.witnessed(at(7), List.of())).isEqualTo(at(7));
+    assertThat(ClusterTime.combine(at(7), List.of())).isEqualTo(at(7));
   }
 
   @Test
   void anOldReadingConfirmsNothing() {
     List<Interval> hosts = List.of(at(300_000), at(600_000), new Interval(-900_000, 900_000));
 
-    assertThat(ClusterTime.witnessed(at(500_000), hosts).earliestMicros()).isNegative();
+    assertThat(ClusterTime.combine(at(500_000), hosts).earliestMicros()).isNegative();
   }
 
   @Test
@@ -138,7 +138,7 @@ class ClusterTimeTest {
     Interval slow = new Interval(trueMicros - 410_000, trueMicros - 400_000);
     Interval right = new Interval(trueMicros, trueMicros);
 
-    Interval time = ClusterTime.witnessed(nodes, List.of(right, slow, slow));
+    Interval time = ClusterTime.combine(nodes, List.of(right, slow, slow));
 
     assertThat(trueMicros).isBetween(time.earliestMicros(), time.latestMicros());
   }

@@ -2,8 +2,8 @@ package io.fenceline.log.time;
 
 import static java.util.Comparator.comparingLong;
 
+import io.fenceline.protocol.pb.ClockSample;
 import io.fenceline.protocol.pb.Moment;
-import io.fenceline.protocol.pb.Witness;
 import io.fenceline.raft.time.ClusterTime;
 import io.fenceline.raft.time.ClusterTime.Reading;
 import io.fenceline.raft.time.Interval;
@@ -20,14 +20,14 @@ import java.util.stream.Stream;
  * The clocks of the few hosts that were read last, by this node or another. It outlives a {@link
  * Core}. One thread adds to it, and any may read. Times are on this node's boot clock.
  */
-public final class Witnesses {
+public final class HostClockSamples {
   private static final int MAX_HOSTS = 5;
 
   /** A reading widens by a fifth of its age, so this caps what silent hosts cost a receipt. */
   private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   /** After a dispute no clock is trusted for this long, and each may have drifted for as long. */
-  private static final long DOUBT_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long DISTRUST_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   /** Linux keeps the time as signed nanoseconds since 1970. */
   private static final long LAST_MICROS = Long.MAX_VALUE / 1_000;
@@ -40,7 +40,7 @@ public final class Witnesses {
   }
 
   private volatile List<Heard> latest = List.of();
-  private final AtomicLong doubtEndsNanos = new AtomicLong(Long.MIN_VALUE);
+  private final AtomicLong distrustEndsNanos = new AtomicLong(Long.MIN_VALUE);
 
   /**
    * The time to print in a receipt. The thread may be held up anywhere, so the hosts are compared
@@ -58,19 +58,19 @@ public final class Witnesses {
             .map(heard -> heard.reading().at(nowNanos))
             .toList();
     if (ClusterTime.isDisputed(nodes.time(), hosts)) {
-      doubtEndsNanos.accumulateAndGet(nowNanos + DOUBT_NANOS, Math::max);
+      distrustEndsNanos.accumulateAndGet(nowNanos + DISTRUST_NANOS, Math::max);
     }
-    Interval time = ClusterTime.witnessed(nodes.time(), hosts);
-    boolean doubted = nowNanos < doubtEndsNanos.get();
-    return (doubted ? ClusterTime.withDrift(time, DOUBT_NANOS) : time).toMoment();
+    Interval time = ClusterTime.combine(nodes.time(), hosts);
+    boolean distrusted = nowNanos < distrustEndsNanos.get();
+    return (distrusted ? ClusterTime.withDrift(time, DISTRUST_NANOS) : time).toMoment();
   }
 
   /** What is known at {@code nowNanos}, for another node or a later start to {@link #add}. */
-  public List<Witness> testify(long nowNanos) {
+  public List<ClockSample> samples(long nowNanos) {
     return current(nowNanos)
         .filter(heard -> heard.reading().answeredNanos() <= nowNanos)
         .map(heard ->
-            Witness.newBuilder()
+            ClockSample.newBuilder()
                 .setHost(heard.host())
                 .setTime(heard.reading().at(nowNanos).toMoment())
                 .setAgeNanos(Math.max(0, nowNanos - heard.askedNanos()))
@@ -79,15 +79,15 @@ public final class Witnesses {
   }
 
   /** Takes in what held at some moment between two readings of the boot clock. */
-  public void add(List<Witness> witnesses, long fromNanos, long toNanos) {
+  public void add(List<ClockSample> hostClocks, long fromNanos, long toNanos) {
     Stream<Heard> added =
-        witnesses.stream()
-            .filter(witness -> fromNanos <= toNanos && isPossible(witness))
-            .map(witness ->
+        hostClocks.stream()
+            .filter(sample -> fromNanos <= toNanos && isPossible(sample))
+            .map(sample ->
                 new Heard(
-                    witness.getHost(),
-                    fromNanos - witness.getAgeNanos(),
-                    new Reading(fromNanos, toNanos, Interval.of(witness.getTime()))));
+                    sample.getHost(),
+                    fromNanos - sample.getAgeNanos(),
+                    new Reading(fromNanos, toNanos, Interval.of(sample.getTime()))));
     Set<String> hosts = new HashSet<>();
     latest =
         Stream.concat(latest.stream(), added)
@@ -105,9 +105,9 @@ public final class Witnesses {
     return latest.stream().filter(heard -> heard.counts(nowNanos));
   }
 
-  private static boolean isPossible(Witness witness) {
-    Moment time = witness.getTime();
-    return witness.getAgeNanos() >= 0
+  private static boolean isPossible(ClockSample sample) {
+    Moment time = sample.getTime();
+    return sample.getAgeNanos() >= 0
         && time.getEarliestMicros() >= 0
         && time.getEarliestMicros() <= time.getLatestMicros()
         && time.getLatestMicros() <= LAST_MICROS;

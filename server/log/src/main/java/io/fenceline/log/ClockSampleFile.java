@@ -2,8 +2,8 @@ package io.fenceline.log;
 
 import io.fenceline.base.Clock;
 import io.fenceline.log.ledger.Ledger;
-import io.fenceline.log.time.Witnesses;
-import io.fenceline.protocol.pb.SavedTestimony;
+import io.fenceline.log.time.HostClockSamples;
+import io.fenceline.protocol.pb.SavedClockSamples;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -19,30 +19,32 @@ import org.slf4j.LoggerFactory;
  * Carries the hosts' clock readings over a restart, since nodes that restart together can elect a
  * leader before any host has found them. It is of use only within one boot, so it is never synced.
  */
-final class WitnessFile implements AutoCloseable {
+final class ClockSampleFile implements AutoCloseable {
   private static final int VERSION = 1;
-  private static final Logger LOG = LoggerFactory.getLogger(WitnessFile.class);
+  private static final Logger LOG = LoggerFactory.getLogger(ClockSampleFile.class);
   private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
   private static final long PERIOD_MILLIS = 1_000;
 
   private final Path file;
   private final String bootId;
-  private final Witnesses witnesses;
+  private final HostClockSamples hostClocks;
   private final Clock clock;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("log-witnesses").daemon().factory());
+          Thread.ofPlatform().name("log-clock-samples").daemon().factory());
 
-  WitnessFile(Path file, String bootId, Witnesses witnesses, Clock clock) {
+  ClockSampleFile(Path file, String bootId, HostClockSamples hostClocks, Clock clock) {
     this.file = file;
     this.bootId = bootId;
-    this.witnesses = witnesses;
+    this.hostClocks = hostClocks;
     this.clock = clock;
   }
 
   /** Loads what the last start left, and saves from then on. */
-  static WitnessFile keep(Path file, Witnesses witnesses, Clock clock) throws IOException {
-    WitnessFile kept = new WitnessFile(file, Files.readString(BOOT_ID).strip(), witnesses, clock);
+  static ClockSampleFile keep(Path file, HostClockSamples hostClocks, Clock clock)
+      throws IOException {
+    ClockSampleFile kept =
+        new ClockSampleFile(file, Files.readString(BOOT_ID).strip(), hostClocks, clock);
     kept.load();
     var _ =
         kept.thread.scheduleWithFixedDelay(
@@ -52,10 +54,10 @@ final class WitnessFile implements AutoCloseable {
 
   void load() {
     try {
-      SavedTestimony saved = SavedTestimony.parseFrom(Files.readAllBytes(file));
+      SavedClockSamples saved = SavedClockSamples.parseFrom(Files.readAllBytes(file));
       Ledger.checkVersion("the file", saved.getVersion(), VERSION);
       if (saved.getBootId().equals(bootId) && saved.getBootNanos() <= clock.bootNanos()) {
-        witnesses.add(saved.getWitnessesList(), saved.getBootNanos(), saved.getBootNanos());
+        hostClocks.add(saved.getSamplesList(), saved.getBootNanos(), saved.getBootNanos());
       }
     } catch (NoSuchFileException _) {
       // This is the first start.
@@ -66,12 +68,12 @@ final class WitnessFile implements AutoCloseable {
 
   void save() {
     long nowNanos = clock.bootNanos();
-    SavedTestimony saved =
-        SavedTestimony.newBuilder()
+    SavedClockSamples saved =
+        SavedClockSamples.newBuilder()
             .setVersion(VERSION)
             .setBootId(bootId)
             .setBootNanos(nowNanos)
-            .addAllWitnesses(witnesses.testify(nowNanos))
+            .addAllSamples(hostClocks.samples(nowNanos))
             .build();
     try {
       Path next =

@@ -2,15 +2,15 @@ package io.fenceline.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fenceline.log.time.Witnesses;
+import io.fenceline.log.time.HostClockSamples;
 import io.fenceline.protocol.pb.ClockAnswer;
 import io.fenceline.protocol.pb.ClockQuestion;
+import io.fenceline.protocol.pb.ClockSample;
+import io.fenceline.protocol.pb.ClockSamples;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.Hello;
 import io.fenceline.protocol.pb.PeerMessage;
-import io.fenceline.protocol.pb.Testimony;
 import io.fenceline.protocol.pb.ToAgent;
-import io.fenceline.protocol.pb.Witness;
 import io.fenceline.raft.time.Interval;
 import io.fenceline.raft.time.Stamp;
 import java.io.IOException;
@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The node here never has a leader: hosts are asked the time whatever its state. */
-class WitnessesTest {
+class HostClockSamplesTest {
   private static final long START_MICROS = 1_800_000_000_000_000L;
   private static final long HOUR_MICROS = 3_600_000_000L;
 
@@ -41,20 +41,20 @@ class WitnessesTest {
     List<OneNode.Agent> hosts = connect(200);
 
     assertThat(answer(hosts, 1_000)).isEqualTo(100);
-    Interval time = printed(node.witnesses, 0);
+    Interval time = printed(node.hostClocks, 0);
     assertThat(time.latestMicros() - time.earliestMicros()).isLessThan(15_000);
   }
 
   @Test
   void hostsExposeWrongNodesUntilTheyHaveBeenSilentForThirtySeconds() {
     answer(connect(3), 100);
-    assertTrueDespiteWrongNodes(node.witnesses);
+    assertTrueDespiteWrongNodes(node.hostClocks);
 
     node.pass(29_000);
-    assertTrueDespiteWrongNodes(node.witnesses);
+    assertTrueDespiteWrongNodes(node.hostClocks);
 
     node.pass(1_000);
-    assertThat(printed(node.witnesses, HOUR_MICROS).earliestMicros()).isGreaterThan(trueMicros());
+    assertThat(printed(node.hostClocks, HOUR_MICROS).earliestMicros()).isGreaterThan(trueMicros());
   }
 
   @Test
@@ -64,33 +64,33 @@ class WitnessesTest {
       long sign = random.nextBoolean() ? 1 : -1;
       long hostsError = random.nextLong(3_000_000);
       long nodesError = Math.floorMod(hostsError + random.nextLong(51_000, 2_949_000), 3_000_000);
-      Witnesses witnesses = new Witnesses();
-      hear(witnesses, sign * hostsError, sign * hostsError, sign * hostsError);
+      HostClockSamples hostClocks = new HostClockSamples();
+      hear(hostClocks, sign * hostsError, sign * hostsError, sign * hostsError);
 
-      Interval time = printed(witnesses, sign * nodesError);
+      Interval time = printed(hostClocks, sign * nodesError);
       assertThat(trueMicros()).isBetween(time.earliestMicros(), time.latestMicros());
     }
   }
 
   @Test
   void clocksThatMeetAfterADisputeAreTrustedOnlyThirtySecondsLater() {
-    hear(node.witnesses, 0, 0, 0);
-    printed(node.witnesses, -550_000);
+    hear(node.hostClocks, 0, 0, 0);
+    printed(node.hostClocks, -550_000);
     node.pass(29_000);
-    hear(node.witnesses, -550_000, -550_000, -550_000);
-    assertThat(printed(node.witnesses, -550_000).latestMicros()).isGreaterThan(trueMicros());
+    hear(node.hostClocks, -550_000, -550_000, -550_000);
+    assertThat(printed(node.hostClocks, -550_000).latestMicros()).isGreaterThan(trueMicros());
 
     node.pass(1_000);
-    hear(node.witnesses, 0, 0, 0);
-    Interval time = printed(node.witnesses, 0);
+    hear(node.hostClocks, 0, 0, 0);
+    Interval time = printed(node.hostClocks, 0);
     assertThat(time.latestMicros() - time.earliestMicros()).isLessThan(1_000);
   }
 
   @Test
   void ordinaryScatterAndOneWildHostAreNoDispute() {
-    hear(node.witnesses, -20_000, 20_000, 400_000);
+    hear(node.hostClocks, -20_000, 20_000, 400_000);
 
-    Interval time = printed(node.witnesses, 0);
+    Interval time = printed(node.hostClocks, 0);
     assertThat(time.latestMicros() - time.earliestMicros()).isLessThan(421_000);
   }
 
@@ -105,22 +105,24 @@ class WitnessesTest {
   }
 
   private Interval printedSlowly(long nodesErrorMicros) {
-    hear(node.witnesses, 0, 0, 0);
+    hear(node.hostClocks, 0, 0, 0);
     return Interval.of(
-        node.witnesses.check(() -> {
+        node.hostClocks.check(() -> {
           Stamp stamp = stamp(nodesErrorMicros);
           node.pass(200);
-          hear(node.witnesses, 0, 0, 0);
+          hear(node.hostClocks, 0, 0, 0);
           return stamp;
         }));
   }
 
-  private void hear(Witnesses witnesses, long... errorsMicros) {
+  private void hear(HostClockSamples hostClocks, long... errorsMicros) {
     for (int i = 0; i < errorsMicros.length; i++) {
       long micros = trueMicros() + errorsMicros[i];
-      var witness =
-          Witness.newBuilder().setHost("h" + i).setTime(new Interval(micros, micros).toMoment());
-      witnesses.add(List.of(witness.build()), node.bootNanos(), node.bootNanos());
+      var sample =
+          ClockSample.newBuilder()
+              .setHost("h" + i)
+              .setTime(new Interval(micros, micros).toMoment());
+      hostClocks.add(List.of(sample.build()), node.bootNanos(), node.bootNanos());
     }
   }
 
@@ -128,61 +130,61 @@ class WitnessesTest {
   void aReadingThatIsPassedOnStaysTrueAndGetsNoYounger() {
     answer(connect(1), 100);
     node.pass(20_000);
-    Witnesses other = new Witnesses();
+    HostClockSamples other = new HostClockSamples();
     long askedNanos = node.bootNanos();
     node.pass(400);
-    List<Witness> testimony = node.witnesses.testify(node.bootNanos());
+    List<ClockSample> samples = node.hostClocks.samples(node.bootNanos());
     node.pass(3_000);
-    other.add(testimony, askedNanos, node.bootNanos());
+    other.add(samples, askedNanos, node.bootNanos());
 
     assertTrueDespiteWrongNodes(other);
     node.pass(7_000);
-    assertThat(other.testify(node.bootNanos())).isEmpty();
+    assertThat(other.samples(node.bootNanos())).isEmpty();
   }
 
   @Test
-  void takesAnotherNodesTestimonyOnlyInAnswerToItsOwnQuestion() {
+  void takesAnotherNodesClockSamplesOnlyInAnswerToItsOwnQuestion() {
     OneNode.Agent host = connect(1).getFirst();
     node.pass(50);
     ClockQuestion asked = questions(host).getLast();
 
-    testify(asked.toBuilder().setClockId(asked.getClockId() + 1).build(), trueMicros());
-    testify(asked.toBuilder().setAskedNanos(Long.MAX_VALUE).build(), trueMicros());
-    testify(asked, Long.MAX_VALUE);
-    assertThat(node.witnesses.testify(node.bootNanos())).isEmpty();
+    sendSample(asked.toBuilder().setClockId(asked.getClockId() + 1).build(), trueMicros());
+    sendSample(asked.toBuilder().setAskedNanos(Long.MAX_VALUE).build(), trueMicros());
+    sendSample(asked, Long.MAX_VALUE);
+    assertThat(node.hostClocks.samples(node.bootNanos())).isEmpty();
 
-    testify(asked, trueMicros());
-    assertTrueDespiteWrongNodes(node.witnesses);
+    sendSample(asked, trueMicros());
+    assertTrueDespiteWrongNodes(node.hostClocks);
   }
 
   @Test
   void readingsOutliveARestartButNotARebootOrDamage() throws IOException {
     answer(connect(3), 100);
     Path file = directory.resolve("witnesses");
-    try (WitnessFile before = new WitnessFile(file, "boot", node.witnesses, node)) {
+    try (ClockSampleFile before = new ClockSampleFile(file, "boot", node.hostClocks, node)) {
       before.save();
     }
     node.pass(7_000);
 
     assertTrueDespiteWrongNodes(loaded(file, "boot"));
-    assertThat(loaded(file, "next boot").testify(node.bootNanos())).isEmpty();
+    assertThat(loaded(file, "next boot").samples(node.bootNanos())).isEmpty();
     Files.writeString(file, "not what was saved");
-    assertThat(loaded(file, "boot").testify(node.bootNanos())).isEmpty();
+    assertThat(loaded(file, "boot").samples(node.bootNanos())).isEmpty();
   }
 
-  private Witnesses loaded(Path file, String bootId) {
-    Witnesses witnesses = new Witnesses();
-    try (WitnessFile after = new WitnessFile(file, bootId, witnesses, node)) {
+  private HostClockSamples loaded(Path file, String bootId) {
+    HostClockSamples hostClocks = new HostClockSamples();
+    try (ClockSampleFile after = new ClockSampleFile(file, bootId, hostClocks, node)) {
       after.load();
     }
-    return witnesses;
+    return hostClocks;
   }
 
-  private void testify(ClockQuestion question, long micros) {
-    var witness =
-        Witness.newBuilder().setHost("far").setTime(new Interval(micros, micros).toMoment());
-    var testimony = Testimony.newBuilder().setQuestion(question).addWitnesses(witness);
-    node.core.received("n2", PeerMessage.newBuilder().setTestimony(testimony).build());
+  private void sendSample(ClockQuestion question, long micros) {
+    var sample =
+        ClockSample.newBuilder().setHost("far").setTime(new Interval(micros, micros).toMoment());
+    var samples = ClockSamples.newBuilder().setQuestion(question).addSamples(sample);
+    node.core.received("n2", PeerMessage.newBuilder().setClockSamples(samples).build());
   }
 
   private List<OneNode.Agent> connect(int count) {
@@ -213,15 +215,15 @@ class WitnessesTest {
     return host.heard(ToAgent::hasClockQuestion, ToAgent::getClockQuestion);
   }
 
-  private void assertTrueDespiteWrongNodes(Witnesses witnesses) {
+  private void assertTrueDespiteWrongNodes(HostClockSamples hostClocks) {
     for (long errorMicros : List.of(-HOUR_MICROS, -100_000L, 100_000L, HOUR_MICROS)) {
-      Interval time = printed(witnesses, errorMicros);
+      Interval time = printed(hostClocks, errorMicros);
       assertThat(trueMicros()).isBetween(time.earliestMicros(), time.latestMicros());
     }
   }
 
-  private Interval printed(Witnesses witnesses, long nodesErrorMicros) {
-    return Interval.of(witnesses.check(() -> stamp(nodesErrorMicros)));
+  private Interval printed(HostClockSamples hostClocks, long nodesErrorMicros) {
+    return Interval.of(hostClocks.check(() -> stamp(nodesErrorMicros)));
   }
 
   private Stamp stamp(long errorMicros) {

@@ -3,10 +3,10 @@ package io.fenceline.log.time;
 import io.fenceline.log.feed.AgentConnection;
 import io.fenceline.protocol.pb.ClockAnswer;
 import io.fenceline.protocol.pb.ClockQuestion;
+import io.fenceline.protocol.pb.ClockSample;
+import io.fenceline.protocol.pb.ClockSamples;
 import io.fenceline.protocol.pb.PeerMessage;
-import io.fenceline.protocol.pb.Testimony;
 import io.fenceline.protocol.pb.ToAgent;
-import io.fenceline.protocol.pb.Witness;
 import io.fenceline.raft.time.Interval;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,15 +17,16 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
- * Keeps the {@link Witnesses} up to date. It asks the connected hosts one at a time, in random
- * order, so its cost does not grow with the fleet, and asks the other nodes what they have heard.
+ * Keeps the {@link HostClockSamples} up to date. It asks the connected hosts one at a time, in
+ * random order, so its cost does not grow with the fleet, and asks the other nodes what they have
+ * heard.
  */
-public final class ClockPoll {
+public final class HostClockPoller {
   private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
   private static final long PEERS_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  private final Witnesses witnesses;
+  private final HostClockSamples hostClocks;
   private final long clockId;
   private final RandomGenerator random;
   private final Consumer<PeerMessage.Builder> toPeers;
@@ -34,13 +35,13 @@ public final class ClockPoll {
   private long roundNanos;
   private long peersNanos;
 
-  public ClockPoll(
-      Witnesses witnesses,
+  public HostClockPoller(
+      HostClockSamples hostClocks,
       long clockId,
       RandomGenerator random,
       Consumer<PeerMessage.Builder> toPeers,
       long nowNanos) {
-    this.witnesses = witnesses;
+    this.hostClocks = hostClocks;
     this.clockId = clockId;
     this.random = random;
     this.toPeers = toPeers;
@@ -62,7 +63,7 @@ public final class ClockPoll {
       Collections.shuffle(round, random);
     }
     askNextHost(connected, question);
-    if (nowNanos - peersNanos >= (witnesses.isEmpty(nowNanos) ? ROUND_NANOS : PEERS_NANOS)) {
+    if (nowNanos - peersNanos >= (hostClocks.isEmpty(nowNanos) ? ROUND_NANOS : PEERS_NANOS)) {
       peersNanos = nowNanos;
       toPeers.accept(PeerMessage.newBuilder().setClockQuestion(question));
     }
@@ -70,18 +71,18 @@ public final class ClockPoll {
 
   public void answered(String host, ClockAnswer answer, long nowNanos) {
     Interval time = new Interval(answer.getWallMicros(), answer.getWallMicros());
-    Witness witness = Witness.newBuilder().setHost(host).setTime(time.toMoment()).build();
-    add(answer.getQuestion(), List.of(witness), nowNanos);
+    ClockSample sample = ClockSample.newBuilder().setHost(host).setTime(time.toMoment()).build();
+    add(answer.getQuestion(), List.of(sample), nowNanos);
   }
 
-  public void answered(Testimony testimony, long nowNanos) {
-    add(testimony.getQuestion(), testimony.getWitnessesList(), nowNanos);
+  public void answered(ClockSamples samples, long nowNanos) {
+    add(samples.getQuestion(), samples.getSamplesList(), nowNanos);
   }
 
-  public Testimony answer(ClockQuestion question, long nowNanos) {
-    return Testimony.newBuilder()
+  public ClockSamples answer(ClockQuestion question, long nowNanos) {
+    return ClockSamples.newBuilder()
         .setQuestion(question)
-        .addAllWitnesses(witnesses.testify(nowNanos))
+        .addAllSamples(hostClocks.samples(nowNanos))
         .build();
   }
 
@@ -95,9 +96,9 @@ public final class ClockPoll {
     }
   }
 
-  private void add(ClockQuestion question, List<Witness> heard, long nowNanos) {
+  private void add(ClockQuestion question, List<ClockSample> heard, long nowNanos) {
     if (question.getClockId() == clockId) {
-      witnesses.add(heard, question.getAskedNanos(), nowNanos);
+      hostClocks.add(heard, question.getAskedNanos(), nowNanos);
     }
   }
 }

@@ -1,0 +1,113 @@
+# The design journal
+
+Each file records one decision: the problem, the options with their numbers, the choice, and what failed. Entries are not updated when the code
+changes, so their figures are of the commit that they name, and their class names may be [old ones](#old-names). The [manual](../docs/README.md) describes today's product.
+
+## Leases and safety
+
+- [lease-protocol](lease-protocol.md): Lease renewals are log entries, and a seal uses only facts that stay true.
+- [lease-length](lease-length.md): The lease stays at 3.5 s, and an abort starts 1 s before the deadline.
+- [open-effects](open-effects.md): An open effect delays only the receipts of its own grants.
+- [paused-workers](paused-workers.md): A worker paused inside a direct effect is still killed, as no other design was as safe.
+- [ticket-tags](ticket-tags.md): A keyed tag keeps an altered ticket from working.
+- [end-dates](end-dates.md): The log itself revokes a grant at its end, and renews no lease while that is overdue.
+- [restore](restore.md): A restore makes a new cluster and ends every grant.
+
+## The replicated log
+
+- [raft-library](raft-library.md): SOFAJRaft's core, with our own transport, storage and election control.
+- [log-transport](log-transport.md): Four connections for each peer, and timeouts that grow with the round trip.
+- [start-gate](start-gate.md): No node trusts its own disk after a start.
+- [restart-mark](restart-mark.md): A mark in memory lets a node restart beside a dead minority.
+- [fast-failover](fast-failover.md): Followers compare their logs first, and campaign in turns.
+- [cluster-time](cluster-time.md): A time is an interval on which most log nodes agree.
+- [host-witnesses](host-witnesses.md): Hosts' clocks are sampled too, and disagreement widens the interval.
+- [ledger-storage](ledger-storage.md): One RocksDB row for each patient, and an epoch is a sum of cells.
+- [bulk-load](bulk-load.md): Batches queue at the leader, and large appends are compressed.
+- [heap-growth](heap-growth.md): A node sets a soft heap limit from its number of grants.
+- [starved-nodes](starved-nodes.md): What keeps a node serving when it is short of CPU.
+
+## The API, the client and the command
+
+- [http-api](http-api.md): One request reports both acceptance and completion, and bodies are strict.
+- [call-streams](call-streams.md): Single calls travel as lines of one open request.
+- [gathering-revokes](gathering-revokes.md): Single revokes that arrive together share one log entry.
+- [receipt-bursts](receipt-bursts.md): Sending receipts is paced, so that acceptances overtake them.
+- [api-memory](api-memory.md): The API limits bytes as well as requests, for each token.
+- [what-a-revoke-ended](what-a-revoke-ended.md): Every revoke counts and signs the live grants that it ended.
+- [client-failover](client-failover.md): The client probes every node instead of waiting for timeouts.
+- [withdrawals](withdrawals.md): A node confirms with the majority before it trusts a token.
+- [credential-lifetimes](credential-lifetimes.md): Credentials expire and renew themselves, and no clock can lock the fleet out.
+- [bulk-files](bulk-files.md): A bulk file is refused rather than guessed at, and resumes from a progress file.
+- [command-start-up](command-start-up.md): The command starts from an archive of loaded classes.
+- [console-truth](console-truth.md): The console draws everything from one status, and shows its age.
+
+## Receipt latency
+
+- [receipt-latency](receipt-latency.md): The first full-size runs showed that waiting for the hosts was most of the time.
+- [waking-guards](waking-guards.md): Guards were woken through one shared futex. Scanning replaced that.
+- [stragglers](stragglers.md): How long to wait for the slowest guard. Scanning replaced that too.
+- [traced-rounds](traced-rounds.md): A full-size trace of where a receipt's time goes.
+- [scanning-slots](scanning-slots.md): The agent scans slots instead of waking guards, which answer later in a roll call.
+- [feeding-through-followers](feeding-through-followers.md): Followers feed any fleet of more than 16 hosts.
+- [receipt-tail](receipt-tail.md): The leader also feeds a host whose report is late.
+- [doubts](doubts.md): Asking the hosts during the first commit was built, did not pay, and was removed.
+
+## Large fleets
+
+- [large-fleet](large-fleet.md): Log nodes feed 4,000 agents directly, with no tier in between.
+- [mass-return](mass-return.md): A returning fleet queues for its catch-up, and makes one handshake an agent.
+- [shared-catch-up](shared-catch-up.md): Catch-ups are packed, and relays let nearby hosts share one.
+- [election-bursts](election-bursts.md): Agents stay with their node through an election.
+
+## The agent and the guard
+
+- [epoch-table](epoch-table.md): Four bytes a grant, in an encoding that shows damage.
+- [host-memory](host-memory.md): The table and the slots are anonymous memory, handed out over a socket.
+- [agent-restart](agent-restart.md): A standby starts first, and waits for the lock.
+- [leaving-hosts](leaving-hosts.md): An agent that stops gives its lease back, and two releases can run together.
+- [agent-memory](agent-memory.md): The agent uses the serial collector with a small young generation.
+- [guard-lanes](guard-lanes.md): Threads get entries of their own, so effects share no lock.
+- [plain-io](plain-io.md): The guard instruments the JDK to cover ordinary I/O.
+- [java-17](java-17.md): The libraries run on Java 17, and reach the kernel through jffi.
+
+## Integrations
+
+- [pipeline](pipeline.md): Data carries its tickets, and each destination checks them.
+- [postgres-commit](postgres-commit.md): PostgreSQL's own time limits refuse a late commit.
+- [protected-tables](protected-tables.md): Row security makes an unchecked query fail.
+- [kafka-deadline](kafka-deadline.md): The broker's timestamp check refuses a late send.
+- [export-sockets](export-sockets.md): A permit stays open until the send queue is empty, and an abort resets the connection.
+- [file-exports](file-exports.md): An exported file gets its name only under a permit.
+- [spring-starter](spring-starter.md): A request collects the tickets of all that it touches, and the sinks check them.
+- [oauth-tickets](oauth-tickets.md): The issuer signs tickets into access tokens.
+- [fhir-consent](fhir-consent.md): A Consent that a grant cannot express is refused.
+- [python](python.md): The sidecar enforces each kind of effect for a Python worker.
+
+## Receipts and history
+
+- [receipt-storage](receipt-storage.md): History stores facts, and receipts are derived from them.
+- [receipt-proof](receipt-proof.md): A proof is three Merkle leaves under a checkpoint that is signed on demand.
+- [majority-proofs](majority-proofs.md): A majority of nodes sign each proof, and witnesses can cosign it.
+- [incident-bundles](incident-bundles.md): A logged manifest fixes what a bundle holds.
+- [history-archive](history-archive.md): Old history leaves a node only once two directories are known to hold it.
+
+## Verification and release
+
+- [lease-model](lease-model.md): The Spin model counts time left instead of reading clocks.
+- [simulator](simulator.md): The product's cores run on a fake consensus, network and clock.
+- [drill-effects](drill-effects.md): What counts as an effect in the drill, so that a late one shows.
+- [drill-faults](drill-faults.md): Each part of a drill derives its faults from the workload, and takes no commands.
+- [drill-checker](drill-checker.md): A separate checker judges what clients and stores saw.
+- [fault-mixes](fault-mixes.md): Every batch of random fault mixes, and what they found.
+- [independent-check](independent-check.md): A second recorder and judge check the promises from outside.
+- [test-runner](test-runner.md): Test classes run side by side, each in its own JVM.
+- [release](release.md): The archive keeps the checkout's paths, so that the manual's links work.
+
+## Measurements
+
+- [baseline](baseline.md): Release 0.1.0 against the first working version.
+- [peer-tuning](peer-tuning.md): How etcd and Valkey were tuned before the comparison.
+- [figures-0.1.0](figures-0.1.0.md): Figures that were measured only on release 0.1.0.
+
+## Old names

@@ -67,7 +67,7 @@ changes, so their figures are of the commit that they name, and their class name
 - [agent-restart](agent-restart.md): A standby starts first, and waits for the lock.
 - [leaving-hosts](leaving-hosts.md): An agent that stops gives its lease back, and two releases can run together.
 - [agent-memory](agent-memory.md): The agent uses the serial collector with a small young generation.
-- [guard-lanes](guard-lanes.md): Threads get entries of their own, so effects share no lock.
+- [guard-lanes](guard-lanes.md): A busy guard gives its threads their own locks, timers and slot entries.
 - [plain-io](plain-io.md): The guard instruments the JDK to cover ordinary I/O.
 - [java-17](java-17.md): The libraries run on Java 17, and reach the kernel through jffi.
 
@@ -106,8 +106,23 @@ changes, so their figures are of the commit that they name, and their class name
 
 ## Measurements
 
-- [baseline](baseline.md): Release 0.1.0 against the first working version.
+- [baseline](baseline.md): An early candidate against the first working version.
 - [peer-tuning](peer-tuning.md): How etcd and Valkey were tuned before the comparison.
 - [figures-0.1.0](figures-0.1.0.md): Figures that were measured only on release 0.1.0.
 
 ## Old names
+
+Older entries name modules at the top level. `raft`, `log`, `history` and `api` are now under `server/`; `guard` and `agent` under `host/`; `base` and `protocol` under
+`common/`; and the test tools under `verification/`, where `audit` is now `blackbox`. `client` is `clients/java`. Entries also use the old class names below as plain words, such as
+"the vault", "pulses" or "a parcel".
+
+| module | old name → new name |
+| --- | --- |
+| `clients/java` | `Wire` → `ApiProtocol` |
+| `common/protocol` | `Parcel` → `Chunk` |
+| `host/agent` | `Inbox` → `ChunkAssembler`, `Tenant` → `GuardState`, `Tenants` → `GuardSet`, `Vault` → `FdStore` |
+| `host/guard` | `Bare` → `EffectIo`, `Bell` → `WakeFutex`, `Carried` → `TaskWrapper`, `Notice` → `GenerationFile`, `Point` → `HookPoint`, `Scratch` → `NativeBuffer`, `Words` → `CheckedWords` |
+| `server/api` | `Call` → `ApiCall`, `Fields` → `RequestFields`, `Receipts` → `HistoryReader`, `Rehearsal` → removed, `Statuses` → `StatusReplies`, `Traffic` → `RequestKind` |
+| `server/history` | `Founding` → `ClusterIdentity`, `Gathering` → `EvidenceReader`, `Reading` → `HistoryView`, `Receipts` → `ReceiptBuilder`, `Recent` → `RecordCache`, `Recorder` → `EventRecorder`, `Search` → `PageSearch`, `Span` → `PositionSpan`, `Store` → `HistoryStore`, `Tuning` → `StoreOptions`, `Writer` → `HistoryWriter` |
+| `server/log` | `Agents` → `AgentSessions`, `Backlog` → `CatchUpEncoder`, `Fleet` → `HostStates`, `Link` → `AgentConnection`, `Loads` → `RequestCosts`, `Scale` → `RequestWeigher`, `Stages` → `StageTimers`, `Stamps` → `TicketMaker`, `Stretch` → `FeedBatch`, `Witnesses` → `HostClockSamples` |
+| `server/raft` | `Caller` → `ClientConnection`, `Durable` → `DurableFiles`, `Engine` → `JRaftNode`, `Gate` → `StartGate`, `Link` → `PeerLink`, `Patience` → `AdaptiveTimeout`, `Proof` → `MarkProof`, `Pulses` → `PeerProbes`, `Reply` → `ReplyHandler`, `Self` → `LocalNode`, `Silence` → `ReadIdleTimer`, `Survey` → `RecoveryQuorum` |

@@ -46,6 +46,7 @@
     <module>verification/checker</module>
     <module>verification/sim</module>
     <module>verification/drill</module>
+    <module>verification/harness</module>
     <module>verification/testkit</module>
     <module>verification/acceptance</module>
     <module>verification/bench</module>

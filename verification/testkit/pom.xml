@@ -33,5 +33,10 @@
       <artifactId>fenceline-guard</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.fenceline</groupId>
+      <artifactId>fenceline-harness</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -3,9 +3,9 @@ package io.fenceline.dist;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.fenceline.base.FreePorts;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
+import io.fenceline.harness.FreePorts;
 import io.fenceline.testkit.DocExamples;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,6 +1,7 @@
 package io.fenceline.example;
 
-import io.fenceline.testkit.Child;
+import io.fenceline.harness.Child;
+import io.fenceline.harness.JavaCommand;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -9,20 +10,18 @@ interface Program {
   /** The service in examples/spring. */
   Program SPRING =
       (role, name, host, kafka, database, port) ->
-          List.of(
-              Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-              "-Xmx1g",
-              "-XX:+EnableDynamicAgentLoading",
-              "--enable-native-access=ALL-UNNAMED",
-              "-jar",
-              System.getProperty("fenceline.home") + "/examples/spring/target/service.jar",
-              "--spring.profiles.active=" + role,
-              "--fenceline.name=" + name,
-              "--fenceline.kind=" + role,
-              "--fenceline.directory=" + host,
-              "--spring.kafka.bootstrap-servers=" + kafka,
-              "--spring.datasource.url=" + database,
-              "--server.port=" + port);
+          JavaCommand.COMPONENT
+              .with("-Xmx1g")
+              .forJar(
+                  Path.of(
+                      System.getProperty("fenceline.home"), "examples/spring/target/service.jar"),
+                  "--spring.profiles.active=" + role,
+                  "--fenceline.name=" + name,
+                  "--fenceline.kind=" + role,
+                  "--fenceline.directory=" + host,
+                  "--spring.kafka.bootstrap-servers=" + kafka,
+                  "--spring.datasource.url=" + database,
+                  "--server.port=" + port);
 
   List<String> command(
       String role, String name, Path host, String kafka, String database, int port);

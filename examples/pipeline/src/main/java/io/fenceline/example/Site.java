@@ -3,13 +3,13 @@ package io.fenceline.example;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.fenceline.base.FreePorts;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.Grant;
 import io.fenceline.data.Tickets;
+import io.fenceline.harness.Child;
+import io.fenceline.harness.FreePorts;
 import io.fenceline.jdbc.Protection;
 import io.fenceline.kafka.GuardedProducer;
-import io.fenceline.testkit.Child;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestHost;
 import io.fenceline.testkit.TestKafka;

@@ -3,7 +3,7 @@ package io.fenceline.example;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.Grant;
 import io.fenceline.client.Targets;
-import io.fenceline.testkit.Child;
+import io.fenceline.harness.Child;
 import io.fenceline.testkit.Directories;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestHost;

@@ -1,10 +1,8 @@
 package io.fenceline.agent;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.io.BufferedReader;
+import io.fenceline.harness.Child;
+import io.fenceline.harness.JavaCommand;
 import java.io.IOException;
-import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -15,38 +13,29 @@ import java.util.List;
 public final class Worker implements AutoCloseable {
   public final Process process;
 
-  private final PrintStream commands;
-  private final BufferedReader replies;
+  private final Child child;
 
   Worker(Path directory, String name, List<String> prefix) throws IOException {
     List<String> command = new ArrayList<>(prefix);
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(
-        List.of("-Xmx32m", "-XX:+UseSerialGC", "-XX:-UsePerfData", "-XX:TieredStopAtLevel=1"));
-    command.addAll(
-        List.of(
-            "--enable-native-access=ALL-UNNAMED",
-            "-XX:+EnableDynamicAgentLoading",
-            "-cp",
-            System.getProperty("java.class.path")));
-    command.addAll(List.of(WorkerMain.class.getName(), directory.toString(), name));
-    process = new ProcessBuilder(command).redirectErrorStream(true).start();
-    commands = new PrintStream(process.getOutputStream(), true, UTF_8);
-    replies = process.inputReader(UTF_8);
+        JavaCommand.COMPONENT
+            .with("-Xmx32m", "-XX:+UseSerialGC", "-XX:-UsePerfData", "-XX:TieredStopAtLevel=1")
+            .forMain(WorkerMain.class.getName(), directory, name));
+    child = Child.start(new ProcessBuilder(command).redirectErrorStream(true));
+    process = child.process();
   }
 
   public void tell(String command) {
-    commands.println(command);
+    child.tell(command);
   }
 
   /** Null once the process has ended. */
   public String reply() throws IOException {
-    return replies.readLine();
+    return child.reply();
   }
 
   public String ask(String command) throws IOException {
-    tell(command);
-    return reply();
+    return child.ask(command);
   }
 
   public Worker leased() throws IOException {
@@ -57,11 +46,8 @@ public final class Worker implements AutoCloseable {
     return this;
   }
 
-  /** After STOP it waits until every thread has stopped, which takes a while on a busy machine. */
   public void signal(String name) throws IOException, InterruptedException {
-    String script =
-        "kill -$0 $1 && while [ $0 = STOP ] && grep -qs '^State:.[RSD]' /proc/$1/task/*/status; do :; done";
-    if (new ProcessBuilder("sh", "-c", script, name, "" + process.pid()).start().waitFor() != 0) {
+    if (!child.signal(name)) {
       throw new AssertionError("cannot send " + name);
     }
   }
@@ -85,7 +71,6 @@ public final class Worker implements AutoCloseable {
 
   @Override
   public void close() {
-    commands.close();
-    process.destroyForcibly().onExit().join();
+    child.kill();
   }
 }

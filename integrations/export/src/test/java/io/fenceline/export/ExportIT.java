@@ -3,14 +3,14 @@ package io.fenceline.export;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fenceline.base.FreePorts;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.Grant;
 import io.fenceline.data.Ticketed;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
+import io.fenceline.harness.Child;
+import io.fenceline.harness.FreePorts;
 import io.fenceline.receipt.Receipt;
-import io.fenceline.testkit.Child;
 import io.fenceline.testkit.SlowReader;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestHost;

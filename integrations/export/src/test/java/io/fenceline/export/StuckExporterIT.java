@@ -2,15 +2,15 @@ package io.fenceline.export;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fenceline.base.FreePorts;
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Ticketed;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
-import io.fenceline.testkit.Child;
+import io.fenceline.harness.Child;
+import io.fenceline.harness.FreePorts;
+import io.fenceline.harness.Wait;
 import io.fenceline.testkit.SlowReader;
 import io.fenceline.testkit.TestCluster;
-import io.fenceline.testkit.Wait;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,7 +80,7 @@ class StuckExporterIT {
     try (Child exporter = startExporter();
         var reader = stalledReader("bob")) {
       int held = reader.held();
-      new ProcessBuilder("sh", "-c", "kill -STOP $0", "" + watchdog().pid()).start().waitFor();
+      Child.signal(watchdog(), "STOP");
       exporter.signal("STOP");
 
       cluster.revoke("bob", "labs");

@@ -16,10 +16,10 @@ import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
 import io.fenceline.client.Profile;
 import io.fenceline.client.Targets;
+import io.fenceline.harness.FaultProxy;
 import io.fenceline.receipt.Target;
 import io.fenceline.testkit.DocExamples;
 import io.fenceline.testkit.TestCluster;
-import io.fenceline.testkit.Wire;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -47,7 +47,7 @@ class HapiServerIT {
   private static final String CONDITION = "/provision/class/0/code='Condition'";
 
   private static TestCluster cluster;
-  private static Wire wire;
+  private static FaultProxy proxy;
   private static FencelineClient client;
   private static Tomcat tomcat;
 
@@ -58,11 +58,11 @@ class HapiServerIT {
   static void start(@TempDir Path directory) throws Exception {
     cluster = new TestCluster(directory, 1);
     Profile profile = cluster.profile();
-    wire = new Wire(Integer.parseInt(profile.nodes().get(0).replaceAll(".*:", "")));
+    proxy = new FaultProxy(Integer.parseInt(profile.nodes().get(0).replaceAll(".*:", "")));
     client =
         FencelineClient.open(
             profile
-                .withNodes(List.of("127.0.0.1:" + wire.port()))
+                .withNodes(List.of("127.0.0.1:" + proxy.port()))
                 .withPatience(Duration.ofSeconds(5)));
     RestfulServer server = new RestfulServer(R4);
     server.registerProvider(new HashMapResourceProvider<>(R4, org.hl7.fhir.r4.model.Consent.class));
@@ -94,7 +94,7 @@ class HapiServerIT {
   static void stop() throws Exception {
     tomcat.stop();
     client.close();
-    wire.close();
+    proxy.close();
     cluster.close();
   }
 
@@ -166,11 +166,11 @@ class HapiServerIT {
   @Test
   void aWithdrawalThatTheLogDidNotTakeFails() throws Exception {
     put(201);
-    wire.hold();
+    proxy.hold();
     try {
       put(503, "/status='inactive'");
     } finally {
-      wire.heal();
+      proxy.heal();
     }
   }
 

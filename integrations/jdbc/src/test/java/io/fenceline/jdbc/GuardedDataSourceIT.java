@@ -6,13 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.zaxxer.hikari.HikariDataSource;
-import io.fenceline.base.FreePorts;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
-import io.fenceline.testkit.Child;
+import io.fenceline.harness.Child;
+import io.fenceline.harness.FaultProxy;
+import io.fenceline.harness.FreePorts;
 import io.fenceline.testkit.TestHost;
-import io.fenceline.testkit.Wire;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -195,15 +195,15 @@ class GuardedDataSourceIT extends Database {
   @Test
   void aRevokeEndsAWaitForAServerThatDoesNotAnswer() throws Exception {
     Ticket ticket = cluster.grant("silent", "labs");
-    try (Wire wire = new Wire(postgres.port());
-        var remote = pool(wire.port(), 1, "")) {
+    try (FaultProxy proxy = new FaultProxy(postgres.port());
+        var remote = pool(proxy.port(), 1, "")) {
       var jdbc = new JdbcTemplate(new GuardedDataSource(guard, remote));
-      wire.holdAfter("DEFAULT VAL");
+      proxy.holdAfter("DEFAULT VAL");
       Future<?> work = runInBackground(ticket, unused -> jdbc.update(EVENT));
-      await().until(wire::isHolding);
+      await().until(proxy::isHolding);
       cluster.revoke("silent", "labs");
       assertThatThrownBy(work::get).cause().hasMessageStartingWith("revoked");
-      wire.heal();
+      proxy.heal();
       guard.run(cluster.grant("other", "labs"), unused -> jdbc.update(EVENT));
     }
     awaitNoComponentSession();
@@ -213,14 +213,14 @@ class GuardedDataSourceIT extends Database {
   @Test
   void anAutoCommitThatIsHeldInTheNetworkFails() throws Exception {
     Ticket ticket = cluster.grant("held", "labs");
-    try (Wire wire = new Wire(postgres.port());
-        var remote = pool(wire.port(), 1, "")) {
+    try (FaultProxy proxy = new FaultProxy(postgres.port());
+        var remote = pool(proxy.port(), 1, "")) {
       var jdbc = new JdbcTemplate(new GuardedDataSource(guard, remote));
-      wire.holdAfter("; COMM");
+      proxy.holdAfter("; COMM");
       Future<?> work = runInBackground(ticket, unused -> jdbc.update(EVENT));
-      await().until(wire::isHolding);
+      await().until(proxy::isHolding);
       cluster.revoke("held", "labs");
-      wire.heal();
+      proxy.heal();
       assertThatThrownBy(work::get).hasCauseInstanceOf(Refused.class);
     }
     awaitNoComponentSession();

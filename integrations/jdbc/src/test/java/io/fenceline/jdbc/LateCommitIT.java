@@ -8,10 +8,10 @@ import io.fenceline.base.Ticket;
 import io.fenceline.data.Ticketed;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
-import io.fenceline.testkit.Child;
+import io.fenceline.harness.Child;
+import io.fenceline.harness.FaultProxy;
 import io.fenceline.testkit.PausableClock;
 import io.fenceline.testkit.TestHost;
-import io.fenceline.testkit.Wire;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -74,13 +74,13 @@ class LateCommitIT extends Database {
   @ValueSource(strings = {"COMM", "COMMIT"})
   void aCommitHeldInTheNetworkFails(String lastToArrive) throws Exception {
     var rows = List.of(row("network", 1));
-    try (Wire wire = new Wire(postgres.port())) {
-      GuardedTable<Note> remote = open(guard, wire.port());
-      wire.holdAfter(lastToArrive);
+    try (FaultProxy proxy = new FaultProxy(postgres.port())) {
+      GuardedTable<Note> remote = open(guard, proxy.port());
+      proxy.holdAfter(lastToArrive);
       Future<BitSet> write = inBackground(() -> remote.putAll(rows));
-      await().until(wire::isHolding);
+      await().until(proxy::isHolding);
       cluster.revoke("network", "labs");
-      wire.heal();
+      proxy.heal();
       assertThatThrownBy(write::get).hasCauseInstanceOf(SQLException.class);
     }
     awaitNoComponentSession();
@@ -91,14 +91,14 @@ class LateCommitIT extends Database {
   @Test
   void aCommitLandsWithItsFirstWholeMessageOrNever() throws Exception {
     var rows = List.of(row("message", 1));
-    try (Wire wire = new Wire(postgres.port())) {
-      GuardedTable<Note> remote = open(guard, wire.port());
-      wire.holdAfter("COMMIT\\x00+");
+    try (FaultProxy proxy = new FaultProxy(postgres.port())) {
+      GuardedTable<Note> remote = open(guard, proxy.port());
+      proxy.holdAfter("COMMIT\\x00+");
       Future<BitSet> write = inBackground(() -> remote.putAll(rows));
-      await().until(wire::isHolding);
+      await().until(proxy::isHolding);
       cluster.revoke("message", "labs");
       long storedAtTheReceipt = stored();
-      wire.heal();
+      proxy.heal();
       await().until(write::isDone);
       awaitNoComponentSession();
       assertThat(stored()).isEqualTo(storedAtTheReceipt);
@@ -109,19 +109,19 @@ class LateCommitIT extends Database {
   @Test
   void aCommitHeldBehindTheDriversOwnMessageFails() throws Exception {
     var rows = List.of(row("stray", 1));
-    try (Wire wire = new Wire(postgres.port())) {
+    try (FaultProxy proxy = new FaultProxy(postgres.port())) {
       var discarding = new PGSimpleDataSource();
       discarding.setPrepareThreshold(1);
       discarding.setPreparedStatementCacheQueries(0);
-      GuardedTable<Note> remote = open(guard, wire.port(), discarding);
+      GuardedTable<Note> remote = open(guard, proxy.port(), discarding);
       // A first commit may open its window more than once.
       remote.put(row("first", 2));
       postgres.execute("TRUNCATE notes");
-      wire.holdAfter("C\\x00{3}\\x09SS_\\d\\x00");
+      proxy.holdAfter("C\\x00{3}\\x09SS_\\d\\x00");
       Future<BitSet> write = inBackground(() -> remote.putAll(rows));
-      await().until(wire::isHolding);
+      await().until(proxy::isHolding);
       cluster.revoke("stray", "labs");
-      wire.heal();
+      proxy.heal();
       assertThatThrownBy(write::get)
           .cause()
           .isInstanceOfSatisfying(
@@ -149,14 +149,14 @@ class LateCommitIT extends Database {
   void aCommitFromAFrozenOrDeadSenderFails(String signal, @TempDir Path logs) throws Exception {
     Ticket ticket = cluster.grant("sender", "labs");
     Path host = testHost.directory();
-    try (Wire wire = new Wire(postgres.port())) {
-      wire.holdAfter("COMM");
+    try (FaultProxy proxy = new FaultProxy(postgres.port())) {
+      proxy.holdAfter("COMM");
       try (Child writer =
-          Child.java(logs.resolve("log"), Writer.class.getName(), host, wire.port(), ticket)) {
-        writer.await("the commit", wire::isHolding);
+          Child.java(logs.resolve("log"), Writer.class.getName(), host, proxy.port(), ticket)) {
+        writer.await("the commit", proxy::isHolding);
         writer.signal(signal);
         cluster.revoke("sender", "labs");
-        wire.heal();
+        proxy.heal();
         awaitNoComponentSession();
         assertThat(stored()).isZero();
       }

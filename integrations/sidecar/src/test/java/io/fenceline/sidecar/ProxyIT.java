@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import io.fenceline.base.FreePorts;
 import io.fenceline.client.Grant;
-import io.fenceline.testkit.Child;
+import io.fenceline.harness.Child;
+import io.fenceline.harness.FreePorts;
 import io.fenceline.testkit.DocExamples;
 import io.fenceline.testkit.SlowReader;
 import io.fenceline.testkit.TestCluster;

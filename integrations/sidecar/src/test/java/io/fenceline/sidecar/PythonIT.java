@@ -2,13 +2,13 @@ package io.fenceline.sidecar;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fenceline.base.FreePorts;
 import io.fenceline.base.Ticket;
+import io.fenceline.harness.Child;
+import io.fenceline.harness.FaultProxy;
+import io.fenceline.harness.FreePorts;
 import io.fenceline.receipt.Receipt;
-import io.fenceline.testkit.Child;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestPostgres;
-import io.fenceline.testkit.Wire;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -99,14 +99,14 @@ class PythonIT {
 
   @Test
   void aCommitThatTheNetworkHoldsUpDoesNotLandAfterTheReceipt() throws Exception {
-    try (var wire = new Wire(postgres.port())) {
-      wire.holdAfter("lock_timeout");
-      String through = database + " sslmode=disable port=" + wire.port();
+    try (var proxy = new FaultProxy(postgres.port())) {
+      proxy.holdAfter("lock_timeout");
+      String through = database + " sslmode=disable port=" + proxy.port();
       try (Child worker =
-          python(List.of(), "commit.py", apiPort, through, cluster.grant("held", "wire"))) {
-        worker.await("the commit", wire::isHolding);
-        cluster.revoke("held", "wire");
-        wire.heal();
+          python(List.of(), "commit.py", apiPort, through, cluster.grant("held", "proxy"))) {
+        worker.await("the commit", proxy::isHolding);
+        cluster.revoke("held", "proxy");
+        proxy.heal();
         worker.process().waitFor();
         assertThat(worker.output()).containsPattern("CommitMissed|OutcomeUnknown");
       }

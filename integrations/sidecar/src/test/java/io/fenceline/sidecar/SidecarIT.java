@@ -3,13 +3,13 @@ package io.fenceline.sidecar;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.fenceline.base.FreePorts;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.Targets;
+import io.fenceline.harness.Child;
+import io.fenceline.harness.FreePorts;
 import io.fenceline.protocol.Credential;
 import io.fenceline.receipt.Component;
 import io.fenceline.receipt.Receipt;
-import io.fenceline.testkit.Child;
 import io.fenceline.testkit.SlowReader;
 import io.fenceline.testkit.TestCluster;
 import io.netty.handler.ssl.JdkSslContext;

@@ -3,8 +3,9 @@ package io.fenceline.api;
 import io.fenceline.guard.Enforcement;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
+import io.fenceline.harness.Child;
+import io.fenceline.harness.JavaCommand;
 import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -18,23 +19,10 @@ final class IdleGuards {
   /** The guards last until the returned handle is closed, or this process ends. */
   static AutoCloseable start(Path table, String kind, String owner, List<String> names)
       throws IOException {
-    Process process =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "--enable-native-access=ALL-UNNAMED",
-                "-XX:+EnableDynamicAgentLoading",
-                "-XX:+UseSerialGC",
-                "-XX:TieredStopAtLevel=1",
-                "-cp",
-                System.getProperty("java.class.path"),
-                IdleGuards.class.getName(),
-                table.toString(),
-                kind,
-                owner,
-                String.join(",", names))
-            .redirectError(Redirect.INHERIT)
-            .start();
-    return () -> process.destroyForcibly().waitFor();
+    return Child.interactive(
+        JavaCommand.COMPONENT
+            .with("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1")
+            .forMain(IdleGuards.class.getName(), table, kind, owner, String.join(",", names)));
   }
 
   public static void main(String[] args) throws IOException {

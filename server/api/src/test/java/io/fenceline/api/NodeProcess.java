@@ -1,33 +1,31 @@
 package io.fenceline.api;
 
+import io.fenceline.harness.Child;
+import io.fenceline.harness.JavaCommand;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 
 /** A log node in a process of its own, which ends when its parent does. */
-record NodeProcess(Process process) implements AutoCloseable {
+record NodeProcess(Child child) implements AutoCloseable {
   static NodeProcess start(Path configFile) throws IOException {
     return start(configFile, "2g");
   }
 
   static NodeProcess start(Path configFile, String heap) throws IOException {
-    return new NodeProcess(
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "--enable-native-access=ALL-UNNAMED",
-                "--sun-misc-unsafe-memory-access=allow",
-                "-Xmx" + heap,
-                "@../bin/log-node.options",
-                "-cp",
-                System.getProperty("java.class.path"),
-                NodeProcess.class.getName(),
-                configFile.toString())
-            .redirectErrorStream(true)
-            .redirectOutput(configFile.resolveSibling("output.txt").toFile())
-            .start());
+    List<String> command =
+        JavaCommand.SERVER
+            .with("-Xmx" + heap, "@" + Path.of("../../bin/log-node.options").toAbsolutePath())
+            .forMain(NodeProcess.class.getName(), configFile);
+    return new NodeProcess(Child.start(configFile.resolveSibling("output.txt"), command));
+  }
+
+  Process process() {
+    return child.process();
   }
 
   NodeProcess signal(String name) throws IOException, InterruptedException {
-    if (new ProcessBuilder("kill", "-" + name, "" + process.pid()).start().waitFor() != 0) {
+    if (!child.signal(name)) {
       throw new IOException("cannot send SIG" + name);
     }
     return this;
@@ -35,7 +33,7 @@ record NodeProcess(Process process) implements AutoCloseable {
 
   @Override
   public void close() {
-    process.destroyForcibly().onExit().join();
+    child.close();
   }
 
   static void main(String[] arguments) throws IOException {

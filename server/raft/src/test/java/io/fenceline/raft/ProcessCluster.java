@@ -3,7 +3,7 @@ package io.fenceline.raft;
 import static io.fenceline.raft.TestCluster.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.fenceline.base.FreePorts;
+import io.fenceline.harness.FreePorts;
 import io.fenceline.protocol.Authority;
 import java.io.IOException;
 import java.io.UncheckedIOException;

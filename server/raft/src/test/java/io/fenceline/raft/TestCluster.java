@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fenceline.base.FreePorts;
+import io.fenceline.harness.FreePorts;
 import io.fenceline.protocol.Authority;
 import io.fenceline.protocol.Credential;
 import java.io.IOException;

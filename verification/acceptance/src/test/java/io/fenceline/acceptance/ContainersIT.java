@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.fenceline.client.Targets;
+import io.fenceline.harness.Child;
+import io.fenceline.harness.Wait;
 import io.fenceline.protocol.Credential;
 import io.fenceline.receipt.Receipt;
-import io.fenceline.testkit.Child;
-import io.fenceline.testkit.Wait;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

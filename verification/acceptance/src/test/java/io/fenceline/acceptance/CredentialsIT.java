@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.Guard;
+import io.fenceline.harness.Child;
+import io.fenceline.harness.Wait;
 import io.fenceline.protocol.CertificateTerms;
 import io.fenceline.protocol.Credential;
-import io.fenceline.testkit.Child;
-import io.fenceline.testkit.Wait;
 import java.nio.file.Files;
 import java.time.Instant;
 import java.util.List;

@@ -6,7 +6,7 @@ import io.fenceline.base.Ticket;
 import io.fenceline.client.Targets;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
-import io.fenceline.testkit.Child;
+import io.fenceline.harness.Child;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.fenceline.base.FreePorts;
-import io.fenceline.testkit.Child;
+import io.fenceline.harness.Child;
+import io.fenceline.harness.FreePorts;
+import io.fenceline.harness.Wait;
 import io.fenceline.testkit.DocExamples;
-import io.fenceline.testkit.Wait;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;

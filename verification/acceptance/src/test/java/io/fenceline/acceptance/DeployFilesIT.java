@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
-import io.fenceline.testkit.Child;
+import io.fenceline.harness.Child;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -3,9 +3,9 @@ package io.fenceline.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.fenceline.testkit.Child;
+import io.fenceline.harness.Child;
+import io.fenceline.harness.Wait;
 import io.fenceline.testkit.DocExamples;
-import io.fenceline.testkit.Wait;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -3,8 +3,8 @@ package io.fenceline.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.client.Targets;
+import io.fenceline.harness.Wait;
 import io.fenceline.receipt.Receipt;
-import io.fenceline.testkit.Wait;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

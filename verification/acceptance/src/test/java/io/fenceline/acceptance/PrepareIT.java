@@ -2,7 +2,7 @@ package io.fenceline.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fenceline.testkit.Child;
+import io.fenceline.harness.Child;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -9,12 +9,12 @@ import io.fenceline.base.Ticket;
 import io.fenceline.client.Grant;
 import io.fenceline.client.Targets;
 import io.fenceline.guard.Guard;
+import io.fenceline.harness.FaultProxy;
+import io.fenceline.harness.Wait;
 import io.fenceline.protocol.Authority;
 import io.fenceline.protocol.Credential;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestHost;
-import io.fenceline.testkit.Wait;
-import io.fenceline.testkit.Wire;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -41,14 +41,14 @@ class RelayIT {
       new Random(1).ints(0, GRANTS).distinct().limit(BATCH).sorted().boxed().toList();
   private TestCluster cluster;
   private Relay relay;
-  private Wire wire;
+  private FaultProxy proxy;
   private Ticket kept;
 
   @BeforeEach
   void start(@TempDir Path directory) throws Exception {
     cluster = new TestCluster(directory, 1);
     relay = relay(cluster.issueHost("relay"));
-    wire = new Wire(relay.address().getPort());
+    proxy = new FaultProxy(relay.address().getPort());
     kept = cluster.grant("kept", "records");
     for (int first = 0; first < GRANTS; first += BATCH) {
       var grants =
@@ -59,7 +59,7 @@ class RelayIT {
           .forEach(ticket -> tickets.add(Ticket.parse(ticket)));
     }
     for (int i = 0; i < HOSTS; i++) {
-      hosts.add(cluster.addHost("h" + i, loopback(wire.port())));
+      hosts.add(cluster.addHost("h" + i, loopback(proxy.port())));
       guards.add(hosts.getLast().guard("worker"));
     }
   }
@@ -67,7 +67,7 @@ class RelayIT {
   @AfterEach
   void stop() throws IOException {
     cluster.close();
-    wire.close();
+    proxy.close();
     relay.close();
   }
 
@@ -82,7 +82,7 @@ class RelayIT {
   @Test
   void aSilentRelayIsGivenUp() throws Exception {
     cutOffAndRevoke();
-    wire.hold();
+    proxy.hold();
     healAndCheck();
     assertThat(fetches()).isZero();
     awaitTrouble(hosts.getFirst(), "it sent nothing in time");

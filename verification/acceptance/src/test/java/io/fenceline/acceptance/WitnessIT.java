@@ -2,11 +2,11 @@ package io.fenceline.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fenceline.base.FreePorts;
 import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.Targets;
+import io.fenceline.harness.Child;
+import io.fenceline.harness.FreePorts;
 import io.fenceline.receipt.Checkpoint;
-import io.fenceline.testkit.Child;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

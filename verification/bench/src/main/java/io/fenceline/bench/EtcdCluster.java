@@ -1,7 +1,7 @@
 package io.fenceline.bench;
 
 import com.google.common.net.HostAndPort;
-import io.fenceline.base.FreePorts;
+import io.fenceline.harness.FreePorts;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,7 @@
 package io.fenceline.bench;
 
 import com.google.common.io.MoreFiles;
+import io.fenceline.harness.Child;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,7 +10,7 @@ import java.util.Map;
 
 /** A peer's server, running in a scratch directory of its own that goes when it does. */
 final class Program implements AutoCloseable {
-  private final Process process;
+  private final Child child;
   private final Path directory;
 
   Program(List<String> command, Map<String, String> environment, Path scratch) throws IOException {
@@ -17,17 +18,16 @@ final class Program implements AutoCloseable {
     ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
     builder.environment().putAll(environment);
     builder.redirectOutput(ProcessBuilder.Redirect.DISCARD);
-    process = builder.redirectError(ProcessBuilder.Redirect.INHERIT).start();
-    Runtime.getRuntime().addShutdownHook(new Thread(process::destroyForcibly));
+    child = Child.start(builder.redirectError(ProcessBuilder.Redirect.INHERIT));
   }
 
   long cpuNanos() {
-    return Report.cpuNanos(process.toHandle());
+    return Report.cpuNanos(child.process().toHandle());
   }
 
   @Override
   public void close() throws IOException {
-    process.destroyForcibly().onExit().join();
+    child.close();
     MoreFiles.deleteRecursively(directory);
   }
 }

@@ -2,7 +2,6 @@ package io.fenceline.drill;
 
 import static java.util.stream.Collectors.joining;
 
-import io.fenceline.base.FreePorts;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.client.Address;
 import io.fenceline.drill.driver.Driver;
@@ -11,6 +10,7 @@ import io.fenceline.drill.part.Jvm;
 import io.fenceline.drill.part.Secrets;
 import io.fenceline.drill.part.Site;
 import io.fenceline.drill.workload.Workload;
+import io.fenceline.harness.FreePorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,6 +3,7 @@ package io.fenceline.testkit;
 import io.fenceline.agent.Agent;
 import io.fenceline.agent.AgentOptions;
 import io.fenceline.base.Clock;
+import io.fenceline.harness.FaultProxy;
 import io.fenceline.protocol.Credential;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -13,11 +14,11 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A host's agent in this JVM, which reaches the log through wires that can be cut. */
+/** A host's agent in this JVM, which reaches the log through proxies that can be cut. */
 final class EmbeddedAgent {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
 
-  private final List<Wire> wires = new ArrayList<>();
+  private final List<FaultProxy> proxies = new ArrayList<>();
   private final AgentOptions options;
   private Agent agent;
 
@@ -30,10 +31,10 @@ final class EmbeddedAgent {
       throws IOException, InterruptedException {
     List<InetSocketAddress> logs = new ArrayList<>();
     for (int port : logPorts) {
-      wires.add(new Wire(port));
+      proxies.add(new FaultProxy(port));
       logs.add(
           new InetSocketAddress(
-              InetAddress.getLoopbackAddress(), wires.get(wires.size() - 1).port()));
+              InetAddress.getLoopbackAddress(), proxies.get(proxies.size() - 1).port()));
     }
     options = AgentOptions.of(directory, logs, credential).withRelay(relay).withClock(clock);
     agent = start(options);
@@ -44,16 +45,16 @@ final class EmbeddedAgent {
   }
 
   void cutOff() {
-    wires.forEach(Wire::hold);
+    proxies.forEach(FaultProxy::hold);
   }
 
   void reachOnly(int node) {
     cutOff();
-    wires.get(node).heal();
+    proxies.get(node).heal();
   }
 
   void heal() {
-    wires.forEach(Wire::heal);
+    proxies.forEach(FaultProxy::heal);
   }
 
   void boot() throws IOException, InterruptedException {
@@ -67,8 +68,8 @@ final class EmbeddedAgent {
 
   void close() throws IOException {
     powerOff();
-    for (Wire wire : wires) {
-      wire.close();
+    for (FaultProxy proxy : proxies) {
+      proxy.close();
     }
   }
 

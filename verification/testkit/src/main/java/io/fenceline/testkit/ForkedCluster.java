@@ -2,14 +2,14 @@ package io.fenceline.testkit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fenceline.harness.Child;
+import io.fenceline.harness.JavaCommand;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -23,21 +23,21 @@ final class ForkedCluster implements AutoCloseable {
 
   private static final String DONE = "fenceline-testkit: done";
 
-  private final Process process;
+  private final Child child;
 
   ForkedCluster(String java, Path directory, int nodes) throws IOException {
-    List<String> command = new ArrayList<>(List.of(java, "--enable-native-access=ALL-UNNAMED"));
-    command.add("--sun-misc-unsafe-memory-access=allow");
-    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
-    command.addAll(List.of(ForkedCluster.class.getName(), directory.toString(), "" + nodes));
-    process = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    child =
+        Child.interactive(
+            JavaCommand.SERVER
+                .withJava(java)
+                .forMain(ForkedCluster.class.getName(), directory, nodes));
     awaitDone();
   }
 
   /** Has the other JVM do something to a host, and waits for it. */
   synchronized void tell(String verb, String host) {
     try {
-      process.outputWriter(UTF_8).append(verb + " " + host + "\n").flush();
+      child.tell(verb + " " + host);
       awaitDone();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -45,8 +45,7 @@ final class ForkedCluster implements AutoCloseable {
   }
 
   private void awaitDone() throws IOException {
-    BufferedReader replies = process.inputReader(UTF_8);
-    for (String line = replies.readLine(); !DONE.equals(line); line = replies.readLine()) {
+    for (String line = child.reply(); !DONE.equals(line); line = child.reply()) {
       if (line == null) {
         throw new IOException("the cluster's JVM has ended");
       }
@@ -54,9 +53,8 @@ final class ForkedCluster implements AutoCloseable {
   }
 
   @Override
-  public void close() throws IOException {
-    process.outputWriter(UTF_8).close();
-    process.onExit().join();
+  public void close() {
+    child.endInput();
   }
 
   /** Takes the directory and the number of nodes, and serves until its input ends. */

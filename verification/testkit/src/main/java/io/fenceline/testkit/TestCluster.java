@@ -6,7 +6,6 @@ import io.fenceline.api.ClusterFiles;
 import io.fenceline.api.Server;
 import io.fenceline.api.ServerConfig;
 import io.fenceline.base.Clock;
-import io.fenceline.base.FreePorts;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.Address;
@@ -14,6 +13,8 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.Profile;
 import io.fenceline.client.Targets;
+import io.fenceline.harness.FaultProxy;
+import io.fenceline.harness.FreePorts;
 import io.fenceline.protocol.Credential;
 import io.fenceline.receipt.Receipt;
 import java.io.IOException;
@@ -40,7 +41,7 @@ public final class TestCluster implements AutoCloseable {
   private final @Nullable ForkedCluster forked;
   private final FencelineClient client;
   private final List<Integer> agentPorts = new ArrayList<>();
-  private final Map<List<String>, Wire> peerWires = new HashMap<>();
+  private final Map<List<String>, FaultProxy> peerProxies = new HashMap<>();
   private final List<Server> servers = new ArrayList<>();
   private final List<TestHost> hosts = new CopyOnWriteArrayList<>();
 
@@ -49,7 +50,7 @@ public final class TestCluster implements AutoCloseable {
     this(directory, nodes, false);
   }
 
-  /** Founds one whose nodes reach each other through wires, for {@link #splitOff}. */
+  /** Founds one whose nodes reach each other through proxies, for {@link #splitOff}. */
   public static TestCluster splittable(Path directory, int nodes) throws IOException {
     return new TestCluster(directory, nodes, true);
   }
@@ -118,9 +119,9 @@ public final class TestCluster implements AutoCloseable {
     if (!splittable) {
       throw new IllegalStateException("this cluster was not founded as splittable");
     }
-    peerWires.entrySet().stream()
-        .filter(wire -> wire.getKey().contains(node))
-        .forEach(wire -> wire.getValue().hold());
+    peerProxies.entrySet().stream()
+        .filter(proxy -> proxy.getKey().contains(node))
+        .forEach(proxy -> proxy.getValue().hold());
   }
 
   public List<ServerConfig> nodes() throws IOException {
@@ -181,17 +182,17 @@ public final class TestCluster implements AutoCloseable {
 
   private void startServers() throws IOException {
     for (ServerConfig config : nodes()) {
-      servers.add(Server.start(splittable ? config.withRoutes(throughWires(config)) : config));
+      servers.add(Server.start(splittable ? config.withRoutes(throughProxies(config)) : config));
     }
   }
 
-  private Map<String, String> throughWires(ServerConfig from) throws IOException {
+  private Map<String, String> throughProxies(ServerConfig from) throws IOException {
     Map<String, String> routes = new HashMap<>();
     for (var to : from.members().entrySet()) {
       if (!to.getKey().equals(from.name())) {
-        Wire wire = new Wire(Address.parse(to.getValue()).port());
-        peerWires.put(List.of(from.name(), to.getKey()), wire);
-        routes.put(to.getValue(), "127.0.0.1:" + wire.port());
+        FaultProxy proxy = new FaultProxy(Address.parse(to.getValue()).port());
+        peerProxies.put(List.of(from.name(), to.getKey()), proxy);
+        routes.put(to.getValue(), "127.0.0.1:" + proxy.port());
       }
     }
     return routes;
@@ -200,8 +201,8 @@ public final class TestCluster implements AutoCloseable {
   private void stopServers() throws IOException {
     servers.forEach(Server::close);
     servers.clear();
-    for (Wire wire : peerWires.values()) {
-      wire.close();
+    for (FaultProxy proxy : peerProxies.values()) {
+      proxy.close();
     }
   }
 }

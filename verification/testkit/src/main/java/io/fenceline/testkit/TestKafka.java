@@ -1,6 +1,7 @@
 package io.fenceline.testkit;
 
-import io.fenceline.base.FreePorts;
+import io.fenceline.harness.Child;
+import io.fenceline.harness.FreePorts;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;

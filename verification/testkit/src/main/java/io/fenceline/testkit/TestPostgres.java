@@ -2,7 +2,9 @@ package io.fenceline.testkit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.fenceline.base.FreePorts;
+import io.fenceline.harness.Child;
+import io.fenceline.harness.FaultProxy;
+import io.fenceline.harness.FreePorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,7 +71,7 @@ public final class TestPostgres implements AutoCloseable {
     return url(port, "postgres");
   }
 
-  /** The JDBC URL for a role, through a port that may be a {@link Wire}'s. */
+  /** The JDBC URL for a role, through a port that may be a {@link FaultProxy}'s. */
   public static String url(int port, String role) {
     return "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=" + role;
   }

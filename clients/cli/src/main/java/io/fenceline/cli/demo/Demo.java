@@ -70,13 +70,13 @@ public final class Demo {
     heading("2. Ada revokes while " + paused.name() + " is frozen, with a job of hers waiting");
     // Its answer also shows that its last effect is over.
     paused.awaitLease();
-    paused.signal("STOP");
-    paused.send(ticket);
+    paused.process().signal("STOP");
+    paused.process().tell(ticket);
     Receipt receipt = revoke("ada");
     say("The receipt did not wait for the frozen worker: the table that it must read before it");
     say(
         "acts already holds the revoke. The roll call shows it silent. Now it wakes, and takes the job.");
-    paused.signal("CONT");
+    paused.process().signal("CONT");
     expect("ada", List.of(paused), REVOKED);
     return receipt;
   }
@@ -84,13 +84,13 @@ public final class Demo {
   private Receipt revokeWithHostCutOff(String revoked, String valid) throws IOException {
     List<Worker> cutOff = fleet.workersOn(Fleet.FAR_HOST);
     heading("3. Ben revokes while " + Fleet.FAR_HOST + " is cut off, and cannot hear of it");
-    fleet.cable().setPulled(true);
+    fleet.cutOffFarHost();
     Receipt receipt = revoke("ben");
     say("That took a lease's length. A host that cannot renew its lease stops by itself.");
     runJobs("ben", revoked, fleet.workersOn(Fleet.NEAR_HOST), REVOKED);
     runJobs("ben", revoked, cutOff, LEASE_EXPIRED);
     say("The network returns. The host learns of the revoke before it gets a new lease.");
-    fleet.cable().setPulled(false);
+    fleet.reconnectFarHost();
     for (Worker worker : cutOff) {
       worker.awaitLease();
     }
@@ -137,7 +137,7 @@ public final class Demo {
   private void runJobs(String patient, String ticket, List<Worker> workers, String expected)
       throws IOException {
     for (Worker worker : workers) {
-      worker.send(ticket);
+      worker.process().tell(ticket);
     }
     expect(patient, workers, expected);
   }

@@ -3,8 +3,9 @@ package io.fenceline.cli.demo;
 import io.fenceline.api.ClusterFiles;
 import io.fenceline.cli.local.AgentConfig;
 import io.fenceline.cli.local.LocalCluster;
+import io.fenceline.harness.FaultProxy;
+import io.fenceline.protocol.Addresses;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,7 @@ final class Fleet implements AutoCloseable {
   static final String FAR_HOST = "host-b";
 
   private final LocalCluster cluster;
-  private final Cable cable = new Cable();
+  private final List<FaultProxy> farLinks = new ArrayList<>();
   private final List<Worker> workers = new ArrayList<>();
 
   Fleet() throws IOException {
@@ -29,7 +30,9 @@ final class Fleet implements AutoCloseable {
     AgentConfig far = cluster.addHost(FAR_HOST);
     List<String> routes = new ArrayList<>();
     for (String log : far.logs()) {
-      routes.add(cable.routeTo(log));
+      FaultProxy link = new FaultProxy(Addresses.resolve(log));
+      farLinks.add(link);
+      routes.add(link.address());
     }
     far.withLogs(routes).write(AgentConfig.fileOf(cluster.files(), FAR_HOST));
     cluster.start();
@@ -58,19 +61,19 @@ final class Fleet implements AutoCloseable {
     return workers.stream().filter(worker -> worker.host().equals(host)).toList();
   }
 
-  /** The far host's link to the log nodes. */
-  Cable cable() {
-    return cable;
+  /** Holds all traffic between the far host and the log nodes. */
+  void cutOffFarHost() {
+    farLinks.forEach(FaultProxy::hold);
+  }
+
+  void reconnectFarHost() {
+    farLinks.forEach(FaultProxy::heal);
   }
 
   @Override
   public synchronized void close() {
-    workers.forEach(worker -> worker.process().destroyForcibly().onExit().join());
+    workers.forEach(worker -> worker.process().kill());
     cluster.discard();
-    try {
-      cable.close();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    farLinks.forEach(FaultProxy::close);
   }
 }

@@ -1,52 +1,33 @@
 package io.fenceline.cli.demo;
 
+import io.fenceline.harness.Child;
+import io.fenceline.harness.JavaCommand;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
 
 /** The demo's handle on one {@link WorkerMain} process. */
-record Worker(String name, String host, Process process) {
+record Worker(String name, String host, Child process) {
   static Worker start(String kind, String host, int number, Path sharedDirectory)
       throws IOException {
     String name = kind + "-" + number;
-    ProcessBuilder builder =
-        new ProcessBuilder(
-            System.getProperty("java.home") + "/bin/java",
-            "-XX:+UseSerialGC",
-            "-XX:TieredStopAtLevel=1",
-            "-XX:-UsePerfData",
-            "--enable-native-access=ALL-UNNAMED",
-            "-XX:+EnableDynamicAgentLoading",
-            "-cp",
-            System.getProperty("java.class.path"),
-            WorkerMain.class.getName(),
-            sharedDirectory.toString(),
-            name,
-            kind);
-    return new Worker(name, host, builder.redirectError(ProcessBuilder.Redirect.INHERIT).start());
-  }
-
-  void send(String line) throws IOException {
-    process.outputWriter().write(line + "\n");
-    process.outputWriter().flush();
+    List<String> command =
+        JavaCommand.COMPONENT
+            .with("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData")
+            .forMain(WorkerMain.class.getName(), sharedDirectory, name, kind);
+    return new Worker(name, host, Child.interactive(command));
   }
 
   String answer() throws IOException {
-    String line = process.inputReader().readLine();
-    return line == null ? "has ended" : line;
+    return Objects.requireNonNullElse(process.reply(), "has ended");
   }
 
   void awaitLease() throws IOException {
-    send(WorkerMain.AWAIT_LEASE);
+    process.tell(WorkerMain.AWAIT_LEASE);
     String answer = answer();
     if (!answer.equals(WorkerMain.READY)) {
       throw new IllegalStateException(name + " " + answer);
-    }
-  }
-
-  void signal(String signal) throws IOException, InterruptedException {
-    String command = "kill -" + signal + " " + process.pid();
-    if (new ProcessBuilder("sh", "-c", command).inheritIO().start().waitFor() != 0) {
-      throw new IllegalStateException(command + " failed");
     }
   }
 }

@@ -2,7 +2,7 @@ package io.fenceline.cli.local;
 
 import com.google.common.net.HostAndPort;
 import io.fenceline.api.ClusterFiles;
-import io.fenceline.base.FreePorts;
+import io.fenceline.harness.FreePorts;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;

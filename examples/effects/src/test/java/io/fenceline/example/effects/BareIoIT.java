@@ -9,8 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Permit;
-import io.fenceline.testkit.Threads;
-import io.fenceline.testkit.Wait;
+import io.fenceline.harness.Threads;
+import io.fenceline.harness.Wait;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.FileOutputStream;

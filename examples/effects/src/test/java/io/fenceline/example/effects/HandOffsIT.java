@@ -3,7 +3,7 @@ package io.fenceline.example.effects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.guard.Permit;
-import io.fenceline.testkit.Wait;
+import io.fenceline.harness.Wait;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,10 +2,10 @@ package io.fenceline.example.effects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fenceline.testkit.Child;
+import io.fenceline.harness.Child;
+import io.fenceline.harness.FaultProxy;
+import io.fenceline.harness.Wait;
 import io.fenceline.testkit.TestPostgres;
-import io.fenceline.testkit.Wait;
-import io.fenceline.testkit.Wire;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -68,12 +68,13 @@ class StuckIT extends OnCluster {
   @Test
   void statementThatASilentServerIgnoresCostsTheConnectionAndNotTheProcess() throws Exception {
     try (TestPostgres postgres = new TestPostgres();
-        Wire wire = new Wire(postgres.port());
-        Connection worker = DriverManager.getConnection(TestPostgres.url(wire.port(), "postgres"));
+        FaultProxy proxy = new FaultProxy(postgres.port());
+        Connection worker =
+            DriverManager.getConnection(TestPostgres.url(proxy.port(), "postgres"));
         Statement query = worker.createStatement()) {
-      wire.holdAfter("SELECT 'si");
+      proxy.holdAfter("SELECT 'si");
       Future<?> job = begin(permit -> query.execute("SELECT 'silent'"));
-      Wait.until("the statement", PATIENCE, wire::isHolding);
+      Wait.until("the statement", PATIENCE, proxy::isHolding);
       revoke();
       assertRevoked(job);
       assertThat(worker.isClosed()).isTrue();

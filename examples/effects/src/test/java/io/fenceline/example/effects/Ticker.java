@@ -2,7 +2,7 @@ package io.fenceline.example.effects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fenceline.testkit.Wait;
+import io.fenceline.harness.Wait;
 import java.nio.file.Files;
 import java.nio.file.Path;
 

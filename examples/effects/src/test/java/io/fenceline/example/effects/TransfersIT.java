@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpServer;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.EffectOptions;
-import io.fenceline.testkit.Wait;
+import io.fenceline.harness.Wait;
 import java.io.BufferedOutputStream;
 import java.io.InputStream;
 import java.io.ObjectInputStream;

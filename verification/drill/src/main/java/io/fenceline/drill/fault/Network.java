@@ -4,6 +4,10 @@ import io.fenceline.drill.workload.Fault;
 import io.fenceline.drill.workload.Fault.Direction;
 import io.fenceline.drill.workload.Fault.Target;
 import io.fenceline.drill.workload.Strike;
+import io.fenceline.harness.NetworkPath;
+import io.fenceline.harness.TcpProxy;
+import io.netty.channel.EventLoopGroup;
+import java.net.InetSocketAddress;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -36,6 +40,27 @@ public final class Network {
             (long) (fault.amount() * 1e6));
     rules.add(rule);
     return () -> rules.remove(rule);
+  }
+
+  /** The faults from one place to another, as they change. */
+  public NetworkPath path(Place from, Place to) {
+    return new NetworkPath() {
+      @Override
+      public boolean isCut() {
+        return Network.this.isCut(from, to);
+      }
+
+      @Override
+      public long delayNanos() {
+        return Network.this.delayNanos(from, to);
+      }
+    };
+  }
+
+  /** Opens a proxy on the link between two places, and returns the address to dial. */
+  public InetSocketAddress proxy(
+      EventLoopGroup threads, Place near, Place far, InetSocketAddress target) {
+    return new TcpProxy(threads, path(near, far), path(far, near), target).address();
   }
 
   public boolean isCut(Place from, Place to) {

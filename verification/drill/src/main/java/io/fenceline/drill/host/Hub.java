@@ -6,7 +6,6 @@ import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.fenceline.checker.Line;
 import io.fenceline.drill.component.Message;
-import io.fenceline.drill.fault.Lane;
 import io.fenceline.drill.fault.Network;
 import io.fenceline.drill.fault.Place;
 import io.fenceline.drill.part.DriverLink;
@@ -16,6 +15,7 @@ import io.fenceline.drill.pb.ToDriver;
 import io.fenceline.drill.workload.Member;
 import io.fenceline.drill.workload.Population;
 import io.fenceline.drill.workload.Workload;
+import io.fenceline.harness.DelayLine;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -139,8 +139,8 @@ final class Hub {
     return population;
   }
 
-  Lane lane(Place from, Place to) {
-    return new Lane(loop, network, from, to);
+  DelayLine line(Place from, Place to) {
+    return new DelayLine(loop, network.path(from, to));
   }
 
   void record(Line line) {

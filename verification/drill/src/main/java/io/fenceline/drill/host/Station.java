@@ -4,17 +4,17 @@ import io.fenceline.checker.Line;
 import io.fenceline.checker.Recorder;
 import io.fenceline.drill.component.Message;
 import io.fenceline.drill.component.Message.Verb;
-import io.fenceline.drill.fault.Lane;
 import io.fenceline.drill.fault.Place;
 import io.fenceline.drill.pb.Job;
 import io.fenceline.drill.workload.Member;
 import io.fenceline.drill.workload.Population;
+import io.fenceline.harness.DelayLine;
 import io.netty.channel.ChannelFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The queue and the sink as one component sees them. Jobs, commits and their answers travel in
- * lanes that faults can cut or delay. What is only said for the record does not.
+ * lines that faults can cut or delay. What is only said for the record does not.
  */
 @SuppressWarnings({
   "BadInstanceof", // It names a value that may be null.
@@ -24,10 +24,10 @@ final class Station implements Wire.End {
   private final Hub hub;
   private final Wire wire;
   private final Member member;
-  private final Lane toQueue;
-  private final Lane fromQueue;
-  private final Lane toSink;
-  private final Lane fromSink;
+  private final DelayLine toQueue;
+  private final DelayLine fromQueue;
+  private final DelayLine toSink;
+  private final DelayLine fromSink;
   private @Nullable Job loan;
 
   /** The loan has been refused, and word of that is on its way to the queue. */
@@ -42,10 +42,10 @@ final class Station implements Wire.End {
     this.wire = wire;
     this.member = member;
     Place here = Place.member(member.index());
-    toQueue = hub.lane(here, Place.QUEUE);
-    fromQueue = hub.lane(Place.QUEUE, here);
-    toSink = hub.lane(here, Place.SINK);
-    fromSink = hub.lane(Place.SINK, here);
+    toQueue = hub.line(here, Place.QUEUE);
+    fromQueue = hub.line(Place.QUEUE, here);
+    toSink = hub.line(here, Place.SINK);
+    fromSink = hub.line(Place.SINK, here);
   }
 
   Member member() {

@@ -6,12 +6,12 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.io.Resources;
 import io.fenceline.base.Libc;
 import io.fenceline.drill.fault.Signals;
+import io.fenceline.harness.JavaCommand;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.URI;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -56,17 +56,14 @@ public record Jvm(List<String> options, String classPath, Class<?> main, Path ou
 
   /** The process dies with the thread that starts it. */
   public ProcessBuilder command(Object... arguments) {
-    List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.add("--enable-native-access=ALL-UNNAMED");
-    command.add("--sun-misc-unsafe-memory-access=allow");
-    command.add("-XX:-UsePerfData");
-    command.add("-XX:+ExitOnOutOfMemoryError");
-    command.add("-D" + Signals.PARENT_PROPERTY + "=" + ProcessHandle.current().pid());
-    command.add("-D" + LOGGING.getKey() + "=" + LOGGING.getValue());
-    command.addAll(options);
-    command.addAll(List.of("-cp", classPath, main.getName()));
-    Stream.of(arguments).map(Object::toString).forEach(command::add);
+    List<String> command =
+        JavaCommand.SERVER
+            .with("-XX:-UsePerfData", "-XX:+ExitOnOutOfMemoryError")
+            .with("-D" + Signals.PARENT_PROPERTY + "=" + ProcessHandle.current().pid())
+            .with("-D" + LOGGING.getKey() + "=" + LOGGING.getValue())
+            .with(options)
+            .withClassPath(classPath)
+            .forMain(main.getName(), arguments);
     return new ProcessBuilder(command)
         .redirectInput(new File("/dev/null"))
         .redirectErrorStream(true)

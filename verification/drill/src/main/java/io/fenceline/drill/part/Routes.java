@@ -3,11 +3,10 @@ package io.fenceline.drill.part;
 import io.fenceline.client.Address;
 import io.fenceline.drill.fault.Network;
 import io.fenceline.drill.fault.Place;
-import io.fenceline.drill.fault.Proxy;
 import io.fenceline.drill.part.Site.Port;
 import io.fenceline.drill.workload.Fault.Target;
 import io.fenceline.drill.workload.Strike;
-import io.fenceline.protocol.Framing;
+import io.fenceline.harness.TcpProxy;
 import io.netty.channel.EventLoopGroup;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
@@ -16,7 +15,7 @@ import java.util.concurrent.TimeUnit;
 public final class Routes implements AutoCloseable {
   private final Stage stage;
   private final Network network;
-  private final EventLoopGroup threads = Framing.threads("drill-proxy", 1);
+  private final EventLoopGroup threads = TcpProxy.threads("drill-proxy", 1);
 
   public Routes(Stage stage) {
     this.stage = stage;
@@ -34,7 +33,7 @@ public final class Routes implements AutoCloseable {
       return target;
     }
     InetSocketAddress proxy =
-        Proxy.open(threads, network, from, Place.logNode(node), Site.socket(target));
+        network.proxy(threads, from, Place.logNode(node), Site.socket(target));
     return new Address(proxy.getAddress().getHostAddress(), proxy.getPort());
   }
 

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.fenceline.drill.workload.Strike;
 import io.fenceline.drill.workload.Workloads;
-import io.fenceline.protocol.Framing;
+import io.fenceline.harness.TcpProxy;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -24,7 +24,7 @@ class ProxyTest {
   private static final int QUIET_MILLIS = 150;
   private static final int PATIENT_MILLIS = 30_000;
 
-  private final EventLoopGroup threads = Framing.threads("proxy", 1);
+  private final EventLoopGroup threads = TcpProxy.threads("proxy", 1);
   private final Network network = new Network(0);
   private ServerSocket node;
   private InetSocketAddress proxy;
@@ -33,7 +33,7 @@ class ProxyTest {
   void open() throws IOException {
     node = new ServerSocket(0, 5, InetAddress.getLoopbackAddress());
     InetSocketAddress target = (InetSocketAddress) node.getLocalSocketAddress();
-    proxy = Proxy.open(threads, network, Place.agent(0), Place.logNode(0), target);
+    proxy = network.proxy(threads, Place.agent(0), Place.logNode(0), target);
   }
 
   @AfterEach

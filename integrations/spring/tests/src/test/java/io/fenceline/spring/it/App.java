@@ -1,10 +1,10 @@
 package io.fenceline.spring.it;
 
-import io.fenceline.base.FreePorts;
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Tickets;
+import io.fenceline.harness.Child;
+import io.fenceline.harness.FreePorts;
 import io.fenceline.spring.app.NotesApplication;
-import io.fenceline.testkit.Child;
 import io.fenceline.testkit.TestHost;
 import java.io.IOException;
 import java.net.URI;

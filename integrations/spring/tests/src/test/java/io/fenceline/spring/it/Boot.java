@@ -1,6 +1,6 @@
 package io.fenceline.spring.it;
 
-import io.fenceline.testkit.Child;
+import io.fenceline.harness.Child;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

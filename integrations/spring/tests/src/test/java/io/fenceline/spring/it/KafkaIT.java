@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Tickets;
+import io.fenceline.harness.Wait;
 import io.fenceline.kafka.GuardedProducer;
 import io.fenceline.spring.it.Site.Patient;
 import io.fenceline.testkit.TestKafka;
-import io.fenceline.testkit.Wait;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;

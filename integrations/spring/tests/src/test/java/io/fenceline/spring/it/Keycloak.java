@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.fenceline.base.FreePorts;
-import io.fenceline.testkit.Child;
+import io.fenceline.harness.Child;
+import io.fenceline.harness.FreePorts;
 import io.fenceline.testkit.TestPostgres;
 import java.io.IOException;
 import java.net.URI;

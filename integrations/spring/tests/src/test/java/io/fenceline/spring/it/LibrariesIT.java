@@ -2,10 +2,10 @@ package io.fenceline.spring.it;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fenceline.base.FreePorts;
+import io.fenceline.harness.Child;
+import io.fenceline.harness.FreePorts;
 import io.fenceline.kafka.GuardedProducer;
 import io.fenceline.spring.standalone.Libraries;
-import io.fenceline.testkit.Child;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestKafka;
 import java.nio.file.Path;

@@ -7,9 +7,9 @@ import io.fenceline.client.Address;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.GrantState;
 import io.fenceline.client.Targets;
+import io.fenceline.harness.FaultProxy;
+import io.fenceline.harness.Threads;
 import io.fenceline.spring.it.Site.Patient;
-import io.fenceline.testkit.Threads;
-import io.fenceline.testkit.Wire;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
@@ -29,7 +29,7 @@ class OAuthIT {
   private static final String CONSENT = "/applications/" + APP + "/consent";
 
   private static Site site;
-  private static Wire wire;
+  private static FaultProxy proxy;
   private static Keycloak keycloak;
 
   @BeforeAll
@@ -45,7 +45,7 @@ class OAuthIT {
   @AfterAll
   static void stop() throws IOException {
     keycloak.close();
-    wire.close();
+    proxy.close();
     site.close();
   }
 
@@ -110,7 +110,7 @@ class OAuthIT {
     Patient joining = user("");
     String token = login(leaving, LABS).accessToken();
     Login valid = login(staying, LABS);
-    wire.hold();
+    proxy.hold();
     try {
       var refused = Threads.submit(() -> login(joining, LABS));
       assertReads(staying, Login.field(valid.refresh(), "access_token"));
@@ -119,7 +119,7 @@ class OAuthIT {
       assertThat(keycloak.admin("GET", "/users/" + joining.id() + "/consents", "")).isEmpty();
       keycloak.child.close();
     } finally {
-      // The old wire stays shut, or it would deliver what the dead process had sent.
+      // The old proxy stays shut, or it would deliver what the dead process had sent.
       connect();
     }
     assertThat(state(leaving, LABS)).isEqualTo(List.of(0, true));
@@ -200,12 +200,12 @@ class OAuthIT {
     }
   }
 
-  /** Writes Keycloak's client profile, which reaches the cluster through a new wire. */
+  /** Writes Keycloak's client profile, which reaches the cluster through a new proxy. */
   private static Path connect() throws IOException {
     Path direct = site.directory.resolve("cluster/client.json");
     var profile = (ObjectNode) Keycloak.JSON.readTree(direct.toFile());
-    wire = new Wire(Address.parse(profile.get("nodes").get(0).asText()).port());
-    profile.putArray("nodes").add("127.0.0.1:" + wire.port());
+    proxy = new FaultProxy(Address.parse(profile.get("nodes").get(0).asText()).port());
+    profile.putArray("nodes").add("127.0.0.1:" + proxy.port());
     Path wired = direct.resolveSibling("keycloak.json");
     Keycloak.JSON.writeValue(wired.toFile(), profile);
     return wired;

@@ -3,12 +3,12 @@ package io.fenceline.spring.it;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fenceline.base.FreePorts;
 import io.fenceline.data.Tickets;
+import io.fenceline.harness.Child;
+import io.fenceline.harness.FreePorts;
+import io.fenceline.harness.Threads;
 import io.fenceline.spring.it.Site.Patient;
-import io.fenceline.testkit.Child;
 import io.fenceline.testkit.SlowReader;
-import io.fenceline.testkit.Threads;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;

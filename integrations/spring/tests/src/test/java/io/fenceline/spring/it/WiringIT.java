@@ -2,9 +2,9 @@ package io.fenceline.spring.it;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fenceline.base.FreePorts;
+import io.fenceline.harness.Child;
+import io.fenceline.harness.FreePorts;
 import io.fenceline.spring.standalone.Miswired;
-import io.fenceline.testkit.Child;
 import io.fenceline.testkit.TestHost;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,4 +1,4 @@
-package io.fenceline.testkit;
+package io.fenceline.harness;
 
 import java.time.Duration;
 import java.util.concurrent.Callable;

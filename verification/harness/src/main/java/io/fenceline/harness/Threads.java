@@ -1,4 +1,4 @@
-package io.fenceline.testkit;
+package io.fenceline.harness;
 
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;

@@ -1,4 +1,4 @@
-package io.fenceline.base;
+package io.fenceline.harness;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;

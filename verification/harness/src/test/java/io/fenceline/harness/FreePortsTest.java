@@ -1,4 +1,4 @@
-package io.fenceline.base;
+package io.fenceline.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,0 +1,10 @@
+package io.fenceline.harness;
+
+/** The faults on one direction of a network link. Any thread may ask. */
+public interface NetworkPath {
+  /** Whether traffic must wait. */
+  boolean isCut();
+
+  /** How long something that is sent now takes to arrive. */
+  long delayNanos();
+}

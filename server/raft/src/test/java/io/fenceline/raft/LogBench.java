@@ -2,6 +2,7 @@ package io.fenceline.raft;
 
 import static io.fenceline.raft.TestCluster.await;
 
+import io.fenceline.harness.Latency;
 import io.fenceline.raft.ProcessCluster.Node;
 import java.io.File;
 import java.io.IOException;
@@ -82,7 +83,7 @@ class LogBench {
   void slowNetwork() throws Exception {
     try (TestCluster cluster = new TestCluster(root, NODES, 0).start()) {
       long term = cluster.leader().log.term();
-      cluster.slow(cluster.nodes, cluster.nodes, new Wire.Lag(60, 180, 0.03));
+      cluster.slow(cluster.nodes, cluster.nodes, new Latency(60, 180, 0.03));
       List<Long> gapsMillis = new ArrayList<>();
       for (long endNanos = System.nanoTime() + 30_000_000_000L; System.nanoTime() < endNanos; ) {
         long startNanos = System.nanoTime();

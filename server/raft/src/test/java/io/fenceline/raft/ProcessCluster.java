@@ -1,9 +1,10 @@
 package io.fenceline.raft;
 
 import static io.fenceline.raft.TestCluster.await;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fenceline.harness.Child;
 import io.fenceline.harness.FreePorts;
+import io.fenceline.harness.JavaCommand;
 import io.fenceline.protocol.Authority;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -63,7 +64,7 @@ final class ProcessCluster implements AutoCloseable {
 
   final class Node {
     final Path home;
-    private Process process;
+    private Child child;
 
     private Node(Path home) {
       this.home = home;
@@ -72,24 +73,17 @@ final class ProcessCluster implements AutoCloseable {
     void start() {
       List<String> command =
           new ArrayList<>(
-              List.of(
-                  Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                  "--enable-native-access=ALL-UNNAMED",
-                  "--sun-misc-unsafe-memory-access=allow",
-                  "-XX:+UseZGC",
-                  "-Xmx2g",
-                  "-Djava.io.tmpdir=" + home,
-                  "-Dtest.log=" + System.getProperty("test.log", "OFF"),
-                  "-cp",
-                  System.getProperty("java.class.path"),
-                  NodeMain.class.getName(),
-                  home.toString()));
+              JavaCommand.SERVER
+                  .with("-XX:+UseZGC", "-Xmx2g", "-Djava.io.tmpdir=" + home)
+                  .with("-Dtest.log=" + System.getProperty("test.log", "OFF"))
+                  .forMain(NodeMain.class.getName(), home));
       command.addAll(members);
       try {
-        process =
-            new ProcessBuilder(command)
-                .redirectError(ProcessBuilder.Redirect.appendTo(home.resolve("stderr").toFile()))
-                .start();
+        child =
+            Child.start(
+                new ProcessBuilder(command)
+                    .redirectError(
+                        ProcessBuilder.Redirect.appendTo(home.resolve("stderr").toFile())));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -97,8 +91,7 @@ final class ProcessCluster implements AutoCloseable {
 
     String ask(String command) {
       try {
-        process.outputWriter(UTF_8).append(command).append('\n').flush();
-        return Objects.requireNonNull(process.inputReader(UTF_8).readLine(), home + " has ended");
+        return Objects.requireNonNull(child.ask(command), home + " has ended");
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -113,23 +106,22 @@ final class ProcessCluster implements AutoCloseable {
     }
 
     void signal(String name) throws IOException, InterruptedException {
-      new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid()).start().waitFor();
+      child.signal(name);
     }
 
     void kill() {
-      if (process != null) {
-        process.destroyForcibly().onExit().join();
+      if (child != null) {
+        child.kill();
       }
     }
 
     /** Lets the node close in its own time. */
-    void stop() throws IOException {
-      process.outputWriter(UTF_8).close();
-      process.onExit().join();
+    void stop() {
+      child.endInput();
     }
 
     long cpuMillis() {
-      return process.info().totalCpuDuration().orElseThrow().toMillis();
+      return child.process().info().totalCpuDuration().orElseThrow().toMillis();
     }
   }
 }

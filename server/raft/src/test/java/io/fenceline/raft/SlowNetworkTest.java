@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.harness.Latency;
 import io.fenceline.raft.TestCluster.Node;
 import io.fenceline.raft.transport.AdaptiveTimeout;
 import io.fenceline.raft.transport.RoundTrip;
@@ -25,7 +26,7 @@ class SlowNetworkTest {
     try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
       List<String> accepted = new ArrayList<>(cluster.commit(1));
       Node old = cluster.leader();
-      cluster.slow(cluster.nodes, cluster.nodes, new Wire.Lag(205, 215, 0));
+      cluster.slow(cluster.nodes, cluster.nodes, new Latency(205, 215, 0));
       cluster.isolate(old);
 
       accepted.addAll(cluster.commitAmong(cluster.others(old), 5));
@@ -40,7 +41,7 @@ class SlowNetworkTest {
       Node old = cluster.leader();
       List<Node> two = List.of(old, cluster.others(old).getFirst());
       List<Node> three = cluster.others(old, two.getLast());
-      cluster.slow(two, three, new Wire.Lag(20, 20, 0));
+      cluster.slow(two, three, new Latency(20, 20, 0));
       List<String> accepted = new ArrayList<>(cluster.commit(10));
 
       two.forEach(near -> three.forEach(far -> cluster.cut(near, far)));

@@ -4,11 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.harness.FaultProxy;
 import io.fenceline.harness.FreePorts;
+import io.fenceline.harness.Latency;
 import io.fenceline.protocol.Authority;
 import io.fenceline.protocol.Credential;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,14 +32,16 @@ import org.apache.commons.io.FileUtils;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionFactory;
 
-/** Real nodes in this process, with real disks and TLS, and a {@link Wire} between each pair. */
+/**
+ * Real nodes in this process, with real disks and TLS, and a {@link FaultProxy} between each pair.
+ */
 final class TestCluster implements AutoCloseable {
   final Authority authority = Authority.create();
   final List<Node> nodes = new CopyOnWriteArrayList<>();
   final Set<String> withdrawn = ConcurrentHashMap.newKeySet();
   private final Path root;
   private final int founders;
-  private final Map<List<Node>, Wire> wires = new ConcurrentHashMap<>();
+  private final Map<List<Node>, FaultProxy> proxies = new ConcurrentHashMap<>();
   private final AtomicInteger written = new AtomicInteger();
   boolean wired = true;
 
@@ -125,23 +128,23 @@ final class TestCluster implements AutoCloseable {
   }
 
   void cut(Node one, Node other) {
-    wire(one, other).cut = true;
-    wire(other, one).cut = true;
+    proxy(one, other).drop();
+    proxy(other, one).drop();
   }
 
   /** For good, between each of some nodes and each of some others. */
-  void slow(List<Node> some, List<Node> others, Wire.Lag lag) {
+  void slow(List<Node> some, List<Node> others, Latency lag) {
     for (Node one : some) {
       for (Node other : others) {
-        wire(one, other).lag = lag;
-        wire(other, one).lag = lag;
+        proxy(one, other).delay(lag);
+        proxy(other, one).delay(lag);
       }
     }
   }
 
   void mend(Node one, Node other) {
-    wire(one, other).cut = false;
-    wire(other, one).cut = false;
+    proxy(one, other).heal();
+    proxy(other, one).heal();
   }
 
   void isolate(Node node) {
@@ -149,27 +152,17 @@ final class TestCluster implements AutoCloseable {
   }
 
   void heal() {
-    wires.values().forEach(wire -> wire.cut = false);
+    proxies.values().forEach(FaultProxy::heal);
   }
 
-  private Wire wire(Node from, Node to) {
-    return wires.computeIfAbsent(
-        List.of(from, to),
-        pair -> {
-          try {
-            return new Wire(to.port);
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-        });
+  private FaultProxy proxy(Node from, Node to) {
+    return proxies.computeIfAbsent(List.of(from, to), _ -> new FaultProxy(to.port));
   }
 
   @Override
   public void close() throws IOException {
     running().stream().sorted(Comparator.comparing(Node::leads)).forEach(Node::stop);
-    for (Wire wire : wires.values()) {
-      wire.close();
-    }
+    proxies.values().forEach(FaultProxy::close);
     for (Node node : nodes) {
       node.loseMemory();
     }
@@ -205,7 +198,7 @@ final class TestCluster implements AutoCloseable {
       Map<String, String> routes = new HashMap<>();
       nodes.stream()
           .filter(node -> wired && node != this)
-          .forEach(node -> routes.put(node.address(), wire(this, node).address()));
+          .forEach(node -> routes.put(node.address(), proxy(this, node).address()));
       fatal = new CompletableFuture<>();
       return settings
           .apply(

@@ -2,7 +2,7 @@ package io.fenceline.raft.election;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fenceline.raft.Wire;
+import io.fenceline.harness.Latency;
 import io.fenceline.raft.election.SimulatedGroup.Node;
 import java.util.List;
 import java.util.function.Consumer;
@@ -92,7 +92,7 @@ class ElectionTest {
           long term = group.term();
           // The network worsens over a second.
           for (int tenth = 1; tenth <= 10; tenth++) {
-            group.lag = new Wire.Lag(least * tenth / 10, most * tenth / 10, loss);
+            group.lag = new Latency(least * tenth / 10, most * tenth / 10, loss);
             group.run(100);
           }
           group.run(60_000);
@@ -157,7 +157,7 @@ class ElectionTest {
         SEEDS / 10,
         group -> {
           group.syncMillis = syncMillis;
-          group.lag = new Wire.Lag(least, most, 0);
+          group.lag = new Latency(least, most, 0);
           group.leader().kill();
           assertThat(group.runUntil(() -> group.leader() != null, 15_000)).isLessThan(15_000);
         });

@@ -1,6 +1,6 @@
 package io.fenceline.raft.election;
 
-import io.fenceline.raft.Wire;
+import io.fenceline.harness.Latency;
 import io.fenceline.raft.election.Election.Role;
 import io.fenceline.raft.group.LogEnd;
 import io.fenceline.raft.group.Member;
@@ -33,7 +33,7 @@ final class SimulatedGroup {
 
   final List<Node> nodes;
   final Random random;
-  Wire.Lag lag = new Wire.Lag(0, 1, 0);
+  Latency lag = new Latency(0, 1, 0);
   int syncMillis = 3;
 
   private final Membership membership;

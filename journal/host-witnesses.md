@@ -87,6 +87,33 @@ Alternately, the old code had disputes in 3 runs of 3 (five in all) and the new 
 My first guess was that a node's first stamp, which loads classes, is enough by itself. It was not: 24 restarts on starved cores, each
 followed by one revoke, gave no dispute, and 8 of them had the 30 ms. It took a load on every node.
 
+## Three of five is not most of a fleet
+
+The black-box check's run 11 printed times 6 s wide for a minute after its first leader kill, with no clock upset. Its record was not kept, so
+the cause below is inferred: it was reproduced in a test, not on those machines.
+
+Its 20 hosts shared four virtual machines, and such machines' clocks agree only within tens of milliseconds. Two things then meet.
+
+- Nodes that are not within 2 ms of each other give an interval that covers all their clocks. When one dies, its reading is dropped after a
+  second, and the interval shrinks. A machine that was near the dead node's clock is now over 50 ms from the rest.
+- "Most hosts" meant three of the last five read. With a quarter of the hosts far off, 7% of samples of five are that, a hundred are drawn each
+  second, and one is enough for 30 s. The plan's pauses of nodes at 28 and 35 s would have renewed it.
+
+The second is a fault by itself: three wrong hosts among 20 made every receipt 6 s wide, for good. `HostClockSamplesTest` has both cases; before the
+change their widest times were 6.08 and 6.41 s, and now they are under 0.1 and 0.5 s.
+
+| option | verdict |
+| --- | --- |
+| Raise the 50 ms | Weakens what is promised when every clock drifts, and leaves the wrong minority |
+| Measure the gap from every node's clock, the dead ones' too | A wrong minority of nodes could then hide a dispute, and a restarted node knows no dead node's clock |
+| Use 32 samples for the interval too | The oldest is 320 ms old and 64 ms wide, so every receipt would be wider |
+| **Keep five for the interval, and let up to 32 from the last second outvote a dispute** | Built |
+
+The price: in a fleet of over five hosts a real dispute begins up to 170 ms later. A dispute is now logged with the clocks that caused it, which would
+have settled this in a minute. Times are still 6 s wide when most hosts really are over 50 ms from the running nodes.
+
+My wrong guess was another stale clock reading in the poll, as in the section above. Every reading there is taken afresh.
+
 ## What remains
 
 No design can know the time if every clock goes wrong in step: each machine then sees just what it would see if

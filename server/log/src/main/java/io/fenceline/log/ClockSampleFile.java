@@ -55,8 +55,9 @@ final class ClockSampleFile implements AutoCloseable {
   void load() {
     try {
       SavedClockSamples saved = SavedClockSamples.parseFrom(Files.readAllBytes(file));
-      Ledger.checkVersion("the file", saved.getVersion(), VERSION);
+      // The file is never synced, so after a power cut it may be empty.
       if (saved.getBootId().equals(bootId) && saved.getBootNanos() <= clock.bootNanos()) {
+        Ledger.checkVersion("the file", saved.getVersion(), VERSION);
         hostClocks.add(saved.getSamplesList(), saved.getBootNanos(), saved.getBootNanos());
       }
     } catch (NoSuchFileException _) {

@@ -11,11 +11,16 @@ import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.Hello;
 import io.fenceline.protocol.pb.PeerMessage;
 import io.fenceline.protocol.pb.ToAgent;
+import io.fenceline.raft.time.ClusterTime;
+import io.fenceline.raft.time.ClusterTime.Reading;
 import io.fenceline.raft.time.Interval;
 import io.fenceline.raft.time.Stamp;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -94,6 +99,75 @@ class HostClockSamplesTest {
     assertThat(time.latestMicros() - time.earliestMicros()).isLessThan(421_000);
   }
 
+  /**
+   * Every clock is within 50 ms of the true time. While n1 runs, the nodes' interval reaches up to
+   * its clock. Without it, the five hosts of the last machine are 58 ms from the nodes that are
+   * left.
+   */
+  @Test
+  void losingANodeAmongScatteredClocksCausesNoDispute() {
+    long[] machineErrors = {-20_000, 0, 10_000, 48_000};
+    List<Long> hostErrors = IntStream.range(0, 20).mapToObj(i -> machineErrors[i % 4]).toList();
+
+    assertThat(widestOverAMinute(hostErrors, -30_000, -25_000, -20_000, -10_000, 35_000))
+        .isLessThan(100_000);
+    assertThat(widestOverAMinute(hostErrors, -30_000, -25_000, -20_000, -10_000))
+        .isLessThan(100_000);
+  }
+
+  @Test
+  void aMinorityOfWildHostsInAFleetOfAnySizeIsNoDispute() {
+    for (int hosts : List.of(7, 20, 200)) {
+      List<Long> errors =
+          IntStream.range(0, hosts).mapToObj(i -> i < hosts / 7 + 2 ? 400_000L : 0L).toList();
+
+      assertThat(widestOverAMinute(errors, 0, 0, 0, 0, 0)).isLessThan(500_000);
+    }
+  }
+
+  @Test
+  void mostHostsOfALargeFleetRaiseADisputeWithinAFifthOfASecond() {
+    HostClockSamples hostClocks = new HostClockSamples();
+    for (int host = 0; host < 120; host++) {
+      node.pass(10);
+      hear(hostClocks, "h" + host, host < 100 ? 0 : -60_000);
+    }
+
+    Interval time = printed(hostClocks, 0);
+    assertThat(time.latestMicros() - time.earliestMicros()).isGreaterThan(6_000_000);
+  }
+
+  /** Reads the hosts as the poller does, and stamps after each, on one of five nodes. */
+  private long widestOverAMinute(List<Long> hostErrors, long... nodeErrors) {
+    HostClockSamples hostClocks = new HostClockSamples();
+    Random random = new Random(1);
+    List<Integer> order = new ArrayList<>(IntStream.range(0, hostErrors.size()).boxed().toList());
+    long widest = 0;
+    for (int turn = 0; turn < 6_000; turn++) {
+      if (turn % order.size() == 0) {
+        Collections.shuffle(order, random);
+      }
+      int host = order.get(turn % order.size());
+      node.pass(10);
+      hear(hostClocks, "h" + host, hostErrors.get(host));
+      if (turn >= order.size()) {
+        Interval time = Interval.of(hostClocks.check(() -> agreed(nodeErrors)));
+        widest = Math.max(widest, time.latestMicros() - time.earliestMicros());
+      }
+    }
+    return widest;
+  }
+
+  private Stamp agreed(long... nodeErrors) {
+    long nowNanos = node.bootNanos();
+    List<Reading> others =
+        Arrays.stream(nodeErrors)
+            .skip(1)
+            .mapToObj(error -> new Reading(nowNanos, nowNanos, stamp(error).time()))
+            .toList();
+    return new Stamp(nowNanos, ClusterTime.now(nowNanos, stamp(nodeErrors[0]).time(), others, 5));
+  }
+
   /** A node's first stamp loads classes, and hosts go on answering meanwhile. */
   @Test
   void aThreadThatIsHeldUpWhileItStampsSeesADisputeOnlyIfThereIsOne() {
@@ -117,13 +191,14 @@ class HostClockSamplesTest {
 
   private void hear(HostClockSamples hostClocks, long... errorsMicros) {
     for (int i = 0; i < errorsMicros.length; i++) {
-      long micros = trueMicros() + errorsMicros[i];
-      var sample =
-          ClockSample.newBuilder()
-              .setHost("h" + i)
-              .setTime(new Interval(micros, micros).toMoment());
-      hostClocks.add(List.of(sample.build()), node.bootNanos(), node.bootNanos());
+      hear(hostClocks, "h" + i, errorsMicros[i]);
     }
+  }
+
+  private void hear(HostClockSamples hostClocks, String host, long errorMicros) {
+    var sample =
+        ClockSample.newBuilder().setHost(host).setTime(stamp(errorMicros).time().toMoment());
+    hostClocks.add(List.of(sample.build()), node.bootNanos(), node.bootNanos());
   }
 
   @Test

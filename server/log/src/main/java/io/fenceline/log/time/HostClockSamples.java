@@ -15,13 +15,23 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * The clocks of the few hosts that were read last, by this node or another. It outlives a {@link
+ * The wall clocks of the hosts that were read last, by this node or another. It outlives a {@link
  * Core}. One thread adds to it, and any may read. Times are on this node's boot clock.
  */
 public final class HostClockSamples {
-  private static final int MAX_HOSTS = 5;
+  private static final Logger LOG = LoggerFactory.getLogger(HostClockSamples.class);
+
+  /** A receipt's time is checked against only the newest samples, since older ones are wider. */
+  private static final int NEWEST = 5;
+
+  /** Three wrong clocks among the newest say little about the fleet, so a dispute looks at more. */
+  private static final int MAX_HOSTS = 32;
+
+  private static final long RECENT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** A reading widens by a fifth of its age, so this caps what silent hosts cost a receipt. */
   private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -33,13 +43,13 @@ public final class HostClockSamples {
   private static final long LAST_MICROS = Long.MAX_VALUE / 1_000;
 
   /** The host was asked at {@code askedNanos}, which is before a second-hand reading began. */
-  private record Heard(String host, long askedNanos, Reading reading) {
+  private record Sample(String host, long askedNanos, Reading reading) {
     boolean counts(long nowNanos) {
       return nowNanos - askedNanos < MAX_AGE_NANOS;
     }
   }
 
-  private volatile List<Heard> latest = List.of();
+  private volatile List<Sample> latest = List.of();
   private final AtomicLong distrustEndsNanos = new AtomicLong(Long.MIN_VALUE);
 
   /**
@@ -49,50 +59,69 @@ public final class HostClockSamples {
    * @param nodesNow gives the time on which the log nodes agree
    */
   public Moment check(Supplier<Stamp> nodesNow) {
-    List<Heard> earlier = latest;
+    List<Sample> earlier = latest;
     Stamp nodes = nodesNow.get();
     long nowNanos = nodes.bootNanos();
     List<Interval> hosts =
         earlier.stream()
-            .filter(heard -> heard.counts(nowNanos))
-            .map(heard -> heard.reading().at(nowNanos))
+            .filter(each -> each.counts(nowNanos))
+            .limit(NEWEST)
+            .map(each -> each.reading().at(nowNanos))
             .toList();
-    if (ClusterTime.isDisputed(nodes.time(), hosts)) {
-      distrustEndsNanos.accumulateAndGet(nowNanos + DISTRUST_NANOS, Math::max);
+    if (ClusterTime.isDisputed(nodes.time(), hosts)
+        && !isOutvoted(nodes, earlier)
+        && distrustEndsNanos.getAndAccumulate(nowNanos + DISTRUST_NANOS, Math::max) < nowNanos) {
+      LOG.warn(
+          "most hosts' clocks are far from the log nodes', so receipts' times are 6 s wider: nodes {}, hosts {}",
+          nodes.time(),
+          hosts);
     }
     Interval time = ClusterTime.combine(nodes.time(), hosts);
     boolean distrusted = nowNanos < distrustEndsNanos.get();
     return (distrusted ? ClusterTime.withDrift(time, DISTRUST_NANOS) : time).toMoment();
   }
 
+  /**
+   * Whether the newest samples only happened to be of a minority. The others are compared by their
+   * midpoints, since an interval that has widened with age would agree with a wrong time too.
+   */
+  private static boolean isOutvoted(Stamp nodes, List<Sample> samples) {
+    List<Interval> recent =
+        samples.stream()
+            .filter(each -> nodes.bootNanos() - each.askedNanos() < RECENT_NANOS)
+            .map(each -> each.reading().at(nodes.bootNanos()).midpoint())
+            .toList();
+    return recent.size() > NEWEST && !ClusterTime.isDisputed(nodes.time(), recent);
+  }
+
   /** What is known at {@code nowNanos}, for another node or a later start to {@link #add}. */
   public List<ClockSample> samples(long nowNanos) {
     return current(nowNanos)
-        .filter(heard -> heard.reading().answeredNanos() <= nowNanos)
-        .map(heard ->
+        .filter(each -> each.reading().answeredNanos() <= nowNanos)
+        .map(each ->
             ClockSample.newBuilder()
-                .setHost(heard.host())
-                .setTime(heard.reading().at(nowNanos).toMoment())
-                .setAgeNanos(Math.max(0, nowNanos - heard.askedNanos()))
+                .setHost(each.host())
+                .setTime(each.reading().at(nowNanos).toMoment())
+                .setAgeNanos(Math.max(0, nowNanos - each.askedNanos()))
                 .build())
         .toList();
   }
 
   /** Takes in what held at some moment between two readings of the boot clock. */
   public void add(List<ClockSample> hostClocks, long fromNanos, long toNanos) {
-    Stream<Heard> added =
+    Stream<Sample> added =
         hostClocks.stream()
             .filter(sample -> fromNanos <= toNanos && isPossible(sample))
             .map(sample ->
-                new Heard(
+                new Sample(
                     sample.getHost(),
                     fromNanos - sample.getAgeNanos(),
                     new Reading(fromNanos, toNanos, Interval.of(sample.getTime()))));
     Set<String> hosts = new HashSet<>();
     latest =
         Stream.concat(latest.stream(), added)
-            .sorted(comparingLong(Heard::askedNanos).reversed())
-            .filter(heard -> hosts.add(heard.host()))
+            .sorted(comparingLong(Sample::askedNanos).reversed())
+            .filter(each -> hosts.add(each.host()))
             .limit(MAX_HOSTS)
             .toList();
   }
@@ -101,8 +130,8 @@ public final class HostClockSamples {
     return current(nowNanos).findAny().isEmpty();
   }
 
-  private Stream<Heard> current(long nowNanos) {
-    return latest.stream().filter(heard -> heard.counts(nowNanos));
+  private Stream<Sample> current(long nowNanos) {
+    return latest.stream().filter(each -> each.counts(nowNanos));
   }
 
   private static boolean isPossible(ClockSample sample) {

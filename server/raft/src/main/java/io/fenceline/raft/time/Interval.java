@@ -19,6 +19,11 @@ public record Interval(long earliestMicros, long latestMicros) {
         .build();
   }
 
+  public Interval midpoint() {
+    long micros = earliestMicros + (latestMicros - earliestMicros) / 2;
+    return new Interval(micros, micros);
+  }
+
   /** The narrowest interval that holds both. */
   Interval span(Interval other) {
     return new Interval(

@@ -44,7 +44,7 @@ public final class Component {
           failure.printStackTrace();
           Runtime.getRuntime().halt(1);
         });
-    String name = args[1] + "-" + Long.toHexString(System.nanoTime());
+    String name = args[1] + "-" + ProcessHandle.current().pid() + "-" + Long.toHexString(System.nanoTime());
     var sink = new InetSocketAddress(args[2], Integer.parseInt(args[3]));
     // An abort would otherwise close the socket to the sink, and no effect would test the deadline.
     var options = GuardOptions.of(Path.of(args[0]), name, "audit", "audit").withoutInterception();
@@ -78,6 +78,11 @@ public final class Component {
           }
         } catch (Refused refused) {
           tell("refused " + refused.reason());
+        } catch (IllegalArgumentException e) {
+          if (!guard.isForeign(Ticket.parse(job[1]))) {
+            throw e;
+          }
+          tell("refused FOREIGN");
         }
         LockSupport.parkNanos(REST_NANOS);
       }

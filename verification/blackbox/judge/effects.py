@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
+from fnmatch import fnmatchcase
 from itertools import accumulate
 
 from .record import NEVER, REASONS, WALL_SLACK_US, Json, Key, Record, Violation
@@ -92,6 +93,7 @@ def recovers(record: Record) -> Iterator[Violation]:
     working = {host_of(effect) for effect in record.effects if effect["at"] > end}
     hosts = {host_of(each) for each in record.effects + record.refusals}
     hosts -= {each["host"] for each in record.events["withdrawn"]}
+    hosts -= {h for h in hosts for step in record.events["leave"] if fnmatchcase(h, step["hosts"])}
     if not working or hosts - working:
         yield Violation("recovers", f"at the end only {working} of {hosts} did any work")
 

@@ -4,6 +4,7 @@ from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
 
+from .effects import seen_complete
 from .record import NEVER, Json, Key, Record, Violation, key_of
 
 
@@ -22,7 +23,7 @@ def stored_once(record: Record) -> Iterator[Violation]:
                 yield Violation("durable", f"request {key} was accepted as {i}, and is not there")
             owners[i] = key
     if all(any(a["status"] == 200 for a in each) for each in record.attempts.values()):
-        for i in record.receipts.keys() - owners.keys():
+        for i in record.receipts.keys() - owners.keys() - set(record.by_end_date):
             yield Violation("once", f"nobody asked for revoke {i}")
     if sorted(record.receipts) != list(range(1, record.events["status"][0]["position"] + 1)):
         yield Violation("durable", "the history has a gap")
@@ -43,7 +44,7 @@ def linearizable(record: Record) -> Iterator[Violation]:
     The ids already order the revokes, so a read of epoch e fits only between two known positions.
     An earlier choice never hurts a later call, so if this fails then no order exists.
     """
-    calls = [*_revokes(record), *_reads(record)]
+    calls = [*_revokes(record), *_reads(record), *_audit_reads(record)]
     batch_end = {
         i: call["last"] for call in record.events["revoke"] if call["status"] == 200
         for i in range(call["first"], call["last"])
@@ -78,11 +79,28 @@ def _revokes(record: Record) -> Iterator[Json]:
 
 
 def _reads(record: Record) -> Iterator[Json]:
-    for call in record.reads:
+    for call in record.reads + record.events["listed"]:
         ids, epoch = record.covering(key_of(call["asked"])), call["epoch"]
         begins = 0 if epoch == 0 else ids[epoch - 1] if epoch <= len(ids) else NEVER
         ends = ids[epoch] - 1 if epoch < len(ids) else NEVER
         yield call | {"from": begins, "to": ends, "latest_floor": ends}
+
+
+def _audit_reads(record: Record) -> Iterator[Json]:
+    """A receipt that is there, one that is not, and a search's last page each limit the position."""
+    for call in record.events["read"]:
+        if "least" in call:
+            most = call.get("most", NEVER)
+            yield call | {"from": call["least"], "to": most, "latest_floor": most}
+
+
+def audit_reads_whole(record: Record) -> Iterator[Violation]:
+    complete = seen_complete(record)
+    for call in record.events["read"]:
+        if call.get("skipped"):
+            yield Violation("linearizable", f"{call} left a revoke out")
+        elif call.get("pending") and complete.get(call["least"], NEVER) < call["sent"]:
+            yield Violation("linearizable", f"{call} came after that receipt was seen complete")
 
 
 def granted(record: Record) -> Iterator[Violation]:

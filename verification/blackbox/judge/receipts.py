@@ -2,10 +2,11 @@
 
 import base64
 import hashlib
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
 from fnmatch import fnmatchcase
+from itertools import accumulate
 
 from .effects import seen_complete
 from .record import NEVER, WALL_SLACK_US, Json, Record, Violation
@@ -48,29 +49,31 @@ def last_stale_follows(record: Record) -> Iterator[Violation]:
             yield Violation("last-stale", f"receipt {i}'s does not follow from its other times")
 
 
-def outcomes(receipt: Json, members: list[Json]) -> dict[int, str]:
+def outcomes(receipt: Json, members: list[Json], usual: str = "blocked_at_host") -> dict[int, str]:
     expired = {host["table"] for host in receipt["expired_hosts"]}
     return {
         member["number"]: receipt["fenced"].get(str(member["number"]))
-        or ("lease_expired" if member["table"] in expired else "blocked_at_host")
+        or ("lease_expired" if member["table"] in expired else usual)
         for member in members
     }
 
 
 def accounted(record: Record) -> Iterator[Violation]:
-    """A host answers without asking its components, so a receipt may call none acknowledged."""
+    """A host answers without asking its components, so only 0.1.0 may call one acknowledged."""
     fulls = {full["id"]: full["components"] for full in record.events["full"]}
     witness, complete = Witness(record), seen_complete(record)
     for i, receipt in record.receipts.items():
         members = record.members(i)
-        said = outcomes(receipt, members)
-        counts = {"total": len(said), "acknowledged": 0, "fenced": len(said), "pending": 0}
+        asked = record.is_old(i) and receipt["counts"]["acknowledged"]
+        said = outcomes(receipt, members, "acknowledged" if asked else "blocked_at_host")
+        answered = list(said.values()).count("acknowledged")
+        counts = {"total": len(said), "acknowledged": answered, "fenced": len(said) - answered, "pending": 0}
         counts["blocked"] = list(said.values()).count("blocked_at_host")
         if receipt["state"] != "complete":
             yield Violation("recovers", f"receipt {i} never completed")
         elif {"blocked": 0} | receipt["counts"] != counts:
             yield Violation("accounted", f"receipt {i} has the counts {receipt['counts']}")
-        elif receipt["format"] != 2:
+        elif receipt["format"] != 2 and not record.is_old(i):
             yield Violation("accounted", f"receipt {i} says more than its format can")
         elif i in fulls and said != {c["number"]: c.get("cause", c["outcome"]) for c in fulls[i]}:
             yield Violation("accounted", f"receipt {i} differs in its full form")
@@ -80,12 +83,33 @@ def accounted(record: Record) -> Iterator[Violation]:
             yield from witness.miss(i, {member["name"] for member in members})
 
 
+def registered_at_work(record: Record) -> Iterator[Violation]:
+    """No component has an effect open while the receipts on both sides of that moment lack it.
+
+    This makes no allowance for a hand-over, and so covers what `Witness.miss` excuses.
+    """
+    ids = sorted(record.accepted.keys() & record.receipts.keys())
+    accepted_by = list(accumulate((record.accepted[i] for i in reversed(ids)), min))[::-1]
+    sent_by = list(accumulate((record.sent[i] for i in ids), max))
+    versions = [record.receipts[i]["registry_version"] for i in ids]
+    names = {v: {m["name"] for m in record.members(i)} for v, i in dict(zip(versions, ids)).items()}
+    for effect in record.events["effect"]:
+        before, after = bisect_left(accepted_by, effect["at"]) - 1, bisect_right(sent_by, effect["at"])
+        if effect["direct"] and before >= 0 and after < len(ids):
+            between = range(versions[before], versions[after] + 1)
+            if all(v in names and effect["by"] not in names[v] for v in between):
+                yield Violation("accounted", f"{effect} is in no receipt from {ids[before]} to {ids[after]}")
+
+
 class Witness:
     """What the sink knows of each component's life."""
 
     def __init__(self, record: Record) -> None:
         self._record = record
         self._ended = {end["by"]: end["at"] for end in reversed(record.events["ended"])}
+        self._spells: dict[str, list[Json]] = defaultdict(list)
+        for spell in record.events["hung"]:
+            self._spells[spell["process"]].append(spell)
         self._work: dict[str, list[int]] = defaultdict(list)
         for effect in record.effects:
             if effect["direct"]:
@@ -102,11 +126,13 @@ class Witness:
         for name, outcome in said:
             if outcome == "acknowledged" and self._ended.get(name, NEVER) < sent - NEAR_US // 10:
                 yield Violation("outcomes", f"{name} acknowledged {i} after its death")
+            elif outcome == "acknowledged" and self._hung(name, sent, by):
+                yield Violation("outcomes", f"{name} acknowledged {i} while it was frozen")
             elif outcome in ("exited", "released") and self._worked(name, by, NEVER):
                 yield Violation("outcomes", f"{name} worked after it had {outcome} for revoke {i}")
 
     def miss(self, i: int, listed: set[str]) -> Iterator[Violation]:
-        sent, accepted = self._record.sent[i], self._record.accepted[i]
+        sent, accepted = self._record.sent[i], self._record.accepted.get(i, NEVER)
         if accepted - sent < NEAR_US:
             for name in self._by_second[sent // 1_000_000] - listed:
                 before = self._worked(name, sent - NEAR_US, sent)
@@ -120,6 +146,10 @@ class Witness:
             and -NEAR_US < at - each["at"] < HAND_OVER_US
             for each in self._record.events["hand-over"]
         )
+
+    def _hung(self, name: str, start: int, end: int) -> bool:
+        spells = self._spells.get(name.rpartition("-")[0], [])
+        return any(each["since"] < start and end < each["until"] for each in spells)
 
     def _worked(self, name: str, start: int, end: int) -> bool:
         times = self._work.get(name, [])

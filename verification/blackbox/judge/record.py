@@ -12,6 +12,7 @@ Key = tuple[str, str, str]
 NEVER = 1 << 62
 # How far the recorder's clocks may move apart in a run, or from those that a receipt relies on.
 WALL_SLACK_US = 100_000
+END_DATE = "(end date)"
 REASONS = {"R": "REVOKED", "L": "LEASE_EXPIRED"}
 
 
@@ -41,8 +42,8 @@ class Record:
             if not self.events[kind]:
                 raise ValueError(f"the record is incomplete: it has no '{kind}' line")
         self.start = self.events["start"][0]
-        if self.start["format"] != 4:
-            raise ValueError(f"the record has format {self.start['format']}, and not 4")
+        if self.start["format"] != 5:
+            raise ValueError(f"the record has format {self.start['format']}, and not 5")
         self._check_time_base()
         self.receipts = {receipt["id"]: receipt for receipt in self.events["receipt"]}
         self._ids: dict[Key, list[int]] = defaultdict(list)
@@ -56,6 +57,10 @@ class Record:
         self.sent: dict[int, int] = {}
         self.accepted: dict[int, int] = {}
         self._time_revokes()
+        self.upgraded = max((step["at"] for step in self.events["upgraded"]), default=0)
+        self.dated = {key_of(each["asked"]): each for each in self.events["dated"]}
+        self.by_end_date = [i for i, each in self.receipts.items() if each["requester"] == END_DATE]
+        self._time_end_dates()
         self.reads = [
             call for call in self.events["grant"] + self.events["lookup"] if "epoch" in call
         ]
@@ -99,6 +104,29 @@ class Record:
                 for i in range(answer["first"], answer["last"] + 1):
                     self.sent[i] = min(attempt["sent"] for attempt in attempts)
                     self.accepted[i] = min(self.accepted.get(i, NEVER), answer["got"])
+
+    def _time_end_dates(self) -> None:
+        """Each counts as sent at its grant's end, and was accepted before any later revoke."""
+        for i in self.by_end_date:
+            if dated := self.dated.get(key_of(self.receipts[i]["target"])):
+                self.sent[i] = min(self.ends(dated)) - WALL_SLACK_US
+        answered = NEVER
+        for i in sorted(self.sent, reverse=True):
+            answered = min(answered, self.accepted.get(i, NEVER))
+            if answered != NEVER:
+                self.accepted.setdefault(i, answered)
+
+    def ends(self, dated: Json) -> set[int]:
+        """The ends that a grant may have, by the rules for a second request and its answer."""
+        first, change = self.local(dated["ends"]), dated.get("change")
+        if not change or change["kind"] == "later":
+            return {first}
+        in_time = change["status"] == 200 and change["got"] < first - WALL_SLACK_US
+        return {self.local(change["ends"])} | (set() if in_time else {first})
+
+    def is_old(self, receipt_id: int) -> bool:
+        """Whether release 0.1.0 may have had a hand in a revoke."""
+        return self.sent.get(receipt_id, NEVER) < self.upgraded
 
     def covering(self, key: Key) -> list[int]:
         """The revokes that cover a grant, in order. The one at index e ends its epoch e.

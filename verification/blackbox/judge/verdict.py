@@ -4,13 +4,26 @@ from collections import Counter
 from itertools import pairwise
 from statistics import median
 
-from . import effects, ended, epochs, receipts, returns, roll_calls, withdrawals
+from . import (
+    bystanders,
+    effects,
+    end_dates,
+    ended,
+    epochs,
+    operations,
+    receipts,
+    restore,
+    returns,
+    roll_calls,
+    withdrawals,
+)
 from .record import Json, Record, Violation
 
 CHECKS = (
     epochs.stored_once,
     epochs.counted,
     epochs.linearizable,
+    epochs.audit_reads_whole,
     epochs.granted,
     ended.in_receipts,
     ended.in_replies,
@@ -23,6 +36,7 @@ CHECKS = (
     receipts.times_true,
     receipts.last_stale_follows,
     receipts.accounted,
+    receipts.registered_at_work,
     receipts.proved,
     roll_calls.called_once,
     roll_calls.counted,
@@ -30,6 +44,13 @@ CHECKS = (
     returns.granted,
     returns.swept,
     withdrawals.for_good,
+    end_dates.kept,
+    bystanders.unharmed,
+    operations.done,
+    operations.upgraded,
+    restore.keeps_receipts,
+    restore.ends_access,
+    restore.serves_again,
 )
 
 
@@ -54,6 +75,10 @@ def coverage(record: Record) -> Json:
                 kind: Counter(call["status"] for call in events[kind])
                 for kind in ("revoke", "grant", "lookup")
             },
+            "audit reads and other long reads, by status": Counter(c["status"] for c in events["read"]),
+            "of those, answered after over 1 s": sum(
+                call["status"] in (200, 404) and call["got"] - call["sent"] > 1e6 for call in events["read"]
+            ),
             "revoke calls on streams": sum(call["streamed"] for call in events["revoke"]),
             "of those, in groups": sum("grouped" in call for call in events["revoke"]),
             "of those, through the Java client": sum("java" in call for call in events["revoke"]),
@@ -80,4 +105,8 @@ def coverage(record: Record) -> Json:
         | returns.coverage(record)
         | roll_calls.coverage(record)
         | withdrawals.coverage(record)
+        | end_dates.coverage(record)
+        | bystanders.coverage(record)
+        | operations.coverage(record)
+        | restore.coverage(record)
     )

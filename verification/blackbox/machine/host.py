@@ -3,7 +3,12 @@
 import json
 import os
 import shutil
+import signal
+import socket
 import subprocess
+import threading
+import time
+from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -11,6 +16,8 @@ from .machine import Machine, Setting
 
 ZEROED_BYTES = 32 << 10
 STANDBY_AGAIN_S = 2
+UPGRADE_GAP_S = 2
+STOP_S = 0.1
 JVM = (
     "-Xmx64m",
     "-XX:+UseSerialGC",
@@ -29,7 +36,10 @@ class Host(Machine):
         shutil.rmtree(self._shared, ignore_errors=True)  # As a reboot does to a tmpfs.
         self._agent_words: list[str | Path] = ["agent", "--standby", "--config", config]
         self._agent = self.supervise_fenceline("agent", *self._agent_words)
-        java, address = self._compile(), sink.rsplit(":", 1)
+        java, address = self._compile(self.release()), sink.rsplit(":", 1)
+        self._new_java = self._compile(setting.checkout)
+        self._sink = address[0], int(address[1])
+        self._upgrade: Iterator[None] = iter(())
         self._components = [
             self.supervise(str(i), *java, self._shared, f"{setting.name}.{i}", *address)
             for i in range(components)
@@ -44,15 +54,70 @@ class Host(Machine):
         config.write_text(json.dumps(keys | {"credential": str(home), "relay": relay}))
         return config
 
-    def _compile(self) -> list[str | Path]:
-        tools, jars = Path(os.environ["JAVA_HOME"], "bin"), self.setting.checkout / "build/lib/*"
-        classes = self.setting.out / f"{self.setting.name}.classes"
+    def _compile(self, release: Path) -> list[str | Path]:
+        tools, jars = Path(os.environ["JAVA_HOME"], "bin"), release / "build/lib/*"
+        is_first = release != self.setting.checkout
+        classes = self.setting.out / f"{self.setting.name}.{'first-' * is_first}classes"
         if not (classes / "Component.class").exists():
-            source = Path(__file__).parent.parent / "Component.java"
+            text = (Path(__file__).parent.parent / "Component.java").read_text()
+            classes.mkdir(exist_ok=True)
+            source = classes / "Component.java"
+            source.write_text(text.replace(".withoutInterception()", "") if is_first else text)
             subprocess.run(
                 [tools / "javac", "-proc:none", "-cp", jars, "-d", classes, source], check=True
             )
         return [tools / "java", *JVM, "-cp", f"{classes}:{jars}", "Component"]
+
+    def tend(self) -> None:
+        next(self._upgrade, None)
+        super().tend()
+
+    def do_upgrade(self) -> None:
+        self._upgraded.touch()
+        self._upgrade = self._upgrade_by_the_changelog()
+
+    def _upgrade_by_the_changelog(self) -> Iterator[None]:
+        """Each `yield` lets the machine go on for a tick."""
+        old, self._agent = self._agent, self.supervise_fenceline("new.agent", *self._agent_words)
+        yield from self._await_agent("serves the guards")
+        for component in self._components:
+            due = self.setting.clock.second() + UPGRADE_GAP_S
+            while self.setting.clock.second() < due:
+                yield
+            component.command = [*self._new_java, *component.command[len(self._new_java) :]]
+            component.stop(0)
+        yield from self._await_agent("All components have moved")
+        old.stop(float("inf"))
+        while old.is_running():
+            yield
+        self._programs.remove(old)
+        self.setting.clock.say(self.setting.name, "is upgraded")
+
+    def _await_agent(self, words: str) -> Iterator[None]:
+        while not self._agent.log.exists() or words not in self._agent.log.read_text():
+            yield
+
+    def do_hang(self, seconds: str) -> None:
+        """Freezes one component, and tells the sink between which of its stamps that was."""
+
+        def hang(pid: int) -> None:
+            with socket.create_connection(self._sink) as link, link.makefile("rw") as sink:
+
+                def stamp() -> str:
+                    sink.write("stamp\n")
+                    sink.flush()
+                    return sink.readline().strip()
+
+                os.kill(pid, signal.SIGSTOP)
+                time.sleep(STOP_S)
+                since = stamp()
+                time.sleep(float(seconds))
+                sink.write(f"hung {self.setting.name}.0-{pid} {since} {stamp()}\n")
+            if self._components[0].is_running() and self._components[0].pid() == pid:
+                os.kill(pid, signal.SIGCONT)
+
+        if self._components[0].is_running():
+            threading.Thread(target=hang, args=(self._components[0].pid(),), daemon=True).start()
 
     def do_reboot(self) -> None:
         """Loses the table, and leaves the components to a new one."""

@@ -17,6 +17,7 @@ class Setting(NamedTuple):
     data: Path
     out: Path
     clock: Clock
+    first_release: Path | None
 
 
 class Machine:
@@ -25,6 +26,12 @@ class Machine:
     def __init__(self, setting: Setting) -> None:
         self.setting = setting
         self._programs: list[Program] = []
+        self._upgraded = setting.out / f"{setting.name}.upgraded"
+
+    def release(self) -> Path:
+        """The first, if there is one, until the plan has upgraded this machine."""
+        first = self.setting.first_release
+        return first if first and not self._upgraded.exists() else self.setting.checkout
 
     def supervise(self, label: str, *command: str | Path) -> Program:
         log = self.setting.out / f"{self.setting.name}.{label}.log"
@@ -32,7 +39,7 @@ class Machine:
         return self._programs[-1]
 
     def supervise_fenceline(self, label: str, *words: str | Path) -> Program:
-        return self.supervise(label, self.setting.checkout / "bin/fenceline", *words)
+        return self.supervise(label, self.release() / "bin/fenceline", *words)
 
     def leads(self) -> bool:
         return False
@@ -61,6 +68,19 @@ class Machine:
         """In order, by SIGTERM."""
         for program in self._programs:
             program.stop(float(down_s))
+
+    def do_upgrade(self) -> None:
+        self._upgraded.touch()
+        for program in self._programs:
+            program.command = [self.release() / "bin/fenceline", *program.command[1:]]
+        self.do_stop("0")
+
+    def do_leave(self) -> None:
+        self.do_stop("inf")
+
+    def do_start(self) -> None:
+        """Of a machine that is down until further notice."""
+        self.do_kill("0")
 
     def do_pause(self, seconds: str) -> None:
         for program in self._programs:

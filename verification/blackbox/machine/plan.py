@@ -2,7 +2,8 @@
 
 WHO is a shell pattern for machines' names, or 'leader'. Steps that no machine can do to itself,
 such as a split, are for 'outside'. Each action is a method of the machine, with '-' for '_'.
-The steps for 'recorder' are in recorder/cohort.py and recorder/withdrawals.py.
+The steps for 'recorder' are listed in recorder/__main__.py. Two of them only inform the judge:
+'upgraded', and 'expect-calm SECONDS [HOST...]', in which no bystander but those hosts may suffer.
 """
 
 from fnmatch import fnmatchcase

@@ -12,8 +12,8 @@ RESTART_S = 0.5
 
 class Program:
     def __init__(self, command: Sequence[str | Path], log: Path, clock: Clock) -> None:
-        self._command = command
-        self._log = log
+        self.command = command
+        self.log = log
         self._clock = clock
         self._process: subprocess.Popen[bytes] | None = None
         self._start_at = clock.second()
@@ -24,20 +24,23 @@ class Program:
         now = self._clock.second()
         if self._process is None:
             if now >= self._start_at:
-                with self._log.open("ab") as log:
-                    self._process = subprocess.Popen(self._command, stdout=log, stderr=log)
+                with self.log.open("ab") as log:
+                    self._process = subprocess.Popen(self.command, stdout=log, stderr=log)
         elif self._process.poll() is not None:
             down_s = self._down_after_stop_s
             how = "ended with" if down_s is None else "stopped with"
-            self._clock.say(self._log.stem, how, self._process.returncode)
+            self._clock.say(self.log.stem, how, self._process.returncode)
             self.kill(RESTART_S if down_s is None else down_s)
         elif self._resume_at is not None and now >= self._resume_at:
             self._resume_at = None
             self._process.send_signal(signal.SIGCONT)
 
+    def is_running(self) -> bool:
+        return self._process is not None
+
     def pid(self) -> int:
         if self._process is None:
-            raise ProcessLookupError(f"{self._log.stem} is not running")
+            raise ProcessLookupError(f"{self.log.stem} is not running")
         return self._process.pid
 
     def kill(self, down_s: float) -> None:

@@ -5,23 +5,29 @@ import asyncio
 import multiprocessing
 import threading
 import time
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 from machine import plan
 
-from . import bursts, cohort, fetches, load, withdrawals
+from . import bursts, cohort, end_dates, fetches, greedy, load, operations, reads, withdrawals
 from .api import Api
 from .collect import collect
+from .run import Run
 from .sink import Sink
 from .sweeps import Order
 from .tape import FORMAT, Tape, clocks
 
 PROCESSES = 4
+FOR_THE_JUDGE = ("hand-over", "leave", "expect-calm", "upgraded")
+ACTIONS = (*cohort.ACTIONS, *withdrawals.ACTIONS, *operations.COMMANDS, "end-dates", "greedy", *FOR_THE_JUDGE)
 
 
 def arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="recorder", description=__doc__)
-    parser.add_argument("--cluster", type=Path, required=True, help="made by 'fenceline init'")
+    parser.add_argument("--cluster", type=Path, required=True, help="made by 'found'")
+    parser.add_argument("--first-release", type=Path, help="that issues the tokens to withdraw")
     parser.add_argument("--launcher", type=Path, required=True, help="bin/fenceline")
     parser.add_argument("--out", type=Path, required=True, help="a new directory for the record")
     parser.add_argument("--plan", type=Path, required=True, help="for its steps for 'recorder'")
@@ -38,41 +44,43 @@ def arguments() -> argparse.Namespace:
 def main() -> None:
     args = arguments()
     args.out.mkdir()
-    profile = args.cluster / "client.json"
+    profile, steps = args.cluster / "client.json", plan.read(args.plan)
+    for step in steps:
+        if step.who == plan.RECORDER and step.action not in ACTIONS:
+            raise SystemExit(f"the recorder cannot do {step}")
     tickets: multiprocessing.SimpleQueue[str] = multiprocessing.SimpleQueue()
     orders: multiprocessing.SimpleQueue[Order] = multiprocessing.SimpleQueue()
-    whole_plan = plan.read(args.plan)
-    own = [step for step in whole_plan if step.who == plan.RECORDER]
-    steps = [step for step in own if step.action not in withdrawals.ACTIONS]
     to_withdraw = withdrawals.prepare(
-        args.launcher, args.cluster, args.out, [step for step in own if step not in steps]
+        args.first_release / "bin/fenceline" if args.first_release else args.launcher,
+        args.cluster,
+        args.out,
+        [step for step in steps if step.action in withdrawals.ACTIONS],
+        "revoke,grant,audit" if args.first_release else "revoke,lookup,audit",
     )
     load.fill(profile, args.grants)
     start = clocks(ahead_s=max(0, args.start - time.time()))
-    share = (start["at"], args.rate / PROCESSES, args.seconds, tickets.put)
-    loads = [
-        multiprocessing.Process(
-            target=load.run, args=(profile, args.out, f"{args.seed}.{i}", *share)
-        )
-        for i in range(PROCESSES)
+    run = Run(args.cluster, args.launcher, args.out, args.seed, start["at"], args.seconds, steps)
+    upgraded = (run.at_us(run.upgraded_s), args.seconds - run.upgraded_s)
+    jobs: list[Callable[[], None]] = [
+        *(partial(load.record, run, i, args.rate / PROCESSES, tickets.put) for i in range(PROCESSES)),
+        partial(cohort.record, run, args.grants, orders.put),
+        partial(bursts.run, profile, args.out, f"{args.seed}.java", *upgraded, round(args.rate), args.launcher),
+        partial(withdrawals.run, profile, args.out, start["at"], args.seconds, to_withdraw),
+        partial(reads.record, run),
+        partial(end_dates.record, run, tickets.put),
+        partial(greedy.record, run),
+        partial(operations.record, run),
     ]
-    rounds = (f"{args.seed}.cohort", start["at"], args.seconds, args.grants, steps, orders.put)
-    loads.append(multiprocessing.Process(target=cohort.run, args=(profile, args.out, *rounds)))
-    span = (start["at"], args.seconds)
-    java = (f"{args.seed}.java", *span, round(args.rate), args.launcher)
-    loads.append(multiprocessing.Process(target=bursts.run, args=(profile, args.out, *java)))
-    loads.append(
-        multiprocessing.Process(target=withdrawals.run, args=(profile, args.out, *span, to_withdraw))
-    )
+    loads = [multiprocessing.Process(target=job) for job in jobs]
     for process in loads:
         process.start()
 
     tape = Tape(args.out, "sink")
     tape.write("start", format=FORMAT, seconds=args.seconds, **start)
-    for step in whole_plan:
-        if step.action == "hand-over":
-            tape.write("hand-over", hosts=step.who, at=start["at"] + round(step.second * 1e6))
-    sink = Sink(tape, args.seed)
+    for step in steps:
+        if step.action in FOR_THE_JUDGE:
+            tape.write(step.action, hosts=step.who, words=step.words, at=run.at_us(step.second))
+    sink = Sink(tape, args.seed, run.at_us(run.upgraded_s) if run.upgraded_s else 0)
 
     def pass_tickets_on() -> None:
         while True:

@@ -14,6 +14,8 @@ from .tape import Json
 # A node that has stopped answering gets no more calls than this, so that the others stay loaded.
 MOST_CALLS_TO_A_NODE = 40
 PATIENCE_S = 60
+# A node that is down gets no calls for this long after it has refused a connection.
+SHUN_S = 0.3
 
 
 class NoAnswer(Exception):
@@ -29,9 +31,11 @@ class Api:
         self.authorization = {"Authorization": f"Bearer {token}"}
         self._idle: dict[str, list[http.client.HTTPSConnection]] = {n: [] for n in self.nodes}
         self._busy: dict[str, set[object]] = {n: set() for n in self.nodes}
+        self._refused = dict.fromkeys(self.nodes, 0.0)
 
     def any_node(self, rng: random.Random) -> str:
-        free = [n for n in self.nodes if len(self._busy[n]) < MOST_CALLS_TO_A_NODE]
+        up = [n for n in self.nodes if self._refused[n] < time.monotonic() - SHUN_S]
+        free = [n for n in up if len(self._busy[n]) < MOST_CALLS_TO_A_NODE]
         return rng.choice(free or self.nodes)
 
     @contextmanager
@@ -62,6 +66,8 @@ class Api:
             self._idle[node].append(connection)
         except (OSError, http.client.HTTPException, json.JSONDecodeError) as failure:
             connection.close()
+            if isinstance(failure, ConnectionRefusedError):
+                self._refused[node] = time.monotonic()
             raise NoAnswer(repr(failure)) from failure
 
     @contextmanager

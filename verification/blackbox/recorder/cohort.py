@@ -5,18 +5,18 @@ try every ticket of the round, from the moment that they return.
 """
 
 import random
-import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 from machine.plan import Step
 
 from .api import Api, insist
 from .load import BATCH, BULK_TARGETS, Load, idle_grant
+from .run import Run
 from .sweeps import Order
-from .tape import Json, Tape, now_us
+from .tape import Json, Tape
 
+ACTIONS = ("grant", "revoke", "sweep")
 SPACING = 10
 BY_PATIENT_SHARE = 0.1
 BATCHES_AT_ONCE = 8
@@ -73,20 +73,11 @@ class Cohort:
             list(pool.map(self._load.revoke, keys, batches))
 
 
-def run(
-    profile: Path,
-    out: Path,
-    name: str,
-    start_us: int,
-    seconds: float,
-    grants: int,
-    steps: list[Step],
-    order: Callable[[Order], None],
-) -> None:
-    api, tape = Api(profile), Tape(out, "cohort")
-    load = Load(api, tape, name, lambda _: None, start_us, seconds)
+def record(run: Run, grants: int, order: Callable[[Order], None]) -> None:
+    api, tape = Api(run.profile), Tape(run.out, "cohort")
+    load = Load(api, tape, f"{run.seed}.cohort", lambda _: None, run.start_us, run.seconds)
     cohort = Cohort(api, tape, load, grants, order)
-    for step in steps:
-        time.sleep(max(0, start_us + step.second * 1e6 - now_us()) / 1e6)
-        cohort.do(step, start_us)
+    for step in run.steps(*ACTIONS):
+        run.sleep_until(step.second)
+        cohort.do(step, run.start_us)
     tape.close()

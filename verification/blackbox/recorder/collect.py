@@ -3,6 +3,8 @@
 import json
 import random
 import subprocess
+import sys
+import time
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
@@ -22,9 +24,9 @@ def all_receipts(api: Api, node: str) -> Iterator[Json]:
         after = page.get("next")
 
 
-def all_roll_calls(api: Api, node: str, last: int) -> Iterator[Json]:
+def all_roll_calls(api: Api, node: str, first: int, last: int) -> Iterator[Json]:
     """One for each statement. A revoke that has none leaves a gap, for the judge to find."""
-    receipt_id = 1
+    receipt_id = first
     while receipt_id <= last:
         call = insist(api, node, f"/v1/roll-calls/{receipt_id}", also=404)
         if "statement" in call:
@@ -36,12 +38,29 @@ def all_roll_calls(api: Api, node: str, last: int) -> Iterator[Json]:
 def node_digest(profile: Path, last: int, node: str) -> str:
     api = Api(profile)
     insist(api, node, f"/v1/receipts/{last}?wait=20s")
-    receipts = [receipt_digests(receipt) for receipt in all_receipts(api, node)]
-    return digest([receipts, list(all_roll_calls(api, node, last))])
+    receipts, first = [], last
+    for receipt in all_receipts(api, node):
+        receipts.append(receipt_digests(receipt))
+        first = min(first, _first_called(receipt))
+    return digest([receipts, list(all_roll_calls(api, node, first, last))])
+
+
+def _first_called(receipt: Json) -> int:
+    """Release 0.1.0, which wrote format 1, made no roll calls."""
+    return int(receipt["id"]) if receipt["format"] > 1 else sys.maxsize
+
+
+def _members(api: Api) -> list[str]:
+    """A node's API is two ports above its peer address."""
+    while "leader" not in (status := insist(api, None, "/v1/status")):
+        time.sleep(0.3)
+    peers = [node["address"].rsplit(":", 1) for node in status["nodes"]]
+    return [f"{host}:{int(port) + 2}" for host, port in peers]
 
 
 def collect(profile: Path, launcher: Path, out: Path) -> None:
     api, tape = Api(profile), Tape(out, "final")
+    api.nodes = _members(api)
     node = api.nodes[0]
     insist(api, node, "/v1/lookups", {"patient": "p0", "app": "a0", "scope": "labs"})
     status = insist(api, node, "/v1/status")
@@ -50,22 +69,23 @@ def collect(profile: Path, launcher: Path, out: Path) -> None:
     tape.write("status", **status)
     with ProcessPoolExecutor() as pool:
         digests = pool.map(partial(node_digest, profile, last), api.nodes)
-        fenced = _copy_history(api, node, tape)
-        for call in all_roll_calls(api, node, last):
+        fenced, first = _copy_history(api, node, tape)
+        for call in all_roll_calls(api, node, first, last):
             tape.write("roll-call", **call)
         for other, value in zip(api.nodes, digests):
             tape.write("copy", node=other, digest=value)
     _prove_checkpoints(api, out, tape)
     rng = random.Random(last)
     sample = rng.choices(range(1, last + 1), k=SAMPLE) + rng.choices(fenced or [last], k=SAMPLE)
-    _verify(api, sorted(set(sample)), launcher, profile.parent / "receipt.pub", out, tape)
+    _verify(api, sorted(set(sample)), launcher, profile.parent / "auditor.pub", out, tape)
     tape.close()
 
 
-def _copy_history(api: Api, node: str, tape: Tape) -> list[int]:
-    """Returns the ids of the receipts that fence someone who was not merely blocked."""
-    versions, fenced = set(), []
+def _copy_history(api: Api, node: str, tape: Tape) -> tuple[list[int], int]:
+    """Returns the receipts that fence someone who was not merely blocked, and the first with a roll call."""
+    versions, fenced, first = set(), [], sys.maxsize
     for receipt in all_receipts(api, node):
+        first = min(first, _first_called(receipt))
         versions.add(receipt["registry_version"])
         if receipt["fenced"] or receipt["expired_hosts"]:
             fenced.append(receipt["id"])
@@ -73,7 +93,7 @@ def _copy_history(api: Api, node: str, tape: Tape) -> list[int]:
         tape.write("receipt", **receipt | receipt_digests(receipt) | {"fenced": causes})
     for version in versions:
         tape.write("registry", **insist(api, node, f"/v1/registry?version={version}"))
-    return fenced
+    return fenced, first
 
 
 def _prove_checkpoints(api: Api, out: Path, tape: Tape) -> None:

@@ -10,6 +10,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from .api import Api, NoAnswer, insist
+from .run import Run
 from .stream import Streams
 from .tape import Json, Tape, now_us, receipt_digests, without_proof
 
@@ -40,7 +41,10 @@ class Load:
         offer: Callable[[str], None],
         start_us: int,
         seconds: float,
+        upgraded_us: int = 0,
     ) -> None:
+        """Until `upgraded_us`, it makes only calls that both releases answer in the same form."""
+        self._upgraded_us = upgraded_us
         self._api = api
         self._streams = Streams(api)
         self._tape = tape
@@ -62,7 +66,7 @@ class Load:
                 if turn % 2 == 0:
                     other = (self._grant, self._look_up, self._grant)[turn % 3]
                     calls.append(pool.submit(other, self._any_grant()))
-                if turn % GROUP_EVERY == 0:
+                if turn % GROUP_EVERY == 0 and self._upgraded():
                     group = {f"{self.name}/{turn}.{i}": self.any_targets()[0] for i in range(GROUP)}
                     calls.append(pool.submit(self._revoke_group, group))
                 if turn % BULK_EVERY == bulk_turn:
@@ -72,6 +76,9 @@ class Load:
                     calls.append(pool.submit(self._checkpoint))
         for call in calls:
             call.result()
+
+    def _upgraded(self) -> bool:
+        return now_us() > self._upgraded_us
 
     def _any_grant(self) -> Json:
         """A seventh of all calls name the first patient."""
@@ -87,7 +94,7 @@ class Load:
             return [{"patient": grant["patient"]}]
         if draw < 0.04:
             return [grant, self._any_grant(), {"patient": self._any_grant()["patient"]}]
-        if draw < 0.09:
+        if draw < 0.09 and self._upgraded():
             return [{"patient": grant["patient"], "app": grant["app"]}]
         return [grant]
 
@@ -107,7 +114,7 @@ class Load:
     def _attempt(self, key: str, targets: list[Json]) -> bool:
         node = self._api.any_node(self._rng)
         single = len(targets) == 1
-        streamed = single and self._rng.random() < STREAMED_SHARE
+        streamed = single and self._rng.random() < STREAMED_SHARE and self._upgraded()
         event: Json = {"key": key, "targets": targets, "sent": now_us(), "status": 0}
         replies = (self._revoke_by_line if streamed else self._revoke_by_request)(
             node, key, targets
@@ -122,7 +129,7 @@ class Load:
         self._tape.write("revoke", node=node, streamed=streamed, **event)
         if event["status"] == 200 and not complete:
             self._await(event["first"])
-        if event["status"] == 200 and self._rng.random() < ROLL_CALL_SHARE:
+        if event["status"] == 200 and self._rng.random() < ROLL_CALL_SHARE and self._upgraded():
             self._read_roll_call(event["first"])
         return bool(event["status"] == 200)
 
@@ -197,20 +204,20 @@ class Load:
         return bool(completion["complete"])
 
     def _grant(self, grant: Json) -> None:
-        status, reply = self._ask("grant", "/v1/grants", grant | {"epoch": 0})
+        status, reply = self.ask("grant", "/v1/grants", grant | {"epoch": 0})
         if status == 409 and "epoch" in reply:
-            self._ask("grant", "/v1/grants", grant | {"epoch": reply["epoch"]})
+            self.ask("grant", "/v1/grants", grant | {"epoch": reply["epoch"]})
 
     def _look_up(self, grant: Json) -> None:
-        self._ask("lookup", "/v1/lookups", grant)
+        self.ask("lookup", "/v1/lookups", grant)
 
-    def _ask(self, kind: str, path: str, body: Json) -> tuple[int, Json]:
+    def ask(self, kind: str, path: str, body: Json) -> tuple[int, Json]:
         node, sent = self._api.any_node(self._rng), now_us()
         if self._rng.random() < STREAMED_SHARE:
             status, reply = self._ask_by_line(node, kind, body)
         else:
             status, reply = self._api.call(node, path, body, 2)
-        state = {key: reply[key] for key in ("epoch", "ticket") if key in reply}
+        state = {key: reply[key] for key in ("epoch", "ticket", "ends") if key in reply}
         self._tape.write(
             kind, node=node, asked=body, sent=sent, got=now_us(), status=status, **state
         )
@@ -233,7 +240,7 @@ def _outcome(status: int, reply: Json) -> Json:
     """A revoke's first answer, with the targets that it names as their places in the request."""
     outcome: Json = {"got": now_us(), "status": status}
     if status == 200:
-        lists = ("ended_nothing", "live_again")
+        lists = reply.keys() & {"ended_nothing", "live_again"}
         outcome |= reply | {name: [each["index"] for each in reply[name]] for name in lists}
     return outcome
 
@@ -251,15 +258,8 @@ def fill(profile: Path, grants: int) -> None:
         insist(api, api.nodes[0], "/v1/grants/batch?tickets=false", {"grants": batch})
 
 
-def run(
-    profile: Path,
-    out: Path,
-    name: str,
-    start_us: int,
-    rate: float,
-    seconds: float,
-    offer: Callable[[str], None],
-) -> None:
-    tape = Tape(out, f"load-{name}")
-    Load(Api(profile), tape, name, offer, start_us, seconds).run(rate)
+def record(run: Run, number: int, rate: float, offer: Callable[[str], None]) -> None:
+    name = f"{run.seed}.{number}"
+    tape, upgraded_us = Tape(run.out, f"load-{name}"), run.at_us(run.upgraded_s)
+    Load(Api(run.profile), tape, name, offer, run.start_us, run.seconds, upgraded_us).run(rate)
     tape.close()

@@ -35,7 +35,10 @@ FORGED_SHARE = 0.03
 
 
 class Sink:
-    def __init__(self, tape: Tape, seed: str) -> None:
+    def __init__(self, tape: Tape, seed: str, upgraded_us: int = 0) -> None:
+        """It forges no ticket from before `upgraded_us`, since those of 0.1.0 have no tag."""
+        self._upgraded_us = upgraded_us
+        self._untagged: set[str] = set()
         self._tape = tape
         self._rng = random.Random(seed)
         self._tickets: list[str] = []
@@ -44,6 +47,8 @@ class Sink:
         self.sweeps = Sweeps()
 
     def offer(self, ticket: str) -> None:
+        if now_us() < self._upgraded_us:
+            self._untagged.add(ticket)
         self._tickets.append(ticket)
 
     def order(self, order: Order) -> None:
@@ -64,7 +69,7 @@ class Sink:
             await asyncio.sleep(0.1)
         reach = self._rng.choice((20, 20, 20, 1000, 3000, len(self._tickets)))
         ticket = self._tickets[-1 - self._rng.randrange(min(reach, len(self._tickets)))]
-        if self._rng.random() < FORGED_SHARE:
+        if self._rng.random() < FORGED_SHARE and ticket not in self._untagged:
             by = self._rng.choice((1, 2))
             ticket = forge.raised(ticket, by)
             self.record("forged", ticket=ticket, raised=by)
@@ -129,6 +134,8 @@ class Worker:
                 self._swept(self._slice, int(stamp), outcomes)
             case ["parcel", host, kind, fate]:
                 self._sink.record("parcel", host=host, kind=kind, fate=fate, at=now_us())
+            case ["hung", process, since, until]:
+                self._sink.record("hung", process=process, since=int(since), until=int(until))
             case ["arm", millis]:
                 self._limit_us = now_us() + int(int(millis) * 1000 / SLOWEST_RATE)
                 return "armed"

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 Json = dict[str, Any]
-FORMAT = 4
+FORMAT = 5
 
 
 def now_us() -> int:
@@ -38,7 +38,7 @@ def receipt_digests(receipt: Json) -> Json:
     compact = {key: value for key, value in receipt.items() if key not in extras}
     return {
         "id": receipt["id"],
-        "fixed": digest([receipt[key] for key in fixed]),
+        "fixed": digest([receipt.get(key) for key in fixed]),
         "whole": digest(compact) if receipt["state"] == "complete" else None,
     }
 
@@ -49,12 +49,13 @@ def without_proof(roll_call: Json) -> Json:
 
 
 class Tape:
-    def __init__(self, directory: Path, name: str) -> None:
+    def __init__(self, directory: Path, name: str, prefix: str = "") -> None:
+        self._prefix = prefix
         self._file = (directory / f"{name}.jsonl").open("x")
         self._lock = threading.Lock()
 
     def write(self, kind: str, /, **fields: object) -> None:
-        line = json.dumps({"is": kind, **fields}, separators=(",", ":")) + "\n"
+        line = json.dumps({"is": self._prefix + kind, **fields}, separators=(",", ":")) + "\n"
         with self._lock:
             self._file.write(line)
 

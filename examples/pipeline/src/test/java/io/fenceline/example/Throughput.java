@@ -92,7 +92,11 @@ final class Throughput {
 
   private void time(String part) throws Exception {
     switch (part) {
-      case "queues" -> queues();
+      case "queues" -> {
+        queue("idle-100B", 500_000, "x".repeat(100), record -> sink += record.value().length());
+        jsonQueue();
+      }
+      case "json-queue" -> jsonQueue();
       case "sends" -> sends();
       case "exports" -> exports();
       case "store" -> store();
@@ -127,8 +131,7 @@ final class Throughput {
     }
   }
 
-  private void queues() throws Exception {
-    queue("idle-100B", 500_000, "x".repeat(100), record -> sink += record.value().length());
+  private void jsonQueue() throws Exception {
     var json = new ObjectMapper();
     String document =
         json.writeValueAsString(
@@ -254,14 +257,25 @@ final class Throughput {
             guard,
             Caffeine.newBuilder().maximumSize(GRANTS),
             key -> Optional.of(Ticketed.of(tickets.get(key), key)));
-    compare(
-        "cache: hits",
+    Work plainHits =
         () -> {
           for (int i = 0; i < HITS; i++) {
             sink += plain.get(i % GRANTS, key -> key);
           }
           return HITS;
-        },
+        };
+    compare(
+        "cache, fetch: hits",
+        plainHits,
+        () -> {
+          for (int i = 0; i < HITS; i++) {
+            sink += guarded.fetch(i % GRANTS).orElseThrow().uncheckedValue();
+          }
+          return HITS;
+        });
+    compare(
+        "cache, read as a direct effect: hits",
+        plainHits,
         () -> {
           for (int i = 0; i < HITS; i++) {
             guarded.read(i % GRANTS, value -> sink += value);

@@ -37,6 +37,9 @@ record OneMachine(Path file, Path out, LeaseTerms lease, TuningOptions tuning) {
   private static final int PORTS_PER_PART = Site.Port.values().length;
   private static final int EXIT_SECONDS = 10;
 
+  /** Hosts start a few at a time, as hundreds of starting JVMs would starve the log nodes. */
+  private static final int MIN_STARTING_HOSTS = 8;
+
   void run() throws IOException, InterruptedException {
     Workload workload = Workload.read(file);
     DrillCommand.requireNoHistory(out);
@@ -63,10 +66,14 @@ record OneMachine(Path file, Path out, LeaseTerms lease, TuningOptions tuning) {
         for (int node = 0; node < workload.logNodes(); node++) {
           parts.add(start(site, driver, "log", node));
         }
-        for (int host = 0; host < workload.fleet().hosts(); host++) {
-          parts.add(start(site, driver, "host", host));
-        }
-        driver.run();
+        List<Process> hosts = new ArrayList<>();
+        driver.run(() -> {
+          int atOnce = Math.max(MIN_STARTING_HOSTS, Runtime.getRuntime().availableProcessors() / 2);
+          while (hosts.size() < Math.min(workload.fleet().hosts(), driver.readyHosts() + atOnce)) {
+            hosts.add(start(site, driver, "host", hosts.size()));
+            parts.add(hosts.getLast());
+          }
+        });
       }
     } finally {
       Runtime.getRuntime().removeShutdownHook(onInterrupt);

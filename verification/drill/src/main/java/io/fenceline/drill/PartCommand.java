@@ -118,7 +118,7 @@ final class PartCommand implements Callable<Integer> {
       case DRIVER -> {
         DrillCommand.requireNoHistory(out);
         try (Driver leader = new Driver(site)) {
-          leader.run();
+          leader.run(() -> {});
         }
         return DrillCommand.judge(out);
       }

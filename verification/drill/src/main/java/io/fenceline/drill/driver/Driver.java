@@ -1,5 +1,6 @@
 package io.fenceline.drill.driver;
 
+import java.io.UncheckedIOException;
 import io.fenceline.checker.Line;
 import io.fenceline.checker.Recorder;
 import io.fenceline.client.FencelineClient;
@@ -61,15 +62,26 @@ public final class Driver implements AutoCloseable {
     stage.fail(new IllegalStateException(reason));
   }
 
+  /** How many hosts have all their first components under a lease. */
+  public int readyHosts() {
+    return parts.that(peer -> peer.host >= 0 && peer.ready).size();
+  }
+
+  /** Starts more hosts, if there is room. It is called on the driver's thread until all are ready. */
+  public interface HostStarter {
+    void startMore() throws IOException;
+  }
+
   /** Leaves a whole history in the output directory, which says so if the run is void. */
-  public void run() throws IOException, InterruptedException {
+  public void run(HostStarter hosts) throws IOException, InterruptedException {
+    hosts.startMore();
     parts.listen(queue);
     if (!stage.site().besideDriver()) {
       recorder.write(new Line.ClockOffset(Recorder.now(), stage.machine(), 0, 0));
     }
     Duration patience = DELIVERY_PATIENCE;
     try (Traffic traffic = new Traffic(stage, parts, tickets, queue)) {
-      measure(traffic, setUp(traffic));
+      measure(traffic, setUp(traffic, hosts));
       audit(traffic.revoker());
     } catch (RuntimeException e) {
       voided(Stage.causeOf(e));
@@ -86,7 +98,7 @@ public final class Driver implements AutoCloseable {
   }
 
   /** Returns the cluster's status before anything was granted. */
-  private Status setUp(Traffic traffic) throws InterruptedException {
+  private Status setUp(Traffic traffic, HostStarter hosts) throws InterruptedException {
     await(SET_UP_PATIENCE, () -> waitingFor(parts.that(peer -> peer.host < 0 && !peer.ready)));
     Status status = awaitCluster();
     if (status.position() > 0 || status.grants() > 0) {
@@ -99,7 +111,14 @@ public final class Driver implements AutoCloseable {
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     stage.say("loaded %d grants in %.1f s".formatted(loader.loaded(), seconds));
     await(stage.submit(() -> queue.fill(0)), SET_UP_PATIENCE, () -> "queueing the backlog");
-    await(SET_UP_PATIENCE, () -> waitingFor(parts.that(peer -> !peer.ready)));
+    await(SET_UP_PATIENCE, () -> {
+      try {
+        hosts.startMore();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      return waitingFor(parts.that(peer -> !peer.ready));
+    });
     stage.say(workload.fleet().size() + " components hold a lease; warming up");
     double warmUpS = stage.site().tuning().warmUpS();
     await(

@@ -1,5 +1,6 @@
 package io.fenceline.cache;
 
+import java.util.function.Function;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fenceline.base.Ticket;
@@ -26,6 +27,7 @@ public final class GuardedCache<K, V> {
   private final Guard guard;
   private final Loader<K, V> loader;
   private final Cache<K, Ticketed<V>> entries;
+  private final Function<K, @Nullable Ticketed<V>> fill = this::load;
 
   /** Fetches a missing value with the tickets that are stored with it. */
   @FunctionalInterface
@@ -72,8 +74,10 @@ public final class GuardedCache<K, V> {
   public Optional<Ticketed<V>> fetch(K key) {
     try {
       Permit permit = Permit.current();
-      guard.check(permit == null ? List.of() : permit.tickets());
-      return entry(key).map(found -> found.map(value -> value));
+      if (permit != null) {
+        guard.check(permit.tickets());
+      }
+      return entry(key);
     } catch (Refused refused) {
       throw refused.unchecked();
     }
@@ -111,19 +115,33 @@ public final class GuardedCache<K, V> {
     return entry.isPresent();
   }
 
-  /** The entry, which the caller has yet to check. */
+  /** The entry, which a lease has just confirmed. It has no value if it is revoked. */
   private Optional<Ticketed<V>> entry(K key) throws Refused {
     try {
-      Ticketed<V> entry = entries.get(key, this::load);
-      if (entry != null && dropIfDead(key, entry)) {
-        entry = entries.get(key, this::load);
+      while (true) {
+        Ticketed<V> entry = entries.get(key, fill);
+        if (entry == null || confirm(key, entry)) {
+          return Optional.ofNullable(entry);
+        }
       }
-      return Optional.ofNullable(entry);
     } catch (UncheckedRefused failure) {
       if (failure.reason() == Refused.Reason.REVOKED) {
         return Optional.of(Ticketed.revoked(failure.refused()));
       }
       throw failure.refused();
+    }
+  }
+
+  /** False if the entry was dead, and is now dropped. The fill that follows refuses a dead value. */
+  private boolean confirm(K key, Ticketed<V> entry) throws Refused {
+    try {
+      guard.check(entry.tickets());
+      return true;
+    } catch (Refused | IllegalArgumentException failure) {
+      if (dropIfDead(key, entry)) {
+        return false;
+      }
+      throw failure;
     }
   }
 
@@ -145,6 +163,9 @@ public final class GuardedCache<K, V> {
         return null;
       }
       guard.check(loaded.tickets());
+      if (Boolean.getBoolean("fenceline.copy")) {
+        return Ticketed.of(loaded.tickets().stream().map(t -> new Ticket(t.cluster(), t.grant(), t.app(), t.stamp())).toList(), loaded.uncheckedValue()).checkedBy(guard);
+      }
       return loaded.checkedBy(guard);
     } catch (Refused refused) {
       throw refused.unchecked();

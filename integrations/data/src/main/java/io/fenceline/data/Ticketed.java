@@ -99,7 +99,12 @@ public final class Ticketed<T> {
 
   /** The same value for a reader, such as an app: it now also dies with the reader's own grant. */
   public Ticketed<T> and(Ticket reader) {
-    List<Ticket> both = Stream.concat(tickets.stream(), Stream.of(reader)).distinct().toList();
+    if (tickets.contains(reader)) {
+      return this;
+    }
+    List<Ticket> both = new ArrayList<>(tickets.size() + 1);
+    both.addAll(tickets);
+    both.add(reader);
     return new Ticketed<>(both, value, guard, emptiedBy);
   }
 

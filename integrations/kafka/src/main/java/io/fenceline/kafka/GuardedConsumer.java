@@ -94,7 +94,7 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
   public <X extends Exception> int poll(
       Duration timeout, Guard.HandOver<ConsumerRecord<K, V>, X> handler)
       throws X, InterruptedException {
-    return this.<X>step(timeout, () -> this.<X>runNextJobs(handler));
+    return this.<X>step(timeout, () -> this.<X>runJobs(handler));
   }
 
   /**
@@ -190,21 +190,28 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     }
   }
 
-  private <X extends Exception> void runNextJobs(Guard.HandOver<ConsumerRecord<K, V>, X> handler)
+  /** Reads each job's tickets just before it runs, while they are still in the processor's cache. */
+  private <X extends Exception> void runJobs(Guard.HandOver<ConsumerRecord<K, V>, X> handler)
       throws Refused, X {
-    List<Ticketed<ConsumerRecord<K, V>>> jobs = nextJobs();
     try (Series series = new Series(guard)) {
-      for (Ticketed<ConsumerRecord<K, V>> job : jobs) {
+      for (; finished < records.size(); finished++) {
+        ConsumerRecord<K, V> record = records.get(finished);
+        Ticketed<ConsumerRecord<K, V>> job;
+        try {
+          job = Jobs.of(guard, record);
+        } catch (IllegalArgumentException noJob) {
+          series.close();
+          reportNoJob(record, noJob);
+          continue;
+        }
         try {
           series.<ConsumerRecord<K, V>, X>use(job, handler);
         } catch (Refused refused) {
           if (refused.reason() != Refused.Reason.REVOKED) {
             throw refused;
           }
-          ConsumerRecord<K, V> record = job.uncheckedValue();
           skipped.revoked(partitionOf(record), record.offset(), refused);
         }
-        finished++;
       }
     }
   }

@@ -1,6 +1,5 @@
 package io.fenceline.agent;
 
-import io.fenceline.agent.core.Rehearsal;
 import io.fenceline.guard.internal.shm.DamagedFileException;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
@@ -8,7 +7,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -25,13 +23,6 @@ public final class Agent implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
   private static final long POLL_MILLIS = 5;
   private static final long RETRY_MILLIS = 1_000;
-
-  /** By then a new agent has done what cannot wait. */
-  private static final long REHEARSAL_SECONDS = 5;
-
-  static {
-    CompletableFuture.delayedExecutor(REHEARSAL_SECONDS, TimeUnit.SECONDS).execute(Rehearsal::run);
-  }
 
   private final AgentOptions options;
   private final CredentialKeeper credential;

@@ -3,18 +3,13 @@ package io.fenceline.agent;
 import io.fenceline.agent.watchdog.WatchdogStarter;
 import io.fenceline.guard.internal.linux.Descriptor;
 import io.fenceline.guard.internal.linux.Descriptor.Access;
-import io.fenceline.guard.internal.linux.SharedMemory;
-import io.fenceline.guard.internal.shm.GenerationFile;
 import io.fenceline.guard.internal.shm.HostDirectory;
-import io.fenceline.guard.internal.shm.TableLayout;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /** All that one start of an agent holds on its host: the directory, the table and the slots. */
 final class HostResources implements AutoCloseable {
@@ -41,7 +36,6 @@ final class HostResources implements AutoCloseable {
       slots.adopt(kept);
       slots.updateFdStore();
       closers.push(slots::updateFdStore);
-      removeOldFiles();
       table.generationFile().post(directory.generationFile());
       watchdog = new WatchdogStarter(directory.watchdog(), GuardListener.mode(directory));
       closers.push(watchdog::close);
@@ -73,29 +67,7 @@ final class HostResources implements AutoCloseable {
     return lock;
   }
 
-  /** Release 0.1.0 kept its table and slots here. Their guards register again. */
-  private void removeOldFiles() throws IOException {
-    Path old = directory.generationFile();
-    if (GenerationFile.isOldTable(old)) {
-      try (SharedMemory mapped =
-          new SharedMemory(Descriptor.open(old, Access.WRITE), TableLayout.HEADER_BYTES, true)) {
-        Files.delete(old);
-        GenerationFile.retireOldTable(mapped);
-      }
-    }
-    if (Files.isDirectory(directory.oldSlots())) {
-      try (Stream<Path> files = Files.list(directory.oldSlots())) {
-        for (Path file : files.toList()) {
-          Files.deleteIfExists(file);
-        }
-      }
-      Files.delete(directory.oldSlots());
-    }
-  }
-
-  /**
-   * Mends the generation file. Any other damage to the directory takes a new start, which mends it.
-   */
+  /** Repairs the generation file. Any other damage throws, and the restart repairs it. */
   void verify() throws IOException {
     if (!lockName.isInPlace()) {
       throw new IOException(directory.lock() + " was removed or replaced");

@@ -35,10 +35,7 @@ record GuardMapping(
     FdBundle bundle = FdBundle.fetch(directory);
     if (bundle == null) {
       throw new ConnectException(
-          GenerationFile.isOldTable(directory.generationFile())
-              ? "the table in %s has format version 1, and this release reads only version 2; upgrade the host's agent"
-                  .formatted(directory.root())
-              : "no agent has set up %s, or it does not answer".formatted(directory.root()));
+          "no agent has set up %s, or it does not answer".formatted(directory.root()));
     }
     SharedMemory table = null;
     SharedMemory slot = null;

@@ -1,7 +1,6 @@
 package io.fenceline.guard.internal.shm;
 
 import io.fenceline.guard.internal.linux.Memory;
-import io.fenceline.guard.internal.linux.SharedMemory;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,9 +20,7 @@ import org.jspecify.annotations.Nullable;
 public record GenerationFile(long generation, int incarnation) {
   private static final Format FORMAT = new Format("table", TableLayout.FORMAT.magic(), 2);
 
-  /** A shorter file would look damaged to release 0.1.0, which should name the format instead. */
-  private static final int BYTES = TableLayout.HEADER_BYTES;
-
+  private static final int BYTES = 24;
   private static final long GENERATION = 8;
   private static final long INCARNATION = 16;
 
@@ -47,11 +44,6 @@ public record GenerationFile(long generation, int incarnation) {
     }
   }
 
-  /** Whether the file is the table itself, which an agent of release 0.1.0 made. */
-  public static boolean isOldTable(Path path) throws IOException {
-    return Files.isReadable(path) && TableLayout.FORMAT.matches(load(path));
-  }
-
   /** Through streams, since an interrupt would close a channel. */
   private static Memory load(Path path) throws IOException {
     path.getFileSystem().provider().checkAccess(path, AccessMode.READ);
@@ -62,20 +54,14 @@ public record GenerationFile(long generation, int incarnation) {
     }
   }
 
-  /** Tells the guards that have mapped an old table that its generation is over. */
-  public static void retireOldTable(SharedMemory table) {
-    long generation = CheckedWords.get(table.memory(), TableLayout.GENERATION);
-    long retired = Table.STATES.indexOf(Table.State.RETIRED);
-    CheckedWords.write(table.memory(), TableLayout.STATE, generation, retired);
-  }
-
   /** Makes the file say this, in place, so that the guards' locks on it last. */
   public void post(Path path) throws IOException {
     Memory words = Memory.allocate(BYTES);
     FORMAT.write(words);
     CheckedWords.put(words, GENERATION, generation);
     CheckedWords.write(words, INCARNATION, generation, incarnation);
-    if (!Files.isWritable(path)) {
+    // A file of format 1 may still be mapped, so it is replaced and not overwritten.
+    if (!Files.isWritable(path) || TableLayout.FORMAT.matches(load(path))) {
       Files.deleteIfExists(path);
     }
     if (Files.notExists(path) || !Arrays.equals(load(path).toArray(), words.toArray())) {

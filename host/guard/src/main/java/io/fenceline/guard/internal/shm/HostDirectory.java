@@ -34,11 +34,6 @@ public record HostDirectory(Path root, String suffix) {
     return root.resolve("table" + suffix);
   }
 
-  /** Where release 0.1.0 kept its slots. */
-  public Path oldSlots() {
-    return root.resolve("slots");
-  }
-
   /** Whoever connects gets a {@link FdBundle}. */
   public Path listener() {
     return root.resolve("agent.sock" + suffix);

@@ -51,7 +51,14 @@ public final class Agent implements AutoCloseable {
    * @throws IOException if another agent has the directory, or its table has another format version
    */
   public static Agent start(AgentOptions options) throws IOException {
-    return new Agent(options).begin();
+    Agent agent = new Agent(options);
+    try {
+      agent.begin();
+      return agent;
+    } catch (IOException e) {
+      agent.halt();
+      throw e;
+    }
   }
 
   /**
@@ -65,21 +72,19 @@ public final class Agent implements AutoCloseable {
       throws IOException, InterruptedException {
     Agent agent = new Agent(options);
     try {
-      new Standby(options, agent.credential, agent.loop).awaitLock(agent.recovery, onReady);
+      new Standby(options, agent.credential, agent.loop).takeOver(agent.recovery, onReady, agent::begin);
+      return agent;
     } catch (IOException | InterruptedException | RuntimeException e) {
       agent.halt();
       throw e;
     }
-    return agent.begin();
   }
 
-  private Agent begin() throws IOException {
+  private void begin() throws IOException {
     Future<Boolean> started = loop.submit(this::incarnate).awaitUninterruptibly();
-    if (started.isSuccess()) {
-      return this;
+    if (!started.isSuccess()) {
+      throw started.cause() instanceof IOException cause ? cause : new IOException(started.cause());
     }
-    halt();
-    throw started.cause() instanceof IOException cause ? cause : new IOException(started.cause());
   }
 
   private boolean incarnate() throws IOException {

@@ -64,7 +64,7 @@ final class FdRecovery implements AutoCloseable {
   Map<String, Descriptor> claim() throws IOException {
     try (FdBundle rival = FdBundle.fetch(directory)) {
       if (rival != null) {
-        throw new IOException("another agent is running in " + directory.root());
+        throw new DirectoryInUseException(directory.root());
       }
     }
     GenerationFile generationFile = GenerationFile.read(directory.generationFile());

@@ -62,7 +62,7 @@ final class HostResources implements AutoCloseable {
     Descriptor lock = Descriptor.open(directory.lock(), Access.WRITE);
     if (!lock.tryLock()) {
       lock.close();
-      throw new IOException("another agent is running in " + directory.root());
+      throw new DirectoryInUseException(directory.root());
     }
     return lock;
   }

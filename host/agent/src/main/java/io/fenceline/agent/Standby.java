@@ -1,5 +1,6 @@
 package io.fenceline.agent;
 
+import java.nio.file.NoSuchFileException;
 import io.fenceline.guard.internal.linux.Descriptor;
 import io.fenceline.guard.internal.shm.HostDirectory;
 import io.fenceline.protocol.AgentLink;
@@ -20,9 +21,11 @@ import java.util.OptionalLong;
  */
 final class Standby implements Links.Listener {
   private static final long POLL_MILLIS = 5;
+  private static final long RETRY_MILLIS = 100;
 
   private final AgentOptions options;
   private final EventLoop loop;
+  private boolean ready;
 
   // The loop's thread owns these.
   private final Links links;
@@ -39,19 +42,38 @@ final class Standby implements Links.Listener {
     troubles = new TroubleLog(options.directory());
   }
 
+  /** Starts the agent. */
+  interface Start {
+    void run() throws IOException;
+  }
+
   /**
-   * Returns once no agent holds the directory.
+   * Starts the agent once no other holds the directory. A free lock does not prove that the other
+   * has stopped: it also lets go while it repairs its files, and a second standby may be quicker.
    *
    * @param onReady runs once on this thread, if a majority of the nodes answer before then
    * @throws IOException if so many refuse it that no majority is left
    */
-  void awaitLock(FdRecovery recovery, Runnable onReady) throws IOException, InterruptedException {
-    HostDirectory directory = recovery.directory();
-    if (Files.notExists(directory.lock())) {
-      return;
+  void takeOver(FdRecovery recovery, Runnable onReady, Start start)
+      throws IOException, InterruptedException {
+    try {
+      while (true) {
+        awaitLock(recovery, onReady);
+        try {
+          start.run();
+          return;
+        } catch (DirectoryInUseException e) {
+          Thread.sleep(RETRY_MILLIS);
+        }
+      }
+    } finally {
+      loop.execute(links::close);
     }
-    try (Descriptor lock = Descriptor.open(directory.lock(), Descriptor.Access.WRITE)) {
-      boolean ready = false;
+  }
+
+  private void awaitLock(FdRecovery recovery, Runnable onReady)
+      throws IOException, InterruptedException {
+    try (Descriptor lock = Descriptor.open(recovery.directory().lock(), Descriptor.Access.WRITE)) {
       while (!lock.tryLock()) {
         recovery.prefetch();
         if (!ready && isAdmitted(recovery.cluster())) {
@@ -60,8 +82,8 @@ final class Standby implements Links.Listener {
         }
         Thread.sleep(POLL_MILLIS);
       }
-    } finally {
-      loop.execute(links::close);
+    } catch (NoSuchFileException noAgent) {
+      // Nobody can hold a lock that does not exist.
     }
   }
 

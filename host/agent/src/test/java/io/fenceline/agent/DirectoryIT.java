@@ -26,6 +26,8 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -105,6 +107,28 @@ class DirectoryIT extends OnLiveHost {
     }
   }
 
+  /** The running agent lets go of the directory for a moment, to make its files again. */
+  @Test
+  void standbyOutlastsTheAgentsOwnRestart() throws Exception {
+    Guard guard = host.guard("g");
+    CountDownLatch ready = new CountDownLatch(1);
+    var standby = new FutureTask<>(() -> Agent.takeOver(host.options(), ready::countDown));
+    Thread.ofPlatform().daemon().start(standby);
+    ready.await();
+
+    AgentStatus before = host.agent().status();
+    apply(Harm.REMOVED, backUp());
+    await().until(() -> standby.isDone() || servesAgain(before));
+    host.agent().halt();
+
+    try (Agent next = standby.get()) {
+      assertThat(next.awaitServing(LiveHost.PATIENCE)).isTrue();
+      await()
+          .ignoreException(Refused.class)
+          .untilAsserted(() -> guard.run(log.ticket(VALID), _ -> {}));
+    }
+  }
+
   @Test
   void standbyThatCouldNotServeGivesUpAndIsNeverReady() throws Exception {
     Guard guard = host.guard("g");
@@ -148,7 +172,7 @@ class DirectoryIT extends OnLiveHost {
     assertThat(table).hasBinaryContent(later);
   }
 
-  /** The other release is played by a door that hands out a table with no slot format in it. */
+  /** The other release is played by a listener that hands out a table with no slot format in it. */
   @Test
   void anAgentRunsBesideOneOfAnotherReleaseUntilItsGuardsHaveMoved() throws Exception {
     HostDirectory old = new HostDirectory(Files.createDirectories(scratch.resolve("old")));
@@ -184,7 +208,7 @@ class DirectoryIT extends OnLiveHost {
   }
 
   @Test
-  void guardNamesATableOfFormat1AndWorksOnceTheAgentIsUpgraded() throws Exception {
+  void aTableOfFormat1GivesNoLeaseAndIsReplacedByTheAgent() throws Exception {
     Path old = Files.createDirectories(scratch.resolve("old/slots")).getParent();
     Descriptor file = Descriptor.open(Files.createFile(old.resolve("table")), Access.WRITE);
     try (SharedMemory table = new SharedMemory(file, TableLayout.MAPPED_BYTES, true)) {
@@ -193,13 +217,19 @@ class DirectoryIT extends OnLiveHost {
     }
     try (Guard guard = Guard.open(GuardOptions.of(old, "g", "test", "tests"))) {
       assertThatThrownBy(() -> guard.run(log.ticket(VALID), _ -> {}))
-          .hasMessageContaining("format version 1");
+          .hasMessageContaining("no agent has set up");
       try (LiveHost upgraded = new LiveHost(old, GRANTS, Pace.DEFAULT)) {
         assertThat(guard.awaitLease(LiveHost.PATIENCE)).isTrue();
         guard.run(upgraded.log.ticket(VALID), _ -> {});
-        assertThat(old.resolve("slots")).doesNotExist();
+        assertThat(GenerationFile.read(old.resolve("table"))).isNotNull();
       }
     }
+  }
+
+  private boolean servesAgain(AgentStatus before) {
+    AgentStatus now = host.agent().status();
+    return now.serving()
+        && (now.generation() != before.generation() || now.incarnation() > before.incarnation());
   }
 
   private Map<Path, byte[]> backUp() throws IOException {

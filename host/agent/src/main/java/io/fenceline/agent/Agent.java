@@ -72,7 +72,8 @@ public final class Agent implements AutoCloseable {
       throws IOException, InterruptedException {
     Agent agent = new Agent(options);
     try {
-      new Standby(options, agent.credential, agent.loop).takeOver(agent.recovery, onReady, agent::begin);
+      new Standby(options, agent.credential, agent.loop)
+          .takeOver(agent.recovery, onReady, agent::begin);
       return agent;
     } catch (IOException | InterruptedException | RuntimeException e) {
       agent.halt();

@@ -7,6 +7,7 @@ import io.fenceline.guard.internal.linux.SharedMemory;
 import io.fenceline.guard.internal.shm.FdBundle;
 import io.fenceline.guard.internal.shm.GenerationFile;
 import io.fenceline.guard.internal.shm.HostDirectory;
+import io.fenceline.guard.internal.shm.LinkTimings;
 import io.fenceline.guard.internal.shm.Table;
 import io.fenceline.guard.internal.shm.TableLayout;
 import java.io.IOException;
@@ -17,12 +18,8 @@ import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Gets hold of the {@link FdStore} that an earlier agent left, and keeps it across incarnations.
- */
+/** Recovers the {@link FdStore} that an earlier agent left, and keeps it across incarnations. */
 final class FdRecovery implements AutoCloseable {
-  /** A guard that runs answers within 0.5 s. After this long its lease is nearly over anyway. */
-  private static final long TIMEOUT_NANOS = 3_000_000_000L;
 
   private final HostDirectory directory;
   private @Nullable FdStore fdStore;
@@ -36,10 +33,7 @@ final class FdRecovery implements AutoCloseable {
     return directory;
   }
 
-  /**
-   * Gets the descriptor store from the running agent, so that taking over need not wait for a
-   * guard.
-   */
+  /** Gets the fd store from the running agent, so that taking over need not wait for a guard. */
   void prefetch() throws IOException {
     FdBundle bundle = fdStore == null ? FdBundle.fetch(directory) : null;
     if (bundle != null) {
@@ -82,7 +76,7 @@ final class FdRecovery implements AutoCloseable {
         LocalSocket successor = GuardListener.listen(directory, directory.successor())) {
       while (kept.isEmpty()
           && generationFile.isLockedByOthers()
-          && System.nanoTime() - start < TIMEOUT_NANOS) {
+          && System.nanoTime() - start < LinkTimings.FD_RECOVERY_NANOS) {
         try (LocalSocket guard = successor.accept()) {
           for (Descriptor sent : guard == null ? List.<Descriptor>of() : guard.receive(true)) {
             consider(new FdStore(sent), table, kept);

@@ -73,7 +73,7 @@ final class HostResources implements AutoCloseable {
       throw new IOException(directory.lock() + " was removed or replaced");
     }
     table.generationFile().post(directory.generationFile());
-    watchdog.tend();
+    watchdog.startIfWanted();
     if (!listener.isOpen()) {
       throw new IOException(directory.listener() + " was removed or replaced");
     }

@@ -153,7 +153,7 @@ final class SharedSlots implements Slots, AutoCloseable {
     return listenerError.isEmpty() ? fdStoreError : listenerError;
   }
 
-  /** Only once the listener is closed. The slots live on in the descriptor store. */
+  /** Only once the listener is closed. The slots stay open in the fd store. */
   @Override
   public void close() {
     all.forEach(Slot::close);

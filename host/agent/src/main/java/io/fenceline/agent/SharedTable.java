@@ -21,7 +21,7 @@ final class SharedTable implements AutoCloseable {
 
   final TableWriter writer;
 
-  /** For the descriptor store. */
+  /** For the fd store. */
   final Descriptor handle;
 
   private final SharedMemory memory;

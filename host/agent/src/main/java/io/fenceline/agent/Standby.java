@@ -1,8 +1,6 @@
 package io.fenceline.agent;
 
-import java.nio.file.NoSuchFileException;
 import io.fenceline.guard.internal.linux.Descriptor;
-import io.fenceline.guard.internal.shm.HostDirectory;
 import io.fenceline.protocol.AgentLink;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.Hello;
@@ -10,7 +8,7 @@ import io.fenceline.protocol.pb.ToAgent;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.util.BitSet;
 import java.util.OptionalLong;
 

@@ -60,7 +60,7 @@ class AccessIT extends OnLiveHost {
     assertThat(otherUserCan("rm -f table")).isFalse();
     assertThat(otherUserCan("cat agent.lock")).isFalse();
     assertThat(otherUserCan("rm -f agent.sock")).isFalse();
-    // Even with a descriptor of the table or of another's slot, as the descriptor store would give
+    // Even with a descriptor of the table or of another's slot, as the fd store would give
     // it.
     for (Path memory : memories) {
       assertThat(otherUserCan("true >> /proc/self/fd/0", Redirect.from(memory.toFile()))).isFalse();

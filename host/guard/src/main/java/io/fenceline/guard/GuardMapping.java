@@ -14,10 +14,9 @@ import java.nio.file.Files;
 import java.util.List;
 
 /**
- * A table and a slot that the agent sent, with the descriptor store that carries them to the next
- * agent.
+ * A table and a slot that the agent sent, with the fd store that carries them to the next agent.
  *
- * @param generationLock tells an agent that starts that someone has the descriptor store
+ * @param generationLock tells an agent that starts that someone has the fd store
  */
 record GuardMapping(
     HostDirectory directory,

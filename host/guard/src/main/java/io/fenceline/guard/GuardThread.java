@@ -1,7 +1,7 @@
 package io.fenceline.guard;
 
-import io.fenceline.guard.internal.core.GuardCore;
 import io.fenceline.guard.internal.shm.DamagedFileException;
+import io.fenceline.guard.internal.shm.LinkTimings;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.nio.file.NoSuchFileException;
@@ -13,20 +13,13 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A guard's one background thread. It answers the agent's futex, and moves to a new incarnation
- * when the old one's table or slot is lost.
+ * A guard's one background thread. It runs when the agent signals its futex, and moves to a new
+ * incarnation when the old one's table or slot is lost.
  */
 final class GuardThread implements Runnable {
   private static final long RETRY_NANOS = 50_000_000;
   private static final long STACK_BYTES = 256 * 1024;
-  private static final long UNRENEWED_NANOS = 1_000_000_000;
 
-  /**
-   * Unrenewed for this long, its agent may have stopped, and the next cannot ring the futex yet.
-   */
-  private static final long ORPHANED_NANOS = 450_000_000;
-
-  private static final long SUCCESSOR_POLL_NANOS = 100_000_000;
   private static final long CLOSE_MILLIS = 1_000;
 
   private final GuardOptions options;
@@ -114,7 +107,7 @@ final class GuardThread implements Runnable {
   }
 
   private void step(@Nullable Attachment attachment) {
-    long sleepNanos = draining.isEmpty() ? GuardCore.MAX_SLEEP_NANOS : drain();
+    long sleepNanos = draining.isEmpty() ? LinkTimings.MAX_SLEEP_NANOS : drain();
     if (attachment == null && closed && draining.isEmpty()) {
       return;
     }
@@ -132,15 +125,16 @@ final class GuardThread implements Runnable {
     long sleepNanos = attachment.core.wake();
     onWake.run();
     long now = System.nanoTime();
-    if (now - lookedAtNanos >= GuardCore.MAX_SLEEP_NANOS) {
+    if (now - lookedAtNanos >= LinkTimings.MAX_SLEEP_NANOS) {
       lookedAtNanos = now;
-      if (!attachment.core.renewedWithin(UNRENEWED_NANOS) && attachment.isDismissed()) {
+      if (!attachment.core.renewedWithin(LinkTimings.DISMISSAL_CHECK_NANOS)
+          && attachment.isDismissed()) {
         attachment.core.retire("the agent has dismissed this incarnation");
       }
     }
-    if (!attachment.core.renewedWithin(ORPHANED_NANOS)) {
+    if (!attachment.core.renewedWithin(LinkTimings.AGENT_TIMEOUT_NANOS)) {
       attachment.sendFdStore();
-      sleepNanos = Math.min(sleepNanos, SUCCESSOR_POLL_NANOS);
+      sleepNanos = Math.min(sleepNanos, LinkTimings.SUCCESSOR_POLL_NANOS);
     }
     if (!attachment.core.isRetired()) {
       attachment.futex.await(
@@ -157,7 +151,7 @@ final class GuardThread implements Runnable {
   private long drain() {
     long sleepNanos = RETRY_NANOS;
     for (Attachment old : List.copyOf(draining)) {
-      sleepNanos = Math.min(sleepNanos, old.core.tend());
+      sleepNanos = Math.min(sleepNanos, old.core.sweep());
       if (old.core.isDrained()) {
         draining.remove(old);
         old.close();

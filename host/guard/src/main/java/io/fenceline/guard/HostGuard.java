@@ -91,7 +91,7 @@ final class HostGuard implements Guard {
         return permit;
       }
       awaitNextAgent(options);
-      // New grants ring no bell, since that would wake every guard for each of them.
+      // This polls, since the agent wakes no guard for a new grant.
       long before = System.nanoTime();
       LockSupport.parkNanos(Math.min(Math.max(waited / 4, MIN_POLL_NANOS), MAX_POLL_NANOS));
       waited += System.nanoTime() - before;

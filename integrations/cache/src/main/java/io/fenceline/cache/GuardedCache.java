@@ -1,6 +1,5 @@
 package io.fenceline.cache;
 
-import java.util.function.Function;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fenceline.base.Ticket;
@@ -12,6 +11,7 @@ import io.fenceline.guard.UncheckedRefused;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,7 +132,9 @@ public final class GuardedCache<K, V> {
     }
   }
 
-  /** False if the entry was dead, and is now dropped. The fill that follows refuses a dead value. */
+  /**
+   * False if the entry was dead, and is now dropped. The fill that follows refuses a dead value.
+   */
   private boolean confirm(K key, Ticketed<V> entry) throws Refused {
     try {
       guard.check(entry.tickets());
@@ -164,7 +166,12 @@ public final class GuardedCache<K, V> {
       }
       guard.check(loaded.tickets());
       if (Boolean.getBoolean("fenceline.copy")) {
-        return Ticketed.of(loaded.tickets().stream().map(t -> new Ticket(t.cluster(), t.grant(), t.app(), t.stamp())).toList(), loaded.uncheckedValue()).checkedBy(guard);
+        return Ticketed.of(
+                loaded.tickets().stream()
+                    .map(t -> new Ticket(t.cluster(), t.grant(), t.app(), t.stamp()))
+                    .toList(),
+                loaded.uncheckedValue())
+            .checkedBy(guard);
       }
       return loaded.checkedBy(guard);
     } catch (Refused refused) {

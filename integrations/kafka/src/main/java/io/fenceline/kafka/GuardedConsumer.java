@@ -190,7 +190,9 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     }
   }
 
-  /** Reads each job's tickets just before it runs, while they are still in the processor's cache. */
+  /**
+   * Reads each job's tickets just before it runs, while they are still in the processor's cache.
+   */
   private <X extends Exception> void runJobs(Guard.HandOver<ConsumerRecord<K, V>, X> handler)
       throws Refused, X {
     try (Series series = new Series(guard)) {

@@ -115,7 +115,7 @@ final class Attachment implements Program.Onlooker {
     }
     long beganNanos = time.now();
     look();
-    long sleepNanos = core.isRetired() ? core.tend() : core.wake();
+    long sleepNanos = core.isRetired() ? core.sweep() : core.wake();
     if (core.isRetired()) {
       retiredNanos = Math.min(retiredNanos, beganNanos);
     } else if (!worker.host.slots.contains(slot) && !core.renewedWithin(SECONDS)) {

@@ -1,6 +1,7 @@
 package io.fenceline.agent.core;
 
 import io.fenceline.base.LeaseTerms;
+import io.fenceline.guard.internal.shm.LinkTimings;
 import io.fenceline.protocol.pb.Lease;
 import io.fenceline.protocol.pb.Renew;
 import java.util.ArrayDeque;
@@ -8,7 +9,6 @@ import java.util.Deque;
 
 /** The agent's lease from the log. It runs from the moment of asking, so a late answer is dead. */
 final class AgentLease {
-  private static final int RENEWALS_PER_LEASE = 14;
   private static final int MAX_OUTSTANDING = 32;
 
   /** A request's name is the clock's reading when it was made. */
@@ -58,7 +58,7 @@ final class AgentLease {
 
   Renew.Builder request(long nowNanos, long position, long digest) {
     append(requests, new Request(nowNanos, position));
-    renewAtNanos = stagger.nextBeat(nowNanos, terms.leaseNanos() / RENEWALS_PER_LEASE);
+    renewAtNanos = stagger.nextBeat(nowNanos, terms.leaseNanos() / LinkTimings.RENEWALS_PER_LEASE);
     return Renew.newBuilder().setRequest(nowNanos).setPosition(position).setDigest(digest);
   }
 

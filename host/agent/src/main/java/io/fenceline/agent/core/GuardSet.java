@@ -9,6 +9,7 @@ import io.fenceline.agent.core.GuardState.Limits;
 import io.fenceline.agent.shm.TableWriter;
 import io.fenceline.base.Clock;
 import io.fenceline.guard.internal.shm.DamagedFileException;
+import io.fenceline.guard.internal.shm.LinkTimings;
 import io.fenceline.protocol.pb.Amend;
 import io.fenceline.protocol.pb.Departure;
 import io.fenceline.protocol.pb.Enrolment;
@@ -31,12 +32,6 @@ final class GuardSet {
   private static final long MIN_POLL_NANOS = 100_000;
   private static final long MAX_POLL_NANOS = MILLIS;
   private static final long ASK_POLL_NANOS = 4 * MILLIS;
-
-  /** Guards ask for a routine lease one by one over this long. That is also their roll call. */
-  private static final long STAGGER_NANOS = 64 * MILLIS;
-
-  /** Long enough for a collector's pause, and short enough for a roll call within a second. */
-  private static final long SILENT_NANOS = 200 * MILLIS;
 
   /** A wake-up takes the kernel 5 to 10 µs. After so many, the thread looks for a feed. */
   private static final int MAX_WAKEUPS = 8;
@@ -128,16 +123,18 @@ final class GuardSet {
    * Has all guards ask for a lease if the agent's own is new, and any that has become fit for one.
    */
   void offerLeases(boolean renewed, long nowNanos) throws DamagedFileException {
-    // Guards may take their time over a routine offer, if they have had it for the last one.
+    // The offer is spread out only if the last one is over, and no renewal was missed since.
     long sinceLast = nowNanos - renewedNanos;
-    boolean routine = sinceLast >= 2 * STAGGER_NANOS && sinceLast <= lease.terms().leaseNanos() / 7;
+    long periodNanos = lease.terms().leaseNanos() / LinkTimings.RENEWALS_PER_LEASE;
+    boolean routine =
+        sinceLast >= 2 * LinkTimings.OFFER_SPREAD_NANOS && sinceLast <= 2 * periodNanos;
     boolean offered = renewed;
     for (GuardState guard : byId.values()) {
       if (guard.offerLease(table.position(), table.leaseSerial() + 1) || (renewed && !routine)) {
         offered = true;
         guard.wakeBy(nowNanos);
       } else if (renewed) {
-        guard.wakeWithin(nowNanos, STAGGER_NANOS);
+        guard.wakeWithin(nowNanos, LinkTimings.OFFER_SPREAD_NANOS);
       }
     }
     if (offered && recalled) {
@@ -201,6 +198,7 @@ final class GuardSet {
         guard.wakeBy(now);
       }
       plan(guard, now);
+      assert guard.invariantsHold(table, lease);
     }
   }
 
@@ -208,7 +206,7 @@ final class GuardSet {
     return new Limits(
         nowNanos,
         nowNanos - pace.grace().toNanos(),
-        nowNanos - SILENT_NANOS,
+        nowNanos - LinkTimings.ANSWER_TIMEOUT_NANOS,
         nowNanos - lease.terms().fenceWaitNanos(),
         pace.roundSpacing().toNanos());
   }
@@ -270,6 +268,8 @@ final class GuardSet {
       acknowledged = Math.min(acknowledged, guard.acknowledgedThrough(limits));
     }
     Report.Builder report = Report.newBuilder().setThrough(through).setRosterVersion(rosterVersion);
+    assert acknowledged <= table.position() && through <= table.position()
+        : "reported beyond the table";
     int room = MAX_HELD_LISTED;
     for (GuardState guard : byId.values()) {
       Laggard laggard = guard.laggard(through, limits, room);

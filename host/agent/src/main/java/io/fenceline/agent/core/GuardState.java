@@ -8,6 +8,7 @@ import io.fenceline.agent.shm.AgentSlot;
 import io.fenceline.agent.shm.TableWriter;
 import io.fenceline.base.Clock;
 import io.fenceline.guard.internal.shm.DamagedFileException;
+import io.fenceline.guard.internal.shm.LinkTimings;
 import io.fenceline.protocol.pb.Cause;
 import io.fenceline.protocol.pb.ComponentInfo;
 import io.fenceline.protocol.pb.Departure;
@@ -23,9 +24,6 @@ import org.jspecify.annotations.Nullable;
 final class GuardState {
   private static final long EXIT_CHECK_NANOS = 3 * MILLIS;
 
-  /** Each offer of a lease has it acknowledge. Without offers, it is woken for that this often. */
-  private static final long ROLL_CALL_NANOS = 350 * MILLIS;
-
   private static final long NOT_OFFERED = Long.MAX_VALUE;
 
   private final long id;
@@ -34,7 +32,8 @@ final class GuardState {
   private final Wakeups wakeups = new Wakeups();
 
   /**
-   * Null once the slot is lost: missing or damaged. Nothing is vouched for until the lease is out.
+   * Null once the slot is lost: missing or damaged. Receipts then wait until the guard's lease has
+   * expired.
    */
   private Slots.@Nullable Found found;
 
@@ -78,6 +77,19 @@ final class GuardState {
       member = value;
       firstSerialOffered = NOT_OFFERED;
     }
+  }
+
+  /** For {@code assert}, after each poll. */
+  boolean invariantsHold(TableWriter table, AgentLease lease) {
+    assert scannedThrough <= table.position() : "scanned for revokes that the table lacks";
+    assert acknowledged <= table.position() : "acknowledged revokes that the table lacks";
+    assert answered <= asked : "answered a request that was not made";
+    assert asked <= table.leaseSerial() : "asked for a lease that was not offered";
+    assert leaseEndNanos <= leaseAskedNanos + lease.terms().leaseNanos()
+        : "the guard's lease outlasts the agent's lease that it came from";
+    assert member != null || firstSerialOffered == NOT_OFFERED
+        : "offered a lease outside the registry";
+    return true;
   }
 
   private boolean isLive() {
@@ -142,7 +154,7 @@ final class GuardState {
     } else if (slot.isListening()) {
       wakeups.dueForNews(position, limits.listenerSpacingNanos());
     } else if (acknowledged < position) {
-      wakeups.dueForNews(position, ROLL_CALL_NANOS);
+      wakeups.dueForNews(position, LinkTimings.ROLL_CALL_NANOS);
     }
   }
 

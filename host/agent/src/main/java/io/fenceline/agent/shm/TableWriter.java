@@ -39,7 +39,7 @@ public final class TableWriter {
   private boolean hasCluster;
   private Table.State state = Table.State.SERVING;
 
-  // A page that was put back from an older copy holds sound cells, but changes their sum.
+  // A page that was put back from an older copy holds valid cells, but changes their sum.
   private long sumOfCells;
   private long sumScrubbed;
   private int nextToScrub;
@@ -158,7 +158,7 @@ public final class TableWriter {
     hasCluster = true;
   }
 
-  /** Writes them unless they are there, which also mends damage. */
+  /** Writes them unless they are there, which also repairs damage. */
   public void setTags(TicketTags tags) {
     if (!tags.equals(table.storedTags())) {
       CheckedWords.put(memory, TableLayout.TAGS, tags.key0());

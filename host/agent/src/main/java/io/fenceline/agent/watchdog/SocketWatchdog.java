@@ -30,10 +30,10 @@ public final class SocketWatchdog {
 
   private static final long UNWANTED_NANOS = 2_000_000_000;
 
-  private record Loan(Descriptor socket, TimerFd timer) {}
+  private record Watched(Descriptor socket, TimerFd timer) {}
 
   /** One component's process. */
-  private record Lender(LocalSocket link, List<Loan> sockets) {}
+  private record Lender(LocalSocket link, List<Watched> sockets) {}
 
   private final Clock clock = Clock.system();
   private final KernelTimer killTimer = new KernelTimer(clock);
@@ -103,7 +103,7 @@ public final class SocketWatchdog {
         !got.isEmpty();
         got = lender.link().receive(false)) {
       if (got.size() == 2) {
-        lender.sockets().add(new Loan(got.get(0), new TimerFd(got.get(1))));
+        lender.sockets().add(new Watched(got.get(0), new TimerFd(got.get(1))));
       } else {
         got.forEach(Descriptor::close);
       }
@@ -114,8 +114,8 @@ public final class SocketWatchdog {
   private long sweep() {
     long silenceNanos = SILENCE_NANOS;
     for (Lender lender : lenders) {
-      List<Loan> kept = new ArrayList<>();
-      for (Loan watched : lender.sockets()) {
+      List<Watched> kept = new ArrayList<>();
+      for (Watched watched : lender.sockets()) {
         long leftNanos = watched.timer().leftNanos();
         if (leftNanos == 0 || WatchedSocket.isEnded(leftNanos)) {
           end(watched, leftNanos == 0);
@@ -130,7 +130,7 @@ public final class SocketWatchdog {
     return silenceNanos;
   }
 
-  private static void end(Loan watched, boolean reset) {
+  private static void end(Watched watched, boolean reset) {
     try (Descriptor copy = watched.socket();
         TimerFd timer = watched.timer()) {
       if (reset) {

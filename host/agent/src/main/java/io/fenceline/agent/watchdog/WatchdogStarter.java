@@ -52,11 +52,11 @@ public final class WatchdogStarter implements AutoCloseable {
   public WatchdogStarter(Path address, int mode) throws IOException {
     this.address = address;
     this.mode = mode;
-    tend();
+    startIfWanted();
   }
 
   /** Call it often. It does not wait. */
-  public void tend() throws IOException {
+  public void startIfWanted() throws IOException {
     if (Files.notExists(address)) {
       close();
       running = CompletableFuture.completedFuture(null);

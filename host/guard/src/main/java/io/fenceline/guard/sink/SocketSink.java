@@ -151,7 +151,7 @@ public final class SocketSink implements AutoCloseable {
     return least;
   }
 
-  private void armLoan() {
+  private void armWatchdog() {
     if (watched != null) {
       watched.arm();
     }
@@ -193,7 +193,7 @@ public final class SocketSink implements AutoCloseable {
         hold.tickets.forEach(ticket -> byTicket.put(ticket, hold));
         added = used.add(hold);
         Unfinished.add(this);
-        armLoan();
+        armWatchdog();
       }
     } finally {
       if (!added) {
@@ -249,7 +249,7 @@ public final class SocketSink implements AutoCloseable {
         }
       }
       if (holds.removeIf(hold -> hold.released)) {
-        armLoan();
+        armWatchdog();
       }
     }
     if (holds.isEmpty()) {

@@ -1,6 +1,5 @@
 package io.fenceline.drill.driver;
 
-import java.io.UncheckedIOException;
 import io.fenceline.checker.Line;
 import io.fenceline.checker.Recorder;
 import io.fenceline.client.FencelineClient;
@@ -14,6 +13,7 @@ import io.fenceline.drill.workload.Strike;
 import io.fenceline.drill.workload.Workload;
 import io.fenceline.receipt.Verifier;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
@@ -67,7 +67,9 @@ public final class Driver implements AutoCloseable {
     return parts.that(peer -> peer.host >= 0 && peer.ready).size();
   }
 
-  /** Starts more hosts, if there is room. It is called on the driver's thread until all are ready. */
+  /**
+   * Starts more hosts, if there is room. It is called on the driver's thread until all are ready.
+   */
   public interface HostStarter {
     void startMore() throws IOException;
   }
@@ -111,14 +113,16 @@ public final class Driver implements AutoCloseable {
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     stage.say("loaded %d grants in %.1f s".formatted(loader.loaded(), seconds));
     await(stage.submit(() -> queue.fill(0)), SET_UP_PATIENCE, () -> "queueing the backlog");
-    await(SET_UP_PATIENCE, () -> {
-      try {
-        hosts.startMore();
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-      return waitingFor(parts.that(peer -> !peer.ready));
-    });
+    await(
+        SET_UP_PATIENCE,
+        () -> {
+          try {
+            hosts.startMore();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+          return waitingFor(parts.that(peer -> !peer.ready));
+        });
     stage.say(workload.fleet().size() + " components hold a lease; warming up");
     double warmUpS = stage.site().tuning().warmUpS();
     await(

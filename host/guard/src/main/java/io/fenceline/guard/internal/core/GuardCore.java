@@ -6,6 +6,7 @@ import io.fenceline.base.Ticket;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Enforcement;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.internal.shm.LinkTimings;
 import io.fenceline.guard.internal.shm.SlotLayout;
 import io.fenceline.guard.internal.shm.Table;
 import java.time.Duration;
@@ -23,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Its own monitor guards asking for a lease and taking one, and comes before any lane's.
  */
 public final class GuardCore {
-  /** The longest that {@link #wake} lets its caller sleep. */
-  public static final long MAX_SLEEP_NANOS = 500_000_000;
 
   private final Table table;
   private final GuardSlot slot;
@@ -58,8 +57,8 @@ public final class GuardCore {
   }
 
   /**
-   * Acknowledges, renews and aborts. Call it when the futex rings, and at the latest after the time
-   * that it returns, in nanoseconds.
+   * Acknowledges, renews and aborts. Call it when the agent signals the futex, and at the latest
+   * after the time that it returns, in nanoseconds.
    */
   public long wake() {
     // Before the lock, so that a busy worker cannot delay a receipt.
@@ -78,21 +77,23 @@ public final class GuardCore {
       if (retiredBecause == null) {
         lease.askIfOffered(table.leaseSerial());
       }
-      return tend();
+      return sweep();
     }
   }
 
   /**
    * The part of {@link #wake} that aborts and ends effects. It is all that a retired core needs.
    */
-  public synchronized long tend() {
+  public synchronized long sweep() {
     long now = clock.bootNanos();
     // An effect may begin during the sleep, and nothing wakes the sleeper for its abort.
-    long next = Math.min(now + MAX_SLEEP_NANOS, lease.nextAbortNanos(abortLeadNanos, now));
+    long next =
+        Math.min(now + LinkTimings.MAX_SLEEP_NANOS, lease.nextAbortNanos(abortLeadNanos, now));
     synchronized (lanes.main) {
       for (Lane lane : lanes.all()) {
         synchronized (lane) {
-          next = Math.min(next, tend(lane, now));
+          next = Math.min(next, sweep(lane, now));
+          assert lane.invariantsHold(lease.endNanos());
         }
       }
       lanes.dropEmptySides();
@@ -101,7 +102,7 @@ public final class GuardCore {
   }
 
   /** Returns when the lane next needs it. */
-  private long tend(Lane lane, long now) {
+  private long sweep(Lane lane, long now) {
     long next = Long.MAX_VALUE;
     for (int i = lane.size() - 1; i >= 0; i--) {
       OpenEffect effect = lane.get(i);
@@ -183,9 +184,10 @@ public final class GuardCore {
 
   private @Nullable OpenEffect begin(Lane lane, List<Ticket> tickets, EffectOptions options)
       throws Refused {
+    assert Thread.holdsLock(lane) && !lane.shut;
     long endNanos = lease.endNanos();
-    // This first look only spares the agent a stale ticket and the kernel a call.
-    boolean ready = check.allCurrent(tickets) && !isHeldUp(lane, null);
+    // This early check is only a shortcut: it keeps stale tickets out of the slot.
+    boolean ready = check.allCurrent(tickets) && !isRecalledFor(lane, null);
     long now = clock.bootNanos();
     requireRoom(options, endNanos - now);
     if (!ready) {
@@ -213,13 +215,17 @@ public final class GuardCore {
     return List.of(new Ticket(0, SlotLayout.EVERY_GRANT, 0, stamp));
   }
 
-  /** The check that counts. The tickets are showing, and the timer is armed if it is needed. */
+  /**
+   * The check that safety rests on. The tickets are in the slot, and the timer is armed if it is
+   * needed.
+   */
   private boolean confirm(OpenEffect effect, EffectOptions options, long endNanos, long now)
       throws Refused {
-    if (!check.stillCurrent(effect.tickets) || isHeldUp(effect.lane, effect)) {
+    if (!check.stillCurrent(effect.tickets) || isRecalledFor(effect.lane, effect)) {
       return false;
     }
     requireRoom(options, endNanos - now);
+    assert effect.index >= 0 : "the effect was checked before it was shown";
     if (!effect.direct) {
       effect.deadlineNanos = now + options.budget().toNanos();
       effect.overNanos = surelyAfter(effect.deadlineNanos, now);
@@ -237,12 +243,12 @@ public final class GuardCore {
 
   /** Whether such an effect would be started now under a current ticket. */
   public boolean hasRoom(EffectOptions options) {
-    return leaseCovers(options) && !isHeldUp(lanes.main, null);
+    return leaseCovers(options) && !isRecalledFor(lanes.main, null);
   }
 
-  /** Whether only a recall holds such an effect up, so that the next agent is worth waiting for. */
+  /** Whether only a recall prevents such an effect, so that the next agent is worth waiting for. */
   public boolean awaitsNextAgent(EffectOptions options) {
-    return leaseCovers(options) && isHeldUp(lanes.main, null);
+    return leaseCovers(options) && isRecalledFor(lanes.main, null);
   }
 
   /**
@@ -250,7 +256,7 @@ public final class GuardCore {
    * may go on in the main lane: the agent is waiting for that other effect, and so will not see the
    * slot empty in between.
    */
-  private boolean isHeldUp(Lane lane, @Nullable OpenEffect starting) {
+  private boolean isRecalledFor(Lane lane, @Nullable OpenEffect starting) {
     if (!lease.isRecalled(table)) {
       return false;
     }
@@ -291,7 +297,7 @@ public final class GuardCore {
       synchronized (lanes.main) {
         lanes.closeSides();
       }
-      tend();
+      sweep();
       slot.release();
     }
   }

@@ -36,7 +36,9 @@ final class GuardLease {
     return endNanos;
   }
 
-  /** Whether slot and table are sound, and the table is no older than any this guard knew of. */
+  /**
+   * Whether slot and table are undamaged, and the table is no older than any this guard knew of.
+   */
   boolean fits(Table table) {
     // Each is read before the table, since both may rise meanwhile.
     long seen = slot.acknowledged();

@@ -139,7 +139,7 @@ public final class GuardSlot implements Entries {
     return usedCount + tickets <= SlotLayout.MAX_OPEN_TICKETS;
   }
 
-  /** Lets the agent rely on a scan alone again, if there were too many effects for that. */
+  /** Makes the count in the length of the file exact again, so that a scan alone suffices. */
   void makeExact() {
     shown.makeExact();
   }

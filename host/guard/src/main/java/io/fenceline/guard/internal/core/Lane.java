@@ -78,6 +78,23 @@ final class Lane {
     entries.hide(effect.entries);
   }
 
+  /** For {@code assert}, after each wake-up of the guard. */
+  boolean invariantsHold(long leaseEndNanos) {
+    int direct = 0;
+    for (int i = 0; i < open.size(); i++) {
+      OpenEffect effect = open.get(i);
+      assert effect.index == i : "an effect is not at its index";
+      assert effect.deadlineNanos <= leaseEndNanos : "a deadline is beyond the lease";
+      if (effect.needsTimer()) {
+        direct++;
+        assert armedForNanos <= effect.deadlineNanos : "the timer would fire after a deadline";
+      }
+    }
+    assert direct == timed : "the count of direct effects is wrong";
+    assert direct > 0 || armedForNanos == UNARMED : "the timer is armed with nothing open";
+    return true;
+  }
+
   int size() {
     return open.size();
   }

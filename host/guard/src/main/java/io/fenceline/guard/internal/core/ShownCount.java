@@ -38,7 +38,9 @@ final class ShownCount {
     publish(true);
   }
 
-  /** Any thread may ask. A slot that has lost an effect is spoiled, so that the agent drops it. */
+  /**
+   * Any thread may ask. A slot that has lost an effect is invalidated, so that the agent drops it.
+   */
   boolean isIntact() {
     long expected = count;
     if (CheckedWords.read(memory, SlotLayout.SHOWN, id, CheckedWords.MAX_VALUE) >= expected) {
@@ -83,7 +85,7 @@ final class ShownCount {
     return !busy || tryToPublish(false);
   }
 
-  /** Makes the length exact again. Gather first. */
+  /** Makes the length exact again. Disable the ranges first. */
   void makeExact() {
     busy = busy && !tryToPublish(true);
     callsLeft = MOST_SYSTEM_CALLS;

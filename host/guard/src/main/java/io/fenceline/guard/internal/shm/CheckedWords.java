@@ -14,8 +14,8 @@ public final class CheckedWords {
   public static final long DAMAGED = -1;
   public static final long MAX_VALUE = (1L << 48) - 1;
 
-  private static final long SPREAD = 0x9e3779b97f4a7c15L;
-  private static final long GATHER = 0xf1de83e19937733dL;
+  private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
+  private static final long INVERSE = 0xf1de83e19937733dL;
 
   private CheckedWords() {}
 
@@ -36,21 +36,21 @@ public final class CheckedWords {
   }
 
   public static long encode(long value, long offset, long salt) {
-    return (value ^ mask(offset, salt)) * GATHER;
+    return (value ^ mask(offset, salt)) * INVERSE;
   }
 
   public static long decode(long stored, long offset, long salt, long max) {
-    long value = (stored * SPREAD) ^ mask(offset, salt);
+    long value = (stored * MULTIPLIER) ^ mask(offset, salt);
     return value >= 0 && value <= max ? value : DAMAGED;
   }
 
   public static int encodeCell(int epoch, long offset, long salt) {
-    return (epoch ^ cellMask(offset, salt)) * (int) GATHER;
+    return (epoch ^ cellMask(offset, salt)) * (int) INVERSE;
   }
 
   /** The caller rejects a result that is negative or above the table's highest epoch. */
   public static int decodeCell(int stored, long offset, long salt) {
-    return (stored * (int) SPREAD) ^ cellMask(offset, salt);
+    return (stored * (int) MULTIPLIER) ^ cellMask(offset, salt);
   }
 
   private static int cellMask(long offset, long salt) {
@@ -63,8 +63,8 @@ public final class CheckedWords {
 
   /** Detects accidents, not forgery. */
   public static long hash(long a, long b) {
-    long mixed = (a ^ b) * SPREAD;
-    return (mixed ^ (mixed >>> 32) ^ a) * GATHER;
+    long mixed = (a ^ b) * MULTIPLIER;
+    return (mixed ^ (mixed >>> 32) ^ a) * INVERSE;
   }
 
   public static long get(Memory memory, long offset) {

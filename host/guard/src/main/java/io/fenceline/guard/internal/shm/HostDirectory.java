@@ -44,7 +44,7 @@ public record HostDirectory(Path root, String suffix) {
     return root.resolve("watchdog.sock");
   }
 
-  /** Exists while an agent that starts is waiting for a guard to send it the descriptor store. */
+  /** Exists while an agent that starts is waiting for a guard to send it the fd store. */
   public Path successor() {
     return root.resolve("heir.sock" + suffix);
   }

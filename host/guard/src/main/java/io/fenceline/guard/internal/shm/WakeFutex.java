@@ -31,10 +31,10 @@ public final class WakeFutex {
   }
 
   /**
-   * Sleeps until the next ring, or less. Only the thread that will unmap the slot may call it.
+   * Sleeps until the next wake-up, or less. Only the thread that will unmap the slot may call it.
    *
    * @param nanoTime the latest return, on the scale of {@link System#nanoTime}
-   * @param listening whether the agent should ring for any revoke, and not only for an abort
+   * @param listening whether the agent should wake it for any revoke, and not only for an abort
    */
   public void await(long seenWakeCount, long nanoTime, boolean listening) {
     CheckedWords.put(slot, SlotLayout.LISTENING, listening ? 1 : 0);

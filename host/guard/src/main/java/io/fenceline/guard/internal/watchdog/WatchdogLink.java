@@ -16,9 +16,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/** This process's connection to one host's socket watchdog. It keeps the loans' timers current. */
+/**
+ * This process's connection to one host's socket watchdog. It keeps the watched sockets' timers
+ * current.
+ */
 final class WatchdogLink {
-  private static final long TEND_NANOS = 100_000_000;
+  private static final long REFRESH_NANOS = 100_000_000;
   private static final long RETRY_NANOS = 2_000_000;
   private static final long TIMEOUT_NANOS = 15_000_000_000L;
   private static final Map<Path, WatchdogLink> LINKS = new ConcurrentHashMap<>();
@@ -34,7 +37,7 @@ final class WatchdogLink {
   private WatchdogLink(Path hostDirectory) {
     address = new HostDirectory(hostDirectory).watchdog();
     try (Permit.Scope ours = Permit.outside()) {
-      Daemons.schedule(this::tend, TEND_NANOS);
+      Daemons.schedule(this::refresh, REFRESH_NANOS);
     }
   }
 
@@ -76,8 +79,8 @@ final class WatchdogLink {
     return true;
   }
 
-  /** Also lends everything again to a watchdog that has taken a dead one's place. */
-  private void tend() {
+  /** Also registers every socket again if the watchdog was restarted. */
+  private void refresh() {
     try {
       sockets.removeIf(WatchedSocket::isClosed);
       sockets.forEach(WatchedSocket::arm);
@@ -87,7 +90,7 @@ final class WatchdogLink {
         }
       }
     } finally {
-      Daemons.schedule(this::tend, TEND_NANOS);
+      Daemons.schedule(this::refresh, REFRESH_NANOS);
     }
   }
 

@@ -36,9 +36,9 @@ public final class WatchedSocket implements AutoCloseable {
   long registeredOn = -1;
 
   /**
-   * Nothing is lent until {@link #register}.
+   * The watchdog gets nothing until {@link #register}.
    *
-   * @param socket must stay open until the loan is closed
+   * @param socket must stay open until this is closed
    * @param leftNanos the time to the earliest deadline of the socket's bytes, or {@code
    *     Long.MAX_VALUE} if there is none. Another thread asks too, so it must not wait for a caller
    *     of this class.
@@ -51,7 +51,7 @@ public final class WatchedSocket implements AutoCloseable {
     timer.setTo(Clock.system().bootNanos() + IDLE_NANOS);
   }
 
-  /** Has the host's watchdog started in the background, so that the first loan need not wait. */
+  /** Has the host's watchdog started in the background, so that the first socket need not wait. */
   public static void prepare(Path hostDirectory) {
     WatchdogLink.of(hostDirectory).prepare();
   }

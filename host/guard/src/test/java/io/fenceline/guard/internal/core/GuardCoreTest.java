@@ -15,6 +15,7 @@ import io.fenceline.guard.GuardOptions;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.internal.linux.Memory;
+import io.fenceline.guard.internal.shm.LinkTimings;
 import io.fenceline.guard.internal.shm.SlotLayout;
 import io.fenceline.guard.internal.shm.Table;
 import io.fenceline.guard.internal.shm.TableLayout;
@@ -197,7 +198,7 @@ class GuardCoreTest {
     host.ask();
     assertThat(guard.wake()).as("the answer may be a short lease").isLessThanOrEqualTo(50 * MILLIS);
     host.nowNanos += 10_000 * MILLIS;
-    assertThat(guard.wake()).isEqualTo(GuardCore.MAX_SLEEP_NANOS);
+    assertThat(guard.wake()).isEqualTo(LinkTimings.MAX_SLEEP_NANOS);
   }
 
   @Test

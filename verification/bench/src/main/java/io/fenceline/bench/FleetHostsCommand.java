@@ -1,5 +1,7 @@
 package io.fenceline.bench;
 
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fenceline.agent.Agent;
@@ -34,6 +36,7 @@ import picocli.CommandLine.Option;
 final class FleetHostsCommand implements Callable<Integer> {
   static final int SAMPLE_MILLIS = 20;
   private static final int STARTERS = 8;
+  private static final int SETTLE_MILLIS = 2_000;
   private static final int FOLLOWED_AGENTS = 16;
 
   /** A guard that keeps its lease runs its effects in one of this many samples. */
@@ -78,6 +81,9 @@ final class FleetHostsCommand implements Callable<Integer> {
     FleetChecks checks = new FleetChecks(tickets(files), plan::nowMillis);
 
     ObjectNode report = Report.of("fleet-hosts").put("agents", agents).put("guards", guards.size());
+    // Otherwise the first young collection copies every agent, and stops them all meanwhile.
+    plan.sleepUntil(-SETTLE_MILLIS);
+    System.gc();
     sample(guards, checks, report);
     started.get();
     checks.putInto(report);
@@ -146,6 +152,7 @@ final class FleetHostsCommand implements Callable<Integer> {
     BitSet working = new BitSet();
     plan.sleepUntil(0);
     long cpuBefore = Report.cpuNanos(ProcessHandle.current());
+    long pausedBefore = collectorMillis();
     int longestGap = 0;
     for (int turn = 0; plan.nowMillis() < plan.millis(); turn++) {
       int before = working.cardinality();
@@ -167,6 +174,14 @@ final class FleetHostsCommand implements Callable<Integer> {
     long cpuNanos = Report.cpuNanos(ProcessHandle.current()) - cpuBefore;
     report.put("longest_sample_ms", longestGap * SAMPLE_MILLIS);
     report.put("cores", Report.rounded(cpuNanos / 1e6 / plan.millis()));
+    report.put("collector_ms", collectorMillis() - pausedBefore);
+  }
+
+  /** A collection stops all of this process's agents, which separate hosts would not share. */
+  private static long collectorMillis() {
+    return ManagementFactory.getGarbageCollectorMXBeans().stream()
+        .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+        .sum();
   }
 
   private static boolean works(Guard guard, FleetChecks checks, boolean worked, boolean itsTurn)

@@ -40,6 +40,7 @@ record FleetRun(JsonNode revoker, List<JsonNode> machines) {
             .orElseThrow();
     int warm = revoker.required("warmup_ms").asInt();
     int end = revoker.required("worst_accept_ms").size() * FleetPlan.TICK_MILLIS;
+    putSteadyFigures(report, warm, end);
     // A cold start has no time before its cut, so its last seconds stand for the normal.
     int firstCut = cuts.isEmpty() ? end : began(cuts.get(0));
     int calmFrom = firstCut > warm ? warm : end - RETURN_MILLIS;
@@ -64,6 +65,19 @@ record FleetRun(JsonNode revoker, List<JsonNode> machines) {
   static boolean passed(JsonNode report) {
     return List.of("violations", "never_completed", "receipts_of_wrong_size").stream()
         .allMatch(count -> report.required(count).asLong() == 0);
+  }
+
+  private void putSteadyFigures(ObjectNode report, int fromMillis, int toMillis) {
+    report.set("accept_ms", revoker.get("accept_ms"));
+    report.set("complete_ms", revoker.get("complete_ms"));
+    for (String name : List.of("reports", "busiest_cores", "all_cores")) {
+      double mean = slice(series(name), fromMillis, toMillis, 1_000).average().orElse(0);
+      report.withObjectProperty("log_each_second").put(name, Report.rounded(mean));
+    }
+    double cores = machines.stream().mapToDouble(machine -> machine.path("cores").asDouble()).sum();
+    long pausedMillis =
+        machines.stream().mapToLong(machine -> machine.path("collector_ms").asLong()).sum();
+    report.put("host_cores", Report.rounded(cores)).put("host_collector_ms", pausedMillis);
   }
 
   private void putCut(ObjectNode report, JsonNode cut, int until, double normalRequests) {

@@ -18,12 +18,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 public final class AgentLink {
   public static final int VERSION = 2;
 
-  /**
-   * An agent that is cut off has hung up by then. TCP alone would keep the node's end for 15
-   * minutes, in which it takes a turn at the feed and fills its buffers.
-   */
-  private static final int UNREACHABLE_MILLIS = 4_000;
-
+  private static final int UNREACHABLE_MILLIS = (int) (LinkTimings.UNREACHABLE_NANOS / 1_000_000);
   private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
 
   private AgentLink() {}

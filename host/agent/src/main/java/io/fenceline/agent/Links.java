@@ -270,7 +270,7 @@ final class Links implements Outbox, Redial.Dialler, RelayLink.Listener, AutoClo
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
       if (!ended) {
-        redial.stirred(node, System.nanoTime());
+        redial.gotBytes(node, System.nanoTime());
       }
       passedOn();
     }

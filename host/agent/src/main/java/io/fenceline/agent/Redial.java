@@ -1,5 +1,6 @@
 package io.fenceline.agent;
 
+import io.fenceline.protocol.LinkTimings;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -13,18 +14,15 @@ import java.util.stream.IntStream;
 final class Redial {
   private static final long MILLIS = 1_000_000;
 
-  /** Even a quiet node speaks every 800 ms. */
-  private static final long SILENT_NANOS = 1_500 * MILLIS;
-
   private static final long CUT_OFF_GAP_NANOS = 240 * MILLIS;
   private static final long HANDSHAKE_NANOS = 360 * MILLIS;
   private static final long SERVED_GAP_NANOS = 1_500 * MILLIS;
 
   /** An attempt that has had no byte back is replaced after this long. */
-  private static final long HASTY_NANOS = 200 * MILLIS;
+  private static final long SHORT_TIMEOUT_NANOS = 200 * MILLIS;
 
   /** One attempt at a time waits this long, for a slow network; so does any that has had a byte. */
-  private static final long PATIENT_NANOS = 5_000 * MILLIS;
+  private static final long LONG_TIMEOUT_NANOS = 5_000 * MILLIS;
 
   /** A longer gap between calls was this process's own pause, and says nothing about a node. */
   private static final long OWN_PAUSE_NANOS = 500 * MILLIS;
@@ -38,8 +36,8 @@ final class Redial {
 
   private enum Phase {
     IDLE,
-    HASTY,
-    PATIENT,
+    SHORT_DIAL,
+    LONG_DIAL,
     ANSWERING,
     UP
   }
@@ -48,12 +46,12 @@ final class Redial {
   private final RandomGenerator random;
   private final Phase[] phases;
   private final long[] sinceNanos;
-  private final boolean[] lonely;
+  private final boolean[] noQuorum;
 
   /** The attempts that were made only to find any node at all. */
   private final boolean[] probes;
 
-  /** The attempts whose early failure lets the next one go at once. That one's does not. */
+  /** If such an attempt is refused, one more is made at once, without waiting for the gap. */
   private final boolean[] searching;
 
   private boolean failedEarly;
@@ -68,7 +66,7 @@ final class Redial {
     this.random = random;
     phases = new Phase[nodes];
     sinceNanos = new long[nodes];
-    lonely = new boolean[nodes];
+    noQuorum = new boolean[nodes];
     probes = new boolean[nodes];
     searching = new boolean[nodes];
     Arrays.fill(phases, Phase.IDLE);
@@ -76,7 +74,7 @@ final class Redial {
   }
 
   /** Some bytes have arrived, such as part of a handshake or of a long message. */
-  void stirred(int node, long nowNanos) {
+  void gotBytes(int node, long nowNanos) {
     if (isUnanswered(node)) {
       phases[node] = Phase.ANSWERING;
       // A second handshake would only slow a log that the whole fleet is returning to.
@@ -91,13 +89,13 @@ final class Redial {
   }
 
   void heard(int node, long nowNanos) {
-    stirred(node, nowNanos);
+    gotBytes(node, nowNanos);
     phases[node] = Phase.UP;
   }
 
   /** A node without the majority is no reason to stop looking for one that has it. */
   void toldInTouch(int node, boolean inTouch) {
-    lonely[node] = !inTouch;
+    noQuorum[node] = !inTouch;
     failedEarly |= !inTouch && searching[node];
     searching[node] = false;
   }
@@ -114,10 +112,10 @@ final class Redial {
     tendedNanos = nowNanos;
     for (int node = 0; node < phases.length; node++) {
       if (!started) {
-        dial(node, Phase.PATIENT, nowNanos);
+        dial(node, Phase.LONG_DIAL, nowNanos);
       } else if (paused) {
         sinceNanos[node] = nowNanos;
-      } else if (phases[node] == Phase.UP && nowNanos - sinceNanos[node] > SILENT_NANOS) {
+      } else if (phases[node] == Phase.UP && nowNanos - sinceNanos[node] > LinkTimings.HANG_UP_NANOS) {
         hangUp(node);
       }
     }
@@ -135,15 +133,15 @@ final class Redial {
     for (int i = 0; i < phases.length; i++) {
       int node = (turn + i) % phases.length;
       if (isDue(node, nowNanos)) {
-        boolean wasPatient = phases[node] == Phase.PATIENT;
+        boolean wasLong = phases[node] == Phase.LONG_DIAL;
         turn = node + 1;
         hangUp(node);
         searching[node] = inTurn && !isServed();
-        // With fewer than three nodes, a patient attempt would leave too few to try.
-        boolean patient =
-            phases.length >= 3 ? !wasPatient && !any(Phase.PATIENT) : random.nextInt(16) == 0;
+        // With fewer than three nodes, an attempt with the long timeout would leave too few to try.
+        boolean waitLong =
+            phases.length >= 3 ? !wasLong && !any(Phase.LONG_DIAL) : random.nextInt(16) == 0;
         probes[node] = !any(Phase.UP);
-        dial(node, patient || any(Phase.UP) ? Phase.PATIENT : Phase.HASTY, nowNanos);
+        dial(node, waitLong || any(Phase.UP) ? Phase.LONG_DIAL : Phase.SHORT_DIAL, nowNanos);
         return;
       }
     }
@@ -158,8 +156,8 @@ final class Redial {
     long age = nowNanos - sinceNanos[node];
     return switch (phases[node]) {
       case IDLE -> true;
-      case HASTY -> age > HASTY_NANOS;
-      case PATIENT, ANSWERING -> age > PATIENT_NANOS;
+      case SHORT_DIAL -> age > SHORT_TIMEOUT_NANOS;
+      case LONG_DIAL, ANSWERING -> age > LONG_TIMEOUT_NANOS;
       case UP -> false;
     };
   }
@@ -173,12 +171,12 @@ final class Redial {
   }
 
   private boolean isUnanswered(int node) {
-    return phases[node] == Phase.HASTY || phases[node] == Phase.PATIENT;
+    return phases[node] == Phase.SHORT_DIAL || phases[node] == Phase.LONG_DIAL;
   }
 
   private boolean isServed() {
     return IntStream.range(0, phases.length)
-        .anyMatch(node -> phases[node] == Phase.UP && !lonely[node]);
+        .anyMatch(node -> phases[node] == Phase.UP && !noQuorum[node]);
   }
 
   private boolean any(Phase phase) {

@@ -1,5 +1,6 @@
 package io.fenceline.log;
 
+import java.util.concurrent.Future;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -51,6 +52,9 @@ final class AgentServer implements AutoCloseable {
   /** A link is not read while this many of its messages wait for the core. */
   private static final int MAX_WAITING = 16;
 
+  /** Each link has its own timer: judging thousands at once would hold up their feeds. */
+  private static final long REVIEW_MILLIS = 500;
+
   private static final long ASK_AGAIN_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** Where the links' traffic goes. No method blocks. */
@@ -64,7 +68,7 @@ final class AgentServer implements AutoCloseable {
   private final EventLoopGroup threads =
       AgentLink.threads(
           "log-agents", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4));
-  private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
+  private final AtomicInteger connections = new AtomicInteger();
   private final HostAdmission admission;
   private final Listener listener;
   private final Map<FromAgent.KindCase, Counter> messages = new EnumMap<>(FromAgent.KindCase.class);
@@ -78,7 +82,7 @@ final class AgentServer implements AutoCloseable {
       throws IOException {
     this.admission = admission;
     this.listener = listener;
-    Gauge.builder("fenceline.agent.connections", connections::size).register(meters);
+    Gauge.builder("fenceline.agent.connections", connections::get).register(meters);
     for (FromAgent.KindCase kind : FromAgent.KindCase.values()) {
       String name = kind.name().toLowerCase(Locale.ROOT);
       messages.put(kind, meters.counter("fenceline.agent.messages", "kind", name));
@@ -103,15 +107,6 @@ final class AgentServer implements AutoCloseable {
     }
   }
 
-  /** Has each link judged again, on its own thread. Never blocks. */
-  void review() {
-    for (EventExecutor thread : threads) {
-      if (!thread.isShuttingDown()) {
-        thread.execute(() -> connections.forEach(Connection::reviewIfOwn));
-      }
-    }
-  }
-
   @Override
   public void close() {
     threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
@@ -119,7 +114,7 @@ final class AgentServer implements AutoCloseable {
 
   private final class Connection extends SimpleChannelInboundHandler<FromAgent> {
     private final AtomicInteger waiting = new AtomicInteger();
-    private volatile @Nullable HostLink link;
+    private @Nullable HostLink link;
 
     /** It had expired when it connected, so the core never hears of it. */
     private boolean onlyRenews;
@@ -134,8 +129,7 @@ final class AgentServer implements AutoCloseable {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-      connections.add(this);
-      if (connections.size() > MAX_CONNECTIONS) {
+      if (connections.incrementAndGet() > MAX_CONNECTIONS) {
         var _ = context.close();
       }
     }
@@ -149,6 +143,12 @@ final class AgentServer implements AutoCloseable {
           Verdict verdict = admission.judge(admitted.terms());
           onlyRenews = verdict != Verdict.SERVE && verdict != Verdict.RENEW;
           follow(admitted, verdict);
+          Future<?> reviews =
+              context
+                  .executor()
+                  .scheduleWithFixedDelay(
+                      () -> review(admitted), REVIEW_MILLIS, REVIEW_MILLIS, TimeUnit.MILLISECONDS);
+          var _ = context.channel().closeFuture().addListener(_ -> reviews.cancel(false));
         } else {
           admitted.refuse("an agent needs a host's credential");
         }
@@ -170,7 +170,7 @@ final class AgentServer implements AutoCloseable {
         if (onlyRenews && !canRenew) {
           from.refuse("this host's credential has expired, and its agent is too old to renew it");
         }
-        reviewIfOwn();
+        review(from);
       }
       if (message.hasNewKey()) {
         renew(from, message.getNewKey());
@@ -196,7 +196,7 @@ final class AgentServer implements AutoCloseable {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-      connections.remove(this);
+      connections.decrementAndGet();
       HostLink closed = link;
       if (closed != null) {
         listener.closed(closed);
@@ -213,18 +213,14 @@ final class AgentServer implements AutoCloseable {
       context.channel().config().setAutoRead(waiting.get() < MAX_WAITING);
     }
 
-    void reviewIfOwn() {
-      HostLink own = link;
-      if (own != null && own.channel().eventLoop().inEventLoop()) {
-        follow(own, admission.judge(own.terms()));
-        Set<String> withdrawn = admission.withdrawnNodes();
-        if (canRenew && !withdrawn.equals(toldWithdrawn)) {
-          toldWithdrawn = withdrawn;
-          own.send(
-              ToAgent.newBuilder()
-                  .setWithdrawnNodes(NodeIds.newBuilder().addAllIds(withdrawn))
-                  .build());
-        }
+    /** Judges the certificate again, and passes on which log nodes have been withdrawn. */
+    private void review(HostLink own) {
+      follow(own, admission.judge(own.terms()));
+      Set<String> withdrawn = admission.withdrawnNodes();
+      if (canRenew && !withdrawn.equals(toldWithdrawn)) {
+        toldWithdrawn = withdrawn;
+        NodeIds.Builder ids = NodeIds.newBuilder().addAllIds(withdrawn);
+        own.send(ToAgent.newBuilder().setWithdrawnNodes(ids).build());
       }
     }
 

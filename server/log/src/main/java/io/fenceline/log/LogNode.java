@@ -295,7 +295,6 @@ public final class LogNode implements Service, AutoCloseable {
     lastChoresNanos = System.nanoTime();
     gauges.update(core.ownStatus(), core.oldestOpenNanos());
     heap.fit(state.ledger().grantCount());
-    agents.review();
   }
 
   /** After every step, since a snapshot that was just loaded may lack the archived eras. */

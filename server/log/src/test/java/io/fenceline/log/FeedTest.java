@@ -1,5 +1,6 @@
 package io.fenceline.log;
 
+import io.fenceline.protocol.CellPacker;
 import static io.fenceline.log.OneNode.target;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -49,9 +50,11 @@ class FeedTest extends OnOneNode {
     node.revoke(LABS);
     node.pass(4);
     List<TablePart> parts = agent.heard(ToAgent::hasTablePart, ToAgent::getTablePart);
-    assertThat(parts)
-        .extracting(TablePart::getEpochsList)
-        .containsExactly(List.of(100), List.of(1));
+    assertThat(parts).hasSize(2);
+    CellPacker grants = new CellPacker();
+    grants.add(0, 100);
+    assertThat(parts.getFirst().getPacked()).isEqualTo(grants.pack());
+    assertThat(parts.getLast().getEpochsList()).containsExactly(1);
     assertThat(parts.getLast().getLast()).isTrue();
     assertThat(feeds(agent).getFirst().getAfter()).isEqualTo(parts.getLast().getPosition());
   }

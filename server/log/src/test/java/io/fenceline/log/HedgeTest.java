@@ -1,5 +1,7 @@
 package io.fenceline.log;
 
+import io.fenceline.raft.ReplicatedLog.NodeView;
+import java.util.stream.Stream;
 import static io.fenceline.log.OneNode.target;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -72,6 +74,38 @@ class HedgeTest extends OnOneNode {
     node.pass(50);
 
     assertThat(feeds()).isEmpty();
+  }
+
+  @Test
+  void aNodeThatNoLongerLeadsEndsItsHedges() {
+    revoke();
+    node.pass(12);
+    node.elect();
+    int sent = feeds().size();
+    agent.say(reporting(node.ledger.position()));
+    agent.say(reporting(revoke()));
+
+    assertThat(sent).isOne();
+    assertThat(feeds()).hasSize(sent);
+  }
+
+  @Test
+  void inALargeFleetAHostIsLateOnlyAfterItsFollowersCycle() {
+    node.members =
+        Stream.of("n1", "n2", "n3", "n4", "n5")
+            .map(name -> new NodeView(name, name + ":1", true, null))
+            .toList();
+    node.peers = (_, _) -> {};
+    var join = FromAgent.newBuilder().setJoin(Join.getDefaultInstance()).build();
+    for (int i = 2; i <= 4_000; i++) {
+      node.core.received(node.connectAtOnce("h" + i, i, 1), join);
+    }
+    node.pass(50);
+    long position = revoke();
+    node.pass(45);
+    assertThat(feeds()).isEmpty();
+    node.pass(10);
+    assertThat(feeds()).extracting(Feed::getThrough).containsExactly(position);
   }
 
   private long revoke() {

@@ -1,5 +1,7 @@
 package io.fenceline.log;
 
+import io.fenceline.protocol.pb.NodeState;
+import java.util.SplittableRandom;
 import static io.fenceline.log.OneNode.target;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -96,25 +98,6 @@ class LargeFleetTest {
   }
 
   @Test
-  void theFirstLeaseAfterACatchUpDoesNotWaitForATurn() {
-    subscribe(1_000);
-    revoke(10_000);
-    node.pass(500);
-    OneNode.Agent late = resume("late", Subscribe.newBuilder());
-    late.say(FromAgent.newBuilder().setJoin(Join.getDefaultInstance()));
-    // Keeps the feed moving, and starts just after its turn.
-    for (long fed = through(late); through(late) == fed; ) {
-      revoke(1);
-    }
-    long position = revoke(1);
-    Renew.Builder renew =
-        Renew.newBuilder().setPosition(position).setDigest(node.ledger.recent().digest());
-    late.say(FromAgent.newBuilder().setRenew(renew));
-    assertThat(late.heard).anyMatch(ToAgent::hasLease);
-    assertThat(through(late)).isEqualTo(position);
-  }
-
-  @Test
   void aCatchUpLeavesNoGapAndMeetsTheLiveFeed() {
     revoke(10_000);
     OneNode.Agent agent = subscribe(1).getFirst();
@@ -122,23 +105,23 @@ class LargeFleetTest {
     node.pass(50);
 
     long reached = 0;
-    int changes = 0;
     for (Feed feed : feeds(agent)) {
       assertThat(feed.getAfter()).isEqualTo(reached);
       reached = feed.getThrough();
-      changes += feed.getEpochsCount();
     }
-    assertThat(reached).isEqualTo(position).isEqualTo(changes);
+    assertThat(reached).isEqualTo(position);
+    assertThat(table(agent).values().stream().mapToLong(epoch -> epoch).sum()).isEqualTo(position);
     assertThat(feeds(agent).getLast().getDigest()).isEqualTo(node.ledger.recent().digest());
   }
 
   @Test
   void packedBlocksNameTheSameCells() {
+    OneNode.Agent plain = subscribe(1).getFirst();
+    node.pass(50);
     revoke(10_000);
     node.revoke(target("", "a", ""), target("p7", "a", "s"));
     revoke(5_000);
-    OneNode.Agent plain = subscribe(1).getFirst();
-    OneNode.Agent brief = resume("brief", Subscribe.newBuilder().setTakesPacked(true));
+    OneNode.Agent brief = resume("brief", Subscribe.newBuilder());
 
     assertThat(feeds(plain)).noneMatch(Feed::hasPacked);
     assertThat(feeds(brief).getFirst().getCellsList()).isEmpty();
@@ -150,9 +133,9 @@ class LargeFleetTest {
   @ValueSource(ints = {3, 11})
   void chunksCompleteTheMessagesThatAnAgentWithoutARelayGets(int batches) throws IOException {
     IntStream.range(0, batches).forEach(batch -> revoke(batch * 10_000, 10_000));
-    OneNode.Agent direct = resume("direct", Subscribe.newBuilder().setTakesPacked(true));
+    OneNode.Agent direct = resume("direct", Subscribe.newBuilder());
     OneNode.Agent relayed =
-        resume("relayed", Subscribe.newBuilder().setTakesPacked(true).setHasRelay(true));
+        resume("relayed", Subscribe.newBuilder().setHasRelay(true));
 
     List<ToAgent> completed = new ArrayList<>();
     for (ToAgent message : cells(relayed)) {
@@ -189,15 +172,16 @@ class LargeFleetTest {
     long position = revoke(1);
     node.pass(5);
     assertThat(through(serving)).isEqualTo(position);
-    assertThat(through(behind.getFirst())).isBetween(1L, position - 1);
+    assertThat(through(behind.getFirst())).isPositive();
+    assertThat(behind).filteredOn(agent -> through(agent) == 0).hasSizeGreaterThan(200);
   }
 
-  /** Tables without members hold nothing back, so every look for seals finds one. */
+  /** Hosts without members hold nothing back, so every look for seals finds one. */
   @ParameterizedTest
-  @CsvSource({"499, 1", "2000, 4"})
-  void sealsAreSpacedByTheNumberOfTables(int tables, int spacingMillis) {
+  @CsvSource({"16, 1, 100", "2000, 1, 100", "8000, 4, 26"})
+  void sealsAreSpacedByTheNumberOfHosts(int hosts, int spacingMillis, int seals) {
     var join = FromAgent.newBuilder().setJoin(Join.getDefaultInstance()).build();
-    subscribe(tables).forEach(agent -> node.core.received(agent, join));
+    connect(hosts).forEach(agent -> node.core.received(agent, join));
     node.pass(1);
 
     for (int millis = 1; millis <= 100; millis++) {
@@ -205,7 +189,50 @@ class LargeFleetTest {
       assertThat(node.ledger.firstOpen()).isGreaterThan(position - spacingMillis);
     }
 
-    assertThat(node.events).filteredOn(Event::hasSealed).hasSize(100 / spacingMillis);
+    assertThat(node.events).filteredOn(Event::hasSealed).hasSize(seals);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"16, 1", "64, 1", "1000, 30", "2500, 75"})
+  void aCycleOfTheFeedTakesTimeInProportionToTheHosts(int hosts, int millis) {
+    List<OneNode.Agent> fleet = subscribe(hosts);
+    node.pass(200);
+    long position = revoke(1);
+    int waited = 1;
+    for (; !fleet.stream().allMatch(agent -> through(agent) == position); waited++) {
+      node.pass(1);
+    }
+    assertThat(waited).isBetween(millis - 8, millis);
+  }
+
+  @Test
+  void spareLinksGetTheirHeartbeatsInTimeAndNeverAllAtOnce() {
+    List<OneNode.Agent> fleet = connect(2_000);
+    node.elect();
+    int[] heard = fleet.stream().mapToInt(agent -> agent.heard.size()).toArray();
+    int[] heardAtMillis = new int[fleet.size()];
+    for (int millis = 20; millis <= 2_000; millis += 20) {
+      node.pass(20);
+      int together = 0;
+      for (int i = 0; i < fleet.size(); i++) {
+        List<NodeState> states = fleet.get(i).heard(ToAgent::hasNodeState, ToAgent::getNodeState);
+        assertThat(millis - heardAtMillis[i])
+            .isLessThanOrEqualTo(states.getLast().getQuiet() ? 820 : 220);
+        if (states.size() > heard[i]) {
+          heard[i] = states.size();
+          heardAtMillis[i] = millis;
+          together++;
+        }
+      }
+      assertThat(together).isLessThan(150);
+    }
+  }
+
+  private List<OneNode.Agent> connect(int count) {
+    var generations = new SplittableRandom(1);
+    return IntStream.range(0, count)
+        .mapToObj(i -> node.connectAtOnce("h" + i, generations.nextLong(), 1))
+        .toList();
   }
 
   private List<OneNode.Agent> subscribe(int count) {

@@ -185,9 +185,15 @@ final class OneNode implements ReplicatedLog, Clock {
   }
 
   Agent connect(String host, long generation, int incarnation) {
+    Agent agent = connectAtOnce(host, generation, incarnation);
+    pass(11);
+    return agent;
+  }
+
+  Agent connectAtOnce(String host, long generation, int incarnation) {
     Agent agent = new Agent(host);
     var hello = Hello.newBuilder().setVersion(1).setGeneration(generation);
-    agent.say(FromAgent.newBuilder().setHello(hello.setIncarnation(incarnation)));
+    core.received(agent, FromAgent.newBuilder().setHello(hello.setIncarnation(incarnation)).build());
     return agent;
   }
 

@@ -1,5 +1,6 @@
 package io.fenceline.agent.core;
 
+import io.fenceline.protocol.LinkTimings;
 import static io.fenceline.agent.core.Times.LONG_AGO;
 import static io.fenceline.agent.core.Times.MILLIS;
 
@@ -41,7 +42,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AgentCore {
   private static final long CHORES_NANOS = 50 * MILLIS;
-  private static final long HEDGED_NANOS = 100 * MILLIS;
   private static final long RESEND_NANOS = 500 * MILLIS;
   private static final long REFUSED_NANOS = 2_000 * MILLIS;
 
@@ -189,7 +189,7 @@ public final class AgentCore {
     }
     if (node != nodes.feeder()) {
       hedging = node;
-      hedgingUntilNanos = now + HEDGED_NANOS;
+      hedgingUntilNanos = now + LinkTimings.HEDGE_NANOS;
       reportWanted = true;
     } else {
       feederPosition = feed.getThrough();
@@ -338,8 +338,7 @@ public final class AgentCore {
             .setSubscribe(
                 Subscribe.newBuilder()
                     .setPosition(table.position())
-                    .setDigest(table.digest())
-                    .setTakesPacked(true)));
+                    .setDigest(table.digest())));
   }
 
   private void askAgain() {

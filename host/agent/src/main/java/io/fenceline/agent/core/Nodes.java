@@ -1,5 +1,6 @@
 package io.fenceline.agent.core;
 
+import io.fenceline.protocol.LinkTimings;
 import static io.fenceline.agent.core.Times.LONG_AGO;
 import static io.fenceline.agent.core.Times.MILLIS;
 import static io.fenceline.agent.core.Times.NEVER;
@@ -14,28 +15,23 @@ import org.jspecify.annotations.Nullable;
 final class Nodes {
   static final int NONE = -1;
 
-  /** A node speaks at least every 250 ms. */
-  private static final long SILENT_NANOS = 450 * MILLIS;
-
-  private static final long QUIET_SILENT_NANOS = 1_050 * MILLIS;
   private static final long LAG_NANOS = 300 * MILLIS;
-  private static final long STALL_NANOS = 2_000 * MILLIS;
-  private static final long FIRST_PATIENCE_NANOS = 1_000 * MILLIS;
-  private static final long MAX_PATIENCE_NANOS = 4_000 * MILLIS;
+  private static final long FIRST_TIMEOUT_NANOS = 1_000 * MILLIS;
+  private static final long MAX_TIMEOUT_NANOS = 4_000 * MILLIS;
 
   /** A returning fleet gets its leases first, and moves to the nodes that it belongs on later. */
   private static final long SETTLE_NANOS = 1_000 * MILLIS;
 
-  /** Agents that have the same reason to move do so over this long. */
+  /** Moves to a preferred node are spread over this long, so a fleet does not move at once. */
   private static final long SPREAD_NANOS = 1_000 * MILLIS;
 
   /** The followers of a lost leader all find that out within this long of each other. */
   private static final long ELECTION_NANOS = 300 * MILLIS;
 
-  /** A node that let the agent down is its last choice for this long, and longer each time. */
-  private static final long SHUN_NANOS = 10_000 * MILLIS;
+  /** A node that failed as the feeder is chosen last for this long, doubled at each repeat. */
+  private static final long BACK_OFF_NANOS = 10_000 * MILLIS;
 
-  private static final long MAX_SHUN_NANOS = 32 * SHUN_NANOS;
+  private static final long MAX_BACK_OFF_NANOS = 32 * BACK_OFF_NANOS;
 
   private static final class Node {
     final int number;
@@ -47,17 +43,17 @@ final class Nodes {
     long heardNanos = LONG_AGO;
     long changedNanos = LONG_AGO;
     long busyUntilNanos = LONG_AGO;
-    long shunnedUntilNanos = LONG_AGO;
-    long shunNanos;
+    long avoidUntilNanos = LONG_AGO;
+    long backOffNanos;
 
     Node(int number) {
       this.number = number;
     }
 
-    void shun(long nowNanos) {
-      boolean again = nowNanos - shunnedUntilNanos < SHUN_NANOS;
-      shunNanos = again ? Math.min(2 * shunNanos, MAX_SHUN_NANOS) : SHUN_NANOS;
-      shunnedUntilNanos = nowNanos + shunNanos;
+    void backOff(long nowNanos) {
+      boolean again = nowNanos - avoidUntilNanos < BACK_OFF_NANOS;
+      backOffNanos = again ? Math.min(2 * backOffNanos, MAX_BACK_OFF_NANOS) : BACK_OFF_NANOS;
+      avoidUntilNanos = nowNanos + backOffNanos;
     }
 
     boolean inTouch(long nowNanos) {
@@ -73,7 +69,7 @@ final class Nodes {
     }
 
     private long silentNanos() {
-      return state.getQuiet() ? QUIET_SILENT_NANOS : SILENT_NANOS;
+      return LinkTimings.silentAfterNanos(state.getQuiet());
     }
 
     void said(NodeState next) {
@@ -99,7 +95,7 @@ final class Nodes {
   private long targetSeenNanos;
   private long unansweredSinceNanos = NEVER;
   private int unansweredNodes;
-  private long patienceNanos = FIRST_PATIENCE_NANOS;
+  private long timeoutNanos = FIRST_TIMEOUT_NANOS;
 
   Nodes(int count, Stagger stagger) {
     this.stagger = stagger;
@@ -189,7 +185,7 @@ final class Nodes {
   void answered() {
     unansweredNodes = 0;
     unansweredSinceNanos = NEVER;
-    patienceNanos = FIRST_PATIENCE_NANOS;
+    timeoutNanos = FIRST_TIMEOUT_NANOS;
   }
 
   /** Picks the feeder; true if it is another one now. */
@@ -207,11 +203,11 @@ final class Nodes {
       return false;
     }
     if (current != null && failing) {
-      current.shun(nowNanos);
+      current.backOff(nowNanos);
     }
-    if (nowNanos - unansweredSinceNanos > patienceNanos && ++unansweredNodes >= nodes.size()) {
+    if (nowNanos - unansweredSinceNanos > timeoutNanos && ++unansweredNodes >= nodes.size()) {
       // No node has answered in time, so the network may just be slow.
-      patienceNanos = Math.min(2 * patienceNanos, MAX_PATIENCE_NANOS);
+      timeoutNanos = Math.min(2 * timeoutNanos, MAX_TIMEOUT_NANOS);
     }
     feeder = best;
     chosenNanos = nowNanos;
@@ -228,7 +224,7 @@ final class Nodes {
   private boolean isTimeToJoin(Node node, long nowNanos) {
     long fromNanos = Math.max(chosenNanos + SETTLE_NANOS, node.changedNanos);
     return node.state.getPreferred()
-        && nowNanos >= node.shunnedUntilNanos
+        && nowNanos >= node.avoidUntilNanos
         && nowNanos >= fromNanos + stagger.within(SPREAD_NANOS);
   }
 
@@ -241,15 +237,15 @@ final class Nodes {
   }
 
   private boolean isFailing(Node node, long nowNanos, long position) {
-    boolean stalled = nowNanos - Math.max(progressNanos, targetSeenNanos) > STALL_NANOS;
+    boolean stalled = nowNanos - Math.max(progressNanos, targetSeenNanos) > LinkTimings.STALL_NANOS;
     if (loadingTable) {
-      return nowNanos - progressNanos > STALL_NANOS;
+      return nowNanos - progressNanos > LinkTimings.STALL_NANOS;
     }
     boolean lags = node.state.getPosition() < target && nowNanos - targetSeenNanos > LAG_NANOS;
     return !node.speaks(nowNanos)
         || (!node.state.getInTouch() && isLeftOut(node, nowNanos))
         || (position < target && (lags || stalled))
-        || nowNanos - unansweredSinceNanos > patienceNanos;
+        || nowNanos - unansweredSinceNanos > timeoutNanos;
   }
 
   /** Whether others have a leader that this node lacks, and are not just late to miss theirs. */
@@ -262,15 +258,14 @@ final class Nodes {
   }
 
   private @Nullable Node bestOther(long nowNanos) {
-    // In a cut-off the others are about to count as silent too, and trying each would shun them
-    // all.
+    // If the agent itself is cut off, trying the other nodes would back off from them all.
     boolean maybeCutOff = feeder != null && !feeder.speaks(nowNanos);
     return nodes.stream()
         .filter(node -> node.number != feeder() && (!maybeCutOff || node.spokeLately(nowNanos)))
         .filter(node -> node.inTouch(nowNanos) && nowNanos >= node.busyUntilNanos)
         .max(
-            // Among shunned nodes, the one shunned first, so that all are tried in turn.
-            Comparator.<Node>comparingLong(node -> -Math.max(nowNanos, node.shunnedUntilNanos))
+            // Among avoided nodes, the one whose back-off ends first, so that all are tried in turn.
+            Comparator.<Node>comparingLong(node -> -Math.max(nowNanos, node.avoidUntilNanos))
                 .thenComparingLong(node -> node.state.getTerm())
                 .thenComparing(node -> node.state.getPreferred())
                 .thenComparingLong(node -> node.state.getPosition()))

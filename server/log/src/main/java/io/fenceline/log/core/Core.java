@@ -99,6 +99,7 @@ public final class Core {
   private @Nullable Election election;
   private @Nullable Leader leader;
   private String knownLeader = "";
+  private List<String> followers = List.of();
   private long knownTerm;
   private long lastChoresNanos;
 
@@ -114,7 +115,7 @@ public final class Core {
         new HostClockPoller(
             setting.hostClocks(), clockId, setting.random(), this::toPeers, nowNanos);
     agents = new AgentSessions(ledger, this::toLeader, clocks, nowNanos);
-    hedger = new Hedger(ledger, hosts);
+    hedger = new Hedger(ledger, hosts, agents, nowNanos);
     calls = new Calls(setting.random().nextLong());
     versions = new PeerVersions(setting.node(), log);
     stages = new StageTimers(clock, setting.meters());
@@ -168,6 +169,7 @@ public final class Core {
   public void following() {
     if (leader != null) {
       leader.stop();
+      hedger.stop();
     }
     leader = null;
     election = null;
@@ -244,12 +246,14 @@ public final class Core {
   public void step() {
     long nowNanos = clock.bootNanos();
     noticeLeader(nowNanos);
+    if (leader != null) {
+      hedger.step(followers.size(), nowNanos);
+    }
     if (ledger.founded()) {
       agents.feeder().step(nowNanos);
     }
     if (leader != null) {
       leader.step(nowNanos);
-      hedger.step(agents, nowNanos);
     }
     if (nanosUntilForward(nowNanos) <= 0) {
       forwardedNanos = nowNanos;
@@ -270,7 +274,8 @@ public final class Core {
   public long nanosUntilDue() {
     long nowNanos = clock.bootNanos();
     long untilFeed = ledger.founded() ? agents.feeder().nanosUntilDue(nowNanos) : Long.MAX_VALUE;
-    return Math.min(untilFeed, nanosUntilForward(nowNanos));
+    long untilSeal = leader == null ? Long.MAX_VALUE : leader.nanosUntilDue(nowNanos);
+    return Math.min(Math.min(untilFeed, untilSeal), nanosUntilForward(nowNanos));
   }
 
   /** Lets go of agents and callers, who then try again. */
@@ -464,8 +469,7 @@ public final class Core {
               .build();
       // In a cold start the agents are connected long before they are in the registry.
       int size = Math.max(hosts.all().size(), agents.links().size());
-      List<String> followers = Placement.liveFollowers(knownLeader, log.nodes());
-      agents.feeder().sharedAmong(followers.size());
+      followers = Placement.liveFollowers(knownLeader, log.nodes());
       var preferred = Placement.on(setting.node(), knownLeader, followers, size);
       agents.announce(withTicketKey(state), changed, preferred, nowNanos);
     }

@@ -1,5 +1,7 @@
 package io.fenceline.log.core;
 
+import io.fenceline.log.pacing.TokenBucket;
+import io.fenceline.log.pacing.DelayedPosition;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.fenceline.log.feed.Placement;
@@ -57,12 +59,10 @@ final class Leader {
    */
   private static final long SEAL_SPACING_PER_EXCEPTION_NANOS = 10_000;
 
-  /**
-   * Looking for seals reads every table, so a large fleet's looks are a millisecond apart for each
-   * so many tables. A smaller fleet's are not spaced at all.
-   */
-  private static final int TABLES_PER_MILLI = 500;
+  /** Looking for seals reads every host, and should take a small part of the core's thread. */
+  private static final long SEAL_SPACING_PER_HOST_NANOS = 500;
 
+  private static final long SEAL_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long MAX_SEAL_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
   private static final long ALLOWED_LAG_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long EVICTION_SPACING_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -73,8 +73,6 @@ final class Leader {
       CompletableFuture<ReadAhead> ahead,
       boolean fedByFollowers,
       Consumer<@Nullable Answer> appliedOrAbandoned) {}
-
-  private record Sample(long position, long nanos) {}
 
   private record Asked(int incarnation, long request) {}
 
@@ -94,11 +92,11 @@ final class Leader {
   private final RangeSet<Long> sealing = TreeRangeSet.create();
   private final Map<HostState, Asked> renewals = new LinkedHashMap<>();
   private final Set<TableKey> amending = new HashSet<>();
-  private final Deque<Sample> samples = new ArrayDeque<>();
-  private long positionDueAtAgents;
+  private final DelayedPosition dueAtAgents = new DelayedPosition();
+  private final TokenBucket sealRate;
   private long lastRenewalsNanos;
   private long lastEvictionNanos;
-  private long nextSealNanos;
+  private boolean sealWaits;
 
   Leader(
       long term,
@@ -123,7 +121,7 @@ final class Leader {
     this.weigher = new RequestWeigher(ledger.loads(), intake);
     this.lastRenewalsNanos = nowNanos - RENEWAL_SPACING_NANOS;
     this.lastEvictionNanos = nowNanos;
-    this.nextSealNanos = nowNanos;
+    this.sealRate = new TokenBucket(SEAL_BURST_NANOS, nowNanos);
   }
 
   /** Ends the term. What has not been proposed yet is abandoned with the rest. */
@@ -201,7 +199,7 @@ final class Leader {
     table.sharesHistory(!contradicts && ledger.recent().reaches(renew.getPosition()));
     if (contradicts) {
       table.trouble("its table holds another history");
-    } else if (renew.getPosition() < positionDueAtAgents) {
+    } else if (renew.getPosition() < dueAtAgents.get()) {
       table.trouble("its table is more than a second behind the log");
     } else {
       table.trouble(renew.getTrouble());
@@ -215,7 +213,7 @@ final class Leader {
     callRoll(nowNanos);
     if (nowNanos - lastRenewalsNanos >= RENEWAL_SPACING_NANOS) {
       lastRenewalsNanos = nowNanos;
-      samplePosition(nowNanos);
+      dueAtAgents.advance(ledger.position(), ALLOWED_LAG_NANOS, nowNanos);
       if (ledger.founded() && expirer.step()) {
         proposeRenewals();
       }
@@ -228,8 +226,14 @@ final class Leader {
     gatherer.flush();
   }
 
+  /** How soon a look for seals that had to wait can be made. */
+  long nanosUntilDue(long nowNanos) {
+    return sealWaits ? sealRate.nanosUntilReady(nowNanos) : Long.MAX_VALUE;
+  }
+
   private void seal(long nowNanos) {
-    if (nowNanos - nextSealNanos < 0) {
+    sealWaits = !sealRate.isReady(nowNanos);
+    if (sealWaits) {
       return;
     }
     RangeSet<Long> candidates = ledger.open();
@@ -238,7 +242,7 @@ final class Leader {
       return;
     }
     List<Seal> seals = sealer.seal(candidates, nowNanos);
-    nextSealNanos = nowNanos + spacingAfter(seals);
+    sealRate.spend(spacingAfter(seals), nowNanos);
     if (seals.isEmpty()) {
       return;
     }
@@ -267,15 +271,8 @@ final class Leader {
     Seal last = seals.isEmpty() ? Seal.getDefaultInstance() : seals.getLast();
     int exceptions = last.getFencedCount() + last.getExpiredTablesCount();
     long forExceptions = exceptions * SEAL_SPACING_PER_EXCEPTION_NANOS;
-    long forTables = TimeUnit.MILLISECONDS.toNanos(hosts.all().size() / TABLES_PER_MILLI);
-    return Math.min(Math.max(forExceptions, forTables), MAX_SEAL_SPACING_NANOS);
-  }
-
-  private void samplePosition(long nowNanos) {
-    samples.addLast(new Sample(ledger.position(), nowNanos));
-    while (nowNanos - samples.getFirst().nanos() > ALLOWED_LAG_NANOS) {
-      positionDueAtAgents = samples.removeFirst().position();
-    }
+    long forHosts = hosts.all().size() * SEAL_SPACING_PER_HOST_NANOS;
+    return Math.min(Math.max(forExceptions, forHosts), MAX_SEAL_SPACING_NANOS);
   }
 
   private void proposeRenewals() {
@@ -312,7 +309,7 @@ final class Leader {
   private void propose(LogEntry.Builder builder, Consumer<@Nullable Answer> then) {
     LogEntry entry = builder.setVersion(Ledger.FORMAT_VERSION).build();
     boolean revokes = Requests.revokes(entry.getRequest().getRequest());
-    boolean fedByFollowers = revokes && Placement.isSpread(hosts.all().size());
+    boolean fedByFollowers = revokes && Placement.usesFollowers(hosts.all().size());
     CompletableFuture<ReadAhead> ahead =
         revokes ? reader.apply(entry) : CompletableFuture.completedFuture(ReadAhead.NONE);
     log.propose(term, entry.toByteArray(), new Proposal(entry, ahead, fedByFollowers, then));

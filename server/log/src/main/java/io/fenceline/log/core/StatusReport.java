@@ -61,12 +61,11 @@ final class StatusReport {
             .filter(table -> !table.laggards().isEmpty() || !table.silent().isEmpty())
             .count();
     long share = Math.max(1, LAGGARDS / Math.max(1, lagging));
-    Multimap<String, HostState> byHost =
-        Multimaps.index(hosts.all(), table -> table.row().getHost());
     for (HostState table : hosts.all()) {
       HostStatus.Builder host = host(table, share, nowNanos);
-      if (byHost.get(host.getHost()).stream()
-          .anyMatch(other -> table.runsBeside(other, nowNanos))) {
+      List<HostState> namesakes = hosts.namesakes(table);
+      if (namesakes.size() > 1
+          && namesakes.stream().anyMatch(other -> table.runsBeside(other, nowNanos))) {
         host.setTrouble((ON_TWO_MACHINES + " " + host.getTrouble()).strip());
       }
       status.addHosts(host);
@@ -85,6 +84,9 @@ final class StatusReport {
             .setReportedThrough(table.reportedThrough())
             .setTrouble(Ascii.truncate(table.trouble(), TROUBLE_CHARACTERS, "..."))
             .setDeadlineKills(table.deadlineKills());
+    if (table.laggards().isEmpty() && table.silent().isEmpty()) {
+      return host;
+    }
     List<LaggardStatus.Builder> listed = behind(table);
     if (listed.size() > share) {
       host.setMoreLaggards(listed.size() - (int) share);

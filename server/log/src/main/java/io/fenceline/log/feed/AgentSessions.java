@@ -1,5 +1,6 @@
 package io.fenceline.log.feed;
 
+import io.fenceline.protocol.LinkTimings;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Multimap;
 import io.fenceline.log.Limits;
@@ -28,14 +29,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The agents that are connected to this node. */
 public final class AgentSessions {
-  private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-
   /**
-   * In a large fleet, heartbeats to agents that another node feeds would be most of the traffic.
+   * Spare links beyond this many are quiet. Heartbeats at the full rate to the agents that other
+   * nodes feed would be most of a large fleet's traffic.
    */
-  private static final int QUIET_ABOVE = 500;
-
-  private static final long QUIET_HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
+  private static final int FULL_RATE_LINKS = 500;
 
   private static final class Session {
     final AgentConnection link;
@@ -49,7 +47,13 @@ public final class AgentSessions {
       this.link = link;
       this.table = new TableKey(link.host(), hello.getGeneration());
       this.incarnation = hello.getIncarnation();
-      this.announcedNanos = nowNanos - HEARTBEAT_NANOS;
+      this.announcedNanos = nowNanos - LinkTimings.heartbeatNanos(false);
+    }
+
+    /** Each agent has its own phase, so that a fleet's heartbeats never go out in one burst. */
+    boolean isHeartbeatDue(long intervalNanos, long nowNanos) {
+      long intoInterval = Math.floorMod(announcedNanos + table.generation(), intervalNanos);
+      return nowNanos - announcedNanos >= intervalNanos - intoInterval;
     }
   }
 
@@ -126,22 +130,22 @@ public final class AgentSessions {
   public void sendLease(TableKey table, Lease lease) {
     for (Subscriber subscriber : subscribed.get(table)) {
       if (subscriber.link().writable()) {
-        feeder.sendLease(subscriber, ToAgent.newBuilder().setLease(lease).build());
+        feeder.sendWithFeed(subscriber, ToAgent.newBuilder().setLease(lease).build());
       }
     }
   }
 
   /**
-   * Tells agents how this node stands: all of them if that has changed, else those that are due.
+   * Sends this node's state: to all agents if it has changed, else to those due a heartbeat.
    *
    * @param preferred whether the agent of a generation should take its feed from this node
    */
   public void announce(NodeState state, boolean changed, LongPredicate preferred, long nowNanos) {
+    int visited = 0;
     for (Session session : sessions.values()) {
-      boolean quiet = sessions.size() > QUIET_ABOVE && session.subscriber == null;
-      long intervalNanos = quiet && session.toldQuiet ? QUIET_HEARTBEAT_NANOS : HEARTBEAT_NANOS;
-      if ((changed || nowNanos - session.announcedNanos >= intervalNanos)
-          && session.link.writable()) {
+      boolean quiet = ++visited > FULL_RATE_LINKS && session.subscriber == null;
+      long intervalNanos = LinkTimings.heartbeatNanos(quiet && session.toldQuiet);
+      if ((changed || session.isHeartbeatDue(intervalNanos, nowNanos)) && session.link.writable()) {
         session.announcedNanos = nowNanos;
         session.toldQuiet = quiet;
         NodeState.Builder own =
@@ -170,7 +174,7 @@ public final class AgentSessions {
     if (!message.hasHello() || hello.getIncarnation() <= 0) {
       refuse(link, "a connection starts with a Hello that names an incarnation", false);
     } else if (hello.getVersion() < 1 || hello.getVersion() > AgentLink.VERSION) {
-      // Each version's reports say no more to a later node than they meant.
+      // An earlier version is served, as its reports are still true when read as this version's.
       String versions = "the agent speaks link version %d, and this node version %d";
       refuse(link, versions.formatted(hello.getVersion(), AgentLink.VERSION), false);
     } else {

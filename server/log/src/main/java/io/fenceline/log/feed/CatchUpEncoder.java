@@ -34,8 +34,6 @@ final class CatchUpEncoder {
   /** Transfers that start within this time of each other share their pages. */
   private static final long SNAPSHOT_NANOS = SECONDS.toNanos(2);
 
-  private static final long PREPARATION_NANOS = SECONDS.toNanos(1);
-
   /** The whole table as of a position. Its pages may hold later revokes too. */
   record TableSnapshot(Extent extent, long digest) {
     ToAgent label(TablePart.Builder part) {
@@ -45,9 +43,9 @@ final class CatchUpEncoder {
     }
   }
 
-  private record Block(long after, long through, boolean packed) {}
+  private record Block(long after, long through) {}
 
-  private record Page(TableSnapshot snapshot, int number, boolean packed) {}
+  private record Page(TableSnapshot snapshot, int number) {}
 
   private final Ledger ledger;
   private final Map<Record, CatchUpMessage> kept =
@@ -56,11 +54,8 @@ final class CatchUpEncoder {
   private @Nullable TableSnapshot snapshot;
   private long snapshotNanos;
   private long work;
-  private long prepared;
-  private long preparedNanos;
 
-  CatchUpEncoder(Ledger ledger, long nowNanos) {
-    preparedNanos = nowNanos;
+  CatchUpEncoder(Ledger ledger) {
     this.ledger = ledger;
   }
 
@@ -69,52 +64,31 @@ final class CatchUpEncoder {
     return work;
   }
 
-  /** The feed is cut at multiples of this position, so that all subscribers fall into step. */
+  /** The feed is cut at multiples of this position, so that subscribers can share blocks. */
   static int stepRevokes(Ledger ledger) {
     return Math.clamp(ledger.recent().capacity() / 8, 1, MOST_STEP_REVOKES);
   }
 
   /** Adds the next block of the feed, which must reach back to the subscriber's position. */
   void addBlock(Subscriber subscriber) {
-    Block block = nextBlock(subscriber.position(), subscriber.request().getTakesPacked());
+    Block block = nextBlock(subscriber.position());
     // The counts may have grown since the block was encoded.
     subscriber.hold(
         frame(subscriber, block, () -> encode(block)), new Extent(block.through(), -1, -1));
   }
 
-  /**
-   * Encodes the latest whole steps before anyone asks, once a second at most. A returning fleet
-   * then finds most of its blocks ready, and the code for the rest compiled.
-   */
-  void prepare(long nowNanos) {
-    long step = stepRevokes(ledger);
-    long size = STEPS_PER_BLOCK * step;
-    long wholeSteps = ledger.position() / step * step;
-    if (wholeSteps <= prepared || nowNanos - preparedNanos < PREPARATION_NANOS) {
-      return;
-    }
-    preparedNanos = nowNanos;
-    long start = prepared / size * size;
-    prepared = wholeSteps;
-    if (ledger.recent().reaches(start)) {
-      Block block = nextBlock(start, true);
-      encoded(block, () -> encode(block));
-      prepared = Math.min(wholeSteps, start + size);
-    }
-  }
-
-  /** A packed block starts where its step does, which an agent takes as a repeat. */
-  private Block nextBlock(long after, boolean packed) {
+  /** A block starts at a multiple of the step, to be shared. The agent ignores what it has. */
+  private Block nextBlock(long after) {
     RecentRevokes recent = ledger.recent();
     long step = stepRevokes(ledger);
-    long size = packed ? STEPS_PER_BLOCK * step : step;
+    long size = STEPS_PER_BLOCK * step;
     long wholeSteps = Math.min(after / size * size + size, recent.position() / step * step);
     long upTo = wholeSteps > after ? wholeSteps : recent.position();
     long start = after / step * step;
-    if (!packed || !recent.reaches(start) || recent.endOfMessage(start, upTo) <= after) {
+    if (!recent.reaches(start) || recent.endOfMessage(start, upTo) <= after) {
       start = after;
     }
-    return new Block(start, recent.endOfMessage(start, upTo), packed);
+    return new Block(start, recent.endOfMessage(start, upTo));
   }
 
   private ToAgent encode(Block block) {
@@ -122,10 +96,7 @@ final class CatchUpEncoder {
     work +=
         WORK_PER_CHANGE
             * (recent.changesAfter(block.after()) - recent.changesAfter(block.through()));
-    Feed.Builder feed =
-        block.packed()
-            ? recent.packed(block.after(), block.through())
-            : recent.inOrder(block.after(), block.through());
+    Feed.Builder feed = recent.packed(block.after(), block.through());
     return ToAgent.newBuilder().setFeed(Extent.of(ledger).label(feed)).build();
   }
 
@@ -147,19 +118,14 @@ final class CatchUpEncoder {
   }
 
   void addPage(Subscriber subscriber, TableSnapshot of, int number) {
-    Page page = new Page(of, number, subscriber.request().getTakesPacked());
+    Page page = new Page(of, number);
     subscriber.hold(frame(subscriber, page, () -> encode(page)));
   }
 
   private ToAgent encode(Page page) {
     int grants = page.snapshot().extent().grantCount();
     work += Math.min(Cells.PAGE_CELLS, grants);
-    Cells cells = ledger.cells();
-    return page.snapshot()
-        .label(
-            page.packed()
-                ? cells.packed(page.number(), grants)
-                : cells.part(page.number(), grants));
+    return page.snapshot().label(ledger.cells().packed(page.number(), grants));
   }
 
   /**

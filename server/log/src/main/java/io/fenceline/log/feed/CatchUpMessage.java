@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One message of a catch-up, ready for any number of subscribers. */
 final class CatchUpMessage {
-  /** A shorter message is not worth the detour. */
+  /** A shorter message is sent whole, as asking the relay would cost more. */
   private static final int LEAST_CHUNK_BYTES = 2 << 10;
 
   private final byte[] whole;

@@ -6,7 +6,7 @@ import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.ToAgent;
 
-/** A stretch of the feed, encoded once for all the subscribers that stand at its start. */
+/** A run of revokes, encoded once for all the subscribers that are at its start. */
 final class FeedBatch {
   private final byte[] frame;
   private final Extent end;

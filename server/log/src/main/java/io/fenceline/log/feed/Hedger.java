@@ -3,12 +3,12 @@ package io.fenceline.log.feed;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fenceline.log.ledger.Ledger;
+import io.fenceline.log.pacing.DelayedPosition;
+import io.fenceline.log.pacing.TokenBucket;
 import io.fenceline.log.seal.HostState;
 import io.fenceline.log.seal.HostStates;
-import io.fenceline.protocol.pb.Subscribe;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashMap;
+import io.fenceline.protocol.LinkTimings;
+import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
@@ -16,91 +16,79 @@ import java.util.Map;
  * stalled path between log nodes from a commit, but not from the hosts behind it.
  */
 public final class Hedger {
-  /** A larger fleet is fed in laps that take longer than this waits. */
-  private static final int MOST_TABLES = 4 * Feeder.SUBSCRIBERS_PER_ROUND;
-
   /** Several times what a report takes, so that few healthy hosts are fed twice. */
   private static final long LATE_NANOS = MILLISECONDS.toNanos(10);
 
-  /** A stall lasts, and the revokes that follow should not each have to be late first. */
-  private static final long HEDGE_NANOS = MILLISECONDS.toNanos(100);
-
   /** A host that is further behind is catching up, or gone. */
-  private static final long HOPELESS_NANOS = MILLISECONDS.toNanos(1_000);
+  private static final long GIVE_UP_NANOS = MILLISECONDS.toNanos(1_000);
 
-  private record Sample(long position, long nanos) {}
+  /** Many times the real cost, so that scans take a few percent of the core's thread at most. */
+  private static final long SCAN_NANOS_PER_HOST = 2_000;
 
   private record Hedge(Subscriber subscriber, long untilNanos) {}
 
   private final Ledger ledger;
   private final HostStates hosts;
-  private final Deque<Sample> notYetLate = new ArrayDeque<>();
-  private final Deque<Sample> late = new ArrayDeque<>();
-  private final Map<AgentConnection, Hedge> hedges = new HashMap<>();
-  private long sampled;
-  private long dueThrough;
-  private long hopelessBelow;
+  private final AgentSessions agents;
+  private final TokenBucket scans;
+  private final DelayedPosition due = new DelayedPosition();
+  private final DelayedPosition givenUp = new DelayedPosition();
+  private Map<AgentConnection, Hedge> hedges = new LinkedHashMap<>();
+  private long scannedPosition;
+  private long scannedDue;
 
-  public Hedger(Ledger ledger, HostStates hosts) {
+  public Hedger(Ledger ledger, HostStates hosts, AgentSessions agents, long nowNanos) {
     this.ledger = ledger;
     this.hosts = hosts;
+    this.agents = agents;
+    scans = new TokenBucket(LATE_NANOS, nowNanos);
   }
 
-  public void step(AgentSessions agents, long nowNanos) {
-    if (hosts.all().size() > MOST_TABLES || !advance(nowNanos)) {
-      return;
+  /** On the leader, before the feeder's step. The fleet is shared among so many followers. */
+  public void step(int followers, long nowNanos) {
+    // A healthy host waits up to a cycle for its feed, and some followers have more than others.
+    long cycleNanos = hosts.all().size() * Feeder.NANOS_PER_FEED / Math.max(1, followers);
+    long lateNanos = LATE_NANOS + cycleNanos * 5 / 4;
+    due.advance(ledger.position(), lateNanos, nowNanos);
+    givenUp.advance(ledger.position(), GIVE_UP_NANOS, nowNanos);
+    if ((ledger.position() > scannedPosition || due.get() > scannedDue) && scans.isReady(nowNanos)) {
+      scannedPosition = ledger.position();
+      scannedDue = due.get();
+      scans.spend(agents.links().size() * SCAN_NANOS_PER_HOST, nowNanos);
+      // A stall lasts, and the revokes that follow should not each have to be late first.
+      scan(nowNanos + lateNanos * LinkTimings.HEDGE_NANOS / LATE_NANOS, nowNanos);
     }
-    hedges.values().removeIf(hedge -> nowNanos - hedge.untilNanos > 0);
-    Map<Long, FeedBatch> encoded = new HashMap<>();
+  }
+
+  /** Ends every hedge. */
+  public void stop() {
+    hedges.values().forEach(hedge -> agents.feeder().unsubscribe(hedge.subscriber));
+    hedges.clear();
+  }
+
+  private void scan(long untilNanos, long nowNanos) {
+    Map<AgentConnection, Hedge> kept = new LinkedHashMap<>();
     agents.forEachFedElsewhere((link, key) -> {
-      HostState table = hosts.get(key);
+      HostState host = hosts.get(key);
       // No Subscribe has vouched for its history, and a log that went back must not extend it.
-      if (table != null && table.sharesHistory()) {
-        hedgeIfLate(link, table.reportedThrough(), nowNanos);
-        feed(link, encoded);
+      if (host == null || !host.sharesHistory()) {
+        return;
+      }
+      long reported = host.reportedThrough();
+      boolean late = reported < due.get() && reported >= givenUp.get();
+      Hedge hedge = hedges.isEmpty() ? null : hedges.get(link);
+      if (hedge != null
+          && nowNanos - hedge.untilNanos <= 0
+          && !Transfer.isNeeded(ledger, hedge.subscriber.position())) {
+        hedges.remove(link);
+        kept.put(link, late ? new Hedge(hedge.subscriber, untilNanos) : hedge);
+      } else if (late && !Transfer.isNeeded(ledger, reported)) {
+        Subscriber subscriber = Subscriber.hedge(link, reported);
+        agents.feeder().addLive(subscriber);
+        kept.put(link, new Hedge(subscriber, untilNanos));
       }
     });
-  }
-
-  /** Returns whether a revoke has been applied, or has become due, since the last call. */
-  private boolean advance(long nowNanos) {
-    boolean changed = ledger.position() > sampled;
-    if (changed) {
-      sampled = ledger.position();
-      notYetLate.addLast(new Sample(sampled, nowNanos));
-    }
-    while (!notYetLate.isEmpty() && nowNanos - notYetLate.getFirst().nanos > LATE_NANOS) {
-      late.addLast(notYetLate.removeFirst());
-      dueThrough = late.getLast().position;
-      changed = true;
-    }
-    while (!late.isEmpty() && nowNanos - late.getFirst().nanos > HOPELESS_NANOS) {
-      hopelessBelow = late.removeFirst().position;
-    }
-    return changed;
-  }
-
-  private void hedgeIfLate(AgentConnection link, long reported, long nowNanos) {
-    if (reported < dueThrough && reported >= hopelessBelow) {
-      Hedge earlier = hedges.get(link);
-      Subscriber subscriber =
-          earlier != null
-              ? earlier.subscriber
-              : new Subscriber(link, Subscribe.newBuilder().setPosition(reported).build());
-      hedges.put(link, new Hedge(subscriber, nowNanos + HEDGE_NANOS));
-    }
-  }
-
-  private void feed(AgentConnection link, Map<Long, FeedBatch> encoded) {
-    Hedge hedge = hedges.get(link);
-    if (hedge == null || !link.writable()) {
-      return;
-    }
-    long position = hedge.subscriber.position();
-    if (position < ledger.position() && !Transfer.isNeeded(ledger, position)) {
-      encoded
-          .computeIfAbsent(position, after -> new FeedBatch(ledger, after))
-          .sendTo(hedge.subscriber);
-    }
+    stop();
+    hedges = kept;
   }
 }

@@ -9,15 +9,15 @@ import java.util.function.LongPredicate;
 /** Which node an agent should take its feed from. It is advice: any node serves any agent. */
 public final class Placement {
   /**
-   * Up to here the leader feeds everyone, which saves a hop each way. Beyond, its feeds and their
-   * reports would queue with the log's own packets for longer than those hops take.
+   * The leader feeds this many hosts itself, which saves a hop each way. With more, its feeds and
+   * their reports would delay Raft's packets, so its share falls to none at twice as many.
    */
-  private static final int TABLES_FED_BY_LEADER = 16;
+  private static final int HOSTS_FED_BY_LEADER = 16;
 
   private Placement() {}
 
-  public static boolean isSpread(int tables) {
-    return tables > TABLES_FED_BY_LEADER;
+  public static boolean usesFollowers(int hosts) {
+    return hosts > HOSTS_FED_BY_LEADER;
   }
 
   public static List<String> liveFollowers(String leader, List<NodeView> nodes) {
@@ -29,18 +29,18 @@ public final class Placement {
   }
 
   /**
-   * Whether a generation belongs on {@code self}. A large fleet is spread over the followers by
-   * rendezvous hashing, so that an election moves only the agents that it must.
+   * Whether a generation belongs on {@code self}. The followers share theirs by rendezvous hashing,
+   * so that an election moves only the agents that it must.
    */
-  public static LongPredicate on(String self, String leader, List<String> followers, int tables) {
-    if (!isSpread(tables) || followers.isEmpty()) {
-      return _ -> self.equals(leader);
-    }
-    return generation ->
-        followers.stream()
-            .max(Comparator.comparingLong(name -> score(generation, name)))
-            .orElseThrow()
-            .equals(self);
+  public static LongPredicate on(String self, String leader, List<String> followers, int hosts) {
+    return generation -> {
+      int lastSizeAtLeader = HOSTS_FED_BY_LEADER + Math.floorMod(generation, HOSTS_FED_BY_LEADER);
+      List<String> candidates = hosts <= lastSizeAtLeader ? List.of() : followers;
+      return candidates.stream()
+          .max(Comparator.comparingLong(name -> score(generation, name)))
+          .orElse(leader)
+          .equals(self);
+    };
   }
 
   private static long score(long generation, String node) {

@@ -28,19 +28,34 @@ final class Subscriber {
 
   private final AgentConnection link;
   private final Subscribe request;
+  private final boolean hedge;
   private Extent sent;
   private byte[] held = NOTHING;
 
-  // The last two positions that it was sent in its turns, and what its agent has reported since.
-  private long lastTurnPosition;
-  private long turnBeforePosition;
+  // Where its last two live feeds ended, and what its agent has reported since.
+  private long lastFedPosition;
+  private long previousFedPosition;
   private long reported;
-  private long lastTurnNanos;
+  private long lastFedNanos;
 
   Subscriber(AgentConnection link, Subscribe subscribe) {
+    this(link, subscribe, false);
+  }
+
+  private Subscriber(AgentConnection link, Subscribe subscribe, boolean hedge) {
     this.link = link;
+    this.hedge = hedge;
     request = subscribe;
     sent = new Extent(subscribe.getPosition(), -1, -1);
+  }
+
+  /** For an agent that subscribes at another node. It gets the live feed only, never a transfer. */
+  static Subscriber hedge(AgentConnection link, long position) {
+    return new Subscriber(link, Subscribe.newBuilder().setPosition(position).build(), true);
+  }
+
+  boolean isHedge() {
+    return hedge;
   }
 
   AgentConnection link() {
@@ -55,11 +70,11 @@ final class Subscriber {
     return request;
   }
 
-  void tookTurn(long nowNanos) {
-    lastTurnNanos = nowNanos;
-    if (position() > lastTurnPosition) {
-      turnBeforePosition = lastTurnPosition;
-      lastTurnPosition = position();
+  void fed(long nowNanos) {
+    lastFedNanos = nowNanos;
+    if (position() > lastFedPosition) {
+      previousFedPosition = lastFedPosition;
+      lastFedPosition = position();
     }
   }
 
@@ -71,7 +86,7 @@ final class Subscriber {
    * Whether its agent has answered neither of its last two feeds, the later one sent since then.
    */
   boolean owesTwoReportsSince(long nanos) {
-    return reported < turnBeforePosition && lastTurnNanos - nanos > 0;
+    return !hedge && reported < previousFedPosition && lastFedNanos - nanos > 0;
   }
 
   boolean has(Extent extent) {

@@ -26,7 +26,7 @@ final class Transfer {
     this.subscriber = subscriber;
   }
 
-  /** Whether a subscriber at this position needs a transfer, and not just its turn at the feed. */
+  /** Whether a subscriber at this position needs a transfer, and not just the live feed. */
   static boolean isNeeded(Ledger ledger, long position) {
     return !ledger.recent().reaches(position)
         || ledger.recent().changesAfter(position) > CatchUpEncoder.stepRevokes(ledger);

@@ -1,5 +1,7 @@
 package io.fenceline.log.feed;
 
+import static io.fenceline.protocol.LinkTimings.REMINDER_NANOS;
+import static com.google.common.base.Verify.verify;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
@@ -15,20 +17,20 @@ import java.util.SequencedMap;
 import java.util.function.Consumer;
 
 /**
- * Admits subscribers that are far behind, in order of arrival. Each takes room in a window until
+ * Admits subscribers that are far behind, in order of arrival. Each holds a share of a window until
  * its agent shows that it has caught up, so a returning fleet is served as fast as the network
  * delivers, and leases and Raft's messages never queue behind more than the window.
  */
 final class Transfers {
   private static final int WINDOW_BYTES = 64 << 20;
 
-  /** So from 4 to 256 transfers run at once. */
-  private static final int LEAST_ROOM = 256 << 10;
+  /** A transfer's share of the window is kept within these, so 4 to 256 run at once. */
+  private static final int MIN_SHARE_BYTES = 256 << 10;
 
-  private static final int MOST_ROOM = 16 << 20;
+  private static final int MAX_SHARE_BYTES = 16 << 20;
 
   /** An agent with a relay is sent little more than the names of its chunks. */
-  private static final int RELAYED_ROOM = 16 << 10;
+  private static final int RELAYED_SHARE_BYTES = 16 << 10;
 
   private static final int PACKETS_PER_ROUND = 128;
   private static final int SENT_BYTES_PER_ROUND = 2 << 20;
@@ -39,18 +41,17 @@ final class Transfers {
   private static final long ROUND_NANOS = MILLISECONDS.toNanos(4);
   private static final long STALLED_NANOS = MILLISECONDS.toNanos(3_000);
   private static final long UNCONFIRMED_NANOS = MILLISECONDS.toNanos(500);
-  private static final long REMINDER_NANOS = MILLISECONDS.toNanos(700);
 
-  /** An agent that hears nothing of its table for 2 s would give up its place for another node. */
+  /** Without this, a queued agent would take its catch-up for stalled, and change node. */
   private static final byte[] REMINDER =
       Framing.frame(ToAgent.newBuilder().setTablePart(TablePart.getDefaultInstance()).build());
 
-  private static final class Place {
+  private static final class Entry {
     final Transfer transfer;
-    int room;
+    int shareBytes;
     long sinceNanos;
 
-    Place(Transfer transfer, long nowNanos) {
+    Entry(Transfer transfer, long nowNanos) {
       this.transfer = transfer;
       sinceNanos = nowNanos;
     }
@@ -59,24 +60,25 @@ final class Transfers {
   private final Ledger ledger;
   private final CatchUpEncoder encoder;
   private final Consumer<Subscriber> onDone;
-  private final SequencedMap<Subscriber, Place> waiting = new LinkedHashMap<>();
-  private final SequencedMap<Subscriber, Place> sending = new LinkedHashMap<>();
-  private final Map<Subscriber, Place> unconfirmed = new LinkedHashMap<>();
-  private int roomTaken;
+  private final SequencedMap<Subscriber, Entry> waiting = new LinkedHashMap<>();
+  private final SequencedMap<Subscriber, Entry> sending = new LinkedHashMap<>();
+  private final Map<Subscriber, Entry> unconfirmed = new LinkedHashMap<>();
+  private int windowUsed;
   private long roundNanos;
   private long remindedNanos;
 
   Transfers(Ledger ledger, Consumer<Subscriber> onDone, long nowNanos) {
     this.ledger = ledger;
     this.onDone = onDone;
-    encoder = new CatchUpEncoder(ledger, nowNanos);
+    encoder = new CatchUpEncoder(ledger);
     roundNanos = nowNanos - ROUND_NANOS;
     remindedNanos = nowNanos;
   }
 
   void add(Subscriber subscriber, long nowNanos) {
+    verify(!sending.containsKey(subscriber), "a subscriber has two transfers");
     confirm(subscriber);
-    waiting.put(subscriber, new Place(new Transfer(ledger, encoder, subscriber), nowNanos));
+    waiting.put(subscriber, new Entry(new Transfer(ledger, encoder, subscriber), nowNanos));
   }
 
   void remove(Subscriber subscriber) {
@@ -98,10 +100,6 @@ final class Transfers {
     } else {
       link.close();
     }
-  }
-
-  void prepare(long nowNanos) {
-    encoder.prepare(nowNanos);
   }
 
   long nanosUntilDue(long nowNanos) {
@@ -136,15 +134,15 @@ final class Transfers {
   }
 
   private void admit(long nowNanos) {
-    while (!waiting.isEmpty() && roomTaken < WINDOW_BYTES) {
-      Place place = waiting.pollFirstEntry().getValue();
-      place.room =
-          place.transfer.subscriber().request().getHasRelay()
-              ? RELAYED_ROOM
-              : Math.clamp(place.transfer.bytesLeft(), LEAST_ROOM, MOST_ROOM);
-      place.sinceNanos = nowNanos;
-      roomTaken += place.room;
-      sending.put(place.transfer.subscriber(), place);
+    while (!waiting.isEmpty() && windowUsed < WINDOW_BYTES) {
+      Entry entry = waiting.pollFirstEntry().getValue();
+      entry.shareBytes =
+          entry.transfer.subscriber().request().getHasRelay()
+              ? RELAYED_SHARE_BYTES
+              : Math.clamp(entry.transfer.bytesLeft(), MIN_SHARE_BYTES, MAX_SHARE_BYTES);
+      entry.sinceNanos = nowNanos;
+      windowUsed += entry.shareBytes;
+      sending.put(entry.transfer.subscriber(), entry);
     }
   }
 
@@ -158,21 +156,21 @@ final class Transfers {
         && packets < PACKETS_PER_ROUND
         && sent < SENT_BYTES_PER_ROUND
         && encoder.work() < workLimit) {
-      Place place = sending.pollFirstEntry().getValue();
-      Subscriber subscriber = place.transfer.subscriber();
+      Entry entry = sending.pollFirstEntry().getValue();
+      Subscriber subscriber = entry.transfer.subscriber();
       if (subscriber.link().writable()) {
-        sent += place.transfer.sendNext(workLimit, nowNanos);
-        place.sinceNanos = nowNanos;
+        sent += entry.transfer.sendNext(workLimit, nowNanos);
+        entry.sinceNanos = nowNanos;
         packets++;
         blocked = 0;
       } else {
         blocked++;
       }
-      if (place.transfer.isDone()) {
-        unconfirmed.put(subscriber, place);
+      if (entry.transfer.isDone()) {
+        unconfirmed.put(subscriber, entry);
         onDone.accept(subscriber);
       } else {
-        sending.putLast(subscriber, place);
+        sending.putLast(subscriber, entry);
       }
     }
   }
@@ -186,15 +184,16 @@ final class Transfers {
     }
   }
 
-  private void release(Map<Subscriber, Place> from, Subscriber subscriber) {
-    Place place = from.remove(subscriber);
-    roomTaken -= place == null ? 0 : place.room;
+  private void release(Map<Subscriber, Entry> from, Subscriber subscriber) {
+    Entry entry = from.remove(subscriber);
+    windowUsed -= entry == null ? 0 : entry.shareBytes;
+    verify(windowUsed >= 0, "a share of the window was released twice");
   }
 
-  private static List<Subscriber> overdue(Map<Subscriber, Place> among, long beforeNanos) {
+  private static List<Subscriber> overdue(Map<Subscriber, Entry> among, long beforeNanos) {
     return among.values().stream()
-        .filter(place -> place.sinceNanos - beforeNanos < 0)
-        .map(place -> place.transfer.subscriber())
+        .filter(entry -> entry.sinceNanos - beforeNanos < 0)
+        .map(entry -> entry.transfer.subscriber())
         .toList();
   }
 }

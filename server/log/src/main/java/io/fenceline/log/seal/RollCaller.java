@@ -1,5 +1,6 @@
 package io.fenceline.log.seal;
 
+import io.fenceline.log.pacing.DelayedPosition;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fenceline.log.ledger.Ledger;
@@ -19,14 +20,11 @@ public final class RollCaller {
   /** An agent that runs has every guard's answer, or has given up on it, within half a second. */
   private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(700);
 
-  private record Sample(long position, long nanos) {}
-
   private final Ledger ledger;
   private final HostStates hosts;
-  private final Deque<Sample> samples = new ArrayDeque<>();
 
   /** No host is waited for any longer up to here. A new leader counts from its own start. */
-  private long overdueThrough;
+  private final DelayedPosition overdue = new DelayedPosition();
 
   private long nextLookNanos;
   private long nextCallNanos;
@@ -45,10 +43,7 @@ public final class RollCaller {
       return null;
     }
     nextLookNanos = nowNanos + LOOK_NANOS;
-    samples.addLast(new Sample(ledger.position(), nowNanos));
-    while (nowNanos - samples.getFirst().nanos() >= PATIENCE_NANOS) {
-      overdueThrough = samples.removeFirst().position();
-    }
+    overdue.advance(ledger.position(), PATIENCE_NANOS, nowNanos);
     if (proposed || nowNanos - nextCallNanos < 0) {
       return null;
     }
@@ -72,7 +67,7 @@ public final class RollCaller {
   private long readyThrough() {
     long ready = ledger.position();
     for (HostState table : hosts.all()) {
-      ready = Math.min(ready, Math.max(table.answeredThrough(), overdueThrough));
+      ready = Math.min(ready, Math.max(table.answeredThrough(), overdue.get()));
     }
     return ready;
   }

@@ -3,6 +3,7 @@ package io.fenceline.agent;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.fenceline.agent.core.Outbox;
+import io.fenceline.agent.relay.ChunkAssembler;
 import io.fenceline.base.WithdrawnNodes;
 import io.fenceline.protocol.Addresses;
 import io.fenceline.protocol.AgentLink;
@@ -167,7 +168,7 @@ final class Links implements Outbox, Redial.Dialler, RelayLink.Listener, AutoClo
 
   private FromAgent mentionRelay(FromAgent subscribe) {
     FromAgent.Builder message = subscribe.toBuilder();
-    message.getSubscribeBuilder().setHasRelay(relay != null && relay.isUp());
+    message.getSubscribeBuilder().setRelay(relay == null ? "" : relay.credentialId());
     return message.build();
   }
 

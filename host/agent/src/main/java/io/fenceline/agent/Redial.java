@@ -115,7 +115,8 @@ final class Redial {
         dial(node, Phase.LONG_DIAL, nowNanos);
       } else if (paused) {
         sinceNanos[node] = nowNanos;
-      } else if (phases[node] == Phase.UP && nowNanos - sinceNanos[node] > LinkTimings.HANG_UP_NANOS) {
+      } else if (phases[node] == Phase.UP
+          && nowNanos - sinceNanos[node] > LinkTimings.HANG_UP_NANOS) {
         hangUp(node);
       }
     }

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class RelayLink implements AutoCloseable {
   private static final long REDIAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /** After letting the agent down, a relay is not used for this long, or up to twice that. */
+  /** A relay that has misbehaved is not used for this long, or up to twice that. */
   private static final long BACK_OFF_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   /** Who hears from the relay. */
@@ -55,7 +55,12 @@ final class RelayLink implements AutoCloseable {
   }
 
   boolean isUp() {
-    return connection != null && connection.welcomed;
+    return !credentialId().isEmpty();
+  }
+
+  /** The id by which the relay's certificate is withdrawn, or empty if the link is not up. */
+  String credentialId() {
+    return connection == null ? "" : connection.credentialId;
   }
 
   /** Why the relay is not in use, or empty. */
@@ -80,7 +85,7 @@ final class RelayLink implements AutoCloseable {
 
   /** Does nothing unless the link {@link #isUp}. */
   void send(ToRelay.Builder message) {
-    if (connection == null || connection.channel == null || !connection.welcomed) {
+    if (connection == null || connection.channel == null || !isUp()) {
       return;
     }
     if (connection.channel.bytesBeforeWritable() > Relay.MAX_MESSAGE_BYTES) {
@@ -104,7 +109,7 @@ final class RelayLink implements AutoCloseable {
 
   private final class Connection extends SimpleChannelInboundHandler<FromRelay> {
     private @Nullable Channel channel;
-    private boolean welcomed;
+    private String credentialId = "";
     private int answersOwed;
 
     @Override
@@ -112,10 +117,10 @@ final class RelayLink implements AutoCloseable {
       if (connection != this) {
         return;
       }
-      if (!welcomed && message.getVersion() == Relay.VERSION) {
-        welcomed = true;
+      if (!isUp() && message.getVersion() == Relay.VERSION) {
+        credentialId = Tls.peer(context.channel()).id();
         trouble = "";
-      } else if (!welcomed) {
+      } else if (!isUp()) {
         String versions = "it speaks version %d, and this agent version %d";
         fail(versions.formatted(message.getVersion(), Relay.VERSION), BACK_OFF_NANOS);
       } else if (--answersOwed < 0) {

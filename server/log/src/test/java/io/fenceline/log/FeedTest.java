@@ -1,9 +1,9 @@
 package io.fenceline.log;
 
-import io.fenceline.protocol.CellPacker;
 import static io.fenceline.log.OneNode.target;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.protocol.CellPacker;
 import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.Subscribe;

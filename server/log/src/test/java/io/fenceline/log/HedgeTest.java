@@ -1,7 +1,5 @@
 package io.fenceline.log;
 
-import io.fenceline.raft.ReplicatedLog.NodeView;
-import java.util.stream.Stream;
 import static io.fenceline.log.OneNode.target;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,7 +9,9 @@ import io.fenceline.protocol.pb.Join;
 import io.fenceline.protocol.pb.Renew;
 import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.ToAgent;
+import io.fenceline.raft.ReplicatedLog.NodeView;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

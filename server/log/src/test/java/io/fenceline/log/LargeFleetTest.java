@@ -1,7 +1,5 @@
 package io.fenceline.log;
 
-import io.fenceline.protocol.pb.NodeState;
-import java.util.SplittableRandom;
 import static io.fenceline.log.OneNode.target;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,7 +10,10 @@ import io.fenceline.protocol.pb.Event;
 import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.Join;
+import io.fenceline.protocol.pb.NodeState;
 import io.fenceline.protocol.pb.Renew;
+import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.SettingRequest;
 import io.fenceline.protocol.pb.Subscribe;
 import io.fenceline.protocol.pb.Target;
 import io.fenceline.protocol.pb.ToAgent;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -134,8 +136,7 @@ class LargeFleetTest {
   void chunksCompleteTheMessagesThatAnAgentWithoutARelayGets(int batches) throws IOException {
     IntStream.range(0, batches).forEach(batch -> revoke(batch * 10_000, 10_000));
     OneNode.Agent direct = resume("direct", Subscribe.newBuilder());
-    OneNode.Agent relayed =
-        resume("relayed", Subscribe.newBuilder().setHasRelay(true));
+    OneNode.Agent relayed = resume("relayed", Subscribe.newBuilder().setRelay("id-of-relay"));
 
     List<ToAgent> completed = new ArrayList<>();
     for (ToAgent message : cells(relayed)) {
@@ -153,6 +154,21 @@ class LargeFleetTest {
     assertThat(table(direct))
         .hasSize(batches * 10_000)
         .allSatisfy((_, epoch) -> assertThat(epoch).isOne());
+  }
+
+  @Test
+  void agentsOfAWithdrawnRelayAreToldNoNameOfAChunk() {
+    revoke(0, 10_000);
+    revoke(10_000, 10_000);
+    Subscribe.Builder subscribe = Subscribe.newBuilder().setRelay("id-of-relay");
+    assertThat(resume("before", subscribe).heard).anyMatch(message -> !message.getRest().isEmpty());
+
+    var withdrawal = SettingRequest.newBuilder().setKey(LogNode.WITHDRAWN + "id-of-relay");
+    node.ask(Request.newBuilder().setSetting(withdrawal.setValue("stolen")).build());
+    OneNode.Agent after = resume("after", subscribe);
+
+    assertThat(after.heard).allMatch(message -> message.getRest().isEmpty());
+    assertThat(table(after)).hasSize(20_000);
   }
 
   @Test

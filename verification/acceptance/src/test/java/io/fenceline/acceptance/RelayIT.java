@@ -40,6 +40,7 @@ class RelayIT {
   private final List<Integer> revoked =
       new Random(1).ints(0, GRANTS).distinct().limit(BATCH).sorted().boxed().toList();
   private TestCluster cluster;
+  private Credential relayCredential;
   private Relay relay;
   private FaultProxy proxy;
   private Ticket kept;
@@ -47,7 +48,8 @@ class RelayIT {
   @BeforeEach
   void start(@TempDir Path directory) throws Exception {
     cluster = new TestCluster(directory, 1);
-    relay = relay(cluster.issueHost("relay"));
+    relayCredential = cluster.issueHost("relay");
+    relay = relay(relayCredential);
     proxy = new FaultProxy(relay.address().getPort());
     kept = cluster.grant("kept", "records");
     for (int first = 0; first < GRANTS; first += BATCH) {
@@ -77,6 +79,16 @@ class RelayIT {
     healAndCheck();
     assertThat(fetches()).isBetween(1.0, HOSTS - 1.0);
     assertThat(hosts).allMatch(host -> !host.trouble().contains("relay"));
+    assertThat(relay.counts().agents()).isEqualTo(HOSTS);
+    assertThat(relay.counts().fetched()).isPositive().isLessThan(relay.counts().wanted());
+  }
+
+  @Test
+  void aWithdrawnRelaySeesNoMoreChunks() throws Exception {
+    cluster.client().withdraw(relayCredential.id()).get();
+    cutOffAndRevoke();
+    healAndCheck();
+    assertThat(relay.counts()).isEqualTo(new Relay.Counts(HOSTS, 0, 0));
   }
 
   @Test

@@ -1,7 +1,5 @@
 package io.fenceline.bench;
 
-import java.lang.management.GarbageCollectorMXBean;
-import java.lang.management.ManagementFactory;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fenceline.agent.Agent;
@@ -15,6 +13,8 @@ import io.fenceline.guard.GuardOptions;
 import io.fenceline.protocol.Addresses;
 import io.fenceline.protocol.Authority;
 import java.io.IOException;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -33,6 +33,7 @@ final class AgentRun implements Slots, Outbox {
 
   final Host host;
   final Program program;
+  long avoidsRelayUntilNanos;
   private final World world;
   private final Timeline time;
   private final TableFile file;

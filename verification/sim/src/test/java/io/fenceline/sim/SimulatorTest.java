@@ -15,6 +15,7 @@ class SimulatorTest {
             List.of(
                 "effects that met a revoke",
                 "killed at a deadline",
+                "chunks from the relay",
                 "refused as revoked",
                 "refused as lease expired",
                 "shown as acknowledged",

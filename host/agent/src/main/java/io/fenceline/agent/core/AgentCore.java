@@ -1,6 +1,5 @@
 package io.fenceline.agent.core;
 
-import io.fenceline.protocol.LinkTimings;
 import static io.fenceline.agent.core.Times.LONG_AGO;
 import static io.fenceline.agent.core.Times.MILLIS;
 
@@ -13,6 +12,7 @@ import io.fenceline.base.TicketTags;
 import io.fenceline.guard.internal.shm.DamagedFileException;
 import io.fenceline.guard.internal.shm.Table;
 import io.fenceline.protocol.AgentLink;
+import io.fenceline.protocol.LinkTimings;
 import io.fenceline.protocol.pb.Amend;
 import io.fenceline.protocol.pb.ClockAnswer;
 import io.fenceline.protocol.pb.Feed;
@@ -336,9 +336,7 @@ public final class AgentCore {
     send(
         FromAgent.newBuilder()
             .setSubscribe(
-                Subscribe.newBuilder()
-                    .setPosition(table.position())
-                    .setDigest(table.digest())));
+                Subscribe.newBuilder().setPosition(table.position()).setDigest(table.digest())));
   }
 
   private void askAgain() {

@@ -1,10 +1,10 @@
 package io.fenceline.agent.core;
 
-import io.fenceline.protocol.LinkTimings;
 import static io.fenceline.agent.core.Times.LONG_AGO;
 import static io.fenceline.agent.core.Times.MILLIS;
 import static io.fenceline.agent.core.Times.NEVER;
 
+import io.fenceline.protocol.LinkTimings;
 import io.fenceline.protocol.pb.NodeState;
 import java.util.Comparator;
 import java.util.List;
@@ -264,7 +264,8 @@ final class Nodes {
         .filter(node -> node.number != feeder() && (!maybeCutOff || node.spokeLately(nowNanos)))
         .filter(node -> node.inTouch(nowNanos) && nowNanos >= node.busyUntilNanos)
         .max(
-            // Among avoided nodes, the one whose back-off ends first, so that all are tried in turn.
+            // Among avoided nodes, the one whose back-off ends first, so that all are tried in
+            // turn.
             Comparator.<Node>comparingLong(node -> -Math.max(nowNanos, node.avoidUntilNanos))
                 .thenComparingLong(node -> node.state.getTerm())
                 .thenComparing(node -> node.state.getPreferred())

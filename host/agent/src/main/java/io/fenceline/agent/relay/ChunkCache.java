@@ -18,16 +18,16 @@ import org.jspecify.annotations.Nullable;
  * A relay's chunks, and the agents that wait for those that it lacks. One of them at a time is sent
  * to fetch each. Any thread may call it.
  */
-final class ChunkCache {
+public final class ChunkCache {
   private static final long KEPT_BYTES = 64 << 20;
 
-  /** An agent gives its relay up after a second, so two more get a turn before then. */
+  /** An agent gives its relay up after a second, so two more agents can try before then. */
   private static final long FETCH_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
 
   private static final int MOST_LACKING = 10_000;
 
   /** An agent's connection. No method blocks or calls back. */
-  interface Requester {
+  public interface Requester {
     void send(byte[] frame);
   }
 
@@ -39,7 +39,7 @@ final class ChunkCache {
   private final Map<ByteString, byte[]> frames = Latest.weighing(KEPT_BYTES, frame -> frame.length);
   private final Map<ByteString, Queue> lacking = new HashMap<>();
 
-  void want(Requester requester, ByteString name, long nowNanos) {
+  public void want(Requester requester, ByteString name, long nowNanos) {
     byte[] answer = answer(requester, name, nowNanos);
     if (answer != null) {
       requester.send(answer);
@@ -66,7 +66,7 @@ final class ChunkCache {
     return lacks(name);
   }
 
-  void add(Chunk chunk) {
+  public void add(Chunk chunk) {
     byte[] frame = Framing.frame(FromRelay.newBuilder().setChunk(chunk.content()).build());
     keep(chunk.name(), frame).forEach(requester -> requester.send(frame));
   }
@@ -79,7 +79,7 @@ final class ChunkCache {
   }
 
   /** Sends the next in line for each chunk that is overdue. */
-  synchronized void tend(long nowNanos) {
+  public synchronized void tend(long nowNanos) {
     for (var entries = lacking.entrySet().iterator(); entries.hasNext(); ) {
       var entry = entries.next();
       Queue queue = entry.getValue();

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,7 +43,14 @@ public final class Relay implements AutoCloseable {
       AgentLink.threads("fenceline-relay", Math.min(4, Runtime.getRuntime().availableProcessors()));
   private final ChunkCache cache = new ChunkCache();
   private final AtomicInteger connections = new AtomicInteger();
+  private final LongAdder wanted = new LongAdder();
+  private final LongAdder fetched = new LongAdder();
   private final InetSocketAddress address;
+
+  /**
+   * Agents that are connected, and the chunks that they have asked for and fetched from the log.
+   */
+  public record Counts(int agents, long wanted, long fetched) {}
 
   /** Serves any holder of a credential from the same authority, until it is closed. */
   public Relay(InetSocketAddress listen, Credential credential) throws IOException {
@@ -69,6 +77,10 @@ public final class Relay implements AutoCloseable {
     var _ =
         threads.scheduleWithFixedDelay(
             () -> cache.tend(System.nanoTime()), TEND_MILLIS, TEND_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  public Counts counts() {
+    return new Counts(connections.get(), wanted.sum(), fetched.sum());
   }
 
   public InetSocketAddress address() {
@@ -102,8 +114,10 @@ public final class Relay implements AutoCloseable {
     @Override
     protected void channelRead0(ChannelHandlerContext context, ToRelay message) {
       if (message.hasChunk()) {
+        fetched.increment();
         cache.add(new Chunk(message.getChunk()));
       } else if (message.getWant().size() == NAME_BYTES) {
+        wanted.increment();
         cache.want(new Agent(context.channel()), message.getWant(), System.nanoTime());
       } else {
         var _ = context.close();

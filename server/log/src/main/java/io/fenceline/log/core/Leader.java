@@ -1,7 +1,5 @@
 package io.fenceline.log.core;
 
-import io.fenceline.log.pacing.TokenBucket;
-import io.fenceline.log.pacing.DelayedPosition;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.fenceline.log.feed.Placement;
@@ -13,6 +11,8 @@ import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.ReadAhead;
 import io.fenceline.log.ledger.Registry.TableKey;
 import io.fenceline.log.ledger.Requests;
+import io.fenceline.log.pacing.DelayedPosition;
+import io.fenceline.log.pacing.TokenBucket;
 import io.fenceline.log.seal.HostState;
 import io.fenceline.log.seal.HostStates;
 import io.fenceline.log.seal.RollCaller;
@@ -32,8 +32,6 @@ import io.fenceline.protocol.pb.RollCall;
 import io.fenceline.protocol.pb.Seal;
 import io.fenceline.protocol.pb.Sealed;
 import io.fenceline.raft.ReplicatedLog;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Multimap;
-import com.google.common.collect.Multimaps;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.seal.HostState;
 import io.fenceline.log.seal.HostStates;

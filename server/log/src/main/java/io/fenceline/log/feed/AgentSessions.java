@@ -1,6 +1,5 @@
 package io.fenceline.log.feed;
 
-import io.fenceline.protocol.LinkTimings;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Multimap;
 import io.fenceline.log.Limits;
@@ -8,6 +7,7 @@ import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.Registry.TableKey;
 import io.fenceline.log.time.HostClockPoller;
 import io.fenceline.protocol.AgentLink;
+import io.fenceline.protocol.LinkTimings;
 import io.fenceline.protocol.pb.AgentMessage;
 import io.fenceline.protocol.pb.Cause;
 import io.fenceline.protocol.pb.FromAgent;
@@ -21,7 +21,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;

@@ -148,10 +148,11 @@ final class CatchUpEncoder {
 
   private byte[] frame(Subscriber subscriber, Record key, Supplier<ToAgent> encode) {
     CatchUpMessage encoded = encoded(key, encode);
-    return subscriber.request().getHasRelay() ? encoded.brief(chunks) : encoded.whole();
+    return subscriber.usesRelay(ledger) ? encoded.brief(chunks) : encoded.whole();
   }
 
   private CatchUpMessage encoded(Record key, Supplier<ToAgent> encode) {
-    return kept.computeIfAbsent(key, _ -> new CatchUpMessage(encode.get()));
+    return kept.computeIfAbsent(
+        key, _ -> new CatchUpMessage(encode.get(), stepRevokes(ledger) / 2));
   }
 }

@@ -11,15 +11,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One message of a catch-up, ready for any number of subscribers. */
 final class CatchUpMessage {
-  /** A shorter message is sent whole, as asking the relay would cost more. */
-  private static final int LEAST_CHUNK_BYTES = 2 << 10;
-
   private final byte[] whole;
   private final byte[] brief;
   private final @Nullable Chunk chunk;
 
-  /** The chunk holds only the cells, so it is the same whichever node made it, and when. */
-  CatchUpMessage(ToAgent message) {
+  /**
+   * The chunk holds only the cells, so it is the same whichever node made it, and when.
+   *
+   * @param minChunkBytes fewer bytes are sent whole, as asking the relay would cost more
+   */
+  CatchUpMessage(ToAgent message, int minChunkBytes) {
     ToAgent.Builder head = message.toBuilder();
     ToAgent.Builder rest = ToAgent.newBuilder();
     if (message.getFeed().hasPacked()) {
@@ -31,7 +32,7 @@ final class CatchUpMessage {
     }
     ByteString content = rest.build().toByteString();
     whole = Framing.frame(message);
-    chunk = content.size() < LEAST_CHUNK_BYTES ? null : new Chunk(content);
+    chunk = content.size() < minChunkBytes ? null : new Chunk(content);
     brief = chunk == null ? whole : Framing.frame(head.setRest(chunk.name()).build());
   }
 

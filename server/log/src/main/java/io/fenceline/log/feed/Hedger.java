@@ -51,7 +51,8 @@ public final class Hedger {
     long lateNanos = LATE_NANOS + cycleNanos * 5 / 4;
     due.advance(ledger.position(), lateNanos, nowNanos);
     givenUp.advance(ledger.position(), GIVE_UP_NANOS, nowNanos);
-    if ((ledger.position() > scannedPosition || due.get() > scannedDue) && scans.isReady(nowNanos)) {
+    if ((ledger.position() > scannedPosition || due.get() > scannedDue)
+        && scans.isReady(nowNanos)) {
       scannedPosition = ledger.position();
       scannedDue = due.get();
       scans.spend(agents.links().size() * SCAN_NANOS_PER_HOST, nowNanos);

@@ -54,6 +54,11 @@ final class Subscriber {
     return new Subscriber(link, Subscribe.newBuilder().setPosition(position).build(), true);
   }
 
+  /** A withdrawn relay sees no further chunk, as its agents are told no further name. */
+  boolean usesRelay(Ledger ledger) {
+    return !request.getRelay().isEmpty() && !ledger.withdrawn(request.getRelay());
+  }
+
   boolean isHedge() {
     return hedge;
   }

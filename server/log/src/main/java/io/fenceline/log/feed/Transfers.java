@@ -1,7 +1,7 @@
 package io.fenceline.log.feed;
 
-import static io.fenceline.protocol.LinkTimings.REMINDER_NANOS;
 import static com.google.common.base.Verify.verify;
+import static io.fenceline.protocol.LinkTimings.REMINDER_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
@@ -137,7 +137,7 @@ final class Transfers {
     while (!waiting.isEmpty() && windowUsed < WINDOW_BYTES) {
       Entry entry = waiting.pollFirstEntry().getValue();
       entry.shareBytes =
-          entry.transfer.subscriber().request().getHasRelay()
+          entry.transfer.subscriber().usesRelay(ledger)
               ? RELAYED_SHARE_BYTES
               : Math.clamp(entry.transfer.bytesLeft(), MIN_SHARE_BYTES, MAX_SHARE_BYTES);
       entry.sinceNanos = nowNanos;

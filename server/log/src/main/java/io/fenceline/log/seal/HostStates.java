@@ -7,7 +7,6 @@ import io.fenceline.log.ledger.Registry.TableKey;
 import io.fenceline.protocol.pb.TableRow;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -90,8 +89,7 @@ public final class HostStates {
     for (HostState watch : watches.values()) {
       if (watch.lapsed(nowNanos)
           && (watch.nanosSinceRenewal(nowNanos) > EVICT_AFTER_NANOS
-              || namesakes(watch).getLast()
-                  .joinedAfterLastRenewalOf(watch))) {
+              || namesakes(watch).getLast().joinedAfterLastRenewalOf(watch))) {
         evictable.add(watch);
       }
     }

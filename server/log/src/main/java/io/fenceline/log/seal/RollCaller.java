@@ -1,12 +1,10 @@
 package io.fenceline.log.seal;
 
-import io.fenceline.log.pacing.DelayedPosition;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fenceline.log.ledger.Ledger;
+import io.fenceline.log.pacing.DelayedPosition;
 import io.fenceline.protocol.pb.RollCall;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,4 +1,4 @@
-package io.fenceline.agent;
+package io.fenceline.agent.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

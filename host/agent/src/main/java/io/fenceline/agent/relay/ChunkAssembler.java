@@ -1,4 +1,4 @@
-package io.fenceline.agent;
+package io.fenceline.agent.relay;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -16,18 +16,18 @@ import java.util.Set;
  * have sent to an agent without a relay, and the cells come in the same order: a table's last part
  * says that all before it have been written.
  */
-final class ChunkAssembler {
+public final class ChunkAssembler {
   private static final long MILLIS = 1_000_000;
-  private static final long MOST_PATIENCE_NANOS = 1_000 * MILLIS;
+  private static final long MAX_ALLOWANCE_NANOS = 1_000 * MILLIS;
 
-  /** So a relay that drips its chunks is given up too. */
-  private static final long PATIENCE_PER_CHUNK_NANOS = 10 * MILLIS;
+  /** Each chunk buys this much more time, so a relay that sends them slowly times out too. */
+  private static final long ALLOWANCE_PER_CHUNK_NANOS = 10 * MILLIS;
 
   /** More than this between two calls of {@link #isOverdue} was this process's own pause. */
   private static final long MOST_COUNTED_NANOS = 100 * MILLIS;
 
   /** Where things go. No method calls back into the assembler. */
-  interface Port {
+  public interface Port {
     void wantFromRelay(ByteString name);
 
     void deliver(ToAgent message);
@@ -39,14 +39,14 @@ final class ChunkAssembler {
   private final Set<ByteString> wanted = new HashSet<>();
   private final Set<ByteString> fetching = new HashSet<>();
   private final Map<ByteString, ByteString> arrived = new HashMap<>();
-  private long patienceNanos = MOST_PATIENCE_NANOS;
+  private long allowanceNanos = MAX_ALLOWANCE_NANOS;
   private long checkedNanos;
 
-  ChunkAssembler(Port port) {
+  public ChunkAssembler(Port port) {
     this.port = port;
   }
 
-  void add(ToAgent message) throws InvalidProtocolBufferException {
+  public void add(ToAgent message) throws InvalidProtocolBufferException {
     boolean named = !message.getRest().isEmpty();
     boolean hasCells = message.hasFeed() || message.hasTablePart();
     if (!named && (held.isEmpty() || !hasCells)) {
@@ -61,21 +61,21 @@ final class ChunkAssembler {
   }
 
   /** A chunk that is not wanted is ignored, as one that has been changed is. */
-  void add(Chunk chunk) throws InvalidProtocolBufferException {
+  public void add(Chunk chunk) throws InvalidProtocolBufferException {
     if (wanted.remove(chunk.name())) {
       fetching.remove(chunk.name());
       arrived.put(chunk.name(), chunk.content());
-      patienceNanos = Math.min(patienceNanos + PATIENCE_PER_CHUNK_NANOS, MOST_PATIENCE_NANOS);
+      allowanceNanos = Math.min(allowanceNanos + ALLOWANCE_PER_CHUNK_NANOS, MAX_ALLOWANCE_NANOS);
       release();
     }
   }
 
   /** Whether to fetch a chunk that the relay lacks from this node, which is done once at most. */
-  boolean startsFetching(ByteString name) {
+  public boolean startsFetching(ByteString name) {
     return wanted.contains(name) && fetching.add(name);
   }
 
-  boolean isFetching() {
+  public boolean isFetching() {
     return !fetching.isEmpty();
   }
 
@@ -99,15 +99,15 @@ final class ChunkAssembler {
     return message.getRest().isEmpty() || arrived.containsKey(message.getRest());
   }
 
-  boolean isWaiting() {
+  public boolean isWaiting() {
     return !held.isEmpty();
   }
 
   /** Call it every few tens of milliseconds. */
-  boolean isOverdue(long nowNanos) {
+  public boolean isOverdue(long nowNanos) {
     long waitedNanos = Math.clamp(nowNanos - checkedNanos, 0, MOST_COUNTED_NANOS);
     checkedNanos = nowNanos;
-    patienceNanos = isWaiting() ? patienceNanos - waitedNanos : MOST_PATIENCE_NANOS;
-    return patienceNanos < 0;
+    allowanceNanos = isWaiting() ? allowanceNanos - waitedNanos : MAX_ALLOWANCE_NANOS;
+    return allowanceNanos < 0;
   }
 }

@@ -58,3 +58,15 @@ since the effect began, the older copy is just what a guard frozen a moment earl
 kernel timer still holds the bound then, but the receipt can be early. The simulator injects this fault
 and makes no allowance for it, so a rare seed may fail that way. None of the first 80,000 did. On a real host
 a restore can no longer do this, since [slots are not files](host-memory.md).
+
+**That alarm is gone.** The kernel's count later closed the case for all but a busy guard, and the manual still said that a rare seed might show an
+early receipt, which teaches people to dismiss one. A fault aimed at the case (busy, rolled back, frozen half of the time) failed 4 of the first 100 seeds.
+
+| option | verdict |
+| --- | --- |
+| Stop rolling back busy guards' slots | Loses the check that an awake busy guard is asked: `busy-guard-not-asked` would pass |
+| Never freeze a guard after such a rollback | Every other fault would need to know, and the deadline would go unchecked in that case |
+| **Excuse exactly that effect's receipt (`Rollbacks`), and keep the aimed fault** | Built. In 1,600 seeds it excused 76 effects, and none failed |
+
+My first form took an effect as hidden if the slot's count had fallen below the effect's. A busy guard shows effects in side lanes that leave that count
+as it is, so effects are now numbered by the simulator. It follows that the agent's having scanned such an effect does not help it notice.

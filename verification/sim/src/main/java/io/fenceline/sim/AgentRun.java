@@ -202,6 +202,7 @@ final class AgentRun implements Slots, Outbox {
     @Override
     public AgentSlot slot() {
       program.mayBeHeldUp();
+      slotFile.rollbacks().agentRead(program);
       return slot;
     }
 

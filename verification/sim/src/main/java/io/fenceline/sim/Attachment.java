@@ -49,7 +49,7 @@ final class Attachment implements Program.Onlooker {
     this.time = time;
     program = worker.program;
     table = new Table(file.memory);
-    slot = new SlotFile(time.random.nextLong(), program, this::signal);
+    slot = SlotFile.create(time.random.nextLong(), program, this::signal);
     GuardOptions who = GuardOptions.of(Path.of(worker.host.toString()), name, "worker", "sim");
     core =
         new GuardCore(
@@ -116,6 +116,7 @@ final class Attachment implements Program.Onlooker {
     long beganNanos = time.now();
     look();
     long sleepNanos = core.isRetired() ? core.sweep() : core.wake();
+    slot.rollbacks().guardWoke(beganNanos, time.now());
     if (core.isRetired()) {
       retiredNanos = Math.min(retiredNanos, beganNanos);
     } else if (!worker.host.slots.contains(slot) && !core.renewedWithin(SECONDS)) {

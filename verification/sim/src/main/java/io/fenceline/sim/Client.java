@@ -45,8 +45,18 @@ final class Client {
   }
 
   void grant(Target grant) {
+    grant(grant, 0);
+  }
+
+  /** With an end date, unless that is 0. */
+  void grant(Target grant, long endMicros) {
     int epoch = world.truth.epoch(grant);
-    GrantItem item = GrantItem.newBuilder().setTarget(grant).setEpoch(epoch).build();
+    GrantItem item =
+        GrantItem.newBuilder()
+            .setTarget(grant)
+            .setEpoch(epoch)
+            .setEndsMicros(world.truth.planEnd(grant, epoch, endMicros))
+            .build();
     Request request =
         Request.newBuilder().setGrant(GrantRequest.newBuilder().addItems(item)).build();
     send(request, answer -> granted(item, epoch, answer.getGrants(0)));
@@ -93,10 +103,13 @@ final class Client {
   private void granted(GrantItem item, int leastEpoch, GrantState state) {
     int epoch = state.getEpoch();
     boolean issued = !state.getTicket().isEmpty();
+    boolean ended =
+        item.getEndsMicros() != 0
+            && item.getEndsMicros() <= Math.ceilDiv(time.now(), Timeline.MICROS);
     Violation.unless(
         epoch >= leastEpoch
             && epoch <= world.truth.epoch(item.getTarget())
-            && issued == (epoch == item.getEpoch()),
+            && (issued == (epoch == item.getEpoch()) || (ended && !issued)),
         LOST_EPOCH,
         () -> "{%s} got {%s}; the epoch was at least %d".formatted(item, state, leastEpoch));
     if (issued) {

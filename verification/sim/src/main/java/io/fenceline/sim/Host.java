@@ -23,16 +23,28 @@ final class Host {
   }
 
   /** One guard's slot. The kernel holds a lock on it while its owner lives. */
-  record SlotFile(long id, Memory memory, AtomicLong length, Program owner, Runnable futex) {
-    SlotFile(long id, Program owner, Runnable futex) {
+  record SlotFile(
+      long id,
+      Memory memory,
+      AtomicLong length,
+      Program owner,
+      Runnable futex,
+      Rollbacks rollbacks) {
+    static SlotFile create(long id, Program owner, Runnable futex) {
       // A real slot grows when a guard has more tickets open than its first part holds.
-      this(id, Memory.allocate(8 * SlotLayout.FIRST_BYTES), new AtomicLong(), owner, futex);
+      Memory memory = Memory.allocate(8 * SlotLayout.FIRST_BYTES);
+      return new SlotFile(id, memory, new AtomicLong(), owner, futex, new Rollbacks(memory, id));
     }
 
     /** The kernel shortens it for nobody. */
     void lengthen(long bytes) {
       owner.mayBeHeldUp();
       length.accumulateAndGet(bytes, Math::max);
+      rollbacks.kernelTold();
+    }
+
+    void rolledBack(long begunAtCopy, long nowNanos) {
+      rollbacks.rolledBack(begunAtCopy, isBusy(), nowNanos);
     }
 
     AgentSlot open(long generation) throws IOException {

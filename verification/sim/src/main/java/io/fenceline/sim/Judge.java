@@ -27,7 +27,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Holds what really happened against the promises. It uses none of the product's logic. */
 final class Judge {
+  static final String EXCUSED = "effects hidden by the rollback that is not covered";
+
   private static final long PROMISE_NANOS = 5 * SECONDS;
+
+  /** What a grant's end date may add to the bound. */
+  private static final long END_DATE_NANOS = 500 * Timeline.MILLIS;
 
   /** With a silent host, on the slowest clock. */
   private static final long ROLL_CALL_NANOS = 1_500 * Timeline.MILLIS;
@@ -67,7 +72,7 @@ final class Judge {
     } else {
       tally.add("refused as lease expired");
       unless(
-          !(workMustFlow && worker.hasWorked && untroubled(worker) && !worker.leaving()),
+          !(workMustFlow && worker.hasWorked && neverPausedLately(worker) && !worker.leaving()),
           NO_PROGRESS,
           () -> worker.program + " refused a job for no good reason: " + refused.getMessage());
     }
@@ -76,7 +81,7 @@ final class Judge {
   void killedAtDeadline(Worker worker, List<Effect> open) {
     tally.add("killed at a deadline");
     unless(
-        !untroubled(worker) || open.stream().anyMatch(e -> e.kind == Effect.Kind.STUBBORN),
+        !neverPausedLately(worker) || open.stream().anyMatch(e -> e.kind == Effect.Kind.STUBBORN),
         HEALTHY_WORKER_KILLED,
         () -> worker.program + " was killed with " + open + " open");
   }
@@ -116,6 +121,13 @@ final class Judge {
       unless(receipt != null && receipt.complete(), NO_PROGRESS, () -> revoke + " is still open");
       unless(receipt != null && receipt.called(), NO_PROGRESS, () -> revoke + " has no roll call");
     }
+    for (Job job : world.client.jobs) {
+      long endNanos = world.truth.endMicros(job.grant(), job.epoch()) * Timeline.MICROS;
+      unless(
+          endNanos == 0 || endNanos > world.time.now() || stale(job),
+          NO_PROGRESS,
+          () -> job + " has outlived its end date");
+    }
     for (Host host : world.hosts) {
       for (Worker worker : host.living()) {
         unless(
@@ -130,6 +142,13 @@ final class Judge {
     tally.add("effects");
     long landed = effect.landedNanos(world.time.now());
     for (Job job : effect.jobs) {
+      long endNanos = world.truth.endMicros(job.grant(), job.epoch()) * Timeline.MICROS;
+      unless(
+          endNanos == 0 || landed <= endNanos + END_DATE_NANOS + boundNanos(),
+          LATE_EFFECT,
+          () ->
+              "%s, could land at %s; it ended at %s"
+                  .formatted(effect, format(landed), format(endNanos)));
       for (Revoke revoke : world.truth.after(job.grant(), job.epoch())) {
         if (landed > Math.max(revoke.acceptedNanos(), effect.beganNanos)) {
           tally.add("effects that met a revoke");
@@ -141,15 +160,18 @@ final class Judge {
 
   private void judgeStale(Effect effect, long landed, Revoke revoke) {
     String what = "%s, could land at %s; %s".formatted(effect, format(landed), revoke);
-    long bound = Math.min(PROMISE_NANOS, world.terms.boundMillis() * Timeline.MILLIS);
+    long bound = boundNanos();
     unless(landed <= revoke.acceptedNanos() + bound, LATE_EFFECT, () -> what);
     Receipt receipt = receiptOf(revoke);
     if (receipt != null) {
       unless(landed <= receipt.acceptedNanos + bound, LATE_EFFECT, () -> what + " by its receipt");
-      unless(
-          landed <= receipt.sealedNanos,
-          EFFECT_AFTER_SEAL,
-          () -> what + ", was sealed at " + format(receipt.sealedNanos));
+      if (landed > receipt.sealedNanos) {
+        unless(
+            effect.by.slot.rollbacks().excuses(effect, revoke.acceptedNanos(), receipt.sealedNanos),
+            EFFECT_AFTER_SEAL,
+            () -> what + ", was sealed at " + format(receipt.sealedNanos));
+        tally.add(EXCUSED);
+      }
       unless(
           receipt.members.stream().anyMatch(member -> member.name().equals(effect.by.name)),
           FALSE_RECEIPT,
@@ -159,6 +181,9 @@ final class Judge {
 
   private void judge(Revoke revoke, Receipt receipt) {
     tally.add("revokes");
+    if (revoke.byEndDate()) {
+      tally.add("revokes by end date");
+    }
     unless(receipt.item.getTarget().equals(revoke.target()), LOST_EPOCH, () -> revoke + " moved");
     if (!revoke.target().getScope().isEmpty()) {
       long earlier =
@@ -239,11 +264,15 @@ final class Judge {
         : null;
   }
 
+  private long boundNanos() {
+    return Math.min(PROMISE_NANOS, world.terms.boundMillis() * Timeline.MILLIS);
+  }
+
   private boolean stale(Job job) {
     return world.truth.epoch(job.grant()) > job.epoch();
   }
 
-  private boolean untroubled(Worker worker) {
+  private boolean neverPausedLately(Worker worker) {
     return worker.program.awakeSince(world.time.now() - PROMISE_NANOS);
   }
 }

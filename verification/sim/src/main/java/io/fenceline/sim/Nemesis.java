@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
-/** Does a world harm. */
+/** Injects faults into a world. */
 final class Nemesis {
   /** What a fault may cost. Each level includes those before it. */
   enum Harm {
@@ -56,6 +56,7 @@ final class Nemesis {
     TABLE_PUT_BACK(Harm.HOSTS),
     SLOT_PUT_BACK(Harm.HOSTS),
     SLOT_LOSES_EFFECT(Harm.HOSTS),
+    BUSY_SLOT_LOSES_EFFECT(Harm.HOSTS),
     NODE_PAUSE(Harm.ALL),
     NODE_KILL(Harm.ALL),
     NODE_DISK_LOSS(Harm.ALL),
@@ -122,6 +123,7 @@ final class Nemesis {
       case TABLE_PUT_BACK -> putBackTable(host, nanos);
       case SLOT_PUT_BACK -> putBackSlot(host, nanos);
       case SLOT_LOSES_EFFECT -> withWorker(worker -> loseEffect(worker, nanos));
+      case BUSY_SLOT_LOSES_EFFECT -> withWorker(worker -> loseEffectWhileBusy(worker, nanos));
       case NODE_PAUSE -> pause(node.run().program, nanos);
       case NODE_KILL -> node.restartAfter(nanos);
       case NODE_DISK_LOSS -> loseDisk(node, nanos);
@@ -238,9 +240,22 @@ final class Nemesis {
     Host.SlotFile slot = worker.slot();
     if (slot != null && !slot.isBusy() && !world.client.jobs.isEmpty() && worker.program.awake()) {
       Client.Job job = world.client.jobs.getLast();
-      putBack(slot.memory(), time.chance(0.5) ? 0 : time.span(1, 20 * MILLIS));
+      putBack(slot, time.chance(0.5) ? 0 : time.span(1, 20 * MILLIS));
       worker.program.run(() -> worker.attempt(List.of(job), Effect.Kind.STUBBORN, nanos));
       worker.program.pause(nanos);
+      world.client.revoke(List.of(job.grant()));
+    }
+  }
+
+  /** The same under a busy guard, which half of the time stays awake and so must notice. */
+  private void loseEffectWhileBusy(Worker worker, long nanos) {
+    Host.SlotFile slot = worker.slot();
+    if (slot != null && !world.client.jobs.isEmpty() && worker.program.awake()) {
+      Client.Job job = world.client.jobs.getLast();
+      worker.program.run(() -> worker.keepBusy(job));
+      putBack(slot, time.chance(0.5) ? 0 : time.span(1, 20 * MILLIS));
+      worker.program.run(() -> worker.attempt(List.of(job), Effect.Kind.STUBBORN, nanos));
+      worker.program.pause(time.chance(0.5) ? nanos : 0);
       world.client.revoke(List.of(job.grant()));
     }
   }
@@ -280,8 +295,14 @@ final class Nemesis {
 
   private void putBackSlot(Host host, long ageNanos) {
     if (!host.slots.isEmpty()) {
-      putBack(time.pick(host.slots).memory(), ageNanos);
+      putBack(time.pick(host.slots), ageNanos);
     }
+  }
+
+  private void putBack(Host.SlotFile slot, long ageNanos) {
+    long begun = slot.rollbacks().effectsBegun();
+    putBack(slot.memory(), ageNanos);
+    time.after(ageNanos, () -> slot.rolledBack(begun, time.now()));
   }
 
   /** Copies a file now, and later overwrites it in place with that copy. */

@@ -16,6 +16,7 @@ final class Traffic {
   private final long untilNanos;
   private final int patients;
   private final double stubbornShare;
+  private final double endingShare;
 
   Traffic(World world, long untilNanos) {
     this.world = world;
@@ -23,7 +24,8 @@ final class Traffic {
     time = world.time;
     patients = time.random.nextInt(1, 8);
     stubbornShare = time.pick(List.of(0.0, 0.02, 0.2));
-    every(150 * MILLIS, () -> world.client.grant(anyGrant()));
+    endingShare = time.pick(List.of(0.0, 0.0, 0.3));
+    every(150 * MILLIS, this::grant);
     every(time.span(100 * MILLIS, 2 * SECONDS), this::revoke);
     every(time.span(10 * MILLIS, 60 * MILLIS), this::work);
   }
@@ -37,6 +39,11 @@ final class Traffic {
             action.run();
           }
         });
+  }
+
+  private void grant() {
+    long endNanos = time.chance(endingShare) ? time.now() + time.span(10 * MILLIS, 4 * SECONDS) : 0;
+    world.client.grant(anyGrant(), endNanos / Timeline.MICROS);
   }
 
   private void revoke() {

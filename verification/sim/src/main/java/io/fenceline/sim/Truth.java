@@ -1,6 +1,7 @@
 package io.fenceline.sim;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.fenceline.protocol.pb.Ending;
 import io.fenceline.protocol.pb.LogEntry;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.RevokeRequest;
@@ -16,7 +17,7 @@ final class Truth {
    * A revoke counts from when it was proposed. It was on a majority no earlier, so this is the
    * strictest reading of "accepted".
    */
-  record Revoke(long position, Target target, long acceptedNanos) {
+  record Revoke(long position, Target target, long acceptedNanos, boolean byEndDate) {
     boolean covers(Target grant) {
       return matches(target.getPatient(), grant.getPatient())
           && matches(target.getApp(), grant.getApp())
@@ -34,8 +35,11 @@ final class Truth {
     }
   }
 
+  private record Epoch(Target grant, int number) {}
+
   final List<Revoke> revokes = new ArrayList<>();
   private final Map<String, Long> firstPositionOfKey = new HashMap<>();
+  private final Map<Epoch, Long> endsMicros = new HashMap<>();
   private final Timeline time;
 
   Truth(Timeline time) {
@@ -53,12 +57,35 @@ final class Truth {
     Request request = parsed.getRequest().getRequest();
     committed(request.getRevoke(), entry);
     request.getGroup().getRevokesList().forEach(revoke -> committed(revoke, entry));
+    parsed.getExpiry().getEndingsList().forEach(ending -> committed(ending, entry));
+  }
+
+  /** An end date revokes only the epoch that was given it, and never early. */
+  private void committed(Ending ending, Consensus.Entry entry) {
+    Target grant = ending.getTarget();
+    if (ending.getEndsMicros() == endMicros(grant, epoch(grant))) {
+      Revoke revoke = new Revoke(revokes.size() + 1, grant, entry.proposedNanos(), true);
+      Violation.unless(
+          entry.proposedNanos() >= ending.getEndsMicros() * Timeline.MICROS,
+          Violation.Kind.WRONG_REFUSAL,
+          () -> revoke + ", came before its end date");
+      revokes.add(revoke);
+    }
+  }
+
+  /** The first request for an epoch settles its end date, or 0 for none. */
+  long planEnd(Target grant, int epoch, long micros) {
+    return endsMicros.computeIfAbsent(new Epoch(grant, epoch), _ -> micros);
+  }
+
+  long endMicros(Target grant, int epoch) {
+    return endsMicros.getOrDefault(new Epoch(grant, epoch), 0L);
   }
 
   private void committed(RevokeRequest request, Consensus.Entry entry) {
     if (firstPositionOfKey.putIfAbsent(request.getIdempotencyKey(), revokes.size() + 1L) == null) {
       for (Target target : request.getTargetsList()) {
-        revokes.add(new Revoke(revokes.size() + 1, target, entry.proposedNanos()));
+        revokes.add(new Revoke(revokes.size() + 1, target, entry.proposedNanos(), false));
       }
     }
   }

@@ -180,6 +180,7 @@ final class Worker {
 
     void start(Permit granted, long lengthNanos) {
       permit = granted;
+      effect.number = effect.by.slot.rollbacks().effectBegan();
       hasWorked = true;
       running.add(this);
       world.judge.began(effect);

@@ -14,6 +14,7 @@ class SimulatorTest {
     assertThat(
             List.of(
                 "effects that met a revoke",
+                "revokes by end date",
                 "killed at a deadline",
                 "chunks from the relay",
                 "refused as revoked",

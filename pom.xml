@@ -50,6 +50,8 @@
     <module>verification/testkit</module>
     <module>verification/acceptance</module>
     <module>verification/bench</module>
+    <module>verification/blackbox/stacks/java</module>
+    <module>verification/blackbox/stacks/spring</module>
   </modules>
   <properties>
     <maven.compiler.release>25</maven.compiler.release>

@@ -45,19 +45,24 @@ def bound_us(record: Record) -> int:
     return min(PROMISED_US, int(record.events["status"][0]["bound_millis"]) * 1000)
 
 
-def in_time(record: Record) -> Iterator[Violation]:
+def limits(record: Record) -> dict[str, Earliest]:
+    """By promise, the last moment for an effect under a ticket."""
     bound = bound_us(record)
     last_stale = {
         i: record.local(receipt["last_stale"]) + WALL_SLACK_US
         for i, receipt in record.receipts.items()
     }
-    limits = {
+    return {
         "deadline": Earliest(record, {i: at + bound for i, at in accepted_by(record).items()}),
         "stopped": Earliest(record, seen_complete(record)),
         "last-stale": Earliest(record, last_stale),
     }
+
+
+def in_time(record: Record) -> Iterator[Violation]:
+    each_limit = limits(record)
     for effect in record.effects:
-        for promise, limit in limits.items():
+        for promise, limit in each_limit.items():
             late_us = effect["at"] - limit.of(effect["ticket"])
             if late_us > 0:
                 state = record.tickets[effect["ticket"]]

@@ -5,6 +5,7 @@ from itertools import pairwise
 from statistics import median
 
 from . import (
+    bundles,
     bystanders,
     effects,
     end_dates,
@@ -15,6 +16,7 @@ from . import (
     restore,
     returns,
     roll_calls,
+    stacks,
     withdrawals,
 )
 from .record import Json, Record, Violation
@@ -44,6 +46,12 @@ CHECKS = (
     returns.granted,
     returns.swept,
     withdrawals.for_good,
+    stacks.in_time,
+    stacks.exercised,
+    stacks.refusals_true,
+    stacks.accounted,
+    bundles.whole,
+    bundles.verified,
     end_dates.kept,
     bystanders.unharmed,
     operations.done,
@@ -105,6 +113,7 @@ def coverage(record: Record) -> Json:
         | returns.coverage(record)
         | roll_calls.coverage(record)
         | withdrawals.coverage(record)
+        | stacks.coverage(record)
         | end_dates.coverage(record)
         | bystanders.coverage(record)
         | operations.coverage(record)

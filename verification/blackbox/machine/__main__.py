@@ -15,6 +15,7 @@ from .host import Host
 from .log_node import LogNode
 from .machine import Machine, Setting
 from .relay import Relay
+from .stacks import StackHost
 
 TICK_S = 0.02
 WHOLE_MACHINE = ("rate", "wall", "forget-mark")
@@ -32,6 +33,7 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--out", type=Path, required=True, help="for logs; must outlast faults")
     parser.add_argument("--sink", required=True, metavar="HOST:PORT", help="the recorder's")
     parser.add_argument("--components", type=int, default=6, help="processes on a host")
+    parser.add_argument("--stacks", action="store_true", help="also run the components in stacks/")
     parser.add_argument("--relay", metavar="HOST:PORT", help="for this host's agent")
     parser.add_argument(
         "--be-relay", metavar="HOST:PORT", help="listen there, and as a go-between on the next port"
@@ -68,7 +70,7 @@ def main() -> None:
     elif args.be_relay:
         machine = Relay(setting, args.be_relay, args.sink)
     else:
-        machine = Host(setting, args.components, args.sink, args.relay)
+        machine = (StackHost if args.stacks else Host)(setting, args.components, args.sink, args.relay)
     for step in steps:
         machine.check(step)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())

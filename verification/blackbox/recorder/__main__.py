@@ -11,7 +11,7 @@ from pathlib import Path
 
 from machine import plan
 
-from . import bursts, cohort, end_dates, fetches, greedy, load, operations, reads, withdrawals
+from . import bursts, cohort, end_dates, fetches, greedy, load, operations, reads, stacks, withdrawals
 from .api import Api
 from .collect import collect
 from .run import Run
@@ -37,6 +37,7 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--grants", type=int, default=500_000, help="to make before the load")
     parser.add_argument("--rate", type=float, default=667, help="revoke requests a second, and the largest burst")
     parser.add_argument("--seconds", type=float, default=240)
+    parser.add_argument("--stacks", default="", metavar="HOST,...", help="the hosts that run with --stacks")
     parser.add_argument("--seed", required=True)
     return parser.parse_args()
 
@@ -70,6 +71,7 @@ def main() -> None:
         partial(end_dates.record, run, tickets.put),
         partial(greedy.record, run),
         partial(operations.record, run),
+        partial(stacks.record, run, args.stacks.replace(",", " ").split(), args.sink_host, args.sink_port),
     ]
     loads = [multiprocessing.Process(target=job) for job in jobs]
     for process in loads:

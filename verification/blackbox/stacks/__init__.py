@@ -1,0 +1,1 @@
+"""Components written from the manual alone, and the observers that watch their destinations."""

@@ -1,0 +1,35 @@
+"""A route is a component and one of its ways of writing, such as 'h1.java/file'.
+
+A patient's data is the text '<ROUTE TICKET>', so whoever finds it at a destination knows which
+grant it is under without asking the component.
+"""
+
+import re
+
+DATA = re.compile(rb"<([\w.-]+/[\w-]+) ([\w-]+)>")
+LONGEST_DATA = 200
+ATTACHMENT = "." * 4_000
+
+# How many ports after the sink's each of the recorder's servers listens.
+DISPATCHER, DATABASE, BROKER = 1, 2, 3
+
+# These must work, and must tell their callers of refusals.
+ASKED = (
+    *("java/file", "java/plain-file", "java/task", "java/export"),
+    *("java/socket", "java/plain-socket", "java/child", "java/plain-child"),
+    *("java/table", "java/jdbc", "java/send", "java/download"),
+    *("spring/post", "spring/download", "spring/cached"),
+    *("python/file", "python/export", "python/commit", "python/download"),
+)
+# These take their jobs from Kafka, where a revoked one is skipped.
+QUEUED = ("spring/listener", "spring/send", "java/consumer")
+# These ignore revokes, so each kind of observer must find one late.
+UNGUARDED = tuple(f"java/unguarded-{way}" for way in ("file", "socket", "jdbc", "send"))
+
+
+def data(route: str, ticket: str) -> str:
+    return f"<{route} {ticket}>\n"
+
+
+def on(hosts: list[str], routes: tuple[str, ...]) -> set[str]:
+    return {f"{host}.{route}" for host in hosts for route in routes}

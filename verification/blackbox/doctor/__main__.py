@@ -4,12 +4,24 @@ import importlib
 import json
 import pkgutil
 import sys
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from multiprocessing import get_context
 from pathlib import Path
 
 from judge.record import Record, read
 from judge.verdict import violations
 
 from .planting import CASES
+
+PROCESSES = 4
+
+
+def is_caught(original: str, number: int) -> bool:
+    record = Record(json.loads(original))
+    CASES[number].doctoring(record)
+    doctored = Record(event for events in record.events.values() for event in events)
+    return CASES[number].promise in {violation.promise for violation in violations(doctored)}
 
 
 def main() -> int:
@@ -20,18 +32,15 @@ def main() -> int:
     clean = Record(json.loads(original))
     if violations(clean):
         raise SystemExit("the record has violations of its own, which would pass for planted ones")
-    missed = 0
-    for promise, needs, doctoring in CASES:
+    for _, needs, doctoring in CASES:
         if not clean.events[needs]:
             print("skipped", doctoring.__name__, f"(the record has no '{needs}' line)")
-            continue
-        record = Record(json.loads(original))
-        doctoring(record)
-        doctored = Record(event for events in record.events.values() for event in events)
-        caught = promise in {violation.promise for violation in violations(doctored)}
-        print("caught" if caught else "MISSED", doctoring.__name__)
-        missed += not caught
-    return 1 if missed else 0
+    numbers = [number for number, case in enumerate(CASES) if clean.events[case.needs]]
+    with ProcessPoolExecutor(PROCESSES, get_context("fork")) as pool:
+        caught = list(pool.map(partial(is_caught, original), numbers))
+    for number, was_caught in zip(numbers, caught):
+        print("caught" if was_caught else "MISSED", CASES[number].doctoring.__name__)
+    return 0 if all(caught) else 1
 
 
 sys.exit(main())

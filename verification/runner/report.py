@@ -1,11 +1,10 @@
 """Prints the end of a test run: a short block for each failed job, then the counts.
 
 CI shows only the last 2,000 characters of its output, so the blocks share that space.
-Usage: report.py LOGS, where each job has left NAME.log, and a test class also NAME/TEST-*.xml.
+Each job has left NAME.log, and a test class also NAME/TEST-*.xml.
 """
 
 import re
-import sys
 from pathlib import Path
 from xml.etree import ElementTree
 
@@ -77,9 +76,3 @@ def report(logs: Path, failed: list[Path]) -> str:
     passed = sum(trace(case) is None for case in tests) - skipped
     blocks = [block(log, max(BUDGET // len(failed) - 1, 70)) for log in failed]
     return "\n".join([*blocks, f"{passed} passed, {len(failed)} failed, {skipped} skipped"])
-
-
-if __name__ == "__main__":
-    directory = Path(sys.argv[1])
-    names = directory / "failed"
-    print(report(directory, [*map(Path, names.read_text().splitlines())] if names.exists() else []))

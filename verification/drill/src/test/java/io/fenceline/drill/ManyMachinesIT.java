@@ -16,8 +16,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.ResourceLock;
 
 /** Parts started one by one, each with directories of its own, as on separate machines. */
+@ResourceLock("drill")
 class ManyMachinesIT {
   private static final String WORKLOAD =
       """

@@ -10,8 +10,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.ResourceLock;
 
 /** The small workloads, whole. They assert no latency, since tests share their machine. */
+@ResourceLock("drill")
 class OneMachineIT {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;

@@ -7,11 +7,13 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.ResourceLock;
 
 /**
  * Outages of the log, with real processes. Tests share their machine, so each limit only tells a
  * system that rode the fault out from one that waited for it to end.
  */
+@ResourceLock("drill")
 class OutagesIT {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;

@@ -1,0 +1,58 @@
+"""Runs the tests in the directories or files named, on a finished build. bin/test starts it."""
+
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import jobs
+import report
+import schedule
+
+LOGS = Path("build/test-logs").resolve()
+failed: list[Path] = []
+
+
+def run_job(job: jobs.Job) -> None:
+    name = job.name.replace("/", ".")
+    log = LOGS / f"{name}.log"
+    start = time.monotonic()
+    with log.open("w") as output:
+        process = subprocess.Popen(
+            job.command(LOGS / name),
+            cwd=job.directory,
+            stdin=subprocess.DEVNULL,
+            stdout=output,
+            stderr=output,
+        )
+    _, status, usage = os.wait4(process.pid, 0)
+    seconds = time.monotonic() - start
+    cores = (usage.ru_utime + usage.ru_stime) / seconds
+    if status:
+        failed.append(log)
+    verdict = "FAILED" if status else "ok"
+    print(f"{verdict:6} {seconds:4.0f} s {cores:4.1f} cores  {job.name}\n", end="", flush=True)
+
+
+def main(places: list[str]) -> int:
+    # Otherwise the threads would go on to their chains' next jobs.
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    found = {job for place in places or ["."] for job in jobs.find(place)}
+    if not found:
+        sys.exit(f"fenceline: found no tests in: {' '.join(places)}")
+    if len({job.name for job in found}) < len(found):
+        sys.exit("fenceline: two test classes of one module have the same name")
+    shutil.rmtree(LOGS, ignore_errors=True)
+    LOGS.mkdir(parents=True)
+    machine = len(os.sched_getaffinity(0))
+    schedule.run(schedule.plan(found, machine), machine, run_job)
+    for log in failed:
+        print(f"==> {log} <==", *log.read_text(errors="replace").splitlines()[-150:], sep="\n")
+    print(report.report(LOGS, failed))
+    return 1 if failed else 0
+
+
+sys.exit(main(sys.argv[1:]))

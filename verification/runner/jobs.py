@@ -1,0 +1,93 @@
+"""Finds the test classes and check scripts, and says how each is run."""
+
+import os
+import re
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+TESTS = "/src/test/java/"
+NOT_SOURCE = {"target", "build", "node_modules", ".git"}
+# bin/test runs the models beside the build.
+MODELS = "verification/models/check"
+TIME_LIMIT = ["timeout", "--foreground", "-k", "10", "600"]
+
+
+@dataclass(frozen=True)
+class Job:
+    """A test class in a JVM of its own, or a script. Its path starts at the checkout's root."""
+
+    path: str
+    on_java_17: bool = False
+
+    @property
+    def module(self) -> str:
+        return self.path.partition(TESTS)[0]
+
+    @property
+    def is_class(self) -> bool:
+        return TESTS in self.path
+
+    @property
+    def name(self) -> str:
+        name = f"{self.module}/{Path(self.path).stem}" if self.is_class else self.path
+        return name + ("-on-17" if self.on_java_17 else "")
+
+    def annotation(self, pattern: str) -> re.Match[str] | None:
+        """One of the class's own, which unlike a method's are not indented."""
+        return re.search("^@" + pattern, Path(self.path).read_text(), re.MULTILINE)
+
+    @property
+    def also_runs_on_java_17(self) -> bool:
+        """The libraries' unit tests do, and their classes that are tagged for it."""
+        return (
+            self.is_class
+            and "compiler.release>17<" in Path(self.module, "pom.xml").read_text()
+            and (self.path.endswith("Test.java") or bool(self.annotation(r'Tag\("java17"\)')))
+        )
+
+    @property
+    def directory(self) -> str:
+        return self.module if self.is_class else "."
+
+    def command(self, reports: Path) -> list[str]:
+        """Runs it in its directory, on the jars that were just built."""
+        if not self.is_class:
+            # Without --foreground, so that the script's own children are ended too.
+            return [word for word in TIME_LIMIT if word != "--foreground"] + [self.path]
+        java_25 = f"{os.environ['JAVA_HOME']}/bin/java"
+        if self.on_java_17:
+            java = [f"{os.environ['JAVA_17_HOME']}/bin/java", f"-Dfenceline.servers.java={java_25}"]
+        else:
+            java = [java_25, "--enable-native-access=ALL-UNNAMED"]
+            java.append("--sun-misc-unsafe-memory-access=allow")
+        target = Path(self.module, "target").resolve()
+        classes = [target / "test-classes", *target.glob("fenceline-*[0-9].jar")]
+        class_path = ":".join([*map(str, classes), (target / "test-classpath").read_text()])
+        test_class = self.path.partition(TESTS)[2].removesuffix(".java").replace("/", ".")
+        return [
+            *TIME_LIMIT, *java, "-ea", f"-Dfenceline.home={Path.cwd()}", "-cp", class_path,
+            "org.junit.platform.console.ConsoleLauncher", "execute", "--select-class", test_class,
+            *(["--exclude-tag", "embedded-servers"] if self.on_java_17 else []),
+            "--reports-dir", str(reports), "--fail-if-no-tests",
+            "--disable-banner", "--disable-ansi-colors", "--details-theme", "ascii",
+        ]
+
+
+def files_in(place: Path) -> Iterator[Path]:
+    if place.is_file():
+        yield place
+    elif place.is_dir() and (place.name not in NOT_SOURCE or TESTS in str(place)):
+        for child in place.iterdir():
+            if not child.is_symlink():
+                yield from files_in(child)
+
+
+def find(place: str) -> Iterator[Job]:
+    """Every *Test and *IT class, and every program named check, at or under that path."""
+    for file in files_in(Path(place)):
+        path = os.path.relpath(file)
+        if TESTS in path and path.endswith(("Test.java", "IT.java")):
+            yield Job(path)
+        elif file.name == "check" and path != MODELS:
+            yield Job(path)

@@ -1,0 +1,82 @@
+"""Tests of the schedule and the report, on made-up classes."""
+
+import contextlib
+import tempfile
+import threading
+import time
+import unittest
+from pathlib import Path
+
+import jobs
+import report
+import schedule
+
+TRACE = """java.lang.AssertionError: [%s]
+expected: 1 but was: 2
+\tat org.assertj.core.Assert.fail(Assert.java:1)
+\tat io.fenceline.x.Helper.check(Helper.java:7)
+\tat io.fenceline.x.SlowIT.lambda$holds$0(SlowIT.java:42)
+Caused by: java.io.IOException: disk full
+""" % ("long output " * 500)
+XML = f"""<testsuite><testcase name="fine()" classname="io.fenceline.x.SlowIT"/>
+<testcase name="later()" classname="io.fenceline.x.SlowIT"><skipped/></testcase>
+<testcase name="holds(Path)" classname="io.fenceline.x.SlowIT"><failure>{TRACE}</failure></testcase>
+</testsuite>"""
+
+
+def write(path: str, text: str) -> Path:
+    Path(path).parent.mkdir(parents=True, exist_ok=True)
+    Path(path).write_text(text)
+    return Path(path)
+
+
+class RunnerTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.enterContext(contextlib.chdir(self.enterContext(tempfile.TemporaryDirectory())))
+
+    def test_every_job_runs_once_and_overlaps_only_with_what_it_may(self) -> None:
+        write("m/pom.xml", "<maven.compiler.release>17</maven.compiler.release>")
+        classes = {"AloneIT": "@Isolated", "OldIT": '@Tag("java17")', "Helper": ""}
+        classes |= {f"Locked{i}IT": '@ResourceLock("drill")' for i in range(3)}
+        classes |= {f"Plain{i}IT": "" for i in range(9)} | {"UnitTest": ""}
+        for name, annotation in classes.items():
+            write(f"m/src/test/java/p/{name}.java", annotation)
+        write("m/target/src/test/java/p/CopyIT.java", "")
+        write("tool/check", "")
+        running: set[jobs.Job] = set()
+        starts: list[tuple[jobs.Job, set[jobs.Job]]] = []
+        lock = threading.Lock()
+
+        def run_job(job: jobs.Job) -> None:
+            with lock:
+                running.add(job)
+                starts.append((job, set(running)))
+            time.sleep(0.02)
+            with lock:
+                running.remove(job)
+
+        schedule.run(schedule.plan(jobs.find("."), 16), 16, run_job)
+
+        expected = [f"m/{name}" for name in classes if name != "Helper"]
+        expected += ["m/OldIT-on-17", "m/UnitTest-on-17", "tool/check"]
+        self.assertCountEqual([job.name for job, _ in starts], expected)
+        self.assertGreater(max(len(together) for _, together in starts), 1)
+        for _, together in starts:
+            self.assertLessEqual(sum(map(schedule.cores_for, together)), 16)
+            self.assertLessEqual(sum("Locked" in job.name for job in together), 1)
+            self.assertEqual(len({job.path for job in together}), len(together))
+            self.assertTrue(len(together) == 1 or all("Alone" not in j.name for j in together))
+
+    def test_the_report_names_method_line_and_cause_in_the_space_that_ci_shows(self) -> None:
+        failed = [write(f"logs/m.Slow{i}IT.log", "") for i in range(4)]
+        for log in failed:
+            write(f"logs/{log.stem}/TEST-junit-jupiter.xml", XML)
+        failed.append(write("logs/tool.check.log", "noise\n" * 1000 + "the last words\n"))
+
+        text = report.report(Path("logs"), failed)
+
+        self.assertLess(len(text), 2000)
+        self.assertEqual(text.count("  holds SlowIT.java:42: AssertionError: [long output"), 4)
+        self.assertEqual(text.count("expected: 1 but was: 2 <- IOException: disk full"), 4)
+        self.assertIn("the last words", text)
+        self.assertTrue(text.endswith("4 passed, 5 failed, 4 skipped"))

@@ -96,6 +96,20 @@ class BulkIT {
   }
 
   @Test
+  void aDryRunCountsARowOnceThoughALaterBatchRepeatsIt() throws Exception {
+    List<String> rows = IntStream.range(0, 5_000).mapToObj(i -> "r" + i + ",echo,labs").toList();
+    String once = "patient,app,scope\n" + String.join("\n", rows) + "\n";
+    write("echo.csv", once);
+    shell.ok("grant --file echo.csv");
+    write("echo.csv", once + rows.getFirst() + "\n");
+
+    var dryRun = shell.fenceline("revoke --file echo.csv --dry-run --json").expect(4).json();
+    assertThat(dryRun.at("/ended").asInt()).isEqualTo(5_000);
+    assertThat(dryRun.at("/results/would_revoke").asInt()).isEqualTo(5_000);
+    assertThat(dryRun.at("/results/not_granted_now").asInt()).isEqualTo(1);
+  }
+
+  @Test
   void namesUnknownRowsAndConflictsByLine() throws Exception {
     FencelineClient.await(client.grant(Grant.of("007", "sleep", "labs")));
     write("typo.csv", "Patient ID;App;Scope\r\n007;sleep;labs\r\n\r\n7;sleep;labs\r\n");

@@ -2,6 +2,10 @@ package io.fenceline.cli.bulk;
 
 import static java.util.stream.Collectors.toSet;
 
+import io.fenceline.client.ApiProtocol;
+import java.util.HashSet;
+import com.google.common.hash.Hashing;
+import com.google.common.hash.HashCode;
 import com.google.common.collect.Lists;
 import io.fenceline.client.Accepted;
 import io.fenceline.client.FencelineClient;
@@ -159,22 +163,33 @@ public final class BulkRevoke {
   }
 
   public Outcome rehearse() throws IOException {
+    Set<HashCode> counted = new HashSet<>();
     Pipeline.run(
         file,
         Pipeline.USUAL_WINDOW,
         (_, rows) -> Coverage.of(client, targets(rows)),
-        this::foresee);
+        (rows, coverages) -> tallyPreview(rows, coverages, counted));
     pointOutOtherSpellings(true);
     return tally.outcome(true, ended, null);
   }
 
-  private void foresee(List<Row> rows, List<Coverage> coverages) throws IOException {
+  /**
+   * The log previews each batch alone, so it counts a row again that an earlier batch has. Only a
+   * digest of each counted row is kept, as a file may have millions.
+   */
+  private void tallyPreview(List<Row> rows, List<Coverage> coverages, Set<HashCode> counted)
+      throws IOException {
     for (int i = 0; i < rows.size(); i++) {
       Coverage coverage = coverages.get(i);
-      Fate fate = coverage.liveGrants() > 0 ? Fate.WOULD_REVOKE : missed(coverage.known());
-      tally.add(rows.get(i), fate, coverage.liveGrants());
-      ended += coverage.liveGrants();
+      boolean ends = coverage.liveGrants() > 0 && counted.add(digest(rows.get(i).target()));
+      int grants = ends ? coverage.liveGrants() : 0;
+      tally.add(rows.get(i), ends ? Fate.WOULD_REVOKE : missed(coverage.known()), grants);
+      ended += grants;
     }
+  }
+
+  private static HashCode digest(Target target) {
+    return Hashing.sha256().hashBytes(ApiProtocol.encode(target));
   }
 
   /** Comes last, so that it holds up no revoke, and a file that has both spellings is in order. */

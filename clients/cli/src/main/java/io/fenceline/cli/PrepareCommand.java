@@ -1,5 +1,6 @@
 package io.fenceline.cli;
 
+import io.fenceline.api.EmbeddedLog;
 import com.google.common.io.MoreFiles;
 import io.fenceline.api.ClusterFiles;
 import io.fenceline.api.Server;
@@ -36,40 +37,29 @@ import picocli.CommandLine.Command;
 final class PrepareCommand extends Action {
   private static final int REVOKES = 200;
 
-  private final Map<String, Server> servers = new HashMap<>();
 
   @Override
   Exit run() throws IOException {
     Path directory = Files.createTempDirectory("fenceline-prepare");
-    List<ClusterFiles.Node> nodes =
-        IntStream.rangeClosed(1, 3)
-            .mapToObj(i -> Ports.node("n" + i, "127.0.0.1", FreePorts.inARow(3)))
-            .toList();
-    ClusterFiles files = ClusterFiles.create(directory, nodes, LeaseTerms.DEFAULT);
-    try {
-      train(files);
+    try (var log = new EmbeddedLog(directory, 3, FreePorts::one)) {
+      train(log);
       return Exit.DONE;
     } finally {
-      servers.values().forEach(Server::close);
-      for (ServerConfig config : files.configs()) {
-        Files.deleteIfExists(config.restartMark());
-      }
       MoreFiles.deleteRecursively(directory);
     }
   }
 
-  private void train(ClusterFiles files) throws IOException {
-    for (ServerConfig config : files.configs()) {
-      servers.put(config.name(), Server.start(config));
-    }
+  private static void train(EmbeddedLog log) throws IOException {
+    ClusterFiles files = log.files();
+    log.startAll();
     try (var client = FencelineClient.open(files.profile().withPatience(Duration.ofMinutes(1)))) {
       work(client);
       String leader =
           Objects.requireNonNullElse(FencelineClient.await(client.status()).leader(), "n1");
       FencelineClient.await(client.compact(leader));
-      Objects.requireNonNull(servers.remove(leader)).close();
+      log.stop(leader);
       work(client);
-      servers.put(leader, Server.start(files.config(leader)));
+      log.start(files.config(leader));
       work(client);
     }
   }

@@ -33,21 +33,20 @@ final class Cluster implements AutoCloseable {
   static final Duration START = Duration.ofSeconds(60);
 
   final ClusterFiles files;
-  final Map<String, Server> servers = new LinkedHashMap<>();
+  final Map<String, Server> servers;
+  final EmbeddedLog log;
   private final Closer parts = Closer.create();
 
   /** Makes the files, and starts nothing. */
   Cluster(Path directory, int nodes) throws IOException {
-    List<ClusterFiles.Node> founders =
-        IntStream.rangeClosed(1, nodes).mapToObj(i -> node("n" + i)).toList();
-    files = ClusterFiles.create(directory, founders, LeaseTerms.DEFAULT);
+    log = closing(new EmbeddedLog(directory, nodes, FreePorts::one));
+    files = log.files();
+    servers = log.servers();
   }
 
   static Cluster start(Path directory, int nodes) throws IOException {
     Cluster cluster = new Cluster(directory, nodes);
-    for (ServerConfig config : cluster.files.configs()) {
-      cluster.start(config);
-    }
+    cluster.log.startAll();
     await()
         .atMost(START)
         .until(() -> cluster.servers.values().stream().allMatch(s -> s.service().inTouch()));
@@ -55,7 +54,7 @@ final class Cluster implements AutoCloseable {
   }
 
   static ClusterFiles.Node node(String name) {
-    return new ClusterFiles.Node(name, freeAddress(), freeAddress(), freeAddress());
+    return EmbeddedLog.node(name, FreePorts::one);
   }
 
   static String freeAddress() {
@@ -63,9 +62,7 @@ final class Cluster implements AutoCloseable {
   }
 
   Server start(ServerConfig config) throws IOException {
-    Server server = Server.start(config);
-    servers.put(config.name(), closing(server));
-    return server;
+    return log.start(config);
   }
 
   String follower() {

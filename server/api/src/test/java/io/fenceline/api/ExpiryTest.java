@@ -73,7 +73,7 @@ class ExpiryTest {
   private FencelineClient start(Duration errorOfN1) throws IOException {
     for (ServerConfig config : cluster.files.configs()) {
       Clock clock = new Shifted(config.name().equals("n1") ? errorOfN1 : Duration.ZERO);
-      cluster.servers.put(config.name(), cluster.closing(Server.start(config, clock, () -> {})));
+      cluster.log.start(config, clock, () -> {});
     }
     soon()
         .until(() ->

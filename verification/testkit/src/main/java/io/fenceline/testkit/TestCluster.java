@@ -2,6 +2,7 @@ package io.fenceline.testkit;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fenceline.api.EmbeddedLog;
 import io.fenceline.api.ClusterFiles;
 import io.fenceline.api.Server;
 import io.fenceline.api.ServerConfig;
@@ -37,12 +38,10 @@ public final class TestCluster implements AutoCloseable {
 
   private final Path directory;
   private final boolean splittable;
-  private final @Nullable ClusterFiles files;
+  private final @Nullable EmbeddedLog log;
   private final @Nullable ForkedCluster forked;
   private final FencelineClient client;
-  private final List<Integer> agentPorts = new ArrayList<>();
   private final Map<List<String>, FaultProxy> peerProxies = new HashMap<>();
-  private final List<Server> servers = new ArrayList<>();
   private final List<TestHost> hosts = new CopyOnWriteArrayList<>();
 
   /** Founds a cluster of nodes named n1, n2 and so on. */
@@ -60,23 +59,11 @@ public final class TestCluster implements AutoCloseable {
     this.splittable = splittable;
     String java = splittable ? null : ForkedCluster.JAVA;
     forked = java == null ? null : new ForkedCluster(java, directory, nodes);
-    files = java == null ? found(nodes) : null;
+    log = java == null ? new EmbeddedLog(directory.resolve("cluster"), nodes, FreePorts::one) : null;
     client = FencelineClient.open(profile());
     if (java == null) {
       startServers();
     }
-  }
-
-  private ClusterFiles found(int nodes) throws IOException {
-    List<ClusterFiles.Node> founders = new ArrayList<>();
-    for (int i = 1; i <= nodes; i++) {
-      agentPorts.add(FreePorts.one());
-      String agent = "127.0.0.1:" + agentPorts.get(agentPorts.size() - 1);
-      founders.add(
-          new ClusterFiles.Node(
-              "n" + i, "127.0.0.1:" + FreePorts.one(), agent, "127.0.0.1:" + FreePorts.one()));
-    }
-    return ClusterFiles.create(directory.resolve("cluster"), founders, LeaseTerms.DEFAULT);
   }
 
   /** Starts a new host's agent, and waits until it holds a lease. */
@@ -103,6 +90,7 @@ public final class TestCluster implements AutoCloseable {
   private TestHost addHost(String name, @Nullable InetSocketAddress relay, Clock clock)
       throws IOException, InterruptedException {
     Path home = directory.resolve(name);
+    List<Integer> agentPorts = nodes().stream().map(node -> Address.parse(node.agentListen()).port()).toList();
     TestHost host =
         new TestHost(
             home, clock, new EmbeddedAgent(home, issueHost(name), agentPorts, relay, clock));
@@ -111,7 +99,7 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public Credential issueHost(String name) throws IOException {
-    return files().issueHost(name);
+    return log().files().issueHost(name);
   }
 
   /** Holds all traffic between one log node and the others. Hosts and clients still reach it. */
@@ -125,7 +113,7 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public List<ServerConfig> nodes() throws IOException {
-    return files().configs();
+    return log().files().configs();
   }
 
   /** What {@link #client} was opened with. */
@@ -171,18 +159,19 @@ public final class TestCluster implements AutoCloseable {
     client.close();
     if (forked == null) {
       stopServers();
+      log().close();
     } else {
       forked.close();
     }
   }
 
-  private ClusterFiles files() {
-    return requireNonNull(files, ForkedCluster.UNSUPPORTED);
+  private EmbeddedLog log() {
+    return requireNonNull(log, ForkedCluster.UNSUPPORTED);
   }
 
   private void startServers() throws IOException {
     for (ServerConfig config : nodes()) {
-      servers.add(Server.start(splittable ? config.withRoutes(throughProxies(config)) : config));
+      log().start(splittable ? config.withRoutes(throughProxies(config)) : config);
     }
   }
 
@@ -198,11 +187,8 @@ public final class TestCluster implements AutoCloseable {
     return routes;
   }
 
-  private void stopServers() throws IOException {
-    servers.forEach(Server::close);
-    servers.clear();
-    for (FaultProxy proxy : peerProxies.values()) {
-      proxy.close();
-    }
+  private void stopServers() {
+    log().stopAll();
+    peerProxies.values().forEach(FaultProxy::close);
   }
 }

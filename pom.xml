@@ -143,11 +143,6 @@
         <version>2.2.2</version>
       </dependency>
       <dependency>
-        <groupId>org.roaringbitmap</groupId>
-        <artifactId>RoaringBitmap</artifactId>
-        <version>1.6.30</version>
-      </dependency>
-      <dependency>
         <groupId>com.google.guava</groupId>
         <artifactId>guava</artifactId>
         <version>33.8.0-jre</version>
@@ -234,6 +229,8 @@
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <!-- As in bin/test, each class has a JVM and a time limit of its own. -->
+          <reuseForks>false</reuseForks>
         </configuration>
       </plugin>
       <plugin>
@@ -242,6 +239,8 @@
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <!-- As in bin/test, each class has a JVM and a time limit of its own. -->
+          <reuseForks>false</reuseForks>
           <systemPropertyVariables>
             <fenceline.home>${fenceline.home}</fenceline.home>
           </systemPropertyVariables>

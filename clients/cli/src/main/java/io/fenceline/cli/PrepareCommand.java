@@ -1,12 +1,8 @@
 package io.fenceline.cli;
 
-import io.fenceline.api.EmbeddedLog;
 import com.google.common.io.MoreFiles;
 import io.fenceline.api.ClusterFiles;
-import io.fenceline.api.Server;
-import io.fenceline.api.ServerConfig;
-import io.fenceline.base.LeaseTerms;
-import io.fenceline.cli.local.Ports;
+import io.fenceline.api.EmbeddedLog;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.Targets;
@@ -15,9 +11,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -36,7 +29,6 @@ import picocli.CommandLine.Command;
     })
 final class PrepareCommand extends Action {
   private static final int REVOKES = 200;
-
 
   @Override
   Exit run() throws IOException {

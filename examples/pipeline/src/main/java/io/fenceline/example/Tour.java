@@ -2,10 +2,10 @@ package io.fenceline.example;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.client.Targets;
+import io.fenceline.harness.Directories;
 import io.fenceline.harness.Wait;
 import io.fenceline.receipt.Component;
 import io.fenceline.receipt.Receipt;
-import io.fenceline.testkit.Directories;
 import io.fenceline.testkit.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;

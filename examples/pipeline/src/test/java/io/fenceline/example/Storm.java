@@ -4,7 +4,7 @@ import io.fenceline.base.Ticket;
 import io.fenceline.client.Grant;
 import io.fenceline.client.Targets;
 import io.fenceline.harness.Child;
-import io.fenceline.testkit.Directories;
+import io.fenceline.harness.Directories;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestHost;
 import java.io.IOException;

@@ -1,11 +1,11 @@
 package io.fenceline.api;
 
-import java.util.ArrayList;
 import io.fenceline.base.Clock;
 import io.fenceline.base.LeaseTerms;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;

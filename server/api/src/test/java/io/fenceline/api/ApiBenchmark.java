@@ -10,11 +10,13 @@ import io.fenceline.client.Grant;
 import io.fenceline.client.Search;
 import io.fenceline.client.Targets;
 import io.fenceline.guard.Guard;
+import io.fenceline.harness.Directories;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,14 +35,10 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Prints the figures in docs/api.md, from three node processes, one agent and one guard. It runs
- * only when it is named with {@code -Dtest}.
+ * Measures the API on three node processes, one agent and one guard. Its arguments name the cases,
+ * such as {@code timings overload}.
  */
 class ApiBenchmark {
   private static final int STORM_PER_SECOND = 667;
@@ -52,9 +50,28 @@ class ApiBenchmark {
   private static FencelineClient client;
   private static Guard guard;
 
-  @BeforeAll
-  static void start(@TempDir Path directory) throws Exception {
+  void main(String[] cases) throws Exception {
+    Path directory = Files.createTempDirectory("fenceline-bench");
     cluster = new Cluster(directory, 3);
+    try {
+      start();
+      for (String name : cases) {
+        switch (name) {
+          case "overhead" -> overhead();
+          case "singleRevokes" -> singleRevokes();
+          case "batches" -> batches();
+          case "timings" -> timings();
+          case "overload" -> overload();
+          default -> throw new IllegalArgumentException("no case is named " + name);
+        }
+      }
+    } finally {
+      cluster.close();
+      Directories.delete(directory);
+    }
+  }
+
+  private static void start() throws Exception {
     for (ServerConfig config : cluster.files.configs()) {
       cluster.closing(NodeProcess.start(cluster.files.configFile(config.name())));
     }
@@ -63,13 +80,7 @@ class ApiBenchmark {
     client = cluster.client(cluster.files.profile());
   }
 
-  @AfterAll
-  static void stop() throws Exception {
-    cluster.close();
-  }
-
   /** The node answers this from memory, so the time is the client's, TLS's and the dispatcher's. */
-  @Test
   void overhead() throws Exception {
     Http jdk = toLeader();
     IntFunction<CompletableFuture<?>> ours = _ -> client.publicKey();
@@ -101,7 +112,6 @@ class ApiBenchmark {
     return Arrays.stream(threads.getAllThreadIds()).map(threads::getThreadCpuTime).sum();
   }
 
-  @Test
   void singleRevokes() throws Exception {
     IntFunction<CompletableFuture<?>> revoke =
         i -> client.revoke(Targets.grant("q" + i, "app", "labs")).complete();
@@ -114,7 +124,6 @@ class ApiBenchmark {
     System.out.printf("beside a bulk load of %.0f a second: %s%n", bulk.get(), beside);
   }
 
-  @Test
   void batches() {
     int first = BATCHES.get();
     System.out.printf("bulk grants: %.0f a second%n", pump(forOneRun(), _ -> grantNew()));
@@ -128,7 +137,6 @@ class ApiBenchmark {
   }
 
   /** One call at a time, each after as many again to warm up. */
-  @Test
   void timings() throws Exception {
     Http plain = toLeader();
     Load.run(1_500, RUN, i -> client.revoke(Targets.grant("w" + i, "app", "labs")).complete());
@@ -169,7 +177,6 @@ class ApiBenchmark {
    * Offers five times the storm's single revokes, and then five times the peak of 150,000 a second
    * in batches as well. Grants go beside both, and only the single revokes are ever sent again.
    */
-  @Test
   void overload() throws Exception {
     Http plain = toLeader();
     int batch = BATCHES.getAndIncrement();

@@ -5,7 +5,6 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.io.Closer;
 import io.fenceline.agent.Agent;
 import io.fenceline.agent.AgentOptions;
-import io.fenceline.base.LeaseTerms;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Profile;
@@ -22,11 +21,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /** Real log nodes, agents and guards on loopback, in this JVM. */
 final class Cluster implements AutoCloseable {

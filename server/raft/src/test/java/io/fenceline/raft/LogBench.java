@@ -2,6 +2,7 @@ package io.fenceline.raft;
 
 import static io.fenceline.raft.TestCluster.await;
 
+import io.fenceline.harness.Directories;
 import io.fenceline.harness.Latency;
 import io.fenceline.raft.ProcessCluster.Node;
 import java.io.File;
@@ -16,17 +17,32 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.apache.commons.io.FileUtils;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-/** Prints the figures in docs/log-nodes.md. It runs only when named: {@code -Dtest=LogBench}. */
+/** Measures the replicated log. Its arguments name the cases, such as {@code failover bulk}. */
 class LogBench {
   private static final int NODES = Integer.getInteger("nodes", 5);
   private static final int TRIALS = Integer.getInteger("trials", 10);
 
-  @TempDir Path root;
+  private Path root;
 
-  @Test
+  void main(String[] cases) throws Exception {
+    for (String name : cases) {
+      root = Files.createTempDirectory("fenceline-bench");
+      try {
+        switch (name) {
+          case "latency" -> latency();
+          case "failover" -> failover();
+          case "slowNetwork" -> slowNetwork();
+          case "bulk" -> bulk();
+          case "snapshots" -> snapshots();
+          default -> throw new IllegalArgumentException("no case is named " + name);
+        }
+      } finally {
+        Directories.delete(root);
+      }
+    }
+  }
+
   void latency() throws Exception {
     try (ProcessCluster cluster = new ProcessCluster(root, NODES).start()) {
       cluster.tellAll("load 5000 200");
@@ -41,7 +57,6 @@ class LogBench {
     }
   }
 
-  @Test
   void failover() throws Exception {
     try (ProcessCluster cluster = new ProcessCluster(root, NODES).start()) {
       for (String fault : List.of("kill", "pause", "stall", "close")) {
@@ -79,7 +94,6 @@ class LogBench {
   }
 
   /** In this process, with 60 to 180 ms and 3% loss each way between five nodes. */
-  @Test
   void slowNetwork() throws Exception {
     try (TestCluster cluster = new TestCluster(root, NODES, 0).start()) {
       long term = cluster.leader().log.term();
@@ -96,7 +110,6 @@ class LogBench {
     }
   }
 
-  @Test
   void bulk() throws Exception {
     try (ProcessCluster cluster = new ProcessCluster(root, 3).start()) {
       long term = cluster.leader().number("term");
@@ -113,7 +126,6 @@ class LogBench {
     }
   }
 
-  @Test
   void snapshots() throws Exception {
     try (ProcessCluster cluster = new ProcessCluster(root, 3).start()) {
       Node leader = cluster.leader();

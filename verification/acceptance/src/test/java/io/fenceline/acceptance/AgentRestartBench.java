@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
-import org.junit.jupiter.api.Test;
 
 /** Prints the longest wait for a receipt during each of several restarts of a busy host's agent. */
 class AgentRestartBench extends OnSite {
@@ -13,8 +12,11 @@ class AgentRestartBench extends OnSite {
   private static final int ROUNDS = 7;
   private static final int SETTLE_MILLIS = 1_500;
 
-  @Test
-  void measure() throws Exception {
+  void main() throws Exception {
+    runOutsideJunit(this::measure);
+  }
+
+  private void measure() throws Exception {
     site.addHost("h1");
     for (int i = 0; i < GUARDS; i++) {
       site.guard("h1");

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.client.Search;
 import io.fenceline.client.Targets;
+import io.fenceline.harness.Directories;
 import io.fenceline.receipt.Receipt;
-import io.fenceline.testkit.Directories;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.junit.jupiter.api.Test;
 
 /**
  * Prints the median time of each path at two sizes, ten times apart. A ratio over 10 is a fault.
@@ -32,8 +31,11 @@ class GrowthBench extends OnSite {
     return "-Xmx1g";
   }
 
-  @Test
-  void measure() throws Exception {
+  void main() throws Exception {
+    runOutsideJunit(this::measure);
+  }
+
+  private void measure() throws Exception {
     site.addHost("h1");
     site.guard("h1");
     for (int round = -WARM_UPS; round < ROUNDS; round++) {

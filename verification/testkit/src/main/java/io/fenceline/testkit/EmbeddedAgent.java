@@ -3,6 +3,7 @@ package io.fenceline.testkit;
 import io.fenceline.agent.Agent;
 import io.fenceline.agent.AgentOptions;
 import io.fenceline.base.Clock;
+import io.fenceline.harness.Directories;
 import io.fenceline.harness.FaultProxy;
 import io.fenceline.protocol.Credential;
 import java.io.IOException;

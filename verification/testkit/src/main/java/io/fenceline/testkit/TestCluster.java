@@ -3,11 +3,8 @@ package io.fenceline.testkit;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.api.EmbeddedLog;
-import io.fenceline.api.ClusterFiles;
-import io.fenceline.api.Server;
 import io.fenceline.api.ServerConfig;
 import io.fenceline.base.Clock;
-import io.fenceline.base.LeaseTerms;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.Address;
 import io.fenceline.client.FencelineClient;
@@ -21,7 +18,6 @@ import io.fenceline.receipt.Receipt;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +55,8 @@ public final class TestCluster implements AutoCloseable {
     this.splittable = splittable;
     String java = splittable ? null : ForkedCluster.JAVA;
     forked = java == null ? null : new ForkedCluster(java, directory, nodes);
-    log = java == null ? new EmbeddedLog(directory.resolve("cluster"), nodes, FreePorts::one) : null;
+    log =
+        java == null ? new EmbeddedLog(directory.resolve("cluster"), nodes, FreePorts::one) : null;
     client = FencelineClient.open(profile());
     if (java == null) {
       startServers();
@@ -90,7 +87,8 @@ public final class TestCluster implements AutoCloseable {
   private TestHost addHost(String name, @Nullable InetSocketAddress relay, Clock clock)
       throws IOException, InterruptedException {
     Path home = directory.resolve(name);
-    List<Integer> agentPorts = nodes().stream().map(node -> Address.parse(node.agentListen()).port()).toList();
+    List<Integer> agentPorts =
+        nodes().stream().map(node -> Address.parse(node.agentListen()).port()).toList();
     TestHost host =
         new TestHost(
             home, clock, new EmbeddedAgent(home, issueHost(name), agentPorts, relay, clock));

@@ -3,6 +3,7 @@ package io.fenceline.testkit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.harness.Child;
+import io.fenceline.harness.Directories;
 import io.fenceline.harness.FaultProxy;
 import io.fenceline.harness.FreePorts;
 import java.io.IOException;

@@ -2,12 +2,11 @@ package io.fenceline.cli.bulk;
 
 import static java.util.stream.Collectors.toSet;
 
-import io.fenceline.client.ApiProtocol;
-import java.util.HashSet;
-import com.google.common.hash.Hashing;
-import com.google.common.hash.HashCode;
 import com.google.common.collect.Lists;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import io.fenceline.client.Accepted;
+import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.LiveAgain;
@@ -17,6 +16,7 @@ import io.fenceline.receipt.Target;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,4 +1,4 @@
-package io.fenceline.testkit;
+package io.fenceline.harness;
 
 import java.io.IOException;
 import java.nio.file.Files;

@@ -62,6 +62,6 @@ public final class Preloader {
   }
 
   private static void start(Callable<?> task) {
-    Thread.ofPlatform().daemon().name("head-start").start(new FutureTask<>(task));
+    Thread.ofPlatform().daemon().name("preload").start(new FutureTask<>(task));
   }
 }

@@ -16,20 +16,23 @@ import java.util.concurrent.CompletableFuture;
  * Grants a file's rows. It needs no record of its progress: a grant names the epoch that it
  * expects, so a repeat changes nothing, and cannot undo a revoke that came in between.
  */
-public record BulkGrant(FencelineClient client, BulkFile file, Tally tally) {
-  private record Result(Fate fate, Object detail) {}
+public record BulkGrant(FencelineClient client, BulkFile file, RowReport rowReport) {
+  private record Result(RowStatus status, Object detail) {}
 
-  public Outcome send() throws IOException {
-    Pipeline.run(
-        file, Pipeline.USUAL_WINDOW, (_, rows) -> Halves.call(rows, this::grant), this::count);
-    return tally.outcome(false, null, null);
+  public BulkSummary send() throws IOException {
+    BatchPipeline.run(
+        file,
+        BatchPipeline.USUAL_WINDOW,
+        (_, rows) -> BatchSplitter.call(rows, this::grant),
+        this::count);
+    return rowReport.outcome(false, null, null);
   }
 
   private CompletableFuture<List<Result>> grant(List<Row> rows) {
     List<Grant> grants =
         Lists.transform(rows, row -> new Grant(row.target(), row.epoch()).until(row.ends()));
     return client
-        .grantBatch(grants, tally.reportsEachRow())
+        .grantBatch(grants, rowReport.reportsEachRow())
         .thenApply(granted -> results(granted, rows));
   }
 
@@ -37,40 +40,40 @@ public record BulkGrant(FencelineClient client, BulkFile file, Tally tally) {
     List<Result> results = new ArrayList<>(rows.size());
     for (int i = 0; i < rows.size(); i++) {
       String ticket = granted.tickets().isEmpty() ? "" : granted.tickets().get(i);
-      results.add(new Result(Fate.GRANTED, Objects.toString(ticket)));
+      results.add(new Result(RowStatus.GRANTED, Objects.toString(ticket)));
     }
     for (var conflict : granted.conflicts()) {
       Row row = rows.get(conflict.index());
       boolean over = row.ends() != null && row.epoch() == conflict.epoch();
       results.set(
           conflict.index(),
-          new Result(over ? Fate.END_PASSED : Fate.OTHER_EPOCH, conflict.epoch()));
+          new Result(over ? RowStatus.END_PASSED : RowStatus.OTHER_EPOCH, conflict.epoch()));
     }
     return results;
   }
 
   private void count(List<Row> rows, List<Result> results) throws IOException {
     for (int i = 0; i < rows.size(); i++) {
-      tally.add(rows.get(i), results.get(i).fate(), results.get(i).detail());
+      rowReport.add(rows.get(i), results.get(i).status(), results.get(i).detail());
     }
   }
 
-  public Outcome rehearse() throws IOException {
-    Pipeline.run(
+  public BulkSummary dryRun() throws IOException {
+    BatchPipeline.run(
         file,
-        Pipeline.USUAL_WINDOW,
-        (_, rows) -> Halves.call(Lists.transform(rows, Row::target), client::lookUpBatch),
-        this::foresee);
-    return tally.outcome(true, null, null);
+        BatchPipeline.USUAL_WINDOW,
+        (_, rows) -> BatchSplitter.call(Lists.transform(rows, Row::target), client::lookUpBatch),
+        this::reportPreview);
+    return rowReport.outcome(true, null, null);
   }
 
-  private void foresee(List<Row> rows, List<GrantState> states) throws IOException {
+  private void reportPreview(List<Row> rows, List<GrantState> states) throws IOException {
     for (int i = 0; i < rows.size(); i++) {
       int epoch = states.get(i).epoch();
       Row row = rows.get(i);
       boolean over = row.ends() != null && row.ends().isBefore(Instant.now());
-      Fate inEpoch = over ? Fate.END_PASSED : Fate.WOULD_GRANT;
-      tally.add(row, epoch == row.epoch() ? inEpoch : Fate.OTHER_EPOCH, epoch);
+      RowStatus inEpoch = over ? RowStatus.END_PASSED : RowStatus.WOULD_GRANT;
+      rowReport.add(row, epoch == row.epoch() ? inEpoch : RowStatus.OTHER_EPOCH, epoch);
     }
   }
 }

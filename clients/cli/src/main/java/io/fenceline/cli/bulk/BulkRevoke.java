@@ -39,10 +39,10 @@ public final class BulkRevoke {
 
   private final FencelineClient client;
   private final BulkFile file;
-  private final Tally tally;
+  private final RowReport rowReport;
   private final @Nullable String caseReference;
 
-  private final List<Outcome.Ids> ids = new ArrayList<>();
+  private final List<BulkSummary.Ids> ids = new ArrayList<>();
   private long ended;
   private long fromEarlierRun;
   private Instant lastStale = Instant.EPOCH;
@@ -56,11 +56,11 @@ public final class BulkRevoke {
   private record Uncovered(Row row, int liveGrants) {}
 
   public BulkRevoke(
-      FencelineClient client, BulkFile file, Tally tally, @Nullable String caseReference) {
+      FencelineClient client, BulkFile file, RowReport rowReport, @Nullable String caseReference) {
     this.caseReference = caseReference;
     this.client = client;
     this.file = file;
-    this.tally = tally;
+    this.rowReport = rowReport;
   }
 
   /** Tells clusters apart in a progress file, including a restored one from its original. */
@@ -68,8 +68,8 @@ public final class BulkRevoke {
     return FencelineClient.await(client.status()).cluster();
   }
 
-  public Outcome send(Progress progress) throws IOException {
-    Pipeline.run(
+  public BulkSummary send(ProgressFile progress) throws IOException {
+    BatchPipeline.run(
         file,
         WINDOW,
         (batch, rows) -> start("" + batch, rows, progress),
@@ -79,14 +79,14 @@ public final class BulkRevoke {
           }
         });
     pointOutOtherSpellings(false);
-    return tally.outcome(
+    return rowReport.outcome(
         false,
         ended,
-        new Outcome.Receipts(
+        new BulkSummary.Receipts(
             ids, fromEarlierRun, lastStale.toString(), mostComponents, mostFenced, mostAbsent));
   }
 
-  private CompletableFuture<List<Done>> start(String batch, List<Row> rows, Progress progress)
+  private CompletableFuture<List<Done>> start(String batch, List<Row> rows, ProgressFile progress)
       throws IOException {
     OptionalLong earlier = progress.firstReceipt(batch);
     if (earlier.isPresent()) {
@@ -96,17 +96,17 @@ public final class BulkRevoke {
       try {
         return revoke(batch, rows, progress).thenApply(List::of);
       } catch (FencelineException refusal) {
-        if (!Halves.shouldSplit(rows, refusal)) {
+        if (!BatchSplitter.shouldSplit(rows, refusal)) {
           throw refusal;
         }
         progress.split(batch);
       }
     }
-    return start(batch + "a", Halves.first(rows), progress)
-        .thenCombine(start(batch + "b", Halves.second(rows), progress), Halves::join);
+    return start(batch + "a", BatchSplitter.first(rows), progress)
+        .thenCombine(start(batch + "b", BatchSplitter.second(rows), progress), BatchSplitter::join);
   }
 
-  private CompletableFuture<Done> revoke(String batch, List<Row> rows, Progress progress)
+  private CompletableFuture<Done> revoke(String batch, List<Row> rows, ProgressFile progress)
       throws IOException {
     Revocation<Accepted> revocation =
         client.revokeBatch(targets(rows), progress.idempotencyKey(batch), caseReference);
@@ -145,12 +145,15 @@ public final class BulkRevoke {
     Set<Long> endedNothing = Set.copyOf(summary.endedNothing());
     for (int i = 0; i < done.rows().size(); i++) {
       long id = summary.first() + i;
-      Fate fate = endedNothing.contains(id) ? missed(!unknown.contains(id)) : Fate.REVOKED;
-      tally.add(done.rows().get(i), done.liveAgain().contains(i) ? Fate.GRANTED_AGAIN : fate, id);
+      RowStatus status =
+          endedNothing.contains(id) ? missed(!unknown.contains(id)) : RowStatus.REVOKED;
+      rowReport.add(
+          done.rows().get(i), done.liveAgain().contains(i) ? RowStatus.GRANTED_AGAIN : status, id);
     }
     ended += summary.ended();
     boolean adjoins = !ids.isEmpty() && ids.getLast().last() + 1 == summary.first();
-    ids.add(new Outcome.Ids(adjoins ? ids.removeLast().first() : summary.first(), summary.last()));
+    ids.add(
+        new BulkSummary.Ids(adjoins ? ids.removeLast().first() : summary.first(), summary.last()));
     Instant stale = Instant.parse(summary.lastStale());
     lastStale = stale.isAfter(lastStale) ? stale : lastStale;
     mostComponents = Math.max(mostComponents, summary.mostComponents());
@@ -158,32 +161,32 @@ public final class BulkRevoke {
     mostFenced = Math.max(mostFenced, summary.mostFenced());
   }
 
-  private static Fate missed(boolean known) {
-    return known ? Fate.NOT_GRANTED_NOW : Fate.UNKNOWN;
+  private static RowStatus missed(boolean known) {
+    return known ? RowStatus.NOT_GRANTED_NOW : RowStatus.UNKNOWN;
   }
 
-  public Outcome rehearse() throws IOException {
+  public BulkSummary dryRun() throws IOException {
     Set<HashCode> counted = new HashSet<>();
-    Pipeline.run(
+    BatchPipeline.run(
         file,
-        Pipeline.USUAL_WINDOW,
+        BatchPipeline.USUAL_WINDOW,
         (_, rows) -> Coverage.of(client, targets(rows)),
-        (rows, coverages) -> tallyPreview(rows, coverages, counted));
+        (rows, coverages) -> reportPreview(rows, coverages, counted));
     pointOutOtherSpellings(true);
-    return tally.outcome(true, ended, null);
+    return rowReport.outcome(true, ended, null);
   }
 
   /**
    * The log previews each batch alone, so it counts a row again that an earlier batch has. Only a
    * digest of each counted row is kept, as a file may have millions.
    */
-  private void tallyPreview(List<Row> rows, List<Coverage> coverages, Set<HashCode> counted)
+  private void reportPreview(List<Row> rows, List<Coverage> coverages, Set<HashCode> counted)
       throws IOException {
     for (int i = 0; i < rows.size(); i++) {
       Coverage coverage = coverages.get(i);
       boolean ends = coverage.liveGrants() > 0 && counted.add(digest(rows.get(i).target()));
       int grants = ends ? coverage.liveGrants() : 0;
-      tally.add(rows.get(i), ends ? Fate.WOULD_REVOKE : missed(coverage.known()), grants);
+      rowReport.add(rows.get(i), ends ? RowStatus.WOULD_REVOKE : missed(coverage.known()), grants);
       ended += grants;
     }
   }
@@ -195,16 +198,16 @@ public final class BulkRevoke {
   /** Comes last, so that it holds up no revoke, and a file that has both spellings is in order. */
   private void pointOutOtherSpellings(boolean dryRun) throws IOException {
     Map<Target, Uncovered> live = new LinkedHashMap<>();
-    Pipeline.run(
+    BatchPipeline.run(
         file,
-        Pipeline.USUAL_WINDOW,
+        BatchPipeline.USUAL_WINDOW,
         (_, rows) -> findOtherSpellings(rows),
         (_, found) -> found.forEach(each -> live.putIfAbsent(each.row().target(), each)));
     if (dryRun && !live.isEmpty()) {
       file.forEachBatch((_, rows) -> rows.forEach(row -> live.remove(row.target())));
     }
     for (Uncovered each : live.values()) {
-      tally.pointOut(each.row(), Fate.OTHER_SPELLING, each.liveGrants());
+      rowReport.pointOut(each.row(), RowStatus.OTHER_SPELLING, each.liveGrants());
     }
   }
 

@@ -18,7 +18,7 @@ record Coverage(int liveGrants, boolean known) {
   static CompletableFuture<List<Coverage>> of(FencelineClient client, List<Target> targets) {
     return targets.isEmpty()
         ? CompletableFuture.completedFuture(List.of())
-        : Halves.call(targets, part -> client.preview(part).thenApply(Coverage::each));
+        : BatchSplitter.call(targets, part -> client.preview(part).thenApply(Coverage::each));
   }
 
   private static List<Coverage> each(Preview preview) {

@@ -77,7 +77,7 @@ final class JsonRecords {
       }
     }
     for (String key : unknown) {
-      if (rules.reach() == Reach.GRANTS && named.size() < KEYS_NAMED && named.add(key)) {
+      if (rules.reach() == TargetKind.GRANTS && named.size() < KEYS_NAMED && named.add(key)) {
         records.passedOver(line, "a key that is not read: " + Headings.quote(key));
       }
     }

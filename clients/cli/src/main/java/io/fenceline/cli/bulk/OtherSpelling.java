@@ -30,6 +30,6 @@ public final class OtherSpelling {
 
   public static String warning(Target other, long liveGrants) {
     return "patient '%s' has %s that this does not cover; if that is the same person, name that id too"
-        .formatted(Printable.of(other.patient()), Outcome.liveGrants(liveGrants));
+        .formatted(Printable.of(other.patient()), BulkSummary.liveGrants(liveGrants));
   }
 }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param granting the rows are to be granted, and not revoked
  */
-public record RowRules(boolean granting, Reach reach, Headings headings) {
+public record RowRules(boolean granting, TargetKind reach, Headings headings) {
   /** A rounded long number, an error such as #N/A, or a formula's own text. */
   private static final Pattern SPREADSHEET_DAMAGE =
       Pattern.compile("\\d([.,]\\d+)?E\\+\\d+|#(N/A|[A-Z/0]+[!?]|#+)|=.*");
@@ -29,7 +29,7 @@ public record RowRules(boolean granting, Reach reach, Headings headings) {
   private static final Pattern EPOCH = Pattern.compile("\\d+(\\.00?)?|\\d(\\.\\d+)?[Ee]\\+?\\d+");
 
   public RowRules {
-    for (Column column : Reach.GRANTS.columns) {
+    for (Column column : TargetKind.GRANTS.columns) {
       if (headings.isMapped(column) && !reach.columns.contains(column)) {
         throw new IllegalArgumentException(
             "--column names the %s, which --whole %s would disregard".formatted(column, reach));
@@ -43,11 +43,11 @@ public record RowRules(boolean granting, Reach reach, Headings headings) {
    * @param unknown the headings that were not understood
    */
   void requireParts(Set<Column> present, List<String> unknown) {
-    if (reach != Reach.GRANTS && present.contains(Column.ENDS)) {
+    if (reach != TargetKind.GRANTS && present.contains(Column.ENDS)) {
       throw new IllegalArgumentException(
           "a revoke acts at once, and cannot have an end; set that column aside with --ignore");
     }
-    if (reach != Reach.GRANTS && !unknown.isEmpty()) {
+    if (reach != TargetKind.GRANTS && !unknown.isEmpty()) {
       throw new IllegalArgumentException(
           ("not understood: %s. With --whole %s a row revokes %s, which may be more than such a"
                   + " column allows. Give its meaning with --column, or if it has none, --ignore %s")
@@ -69,7 +69,7 @@ public record RowRules(boolean granting, Reach reach, Headings headings) {
       return "; not understood: %s. Say which is which, as in --column %s"
           .formatted(Headings.quote(unknown), Headings.quote(missing + "=" + unknown.getFirst()));
     }
-    return granting ? "" : Reach.wholeOf(present).map(wide -> "; " + wide.advice()).orElse("");
+    return granting ? "" : TargetKind.wholeOf(present).map(wide -> "; " + wide.advice()).orElse("");
   }
 
   /** Makes a row of its cells, or throws {@link IllegalArgumentException} with the cause. */
@@ -78,7 +78,7 @@ public record RowRules(boolean granting, Reach reach, Headings headings) {
     String app = identifier(cells, Column.APP);
     String scope = identifier(cells, Column.SCOPE);
     Set<Column> filled = EnumSet.noneOf(Column.class);
-    for (Column column : Reach.GRANTS.columns) {
+    for (Column column : TargetKind.GRANTS.columns) {
       if (!text(cells, column).isEmpty()) {
         filled.add(column);
       } else if (cells.containsKey(column) && reach.columns.contains(column)) {

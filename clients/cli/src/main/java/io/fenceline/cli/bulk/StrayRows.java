@@ -11,7 +11,7 @@ import java.util.Objects;
  */
 final class StrayRows {
   private final CsvHeader header;
-  private final Reach reach;
+  private final TargetKind reach;
   private final List<Integer> needed;
   private final List<List<String>> samples;
   private final boolean padded;
@@ -21,7 +21,7 @@ final class StrayRows {
    *
    * @param lines the header's line and some that follow it
    */
-  StrayRows(CsvHeader header, Reach reach, List<String> lines) {
+  StrayRows(CsvHeader header, TargetKind reach, List<String> lines) {
     this.header = header;
     this.reach = reach;
     needed =
@@ -47,7 +47,7 @@ final class StrayRows {
 
   /** Only words tell a title from the one cell of a row, and an app's name may be words too. */
   private boolean isTitleOverPatients(String value) {
-    return reach == Reach.PATIENTS
+    return reach == TargetKind.PATIENTS
         && value.matches(".*\\p{L}{3} .*")
         && samples.stream().noneMatch(row -> Cells.at(row, needed.getFirst()).contains(" "));
   }

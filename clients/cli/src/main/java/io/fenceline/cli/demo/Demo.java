@@ -29,23 +29,23 @@ public final class Demo {
   private static final String REVOKED = WorkerMain.refusal(Refused.Reason.REVOKED);
   private static final String LEASE_EXPIRED = WorkerMain.refusal(Refused.Reason.LEASE_EXPIRED);
 
-  private final Fleet fleet;
+  private final DemoCluster fleet;
   private final FencelineClient client;
-  private final Consumer<String> narrator;
+  private final Consumer<String> output;
 
-  private Demo(Fleet fleet, FencelineClient client, Consumer<String> narrator) {
+  private Demo(DemoCluster fleet, FencelineClient client, Consumer<String> output) {
     this.fleet = fleet;
     this.client = client;
-    this.narrator = narrator;
+    this.output = output;
   }
 
-  public static Result run(Consumer<String> narrator)
+  public static Result run(Consumer<String> output)
       throws IOException, InterruptedException, VerificationException {
-    narrator.accept("Starting 3 log nodes, and 2 hosts with an agent and 3 workers each.");
-    try (Fleet fleet = new Fleet()) {
+    output.accept("Starting 3 log nodes, and 2 hosts with an agent and 3 workers each.");
+    try (DemoCluster fleet = new DemoCluster()) {
       fleet.start();
       try (FencelineClient client = FencelineClient.open(fleet.files().profile())) {
-        return new Demo(fleet, client, narrator).tell();
+        return new Demo(fleet, client, output).tell();
       }
     }
   }
@@ -66,7 +66,7 @@ public final class Demo {
   }
 
   private Receipt revokeWithPausedWorker(String ticket) throws IOException, InterruptedException {
-    Worker paused = fleet.workersOn(Fleet.NEAR_HOST).getLast();
+    Worker paused = fleet.workersOn(DemoCluster.NEAR_HOST).getLast();
     heading("2. Ada revokes while " + paused.name() + " is frozen, with a job of hers waiting");
     // Its answer also shows that its last effect is over.
     paused.awaitLease();
@@ -82,12 +82,12 @@ public final class Demo {
   }
 
   private Receipt revokeWithHostCutOff(String revoked, String valid) throws IOException {
-    List<Worker> cutOff = fleet.workersOn(Fleet.FAR_HOST);
-    heading("3. Ben revokes while " + Fleet.FAR_HOST + " is cut off, and cannot hear of it");
+    List<Worker> cutOff = fleet.workersOn(DemoCluster.FAR_HOST);
+    heading("3. Ben revokes while " + DemoCluster.FAR_HOST + " is cut off, and cannot hear of it");
     fleet.cutOffFarHost();
     Receipt receipt = revoke("ben");
     say("That took a lease's length. A host that cannot renew its lease stops by itself.");
-    runJobs("ben", revoked, fleet.workersOn(Fleet.NEAR_HOST), REVOKED);
+    runJobs("ben", revoked, fleet.workersOn(DemoCluster.NEAR_HOST), REVOKED);
     runJobs("ben", revoked, cutOff, LEASE_EXPIRED);
     say("The network returns. The host learns of the revoke before it gets a new lease.");
     fleet.reconnectFarHost();
@@ -126,7 +126,7 @@ public final class Demo {
     long id = client.revoke(target(patient)).await().id();
     Receipt receipt = await(client.fullReceipt(id));
     RollCall call = await(client.rollCall(id));
-    narrator.accept("\n" + ReceiptText.render(receipt, call).indent(4).replaceAll("(?m) +$", ""));
+    output.accept("\n" + ReceiptText.render(receipt, call).indent(4).replaceAll("(?m) +$", ""));
     return receipt;
   }
 
@@ -158,10 +158,10 @@ public final class Demo {
   }
 
   private void heading(String text) {
-    narrator.accept("\n" + text + "\n" + "-".repeat(text.length()));
+    output.accept("\n" + text + "\n" + "-".repeat(text.length()));
   }
 
   private void say(String text) {
-    narrator.accept(text);
+    output.accept(text);
   }
 }

@@ -55,7 +55,7 @@ record Daemon(String name, String command, Path config) {
     return process.info().arguments().map(List::of).orElse(List.of()).contains("" + config);
   }
 
-  String lastWords() throws IOException {
+  String lastLine() throws IOException {
     List<String> lines = Files.readAllLines(output());
     return lines.isEmpty() ? "" : lines.getLast();
   }

@@ -96,26 +96,26 @@ public final class LocalCluster {
   private Status awaitServing(Map<Daemon, Process> started)
       throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + START_LIMIT.toNanos();
-    String trouble = "no node answers";
+    String reason = "no node answers";
     try (FencelineClient client =
         FencelineClient.open(files.profile().withPatience(Duration.ofSeconds(1)))) {
       while (System.nanoTime() - deadlineNanos < 0) {
         requireAlive(started);
         try {
           Status status = FencelineClient.await(client.status());
-          trouble = troubleOf(status);
-          if (trouble.isEmpty()) {
+          reason = whyNotServing(status);
+          if (reason.isEmpty()) {
             return status;
           }
         } catch (FencelineException e) {
-          trouble = e.getMessage();
+          reason = e.getMessage();
         }
         Thread.sleep(100);
       }
     }
     throw new IllegalStateException(
         "the cluster did not come up: %s; see output.log under %s"
-            .formatted(trouble, files.directory()));
+            .formatted(reason, files.directory()));
   }
 
   private static void requireAlive(Map<Daemon, Process> started) throws IOException {
@@ -124,12 +124,12 @@ public final class LocalCluster {
       if (!entry.getValue().isAlive()) {
         throw new IllegalStateException(
             "%s did not start; its output is in %s and ends:\n%s"
-                .formatted(daemon.name(), daemon.output(), daemon.lastWords()));
+                .formatted(daemon.name(), daemon.output(), daemon.lastLine()));
       }
     }
   }
 
-  private String troubleOf(Status status) throws IOException {
+  private String whyNotServing(Status status) throws IOException {
     if (status.leader() == null) {
       return "there is no leader";
     }

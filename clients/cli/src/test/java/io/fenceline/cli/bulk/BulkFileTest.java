@@ -20,8 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class BulkFileTest {
   private static final String PLAIN = "patient,app,scope\n007,sleep,labs\nzoë,steps,all\n";
-  private static final RowRules GRANTS = new RowRules(true, Reach.GRANTS, Headings.USUAL);
-  private static final RowRules REVOKES = new RowRules(false, Reach.GRANTS, Headings.USUAL);
+  private static final RowRules GRANTS = new RowRules(true, TargetKind.GRANTS, Headings.USUAL);
+  private static final RowRules REVOKES = new RowRules(false, TargetKind.GRANTS, Headings.USUAL);
 
   @TempDir Path directory;
   private final List<Finding> findings = new ArrayList<>();
@@ -148,7 +148,8 @@ class BulkFileTest {
       assertThat(findings).map(Finding::line).containsExactly(2L, 4L, 5L);
     }
     assertThat(targets("patient,app,scope,,\nal,steps,labs,,\n", REVOKES)).hasSize(1);
-    var noted = new RowRules(false, Reach.GRANTS, new Headings(List.of(), List.of("column 4")));
+    var noted =
+        new RowRules(false, TargetKind.GRANTS, new Headings(List.of(), List.of("column 4")));
     assertThat(targets("patient,app,scope,\nal,steps,labs,rang\n", noted)).hasSize(1);
   }
 
@@ -161,18 +162,19 @@ class BulkFileTest {
       })
   void usersMapTheirOwnColumns(String text) throws IOException {
     List<String> columns = List.of("patient=Member No", "app=Vendor", "scope=Access");
-    assertThat(targets(text, new RowRules(false, Reach.GRANTS, new Headings(columns, List.of()))))
+    assertThat(
+            targets(text, new RowRules(false, TargetKind.GRANTS, new Headings(columns, List.of()))))
         .containsExactly(new Target("m7", "steps", "labs"));
   }
 
   @Test
   void aWideRevokeTakesOtherColumnsOnceTheyAreSetAside() throws IOException {
     Headings headings = new Headings(List.of("patient=Member No"), List.of("note"));
-    RowRules rules = new RowRules(false, Reach.PATIENTS, headings);
+    RowRules rules = new RowRules(false, TargetKind.PATIENTS, headings);
     assertThat(targets("Member No,Note\nm7,\"rang twice,\nand wrote, at length\"\n", rules))
         .containsExactly(new Target("m7", "", ""));
     assertThat(refusal("Member,App,Note\nm7,,\n", rules)).contains("--column", "'Member'");
-    assertThatThrownBy(() -> new RowRules(false, Reach.APPS, headings))
+    assertThatThrownBy(() -> new RowRules(false, TargetKind.APPS, headings))
         .hasMessageContaining("would disregard");
   }
 
@@ -256,7 +258,7 @@ class BulkFileTest {
   }
 
   static RowRules whole(String kind) {
-    return new RowRules(false, Reach.whole(kind), Headings.USUAL);
+    return new RowRules(false, TargetKind.whole(kind), Headings.USUAL);
   }
 
   /** All that the user is told of a file that must be refused. */

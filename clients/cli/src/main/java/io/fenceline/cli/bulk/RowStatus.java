@@ -1,0 +1,48 @@
+package io.fenceline.cli.bulk;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
+
+/** What became of a row, or would. */
+public enum RowStatus {
+  GRANTED("granted", false),
+  WOULD_GRANT("would be granted", false),
+  OTHER_EPOCH("in another epoch, so not granted", true),
+  END_PASSED("past their end, so not granted", true),
+  REVOKED("revoked", false),
+  GRANTED_AGAIN("revoked before the run was interrupted, and GRANTED AGAIN since", true),
+  WOULD_REVOKE("granted now, and would be revoked", false),
+  NOT_GRANTED_NOW("ending nothing, as an earlier revoke or row has covered them", true),
+  UNKNOWN("ending nothing, as they match no known grant", true),
+  /** Not a row itself: see {@link OtherSpelling}. */
+  OTHER_SPELLING("with live grants under another spelling of the patient", true);
+
+  final String words;
+  final boolean needsAttention;
+
+  RowStatus(String words, boolean needsAttention) {
+    this.words = words;
+    this.needsAttention = needsAttention;
+  }
+
+  /** What a person should do about such a row. */
+  String explain(Row row, Object detail) {
+    return switch (this) {
+      case OTHER_EPOCH ->
+          "not granted, as it is in epoch " + detail + "; name that only if consent was given anew";
+      case END_PASSED -> "not granted, as its end has passed";
+      case UNKNOWN -> "matches no known grant; check the spelling, and any leading zeros";
+      case NOT_GRANTED_NOW -> "ends no live grant, as an earlier revoke or row has covered it";
+      case GRANTED_AGAIN ->
+          "granted again since receipt " + detail + "; run the file again to end that";
+      case OTHER_SPELLING -> OtherSpelling.warning(row.target(), ((Number) detail).longValue());
+      default -> words;
+    };
+  }
+
+  @JsonValue
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

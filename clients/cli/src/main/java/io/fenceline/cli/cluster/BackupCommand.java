@@ -1,0 +1,40 @@
+package io.fenceline.cli.cluster;
+
+import io.fenceline.cli.common.ClientCommand;
+import io.fenceline.cli.common.Exit;
+import io.fenceline.client.Backup;
+import io.fenceline.client.FencelineClient;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "backup", description = "Has a running log node write a backup on its own disk.")
+public final class BackupCommand extends ClientCommand {
+  @Parameters(paramLabel = "NODE", description = "The node's name.")
+  String node = "";
+
+  BackupCommand() {
+    timeoutSeconds = 600;
+  }
+
+  @Override
+  protected Exit run() throws IOException {
+    try (FencelineClient client = connect()) {
+      Backup backup = FencelineClient.await(client.takeBackup(node));
+      List<String> archived = Objects.requireNonNullElse(backup.archiveFiles(), List.of());
+      print(
+          Map.of("node", node, "directory", backup.directory(), "archive_files", archived),
+          () ->
+              "The backup is in %s on %s. Copy it somewhere else."
+                      .formatted(backup.directory(), node)
+                  + (archived.isEmpty()
+                      ? ""
+                      : "\nOlder receipts are only in the archive. Copy that too: the backup needs %d of its files, which %s/ARCHIVE lists."
+                          .formatted(archived.size(), backup.directory())));
+      return Exit.DONE;
+    }
+  }
+}

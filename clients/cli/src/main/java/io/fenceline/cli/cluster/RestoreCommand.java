@@ -1,0 +1,69 @@
+package io.fenceline.cli.cluster;
+
+import io.fenceline.api.Restore;
+import io.fenceline.cli.common.BaseCommand;
+import io.fenceline.cli.common.DirectoryOption;
+import io.fenceline.cli.common.Exit;
+import io.fenceline.history.ArchivedFile;
+import io.fenceline.log.ArchiveList;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "restore",
+    description = {
+      "Founds the cluster again from a backup, in the cluster's directory.",
+      "Receipts are kept. Every grant, ticket, token and credential ends, since the backup cannot"
+          + " know which were revoked or withdrawn later."
+    })
+public final class RestoreCommand extends BaseCommand {
+  @Parameters(paramLabel = "BACKUP", description = "A directory from 'fenceline backup'.")
+  Path backup = Path.of("");
+
+  @Option(
+      names = "--archive",
+      split = ",",
+      paramLabel = "DIR",
+      description = "Where this machine finds the archive's files. Default: where they were.")
+  List<Path> archive = List.of();
+
+  @Mixin final DirectoryOption directory = new DirectoryOption();
+
+  @Override
+  protected Exit run() throws IOException {
+    Restore restore = Restore.run(directory.open(), backup);
+    print(
+        restore,
+        () ->
+            """
+            Restored %s, with new keys. The former keys and hosts are in %s.
+            1. Copy each %s/nodes/NAME whole to its machine, and start them all.
+            2. Issue a new credential for each host, and a new token for each caller.
+            3. On each host, stop the agent, remove its table and start it.
+            4. Grant again from your record of consent.
+            """
+                .formatted(String.join(", ", restore.nodes()), restore.replaced(), directory.path));
+    return findsArchive(ArchiveList.read(backup)) ? Exit.DONE : Exit.LOOK_AGAIN;
+  }
+
+  /** A missing file must not keep a cluster down, since it can be put back at any time. */
+  private boolean findsArchive(ArchiveList needed) {
+    List<Path> places =
+        archive.isEmpty() ? needed.directories().stream().map(Path::of).toList() : archive;
+    List<ArchivedFile> missing = needed.missingFrom(places);
+    for (ArchivedFile file : missing) {
+      note("Missing: %s, with receipts %d to %d".formatted(file.name(), file.first(), file.last()));
+    }
+    if (!missing.isEmpty()) {
+      note(
+          "The backup does not hold those receipts, and this machine finds no such files in %s. The nodes cannot serve them until the files are in %s."
+              .formatted(places, needed.directories()));
+    }
+    return missing.isEmpty();
+  }
+}

@@ -1,0 +1,114 @@
+package io.fenceline.cli.cluster;
+
+import io.fenceline.cli.common.ClientCommand;
+import io.fenceline.cli.common.Exit;
+import io.fenceline.cli.common.TextTable;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Status;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+
+@Command(
+    name = "status",
+    description = {
+      "Shows the log nodes, the hosts and their leases.",
+      "Exits with 1 if the cluster has no leader."
+    })
+public final class StatusCommand extends ClientCommand {
+  @Override
+  protected Exit run() throws IOException {
+    try (FencelineClient client = connect()) {
+      Status status = FencelineClient.await(client.status());
+      print(
+          status,
+          () ->
+              heading(status)
+                  + "\n"
+                  + nodes(status)
+                  + "\n"
+                  + hosts(status)
+                  + credentials(status.credentials()));
+      return status.leader() == null ? Exit.REFUSED : Exit.DONE;
+    }
+  }
+
+  private static String heading(Status status) {
+    String state =
+        status.leader() == null
+            ? "CANNOT CONFIRM: no leader answers, and this is what " + status.node() + " last knew"
+            : "led by " + status.leader() + " in term " + status.term();
+    return """
+    Cluster %s, %s.
+    Grants %,d; revokes %,d; receipts still open %,d; components %,d.
+    A revoke stops everything within %d ms, as leases last %d ms.%s
+    """
+        .formatted(
+            status.cluster(),
+            state,
+            status.grants(),
+            status.revokes(),
+            status.openReceipts(),
+            status.countComponents(),
+            status.boundMillis(),
+            status.leaseMillis(),
+            status.absent() == null
+                ? ""
+                : "\nDeclared components that are ABSENT: %,d. 'fenceline declare' names them."
+                    .formatted(status.absent().components()));
+  }
+
+  private static TextTable nodes(Status status) {
+    TextTable table = new TextTable("LOG NODE", "PEER ADDRESS", "STATE");
+    for (Status.Node node : status.nodes()) {
+      String role = node.name().equals(status.leader()) ? "leader" : "follower";
+      String state = node.reachable() ? role : "unreachable";
+      table.add(node.name(), node.address(), with(state, node.trouble()));
+    }
+    return table;
+  }
+
+  private static TextTable hosts(Status status) {
+    TextTable table = new TextTable("HOST", "COMPONENTS", "RENEWED", "REPORTED THROUGH", "STATE");
+    for (Status.Host host : status.hosts()) {
+      table.add(
+          host.host(),
+          host.components(),
+          host.millisSinceRenewal() + " ms ago",
+          host.reportedThrough(),
+          with(state(host), host.trouble()));
+    }
+    return table;
+  }
+
+  private static String credentials(Status.@Nullable Credentials credentials) {
+    if (credentials == null || credentials.listed().isEmpty()) {
+      return "";
+    }
+    TextTable table = new TextTable("CREDENTIAL", "KIND", "NAME", "ENDS");
+    for (Status.Credential each : credentials.listed()) {
+      String ends = each.ends() == null ? "never" : each.ends();
+      table.add(each.id(), each.kind(), each.name(), with(ends, each.trouble()));
+    }
+    return "\nOf the credentials in use, %,d have no end and %,d are in trouble.\n%s"
+        .formatted(credentials.endless(), credentials.inTrouble(), table);
+  }
+
+  private static String state(Status.Host host) {
+    List<String> parts = new ArrayList<>(List.of(host.leaseExpired() ? "lease expired" : "leased"));
+    if (!host.laggards().isEmpty()) {
+      parts.add((host.laggards().size() + host.moreLaggards()) + " behind");
+    }
+    long held = host.laggards().stream().flatMap(each -> each.held().stream()).distinct().count();
+    if (held > 0) {
+      parts.add("holds " + held + " open");
+    }
+    return String.join(", ", parts);
+  }
+
+  private static String with(String state, @Nullable String trouble) {
+    return trouble == null ? state : state + ": " + trouble;
+  }
+}

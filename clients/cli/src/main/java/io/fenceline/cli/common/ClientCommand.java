@@ -1,0 +1,47 @@
+package io.fenceline.cli.common;
+
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Profile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** A command that talks to a cluster. */
+public abstract class ClientCommand extends BaseCommand {
+  @Mixin protected final DirectoryOption directory = new DirectoryOption();
+
+  @Option(
+      names = "--profile",
+      paramLabel = "FILE",
+      order = 91,
+      description = "A client profile. Default: client.json in the cluster's directory.")
+  protected @Nullable Path profileFile;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      order = 92,
+      description = "How long each request keeps trying. Default: ${DEFAULT-VALUE}.")
+  protected int timeoutSeconds = 15;
+
+  protected final FencelineClient connect() throws IOException {
+    return FencelineClient.open(profile());
+  }
+
+  protected final Profile profile() throws IOException {
+    Path file = profileFile == null ? directory.layout().profileFile() : profileFile;
+    if (profileFile == null && !Files.exists(file)) {
+      throw new IllegalArgumentException(
+          "found no cluster in %s: start one with 'fenceline up', or name one with --dir or --profile"
+              .formatted(directory.path));
+    }
+    if (timeoutSeconds < 1) {
+      throw new IllegalArgumentException("--timeout must be at least 1");
+    }
+    return Profile.read(file).withPatience(Duration.ofSeconds(timeoutSeconds));
+  }
+}

@@ -1,0 +1,152 @@
+package io.fenceline.cli.evidence;
+
+import io.fenceline.cli.bulk.Finding;
+import io.fenceline.cli.bulk.SheetCheck;
+import io.fenceline.cli.bulk.TargetKind;
+import io.fenceline.cli.common.SheetOptions;
+import io.fenceline.receipt.Bundle;
+import io.fenceline.receipt.BundleSummary;
+import io.fenceline.receipt.BundleText;
+import io.fenceline.receipt.BundleVerifier;
+import io.fenceline.receipt.Manifest;
+import io.fenceline.receipt.Printable;
+import io.fenceline.receipt.Target;
+import io.fenceline.receipt.VerificationException;
+import io.fenceline.receipt.Verifier;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** What {@code verify} does with a bundle: its proof, and then the auditor's own records. */
+final class BundleCheck {
+  private static final int ROWS_SHOWN = 50;
+
+  /**
+   * The JSON result for a bundle whose proof holds. It is not {@code verified} if the rows differ.
+   */
+  record Verdict(
+      String file,
+      boolean verified,
+      @Nullable String reason,
+      String signedBy,
+      Manifest manifest,
+      BundleSummary summary,
+      SheetCheck.@Nullable Result sheet) {}
+
+  record Report(Verdict verdict, String text) {}
+
+  @Option(
+      names = "--checkpoint",
+      paramLabel = "FILE",
+      order = 10,
+      description = "A kept checkpoint, which a bundle's history must extend.")
+  @Nullable Path keptFile;
+
+  @Option(
+      names = "--rows",
+      paramLabel = "FILE",
+      order = 20,
+      description = "Your copy of a bulk file, whose rows a bundle must hold. May be repeated.")
+  List<Path> sheets = new ArrayList<>();
+
+  @Mixin final SheetOptions reading = new SheetOptions();
+
+  @Option(
+      names = "--whole",
+      paramLabel = "patients|apps|pairs",
+      order = 27,
+      description = "As for 'revoke --file'.")
+  @Nullable String whole;
+
+  boolean isAskedFor() {
+    return keptFile != null || !sheets.isEmpty();
+  }
+
+  Report check(Verifier verifier, Path file, byte[] bytes, Consumer<Finding> findings)
+      throws IOException, VerificationException {
+    BundleVerifier bundles = new BundleVerifier(verifier);
+    Bundle bundle = bundles.verify(bytes);
+    if (keptFile != null) {
+      bundles.verifyExtends(bundle, CheckpointCommand.readKept(keptFile));
+    }
+    Manifest manifest = bundle.header().manifest();
+    SheetCheck.Result sheet = sheets.isEmpty() ? null : compare(bundle, findings);
+    String reason = sheet == null ? null : difference(sheet, manifest.selection());
+    Verdict verdict =
+        new Verdict(
+            file.toString(),
+            reason == null,
+            reason,
+            verifier.signatures(bundle.signed()).describe(),
+            manifest,
+            bundle.summary(),
+            sheet);
+    return new Report(verdict, BundleText.render(bundle) + "\n" + describe(verdict));
+  }
+
+  private SheetCheck.Result compare(Bundle bundle, Consumer<Finding> findings) throws IOException {
+    SheetCheck check = new SheetCheck(bundle.evidence().revokes());
+    TargetKind reach = whole == null ? TargetKind.GRANTS : TargetKind.whole(whole);
+    for (Path sheet : sheets) {
+      check.add(sheet.toString(), reading.check(sheet, false, reach, findings));
+    }
+    return check.result();
+  }
+
+  /** A range of time holds other people's revokes too, but a case should hold its rows alone. */
+  private static @Nullable String difference(SheetCheck.Result sheet, Manifest.Selection of) {
+    return sheet.missing().isEmpty() && (sheet.extra().isEmpty() || of.caseReference() == null)
+        ? null
+        : "its proof holds, but it differs from your rows. Rows that were not revoked: %,d. Revokes that are in no row: %,d"
+            .formatted(sheet.missing().size(), sheet.extra().size());
+  }
+
+  private String describe(Verdict verdict) {
+    List<String> lines = new ArrayList<>();
+    SheetCheck.Result sheet = verdict.sheet();
+    if (sheet != null && !verdict.verified()) {
+      sheet.missing().stream()
+          .limit(ROWS_SHOWN)
+          .forEach(row ->
+              lines.add(
+                  "%s, line %d: NOT REVOKED in this bundle: %s"
+                      .formatted(row.file(), row.line(), name(row.target()))));
+      if (verdict.manifest().selection().caseReference() != null) {
+        sheet.extra().stream()
+            .limit(ROWS_SHOWN)
+            .forEach(revoke ->
+                lines.add(
+                    "receipt %d is in no row: %s".formatted(revoke.id(), name(revoke.target()))));
+      }
+      lines.add(
+          "NOT VERIFIED %s: %s. With --json, all are listed."
+              .formatted(verdict.file(), verdict.reason()));
+    } else {
+      lines.add(
+          "VERIFIED %s: all %,d revokes, with their outcomes, are signed by the cluster, and none was dropped. Signers: %s."
+              .formatted(verdict.file(), verdict.summary().revokes(), verdict.signedBy()));
+      if (sheet != null) {
+        lines.add(
+            "It revokes each of your %,d rows. Revokes that are in no row: %,d."
+                .formatted(sheet.rows(), sheet.extra().size()));
+      }
+      if (keptFile != null) {
+        lines.add("Its history extends the checkpoint in " + keptFile + ".");
+      }
+    }
+    return lines.stream().map(Printable::of).collect(Collectors.joining("\n"));
+  }
+
+  private static String name(Target target) {
+    return Stream.of(target.patient(), target.app(), target.scope())
+        .map(part -> part.isEmpty() ? "(all)" : part)
+        .collect(Collectors.joining(", "));
+  }
+}

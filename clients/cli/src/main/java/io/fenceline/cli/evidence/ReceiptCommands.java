@@ -1,0 +1,231 @@
+package io.fenceline.cli.evidence;
+
+import static io.fenceline.client.FencelineClient.await;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+
+import io.fenceline.cli.common.ClientCommand;
+import io.fenceline.cli.common.Exit;
+import io.fenceline.cli.common.TargetOptions;
+import io.fenceline.cli.common.TextTable;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.FencelineException;
+import io.fenceline.client.Search;
+import io.fenceline.receipt.Proof;
+import io.fenceline.receipt.Receipt;
+import io.fenceline.receipt.ReceiptHtml;
+import io.fenceline.receipt.ReceiptJson;
+import io.fenceline.receipt.ReceiptText;
+import io.fenceline.receipt.RollCall;
+import io.fenceline.receipt.Target;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "receipt",
+    description = "Shows, awaits, finds and exports receipts.",
+    subcommands = {
+      ReceiptCommands.Show.class,
+      ReceiptCommands.Wait.class,
+      ReceiptCommands.Find.class,
+      ReceiptCommands.Export.class
+    })
+public final class ReceiptCommands {
+  private ReceiptCommands() {}
+
+  private abstract static class OfOne extends ClientCommand {
+    @Parameters(paramLabel = "ID", description = "The receipt's id.")
+    long id;
+
+    abstract void run(FencelineClient client) throws IOException;
+
+    @Override
+    protected final Exit run() throws IOException {
+      try (FencelineClient client = connect()) {
+        run(client);
+        return Exit.DONE;
+      }
+    }
+
+    final void show(FencelineClient client, Receipt receipt) {
+      print(receipt, () -> ReceiptText.render(receipt, rollCall(receipt, client::rollCall)));
+    }
+
+    /** The receipt stands without its roll call, so a failure to fetch that is only noted. */
+    final <T> @Nullable T rollCall(Receipt receipt, LongFunction<CompletableFuture<T>> fetch) {
+      if (!receipt.hasRollCall()) {
+        return null;
+      }
+      try {
+        return await(fetch.apply(receipt.id()));
+      } catch (FencelineException e) {
+        note("The roll call is left out: " + e.getMessage());
+        return null;
+      }
+    }
+  }
+
+  @Command(name = "show", description = "Shows a receipt as it stands, complete or not.")
+  static final class Show extends OfOne {
+    @Option(names = "--full", description = "List every component, and not only the exceptions.")
+    boolean full;
+
+    @Override
+    void run(FencelineClient client) {
+      show(client, await(full ? client.fullReceipt(id) : client.receipt(id)));
+    }
+  }
+
+  @Command(name = "wait", description = "Waits until a receipt is complete, and shows it.")
+  static final class Wait extends OfOne {
+    @Override
+    void run(FencelineClient client) {
+      show(client, await(client.completeReceipt(id)));
+    }
+  }
+
+  @Command(
+      name = "export",
+      description = {
+        "Waits until a receipt is complete, and saves it for 'fenceline verify'.",
+        "Its roll call goes beside it, as NAME.roll-call."
+      })
+  static final class Export extends OfOne {
+    @Option(names = "--html", description = "Save a printable page instead.")
+    boolean html;
+
+    @Option(
+        names = "--out",
+        paramLabel = "FILE",
+        description = "A new file. Default: receipt-ID.json, or receipt-ID.html.")
+    @Nullable Path out;
+
+    @Mixin final WitnessOption witnesses = new WitnessOption();
+
+    private byte[] cosignedReceipt(FencelineClient client) {
+      Receipt full = await(client.fullReceipt(id));
+      Proof proof = Objects.requireNonNull(full.proof(), "a complete receipt has a proof");
+      Proof cosigned = proof.with(witnesses.cosign(client, proof.signed()));
+      return ReceiptJson.write(full.with(full.components(), cosigned));
+    }
+
+    private byte @Nullable [] cosignedRollCall(FencelineClient client, Receipt receipt) {
+      RollCall call = rollCall(receipt, client::rollCall);
+      return call == null
+          ? null
+          : ReceiptJson.write(call.with(witnesses.cosign(client, call.proof().signed())));
+    }
+
+    @Override
+    void run(FencelineClient client) throws IOException {
+      if (html && !witnesses.urls.isEmpty()) {
+        throw new IllegalArgumentException("a page holds no proof for a witness to cosign");
+      }
+      Receipt receipt = await(client.completeReceipt(id));
+      Path file = out == null ? Path.of("receipt-" + id + (html ? ".html" : ".json")) : out;
+      Map<String, String> saved = new LinkedHashMap<>(Map.of("file", file.toString()));
+      if (html) {
+        RollCall call = rollCall(receipt, client::rollCall);
+        Files.writeString(
+            file, ReceiptHtml.render(await(client.fullReceipt(id)), call), CREATE_NEW);
+      } else {
+        byte[] call = WitnessOption.fresh(() -> cosignedRollCall(client, receipt));
+        Files.write(file, WitnessOption.fresh(() -> cosignedReceipt(client)), CREATE_NEW);
+        if (call != null) {
+          saved.put("roll_call", Files.write(RollCallFiles.beside(file), call).toString());
+        }
+      }
+      print(saved, () -> "Saved " + String.join(" and ", saved.values()));
+    }
+  }
+
+  @Command(name = "search", description = "Lists receipts by patient, app, grant, case and time.")
+  static final class Find extends ClientCommand {
+    private static final int PAGE = 1_000;
+
+    @Mixin final TargetOptions target = new TargetOptions();
+
+    @Option(names = "--case", paramLabel = "TEXT", order = 9, description = "Only this case.")
+    @Nullable String caseReference;
+
+    @Option(names = "--from", paramLabel = "TIME", order = 10, description = "Accepted since.")
+    @Nullable Instant from;
+
+    @Option(names = "--until", paramLabel = "TIME", order = 11, description = "Accepted before.")
+    @Nullable Instant until;
+
+    @Option(names = "--after", paramLabel = "ID", order = 12, description = "Only later ids.")
+    long after;
+
+    @Option(
+        names = "--limit",
+        paramLabel = "N",
+        order = 13,
+        description = "At most this many. Default: ${DEFAULT-VALUE}.")
+    int limit = 100;
+
+    @Override
+    protected Exit run() throws IOException {
+      if (from != null && until != null && !from.isBefore(until)) {
+        throw new IllegalArgumentException("--from must be before --until");
+      }
+      Target named = target.target();
+      Search search = new Search(named, from, until, after, limit, caseReference);
+      List<Receipt> found = new ArrayList<>();
+      Long next = after;
+      try (FencelineClient client = connect()) {
+        do {
+          int wanted = Math.min(PAGE, limit - found.size());
+          Search.Page page = await(client.search(search.withAfter(next).withLimit(wanted)));
+          found.addAll(page.receipts());
+          next = page.next();
+        } while (next != null && found.size() < limit);
+      }
+      print(new Search.Page(found, next), () -> found.isEmpty() ? "None found." : table(found));
+      if (named.patient().isEmpty() != named.app().isEmpty() && !json) {
+        note(
+            "Revokes of a whole %1$s are left out; add --%1$s to see them."
+                .formatted(named.app().isEmpty() ? "app" : "patient"));
+      }
+      if (next != null && !json) {
+        note("There may be more: continue with --after " + next);
+      }
+      return Exit.DONE;
+    }
+
+    private static String table(List<Receipt> receipts) {
+      TextTable table =
+          new TextTable("ID", "ACCEPTED", "PATIENT", "APP", "SCOPE", "BY", "ENDED", "STATE");
+      for (Receipt receipt : receipts) {
+        Target target = receipt.target();
+        table.add(
+            receipt.id(),
+            receipt.accepted().latest(),
+            orAll(target.patient()),
+            orAll(target.app()),
+            orAll(target.scope()),
+            receipt.requester(),
+            Objects.toString(receipt.ended(), receipt.known() ? "?" : "0"),
+            receipt.isComplete() ? "complete" : "pending");
+      }
+      return table.toString();
+    }
+
+    private static String orAll(String part) {
+      return part.isEmpty() ? "(all)" : part;
+    }
+  }
+}

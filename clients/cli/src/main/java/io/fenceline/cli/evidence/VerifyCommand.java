@@ -1,0 +1,130 @@
+package io.fenceline.cli.evidence;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.cli.common.BaseCommand;
+import io.fenceline.cli.common.DirectoryOption;
+import io.fenceline.cli.common.Exit;
+import io.fenceline.receipt.BundleFile;
+import io.fenceline.receipt.Printable;
+import io.fenceline.receipt.Receipt;
+import io.fenceline.receipt.ReceiptJson;
+import io.fenceline.receipt.ReceiptText;
+import io.fenceline.receipt.RollCall;
+import io.fenceline.receipt.VerificationException;
+import io.fenceline.receipt.Verifier;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "verify",
+    description = {
+      "Checks exported receipts and bundles offline, with the cluster's public key alone.",
+      "A roll call beside a receipt is checked with it.",
+      "Exits with 1, and says why, if anything in one has been changed, dropped or added."
+    })
+public final class VerifyCommand extends BaseCommand {
+  private record Verdict(
+      String file,
+      boolean verified,
+      @Nullable String reason,
+      @Nullable Receipt receipt,
+      @Nullable RollCall rollCall,
+      @Nullable String signedBy) {}
+
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "1..*",
+      description = "From 'fenceline receipt export' or 'fenceline bundle'.")
+  List<Path> files = List.of();
+
+  @Mixin final BundleCheck bundles = new BundleCheck();
+  @Mixin final KeyOption key = new KeyOption();
+  @Mixin final DirectoryOption directory = new DirectoryOption();
+
+  @Override
+  protected Exit run() throws IOException {
+    Verifier verifier = key.verifier(directory);
+    files = RollCallFiles.without(files);
+    Exit exit = Exit.DONE;
+    for (Path file : files) {
+      byte[] bytes = read(file);
+      boolean verified =
+          BundleFile.isBundle(bytes)
+              ? checkBundle(verifier, file, bytes)
+              : checkReceipt(verifier, file, bytes);
+      exit = verified ? exit : Exit.REFUSED;
+    }
+    return exit;
+  }
+
+  private boolean checkBundle(Verifier verifier, Path file, byte[] bytes) throws IOException {
+    try {
+      BundleCheck.Report report = bundles.check(verifier, file, bytes, this::note);
+      print(report.verdict(), report::text);
+      return report.verdict().verified();
+    } catch (VerificationException e) {
+      return report(refusal(file, e));
+    }
+  }
+
+  private boolean checkReceipt(Verifier verifier, Path file, byte[] bytes) throws IOException {
+    if (bundles.isAskedFor()) {
+      throw new IllegalArgumentException(
+          "--rows and --checkpoint are for bundles, and " + file + " is none");
+    }
+    return report(judge(verifier, file, bytes));
+  }
+
+  private boolean report(Verdict verdict) {
+    print(verdict, () -> describe(verdict));
+    return verdict.verified();
+  }
+
+  private static Verdict refusal(Path file, VerificationException cause) {
+    return new Verdict(file.toString(), false, cause.getMessage(), null, null, null);
+  }
+
+  private static Verdict judge(Verifier verifier, Path file, byte[] bytes) throws IOException {
+    Path reading = file;
+    try {
+      Receipt receipt = verifier.verify(bytes);
+      reading = RollCallFiles.beside(file);
+      RollCall call =
+          Files.exists(reading) ? verifier.verifyRollCall(read(reading), receipt) : null;
+      String signedBy = verifier.signatures(requireNonNull(receipt.proof()).signed()).describe();
+      return new Verdict(file.toString(), true, null, receipt.with(null, null), call, signedBy);
+    } catch (VerificationException e) {
+      return refusal(reading, e);
+    }
+  }
+
+  private static byte[] read(Path file) throws IOException {
+    try (InputStream bytes = Files.newInputStream(file)) {
+      return bytes.readNBytes(ReceiptJson.MAX_BYTES + 1);
+    }
+  }
+
+  private String describe(Verdict verdict) {
+    Receipt receipt = verdict.receipt();
+    if (receipt == null) {
+      return Printable.of("NOT VERIFIED " + verdict.file() + ": " + verdict.reason());
+    }
+    String line =
+        "VERIFIED %s: receipt %d, with the outcome of each of its %,d components, is signed by the cluster.%s Signers: %s."
+            .formatted(
+                Printable.of(verdict.file()),
+                receipt.id(),
+                receipt.counts().total(),
+                verdict.rollCall() == null ? "" : " So is its roll call.",
+                verdict.signedBy());
+    return files.size() == 1 ? ReceiptText.render(receipt, verdict.rollCall()) + "\n" + line : line;
+  }
+}

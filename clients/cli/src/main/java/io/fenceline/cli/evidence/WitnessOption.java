@@ -1,0 +1,52 @@
+package io.fenceline.cli.evidence;
+
+import static io.fenceline.client.FencelineClient.await;
+
+import io.fenceline.cli.witness.WitnessClient;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.receipt.Checkpoint;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The witnesses that are to cosign what a command saves. */
+final class WitnessOption {
+  private static final int FETCHES = 5;
+
+  @Option(
+      names = "--witness",
+      paramLabel = "URL",
+      description = "Have this C2SP witness cosign, or fail. May be repeated.")
+  List<URI> urls = new ArrayList<>();
+
+  /** Call it within {@link #fresh}, right after fetching the checkpoint. */
+  Checkpoint.Signed cosign(FencelineClient client, Checkpoint.Signed signed) {
+    long size = signed.unverified().size();
+    Checkpoint.Signed cosigned = signed;
+    for (URI url : urls) {
+      cosigned =
+          new WitnessClient(url)
+              .cosign(cosigned, from -> await(client.consistency(from, size)).path());
+    }
+    return cosigned;
+  }
+
+  /**
+   * Fetches again if someone has meanwhile shown a witness a newer checkpoint, since a witness
+   * never goes back.
+   */
+  static <T extends @Nullable Object> T fresh(Supplier<T> fetchAndCosign) {
+    for (int fetch = 1; ; fetch++) {
+      try {
+        return fetchAndCosign.get();
+      } catch (WitnessClient.Ahead ahead) {
+        if (fetch == FETCHES) {
+          throw ahead;
+        }
+      }
+    }
+  }
+}

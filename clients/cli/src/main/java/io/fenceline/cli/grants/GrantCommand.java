@@ -1,0 +1,75 @@
+package io.fenceline.cli.grants;
+
+import io.fenceline.cli.bulk.BulkFile;
+import io.fenceline.cli.bulk.BulkGrant;
+import io.fenceline.cli.bulk.RowReport;
+import io.fenceline.cli.bulk.TargetKind;
+import io.fenceline.cli.common.Exit;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Grant;
+import io.fenceline.client.GrantState;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "grant",
+    description = {
+      "Grants an app access, and prints the ticket that work must carry.",
+      "Granting what is granted changes nothing, so a file may safely be run again."
+    })
+public final class GrantCommand extends TargetCommand {
+  @Option(
+      names = "--epoch",
+      paramLabel = "N",
+      order = 10,
+      description = "To grant again after a revoke, the epoch that the revoke left.")
+  int epoch;
+
+  @Option(
+      names = "--ends",
+      paramLabel = "TIME",
+      order = 11,
+      description = "When the log is to revoke it, such as 2027-01-31T09:00:00Z.")
+  @Nullable Instant ends;
+
+  @Option(
+      names = "--extends",
+      paramLabel = "TIME",
+      order = 12,
+      description = "To move a live grant's end later, or remove it: its present end.")
+  @Nullable Instant extended;
+
+  @Override
+  Exit runOne() throws IOException {
+    if (file.dryRun) {
+      throw new IllegalArgumentException("--dry-run needs --file");
+    }
+    Grant grant = new Grant(targetOptions.target(), epoch, ends, extended);
+    try (FencelineClient client = connect()) {
+      GrantState state = FencelineClient.await(client.grantState(grant));
+      print(state, () -> String.valueOf(state.ticket()));
+      if (state.ends() != null && (ends == null || state.ends().plusMillis(1).isBefore(ends))) {
+        note("It still ends at %s. To change that, add --extends %<s".formatted(state.ends()));
+        return Exit.LOOK_AGAIN;
+      }
+      return Exit.DONE;
+    }
+  }
+
+  @Override
+  Exit runFile(Path path) throws IOException {
+    if (ends != null || extended != null) {
+      throw new IllegalArgumentException("a file gives its ends in the column 'ends'");
+    }
+    BulkFile rows = check(path, true, TargetKind.GRANTS);
+    try (FencelineClient client = connect();
+        RowReport rowReport = rowReport(path, rows)) {
+      BulkGrant grants = new BulkGrant(client, rows, rowReport);
+      return finish(file.dryRun ? grants.dryRun() : grants.send());
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package io.fenceline.cli.grants;
+
+import static io.fenceline.cli.bulk.BulkSummary.liveGrants;
+import static io.fenceline.client.FencelineClient.await;
+
+import io.fenceline.cli.bulk.BulkFile;
+import io.fenceline.cli.bulk.BulkRevoke;
+import io.fenceline.cli.bulk.OtherSpelling;
+import io.fenceline.cli.bulk.ProgressFile;
+import io.fenceline.cli.bulk.RowReport;
+import io.fenceline.cli.bulk.TargetKind;
+import io.fenceline.cli.common.Exit;
+import io.fenceline.client.Accepted;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.FencelineException;
+import io.fenceline.client.LiveAgain;
+import io.fenceline.client.Preview;
+import io.fenceline.client.Revocation;
+import io.fenceline.receipt.Receipt;
+import io.fenceline.receipt.ReceiptText;
+import io.fenceline.receipt.Target;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "revoke",
+    description = {
+      "Revokes access, waits until every component is accounted for, and prints the receipt.",
+      "--patient with --app revokes every scope that the patient gave the app. --patient alone"
+          + " revokes all of a patient's grants, and --app alone all grants to an app."
+    })
+public final class RevokeCommand extends TargetCommand {
+  @Option(
+      names = "--key",
+      paramLabel = "TEXT",
+      order = 10,
+      description = "An idempotency key: the same key gives the first receipt again.")
+  @Nullable String key;
+
+  @Option(
+      names = "--case",
+      paramLabel = "TEXT",
+      order = 9,
+      description = "File it under this case, for 'fenceline bundle'.")
+  @Nullable String caseReference;
+
+  @Option(names = "--no-wait", order = 11, description = "Return once the revoke is accepted.")
+  boolean noWait;
+
+  @Option(
+      names = "--whole",
+      paramLabel = "patients|apps|pairs",
+      // Without its value it is refused with the choices, which says more than picocli would.
+      arity = "0..1",
+      order = 27,
+      description =
+          "Each row is a whole patient, a whole app, or a patient and an app in all scopes.")
+  @Nullable String whole;
+
+  @Option(
+      names = "--again",
+      order = 28,
+      description = "Do not resume an unfinished run: revoke every row anew.")
+  boolean again;
+
+  @Option(
+      names = "--progress",
+      paramLabel = "FILE",
+      order = 29,
+      description = "Where an unfinished run notes what it has done. Default: beside the file.")
+  @Nullable Path progressFile;
+
+  @Override
+  Exit runOne() throws IOException {
+    Target target = targetOptions.target();
+    try (FencelineClient client = connect()) {
+      boolean inOrder = file.dryRun ? dryRun(client, target) : revoke(client, target);
+      boolean alone = hasNoOtherSpelling(client, target);
+      return inOrder && alone ? Exit.DONE : Exit.LOOK_AGAIN;
+    }
+  }
+
+  private boolean dryRun(FencelineClient client, Target target) {
+    Preview preview = await(client.preview(List.of(target)));
+    print(
+        preview,
+        () -> "Dry run: nothing was changed.\nThis would end " + liveGrants(preview.ended()) + ".");
+    preview.endedNothing().forEach(missed -> noteNothingEnded(missed.known()));
+    return preview.ended() > 0;
+  }
+
+  private boolean revoke(FencelineClient client, Target target) {
+    Revocation<Receipt> revocation =
+        client.revoke(target, key == null ? UUID.randomUUID().toString() : key, caseReference);
+    Accepted accepted = await(revocation.accepted());
+    if (key != null && accepted.repeated()) {
+      note("This key had been used, so nothing more was revoked. Here is the first receipt.");
+    }
+    Receipt receipt = noWait ? await(client.receipt(accepted.first())) : revocation.await();
+    print(receipt, () -> ReceiptText.render(receipt));
+    boolean endedNothing = !receipt.known() || !accepted.endedNothing().isEmpty();
+    if (endedNothing) {
+      noteNothingEnded(receipt.known());
+    }
+    for (LiveAgain live : accepted.liveAgain()) {
+      note(
+          "It has been GRANTED AGAIN since, and covers %s. To revoke that, give another key or none."
+              .formatted(liveGrants(live.grants())));
+    }
+    return !endedNothing && accepted.liveAgain().isEmpty();
+  }
+
+  private void noteNothingEnded(boolean known) {
+    note(
+        (known
+                ? "This covers no live grant: all that it names was revoked before."
+                : "This matches nothing that was ever granted: check the spelling.")
+            + " 'fenceline grants --patient ID' lists what a patient has granted.");
+  }
+
+  private boolean hasNoOtherSpelling(FencelineClient client, Target target) {
+    Target other = OtherSpelling.of(target).orElse(null);
+    if (other == null) {
+      return true;
+    }
+    try {
+      long live = await(client.preview(List.of(other))).ended();
+      if (live > 0) {
+        note("Note: " + OtherSpelling.warning(other, live) + ".");
+      }
+      return live == 0;
+    } catch (FencelineException e) {
+      // The result above stands, so this must not end as a request whose outcome is unknown.
+      note("Could not look for another spelling of the patient: " + e.getMessage());
+      return true;
+    }
+  }
+
+  @Override
+  Exit runFile(Path path) throws IOException {
+    BulkFile rows = check(path, false, whole == null ? TargetKind.GRANTS : TargetKind.whole(whole));
+    Path notes = progressFile == null ? Path.of(path + ".progress") : progressFile;
+    try (FencelineClient client = connect();
+        RowReport rowReport = rowReport(path, rows)) {
+      BulkRevoke revokes = new BulkRevoke(client, rows, rowReport, caseReference);
+      if (file.dryRun) {
+        return finish(revokes.dryRun());
+      }
+      try (ProgressFile progress =
+          ProgressFile.open(notes, rows, revokes.clusterName(), caseReference, again)) {
+        Exit exit = finish(revokes.send(progress));
+        progress.finish();
+        return exit;
+      }
+    }
+  }
+}

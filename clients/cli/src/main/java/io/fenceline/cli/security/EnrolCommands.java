@@ -1,0 +1,149 @@
+package io.fenceline.cli.security;
+
+import static io.fenceline.client.FencelineClient.await;
+
+import com.google.protobuf.ByteString;
+import io.fenceline.agent.Pace;
+import io.fenceline.cli.common.BaseCommand;
+import io.fenceline.cli.common.ClientCommand;
+import io.fenceline.cli.common.Exit;
+import io.fenceline.cli.local.AgentConfig;
+import io.fenceline.client.ApiProtocol;
+import io.fenceline.client.Enrolment;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.IssuedToken;
+import io.fenceline.client.Profile;
+import io.fenceline.protocol.Credential;
+import io.fenceline.protocol.HostCertificates;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.KeyPair;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Enrols a host with a join token, so that its key never leaves it and no authority is needed. */
+final class EnrolCommands {
+  private static final int FORMAT = 1;
+
+  /** All that a new host needs: where the API is, whom to trust there, and the join token. */
+  private record JoinFile(int format, List<String> nodes, String authority, String token) {}
+
+  private EnrolCommands() {}
+
+  @Command(name = "invite", description = "Makes a join file, with which one host can enrol once.")
+  static final class Invite extends ClientCommand {
+    @Parameters(paramLabel = "HOST", description = "The host's name, as receipts will show it.")
+    String host = "";
+
+    @Option(
+        names = "--lifetime",
+        paramLabel = "TIME",
+        converter = LifetimeConverter.class,
+        description = "How long it can be used, up to 24h. Default: 1h.")
+    Duration lifetime = Duration.ofHours(1);
+
+    @Option(names = "--out", paramLabel = "FILE", description = "A new file. Default: HOST.join.")
+    @Nullable Path out;
+
+    @Override
+    protected Exit run() throws IOException {
+      Profile profile = profile();
+      try (FencelineClient client = FencelineClient.open(profile)) {
+        IssuedToken token = await(client.inviteHost(host, lifetime));
+        Path file =
+            Files.createFile(
+                Objects.requireNonNullElse(out, Path.of(host + ".join")),
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        String authority = Files.readString(profile.authority());
+        Files.write(
+            file,
+            ApiProtocol.encode(new JoinFile(FORMAT, profile.nodes(), authority, token.token())));
+        print(
+            Map.of("id", token.id(), "file", file.toString(), "ends", token.ends()),
+            () ->
+                "Copy %s to the host before %s, and there: fenceline credential join %s --out DIR"
+                    .formatted(file, token.ends(), file.getFileName()));
+        return Exit.DONE;
+      }
+    }
+  }
+
+  @Command(name = "join", description = "On a new host, makes its credential and agent.json.")
+  static final class Join extends BaseCommand {
+    @Parameters(paramLabel = "FILE", description = "From 'fenceline credential invite'.")
+    Path file = Path.of("");
+
+    @Option(
+        names = "--out",
+        required = true,
+        paramLabel = "DIR",
+        description = "Where to keep them.")
+    Path out = Path.of("");
+
+    @Option(
+        names = "--shared",
+        paramLabel = "DIR",
+        description = "Where, on a tmpfs, its guards find the agent. Default: ${DEFAULT-VALUE}.")
+    Path shared = Path.of(AgentConfig.USUAL_DIRECTORY);
+
+    @Override
+    protected Exit run() throws IOException {
+      JoinFile join = read();
+      if (Files.exists(out.resolve(Credential.CERTIFICATE_FILE))) {
+        throw new FileAlreadyExistsException(out.toString(), null, "it holds a credential already");
+      }
+      // Written first, so that a directory that cannot be written does not use up the token.
+      Path authority =
+          Files.writeString(
+              Files.createDirectories(out).resolve(Credential.AUTHORITY_FILE), join.authority());
+      KeyPair keys = HostCertificates.newKeys();
+      Enrolment enrolment;
+      try (FencelineClient client =
+          FencelineClient.open(new Profile(join.nodes(), authority, join.token()))) {
+        enrolment = await(client.enrol(keys.getPublic()));
+      }
+      X509Certificate root =
+          HostCertificates.readChain(ByteString.copyFromUtf8(join.authority())).getFirst();
+      ByteString chain = ByteString.copyFrom(Base64.getDecoder().decode(enrolment.certificates()));
+      Credential credential =
+          Credential.of(root, HostCertificates.readChain(chain), keys.getPrivate());
+      credential.save(out);
+      Path config = out.resolve("agent.json");
+      new AgentConfig(shared, enrolment.logs(), out, Pace.DEFAULT, null).write(config);
+      print(
+          Map.of("id", credential.id(), "name", credential.name(), "config", config.toString()),
+          () ->
+              "Enrolled %s with the credential %s. Now: fenceline agent --config %s"
+                  .formatted(credential.name(), credential.id(), config));
+      return Exit.DONE;
+    }
+
+    private JoinFile read() throws IOException {
+      byte[] json = Files.readAllBytes(file);
+      try {
+        JoinFile join = ApiProtocol.decode(json, JoinFile.class);
+        if (join.format() == FORMAT
+            && Objects.nonNull(join.nodes())
+            && Objects.nonNull(join.authority())
+            && Objects.nonNull(join.token())) {
+          return join;
+        }
+      } catch (UncheckedIOException _) {
+        // Its message would quote the token.
+      }
+      throw new IllegalArgumentException(file + " is not a join file of format " + FORMAT);
+    }
+  }
+}

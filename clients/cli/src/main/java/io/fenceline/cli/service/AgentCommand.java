@@ -1,0 +1,100 @@
+package io.fenceline.cli.service;
+
+import io.fenceline.agent.Agent;
+import io.fenceline.agent.AgentOptions;
+import io.fenceline.cli.common.BaseCommand;
+import io.fenceline.cli.common.Exit;
+import io.fenceline.cli.common.ShutdownHook;
+import io.fenceline.cli.local.AgentConfig;
+import io.fenceline.guard.internal.linux.Priority;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "agent", description = "Runs a host's agent in the foreground, until SIGTERM.")
+public final class AgentCommand extends BaseCommand {
+  @Option(
+      names = "--config",
+      required = true,
+      paramLabel = "FILE",
+      description = "The host's agent.json, from 'fenceline credential issue'.")
+  Path file = Path.of("");
+
+  @Option(names = "--check", description = "Check the file and the credential, and start nothing.")
+  boolean check;
+
+  @Option(
+      names = "--standby",
+      description = "If an agent is running, get ready, and take over as soon as it stops.")
+  boolean standby;
+
+  @Option(
+      names = "--ready-file",
+      paramLabel = "FILE",
+      description = "For a readiness probe: made once the agent has a lease, or can take over.")
+  @Nullable Path readyFile;
+
+  @Override
+  protected Exit run() throws IOException, InterruptedException {
+    AgentOptions options = AgentConfig.read(file).options();
+    if (check) {
+      print(Map.of("valid", true), () -> file + " is valid.");
+      return Exit.DONE;
+    }
+    if (!Priority.raise()) {
+      note("The agent may not raise its priority, so a busy host will delay every receipt.");
+    }
+    if (readyFile != null) {
+      Files.deleteIfExists(readyFile);
+    }
+    Agent agent = standby ? Agent.takeOver(options, this::awaitTurn) : Agent.start(options);
+    ShutdownHook.stopAtExit(agent::close);
+    String host = options.credential().name();
+    print(
+        Map.of("host", host, "directory", options.directory().toString()),
+        () -> "The agent of " + host + " serves the guards in " + options.directory());
+    awaitMove(agent);
+    if (readyFile != null && agent.awaitServing(ChronoUnit.FOREVER.getDuration())) {
+      markReady();
+    }
+    new CountDownLatch(1).await();
+    return Exit.DONE;
+  }
+
+  /**
+   * A rollout stops the old agent once this one is ready, which would strand the old one's guards.
+   */
+  private void awaitMove(Agent agent) throws IOException, InterruptedException {
+    if (agent.isBesideOtherGuards()) {
+      note("Components of another release run here. Keep their agent until they are upgraded.");
+      while (agent.isBesideOtherGuards()) {
+        Thread.sleep(Duration.ofSeconds(1));
+      }
+      note("All components have moved: stop the other release's agent.");
+    }
+  }
+
+  private void awaitTurn() {
+    markReady();
+    note("Ready to take over: stop the running agent.");
+  }
+
+  /** It stays ready through an outage of the log, in which a rollout should replace no agent. */
+  private void markReady() {
+    try {
+      if (readyFile != null) {
+        Files.write(readyFile, new byte[0]);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

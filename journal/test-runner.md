@@ -55,3 +55,34 @@ In the test's 3 s, the new leader's optimising compiler used 2.3 to 4.1 s of pro
 off in the test would have hidden what a user gets, so the test only has the machine to itself, and the
 cure was left to the product. After several changes there, among them calls as lines of one request, six failovers
 took 0.48 to 1.39 s.
+
+## Cores instead of lanes
+
+CI had grown to 16 minutes on a quiet machine, and the drill's classes were to stop overlapping. The tests came to 3,332 s of class time: 2,525 in
+process tests, 473 in unit tests, 238 on Java 17 and 96 in scripts. With four lanes, a unit test held a quarter of the machine, and so did a test that
+sleeps through a lease. The options were replayed on the class times of two earlier runs. A replay assumes that a class takes no longer
+beside more neighbours.
+
+| schedule of the tests | quiet run | busy run |
+| --- | --- | --- |
+| Four lanes, then Java 17 as a phase of its own | 875 s | 1,033 s |
+| 8, 6, 4 or 2 cores by kind, widest and longest first; the drills in turn | **660 s** | **794 s** |
+| The same with 6 cores for the acceptance tests | 629 s | 748 s |
+
+I guessed that the acceptance tests were light, since their nodes use only the quick compiler. `RestartIT` used 410 s of processor time, which over
+its 44 s on a quiet machine is nine cores, so they keep their eight. Classes with a cluster inside their own JVM used 1.5 to 2.8 cores by the same
+measure (`ClientTest`, `StartGateTest`, `GuardedDataSourceIT`), and get four. Each job's line now shows the cores that it used, less those of any daemon
+that it detached.
+
+Running lint and the release beside the tests was not built. By estimate it takes a minute off the build, and gives most of that back in cores.
+
+## A failure that CI could not show
+
+CI keeps the last 2,000 characters, which held the end of one stack trace. The run now ends with a block for each failed class, read from the JUnit
+reports. Long messages lose their middle, since AssertJ puts the description first and what was expected last.
+
+## mvn verify failed on a fresh clone
+
+The sentence above, that it runs the same thing, was wrong in three ways. The archive's tests needed `bin/release`, which cleans the tree and so cannot
+run inside a build: it now runs in a copy. The pipeline's tests ran before the Spring service was built. And all of a module's classes shared one JVM
+and one limit of 600 s, which the drill's, the archive's and the acceptance tests each come close to on a quiet machine.

@@ -11,10 +11,11 @@ from jobs import Job
 
 # The cores that are set aside for a job: those of the first pattern that its name matches.
 CORES = [
-    # Fleets under load, and the simulator, which uses every core that it finds.
-    (r"verification/(drill/.*IT|blackbox/check|sim/)|examples/pipeline/.*Storm", 8),
+    # Clusters of processes under load, and the simulator, which uses every core that it finds.
+    (r"verification/(drill/.*IT|acceptance/|blackbox/.*check|sim/)", 8),
+    (r"examples/pipeline/.*Storm", 8),
     # Several processes, which work mostly in turn.
-    (r"(verification/acceptance|deploy/dist|examples/pipeline|server/api)/.*IT", 6),
+    (r"(deploy/dist|examples/pipeline|server/api)/.*IT", 6),
     (r"integrations/spring/tests/", 6),
     # A cluster or an agent inside the test's JVM.
     (r".*IT|server/(api|raft)/", 4),

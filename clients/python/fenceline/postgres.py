@@ -23,6 +23,21 @@ class OutcomeUnknown(Error):
     """The commit was not confirmed as durable, and may have happened."""
 
 
+@contextmanager
+def _without_values() -> Iterator[None]:
+    """The server quotes rows in its errors, revoked ones too, and errors end up in logs."""
+    try:
+        yield
+    except psycopg.Error as failure:
+        facts = failure.diag
+        if facts.sqlstate not in (None, "FL003"):
+            names = (facts.table_name, facts.column_name, facts.constraint_name)
+            # In place, since a new error would keep this one as its context.
+            failure.args = (", ".join([f"SQL state {facts.sqlstate}", *filter(None, names)]),)
+            failure._info = None
+        raise
+
+
 class Database:
     """A psycopg connection, with no transaction open between calls."""
 
@@ -43,7 +58,7 @@ class Database:
             raise Revoked("the grant has been revoked")
         protocol = self._api.call("GET", "/v1/postgres")
         # Inside this, psycopg refuses a commit of the caller's own.
-        with self._connection.transaction():
+        with _without_values(), self._connection.transaction():
             self._tickets = own
             try:
                 yield
@@ -57,13 +72,14 @@ class Database:
         """Changes a protected table inside `transaction`, and returns the number of rows."""
         if not self._tickets:
             raise Error("write to a protected table inside Database.transaction")
-        with self._admitted(statement, write=True):
+        with _without_values(), self._admitted(statement, write=True):
             return self._connection.execute(statement, parameters).rowcount
 
     def select(self, query: str, parameters: Parameters = None) -> list[dict[str, Any]]:
         """The rows of a protected table that are not revoked. Select their `tickets` too."""
         self._require_idle()
-        with self._connection.transaction(force_rollback=True), self._admitted(query, write=False):
+        transaction = self._connection.transaction(force_rollback=True)
+        with _without_values(), transaction, self._admitted(query, write=False):
             cursor = self._connection.cursor(row_factory=dict_row).execute(query, parameters)
             names = [column.name for column in cursor.description or []]
             result = cursor.pgresult
@@ -82,15 +98,13 @@ class Database:
 
     @contextmanager
     def _admitted(self, sql: str, write: bool) -> Iterator[None]:
-        request = {"sql": sql, "write": write}
-        table = self._api.call("POST", "/v1/postgres/statements", request)["table"]
-        admit = "SELECT fenceline_guard.admit(VARIADIC %s::text[]::regclass[])"
-        self._connection.execute(admit, [[table]])
+        request = {"sql": sql, "write": write, "tickets": self._tickets}
+        self._send(self._api.call("POST", "/v1/postgres/statements", request)["admit"])
         try:
             yield
         finally:
             if self._connection.info.transaction_status == TransactionStatus.INTRANS:
-                self._connection.execute(admit, [[]])
+                self._send("SELECT fenceline_guard.admit(VARIADIC '{}')")
 
     def _commit(self, tickets: list[str], protocol: dict[str, Any]) -> None:
         server = f"{self._connection.info.host}:{self._connection.info.port}"

@@ -91,6 +91,20 @@ class Postgres(unittest.TestCase):
         with self.assertRaisesRegex(ValueError, "one table"), self.database.transaction(LIVE):
             self.database.write("INSERT INTO landed SELECT id FROM results")
 
+    def test_an_error_quotes_no_value(self) -> None:
+        with self.database.transaction(LIVE):
+            self.database.write(INSERT, [4711, DEAD])
+        with self.assertRaises(psycopg.errors.InvalidTextRepresentation) as caught:
+            self.database.select("SELECT id::text::bool, tickets FROM results WHERE id > 4000")
+        self.assertEqual(str(caught.exception), "SQL state 22P02")
+        self.assertIsNone(caught.exception.diag.message_primary)
+
+    def test_an_update_keeps_the_tickets_of_old_and_new_data(self) -> None:
+        with self.database.transaction(LIVE):
+            self.database.write(INSERT, [5, DEAD])
+            self.database.write("UPDATE results SET tickets = %s WHERE id = 5", [LIVE])
+        self.assertEqual(self.stored(5), 0)
+
     def test_a_plain_query_fails_even_after_a_write(self) -> None:
         with self.assertRaisesRegex(psycopg.Error, "not checked"), self.database.transaction(LIVE):
             self.database.write(INSERT, [2, LIVE])

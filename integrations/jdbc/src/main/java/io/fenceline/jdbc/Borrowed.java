@@ -81,7 +81,7 @@ final class Borrowed implements AutoCloseable {
     return session.await(
         "a query",
         () -> {
-          session.admit(List.of(table));
+          session.admit(Admission.of(List.of(table)));
           PreparedStatement statement = session.driver.prepareStatement(sql);
           statement.closeOnCompletion();
           statement.setFetchSize(FETCH_ROWS);

@@ -29,6 +29,7 @@ final class Catalog {
           THEN format('the role %%I is a superuser or has BYPASSRLS, so nothing stops its unchecked queries', current_user)
         WHEN NOT row_security_active(c.oid)
             OR NOT EXISTS (SELECT FROM pg_policy WHERE polrelid = c.oid AND polname = 'fenceline')
+            OR NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = 'fenceline' AND tgenabled <> 'D')
           THEN format('a plain SELECT can read its revoked rows; run protect.sql once, and then as its owner: SELECT fenceline_guard.protect(%%L)', c.oid::regclass)
         WHEN current_setting('log_min_messages') NOT IN ('log', 'fatal', 'panic')
             OR current_setting('log_parameter_max_length') <> '0'

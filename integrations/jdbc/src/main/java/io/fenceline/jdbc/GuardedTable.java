@@ -63,7 +63,7 @@ public final class GuardedTable<R extends Record> {
     upsert = schema.upsert();
     upsertAlone =
         String.join(
-            "; ", Session.admission(List.of(schema.table())), upsert, GuardedCommit.OPEN_WINDOW);
+            "; ", Admission.ofWholeRows(schema.table()).sql(), upsert, GuardedCommit.OPEN_WINDOW);
   }
 
   /** Stores a row durably, replacing any that has its key. It is safe to repeat after a failure. */
@@ -180,7 +180,7 @@ public final class GuardedTable<R extends Record> {
         format.bind(statement, row);
         statement.addBatch();
       }
-      session.admit(List.of(schema.table()));
+      session.admit(Admission.ofWholeRows(schema.table()));
       statement.executeBatch();
       return null;
     } catch (SQLException failure) {

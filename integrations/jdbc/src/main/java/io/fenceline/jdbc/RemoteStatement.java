@@ -1,5 +1,6 @@
 package io.fenceline.jdbc;
 
+import io.fenceline.base.Ticket;
 import java.util.List;
 
 /**
@@ -10,11 +11,12 @@ public final class RemoteStatement {
   private RemoteStatement() {}
 
   /**
-   * The table to admit, as the statement writes it.
+   * The SQL that admits the statement's table.
    *
+   * @param tickets those of the transaction that it is in
    * @throws IllegalArgumentException if it is not a plain write or a plain query, as was asked
    */
-  public static String tableOf(String sql, boolean write) {
+  public static String admission(String sql, boolean write, List<Ticket> tickets) {
     SqlText text = new SqlText(sql);
     List<SqlText.Name> own = write ? text.targets : text.sources;
     List<SqlText.Name> others = write ? text.sources : text.targets;
@@ -23,6 +25,8 @@ public final class RemoteStatement {
           "this must be one %s of one table, with no other FROM, WITH or window function: the server still holds revoked rows"
               .formatted(write ? "INSERT, UPDATE or DELETE" : "query"));
     }
-    return own.get(0).written();
+    List<String> table = List.of(own.get(0).written());
+    return (text.set == null ? Admission.of(table) : Admission.ofUpdate(table, text.set, tickets))
+        .sql();
   }
 }

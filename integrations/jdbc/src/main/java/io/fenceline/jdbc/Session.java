@@ -9,7 +9,6 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
@@ -102,30 +101,18 @@ final class Session implements AutoCloseable {
   }
 
   /** Has the server admit these protected tables, and no others, for the next statement. */
-  void admit(List<String> tables) throws SQLException {
+  void admit(Admission needed) throws SQLException {
     if (isIdle()) {
-      transaction.admitted = List.of();
+      transaction.admitted = Admission.NONE;
     }
-    if (!tables.equals(transaction.admitted)) {
-      try (PreparedStatement admit = driver.prepareStatement(admission(tables))) {
+    Admission before = transaction.admitted;
+    if (before == null || !before.covers(needed)) {
+      try (PreparedStatement admit = driver.prepareStatement(needed.sql())) {
         admit.execute();
       }
-      noteAdmitted(tables);
+      transaction.usedProtected = true;
+      transaction.admitted = needed;
     }
-  }
-
-  /** For a caller that has put {@link #admission} before its own statement. */
-  void noteAdmitted(List<String> tables) {
-    transaction.usedProtected = true;
-    transaction.admitted = tables;
-  }
-
-  static String admission(List<String> tables) {
-    return tables.stream()
-        .map(table -> "E'" + table.replace("\\", "\\\\").replace("'", "''") + "'")
-        .collect(
-            Collectors.joining(
-                ", ", "SELECT fenceline_guard.admit(VARIADIC ARRAY[", "]::regclass[])"));
   }
 
   /** A rollback to a savepoint takes back what was admitted since. */

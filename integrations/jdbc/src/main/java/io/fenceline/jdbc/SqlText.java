@@ -2,6 +2,7 @@ package io.fenceline.jdbc;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -20,7 +21,7 @@ final class SqlText {
           """
           --[^\\n]*+ | /\\*.*?\\*/ | [eE]'(?:[^'\\\\]++|\\\\.|'')*+' | '[^']*+'
           | \\$(?<tag>(?:[\\p{L}_]\\w*+)?)\\$.*?\\$\\k<tag>\\$
-          | (?<token>(?:"[^"]*+")++ | [\\p{L}_][\\p{L}\\w$]*+ | \\d[\\w.]*+ | [(),;.*?])
+          | (?<token>(?:"[^"]*+")++ | [\\p{L}_][\\p{L}\\w$]*+ | \\d[\\w.]*+ | [(),;.*?=\\[\\]])
           """,
           Pattern.COMMENTS | Pattern.DOTALL);
 
@@ -41,6 +42,7 @@ final class SqlText {
           "set",
           "values",
           "returning");
+  private static final Set<String> AFTER_TARGET = Set.of("(", "set", "using", "values", "");
   private static final Set<String> BEFORE_OTHER_UPDATE = Set.of("for", "key", "do", "then");
 
   /**
@@ -71,6 +73,12 @@ final class SqlText {
   /** Whether it commits, or leaves work to be done inside the commit. */
   boolean commits;
 
+  /** What it does to rows that are already there, or null if it updates none. */
+  @Nullable SetClause set;
+
+  /** The aliases whose tickets a query selects, with "" for {@code *}. */
+  private final Set<String> selectedTickets = new HashSet<>();
+
   boolean rollsBack;
   boolean mayChangeSchema;
 
@@ -99,6 +107,8 @@ final class SqlText {
     if (PLANNED.contains(first)) {
       mixesRows |= first.equals("with");
       findTables();
+      findSetClauses();
+      findSelectedTickets();
     } else if (!SESSION_ONLY.contains(first)) {
       writes = true;
       mayChangeSchema = true;
@@ -150,6 +160,39 @@ final class SqlText {
     writes |= !targets.isEmpty();
   }
 
+  private void findSetClauses() {
+    Set<String> oldRow = new HashSet<>();
+    for (int i = 0; i < tokens.size(); i++) {
+      if (at(i).equals("into") || at(i).equals("update")) {
+        // The table's name and alias are among the words up to the next part of the statement.
+        for (int k = i + 1; !AFTER_TARGET.contains(at(k)); k++) {
+          oldRow.add(unquoted(at(k)));
+        }
+      } else if (at(i).equals("set") && !at(i - 1).equals(".") && !oldRow.isEmpty()) {
+        SetClause clause = new SetClause(tokens, i, oldRow);
+        set = set == null ? clause : set.and(clause);
+      }
+    }
+  }
+
+  private void findSelectedTickets() {
+    for (int i = 0; i < tokens.size() && !at(i).equals("from"); i++) {
+      boolean all = at(i).equals("*") && Set.of(".", ",", "select").contains(at(i - 1));
+      if (at(i - 1).equals(".") && (all || unquoted(at(i)).equals(TicketsColumn.NAME))) {
+        selectedTickets.add(at(i - 2));
+      } else if (all) {
+        selectedTickets.add("");
+      }
+    }
+  }
+
+  /** A result does not tell which use of a table a column is from, so only the text can. */
+  boolean selectsTicketsOfEach(List<Name> uses) {
+    return uses.stream().map(Name::table).distinct().count() == uses.size()
+        || selectedTickets.contains("")
+        || selectedTickets.size() >= uses.size();
+  }
+
   private void addIf(boolean condition, List<Name> names, int index) {
     int i = index;
     while (condition && (at(i).equals("(") || at(i).equals("only") || at(i).equals("lateral"))) {
@@ -163,10 +206,14 @@ final class SqlText {
   }
 
   private String at(int index) {
+    return at(tokens, index);
+  }
+
+  static String at(List<String> tokens, int index) {
     return index >= 0 && index < tokens.size() ? tokens.get(index) : "";
   }
 
-  private static String unquoted(String token) {
+  static String unquoted(String token) {
     return token.startsWith("\"")
         ? token.substring(1, token.length() - 1).replace("\"\"", "\"")
         : token;

@@ -165,17 +165,30 @@ final class StatementProxy extends Forwarder {
       GuardedCommit.requirePossible(session.source.guard, bound.stream().distinct().toList());
     }
     transaction.wrote |= text.writes;
-    List<String> admitted = tables.stream().map(SqlText.Name::written).distinct().toList();
+    List<String> names = tables.stream().map(SqlText.Name::written).distinct().toList();
+    Admission admitted =
+        text.set == null || targets.isEmpty() ? Admission.of(names) : ofUpdate(names, text.set);
     Session.Call<@Nullable Object> admittedStatement = () -> run(text, admitted, statement);
     return session.driver.getAutoCommit() && transaction.isSensitive()
         ? withoutCursor(admittedStatement)
         : admittedStatement.call();
   }
 
+  private Admission ofUpdate(List<String> tables, SetClause set) throws SQLException {
+    List<Ticket> work = session.source.scope.ofNewData();
+    // One setting serves a whole batch, whose rows may have been added under other tickets.
+    boolean mixed = work != null && !work.containsAll(batchEffects);
+    try {
+      return Admission.ofUpdate(tables, set, mixed ? null : work);
+    } catch (IllegalArgumentException unknown) {
+      throw SqlStates.unchecked(String.valueOf(unknown.getMessage()));
+    }
+  }
+
   private @Nullable Object run(
-      SqlText text, List<String> admitted, Session.Call<@Nullable Object> statement)
+      SqlText text, Admission admitted, Session.Call<@Nullable Object> statement)
       throws SQLException, Refused {
-    if (text.rollsBack && admitted.isEmpty()) {
+    if (text.rollsBack && admitted.tables().isEmpty()) {
       session.notePartialRollback();
     } else {
       session.admit(admitted);
@@ -213,6 +226,11 @@ final class StatementProxy extends Forwarder {
     if (!sources.isEmpty() && (text.writes || text.mixesRows)) {
       throw SqlStates.unchecked(
           "this statement would copy or combine unchecked rows of %s; select them with their tickets, and derive in the component"
+              .formatted(sources.get(0).table()));
+    }
+    if (!text.selectsTicketsOfEach(sources)) {
+      throw SqlStates.unchecked(
+          "this result could come from revoked rows of %s; select the tickets column for each use of that table"
               .formatted(sources.get(0).table()));
     }
     if (text.stores && !targets.isEmpty() && !session.transaction().hasTickets()) {

@@ -71,7 +71,7 @@ public final class TablePurge {
           borrowed.session.await(
               "a purge",
               () -> {
-                borrowed.session.admit(List.of(schema.table()));
+                borrowed.session.admit(Admission.of(List.of(schema.table())));
                 return delete.executeUpdate();
               });
       borrowed.finish(null);

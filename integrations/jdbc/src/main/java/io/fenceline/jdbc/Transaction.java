@@ -28,8 +28,8 @@ final class Transaction {
 
   volatile boolean changedSchema;
 
-  /** The tables that the server admits now, or null if a partial rollback left that unknown. */
-  volatile @Nullable List<String> admitted = List.of();
+  /** What the server admits now, or null if a partial rollback left that unknown. */
+  volatile @Nullable Admission admitted = Admission.NONE;
 
   private final Set<Ticket> tickets = new LinkedHashSet<>();
   private final Deque<Permit> effects = new ArrayDeque<>();

@@ -33,6 +33,37 @@ BEGIN
     USING ERRCODE = 'FL003', HINT = 'Use GuardedTable, or name the table and select its tickets through GuardedDataSource.';
 END $$;
 
+-- Keeps an updated row under the tickets of all the data in it, old and new. The library describes
+-- each statement in the setting fenceline.update; without that, no column counts as replaced.
+CREATE OR REPLACE FUNCTION fenceline_guard.keep_tickets() RETURNS trigger
+LANGUAGE plpgsql AS $$
+DECLARE
+  change jsonb := coalesce(nullif(current_setting('fenceline.update', true), ''), '{}');
+  old_row jsonb;
+  kept name;
+BEGIN
+  IF NOT NEW.tickets @> OLD.tickets THEN
+    old_row := to_jsonb(OLD);
+    -- A key is no old data if the statement knew its value, or the server made it up.
+    SELECT attname INTO kept FROM pg_attribute
+    WHERE attrelid = TG_RELID AND attnum > 0 AND attname <> 'tickets' AND attgenerated = ''
+      AND old_row -> attname::text <> 'null' AND NOT coalesce(change -> 'replaced', '[]') ? attname
+      AND NOT (EXISTS (SELECT FROM pg_index WHERE indrelid = TG_RELID AND indisprimary AND attnum = ANY (indkey))
+               AND (atthasdef OR attidentity <> '' OR coalesce(change -> 'named', '[]') ? attname));
+    IF kept IS NOT NULL AND change -> 'upserts' = 'true' THEN
+      RAISE 'this upsert would keep the column % of a row of % that has other tickets, which may be revoked; set every column', kept, TG_TABLE_NAME
+        USING ERRCODE = 'FL003';
+    ELSIF kept IS NOT NULL THEN
+      NEW.tickets := NEW.tickets || ARRAY(SELECT unnest(OLD.tickets) EXCEPT SELECT unnest(NEW.tickets));
+    END IF;
+  END IF;
+  IF change -> 'added' <> '[]' THEN
+    NEW.tickets := NEW.tickets
+      || ARRAY(SELECT jsonb_array_elements_text(change -> 'added') EXCEPT SELECT unnest(NEW.tickets));
+  END IF;
+  RETURN NEW;
+END $$;
+
 -- For the table's owner. It changes no row, and keeps any policies that the table has.
 CREATE OR REPLACE FUNCTION fenceline_guard.protect(target regclass) RETURNS void
 LANGUAGE plpgsql SET client_min_messages = warning AS $$
@@ -52,6 +83,13 @@ BEGIN
     EXECUTE format('CREATE POLICY fenceline ON %s AS RESTRICTIVE USING (fenceline_guard.require_admitted(%L::regclass))', part, part);
     EXECUTE format('ALTER TABLE %s ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY', part);
   END LOOP;
+  -- Partitions take it from their parent.
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = target AND tgname = 'fenceline') THEN
+    EXECUTE format($sql$CREATE TRIGGER fenceline BEFORE UPDATE ON %s FOR EACH ROW
+      WHEN (current_setting('fenceline.update', true) IS DISTINCT FROM 'whole row')
+      EXECUTE FUNCTION fenceline_guard.keep_tickets()$sql$, target);
+  END IF;
+  EXECUTE format('ALTER TABLE %s ENABLE TRIGGER fenceline', target);
 END $$;
 
 -- For a superuser. The server's log is not guarded, and errors and parameters quote values.

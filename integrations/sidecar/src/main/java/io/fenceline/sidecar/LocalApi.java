@@ -111,9 +111,11 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
       reply(response, permitCommit(JSON.readTree(request.body())));
     } else if (call.equals("POST /v1/postgres/statements")) {
       JsonNode body = JSON.readTree(request.body());
-      String table = RemoteStatement.tableOf(text(body, "sql"), body.path("write").booleanValue());
+      boolean write = body.path("write").booleanValue();
+      String admit =
+          RemoteStatement.admission(text(body, "sql"), write, write ? tickets(body) : List.of());
       guard.requireLease();
-      reply(response, Map.of("table", table));
+      reply(response, Map.of("admit", admit));
     } else if (call.equals("POST /v1/files")) {
       String id = files.create(text(JSON.readTree(request.body()), "name"));
       reply(response.status(201), Map.of("file", id));

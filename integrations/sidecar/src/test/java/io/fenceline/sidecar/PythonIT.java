@@ -51,7 +51,7 @@ class PythonIT {
         CREATE ROLE worker LOGIN;
         CREATE TABLE landed (number int);
         CREATE TABLE results (id int, tickets text[] NOT NULL);
-        GRANT SELECT, INSERT ON landed, results TO worker
+        GRANT SELECT, INSERT, UPDATE ON landed, results TO worker
         """);
     postgres.protect("worker", "results");
     database = "host=127.0.0.1 dbname=postgres user=worker port=" + postgres.port();

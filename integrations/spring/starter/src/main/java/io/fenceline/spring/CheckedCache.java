@@ -6,6 +6,7 @@ import io.fenceline.guard.Refused;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.springframework.cache.Cache;
 import org.springframework.cache.support.NoOpCache;
@@ -38,6 +39,24 @@ final class CheckedCache implements Cache {
 
   @Override
   public @Nullable ValueWrapper get(Object key) {
+    ValueWrapper found = find(key);
+    Work work = Work.orNull();
+    if (found == null && work != null) {
+      work.missed(List.of(getName(), key));
+    }
+    return found;
+  }
+
+  /** An asynchronous method's value arrives on a thread that knows none of its tickets. */
+  @Override
+  public CompletableFuture<?> retrieve(Object key) {
+    throw new UnsupportedOperationException(
+        "the cache '%s' cannot learn the tickets of a future's value: cache a plain method, or list"
+                .formatted(getName())
+            + " it in fenceline.cache.unguarded if it holds no patient's data");
+  }
+
+  private @Nullable ValueWrapper find(Object key) {
     ValueWrapper found = cache.get(key);
     if (found == null || !(found.get() instanceof Entry entry)) {
       return found;
@@ -90,7 +109,7 @@ final class CheckedCache implements Cache {
     Permit permit = Permit.current();
     List<Ticket> tickets =
         work != null && !work.isLoneTransaction()
-            ? work.ticketsOfData()
+            ? work.ticketsOfEntry(List.of(getName(), key))
             : permit != null ? permit.tickets() : List.of();
     if (tickets.isEmpty()) {
       cache.put(key, value);

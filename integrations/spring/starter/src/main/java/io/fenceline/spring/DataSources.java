@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.core.Ordered;
 import org.springframework.jdbc.datasource.DelegatingDataSource;
@@ -122,6 +123,11 @@ final class DataSources implements BeanPostProcessor, Ordered, TicketScope {
   public List<Ticket> tickets() {
     Work work = Work.orNull();
     return work == null ? List.of() : work.ticketsOfTransaction();
+  }
+
+  @Override
+  public @Nullable List<Ticket> ofNewData() {
+    return Inheritance.find(List.of());
   }
 
   @Override

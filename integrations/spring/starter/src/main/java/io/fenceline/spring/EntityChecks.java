@@ -12,8 +12,10 @@ import org.hibernate.event.spi.LoadEvent;
 import org.hibernate.event.spi.LoadEventListener;
 import org.hibernate.event.spi.PostLoadEvent;
 import org.hibernate.event.spi.PostLoadEventListener;
+import org.hibernate.persister.collection.CollectionPersister;
 import org.hibernate.persister.entity.AbstractEntityPersister;
 import org.hibernate.persister.entity.EntityPersister;
+import org.hibernate.persister.entity.SingleTableEntityPersister;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,7 @@ final class EntityChecks implements LoadEventListener, PostLoadEventListener {
           "Set hibernate.cache.use_query_cache to false, and use @Cacheable methods instead.");
     }
     factory.getMappingMetamodel().forEachEntityDescriptor(EntityChecks::requireCheckable);
+    factory.getMappingMetamodel().forEachCollectionDescriptor(EntityChecks::requireOwnTickets);
     var checks = new EntityChecks(reads, factory);
     var registry = factory.getServiceRegistry().requireService(EventListenerRegistry.class);
     var keys = new RevokedKeys();
@@ -73,7 +76,24 @@ final class EntityChecks implements LoadEventListener, PostLoadEventListener {
     }
   }
 
+  private static void requireOwnTickets(CollectionPersister collection) {
+    if (hasTickets(collection.getOwnerEntityPersister())
+        && !collection.isInverse()
+        && !collection.isOneToMany()) {
+      throw new UnsafeWiringException(
+          collection.getRole() + " is kept in a table without tickets, where it outlives a revoke",
+          "Map it as an array or JSON column, or as entities that extend GuardedEntity.");
+    }
+  }
+
   private static void requireCheckable(EntityPersister entity) {
+    if (hasTickets(entity)
+        && entity instanceof SingleTableEntityPersister mapped
+        && mapped.getTableSpan() > 1) {
+      throw new UnsafeWiringException(
+          entity.getEntityName() + " has a secondary table, whose rows outlive a revoke",
+          "Keep its columns in its own table, or in an entity that extends GuardedEntity.");
+    }
     if (!entity.canWriteToCache() || !hasTickets(entity)) {
       return;
     }

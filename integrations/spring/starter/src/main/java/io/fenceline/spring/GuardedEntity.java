@@ -62,6 +62,7 @@ public abstract class GuardedEntity {
     }
     // An entity may change again before it is flushed.
     origin = Origin.MERGED;
+    noteStored();
   }
 
   @PreUpdate
@@ -71,6 +72,14 @@ public abstract class GuardedEntity {
     } else if (origin == Origin.MERGED) {
       List<Ticket> inherited = Inheritance.find(carried);
       carried = inherited == null ? carried : inherited;
+    }
+    noteStored();
+  }
+
+  private void noteStored() {
+    Work work = Work.orNull();
+    if (work != null) {
+      work.stored(carried);
     }
   }
 

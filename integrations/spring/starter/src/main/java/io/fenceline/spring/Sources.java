@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The tickets of the data that some work has handled, and which of them came together. */
 final class Sources {
@@ -13,6 +14,8 @@ final class Sources {
   private final Set<Ticket> seen = new HashSet<>();
   private final List<Ticket> inOrder = new ArrayList<>();
   private final Set<Ticket> passedOver = new HashSet<>();
+  private final Set<Ticket> stored = new HashSet<>();
+  private final Set<Object> missed = new HashSet<>();
 
   synchronized void addRead(List<Ticket> row) {
     rows.add(Set.copyOf(row));
@@ -48,8 +51,21 @@ final class Sources {
     return List.copyOf(inOrder.subList(index, inOrder.size()));
   }
 
-  synchronized List<Ticket> read() {
-    return rows.stream().flatMap(Set::stream).toList();
+  synchronized void addStored(List<Ticket> row) {
+    stored.addAll(row);
+  }
+
+  synchronized void addMissed(Object entry) {
+    missed.add(entry);
+  }
+
+  synchronized boolean takeMissed(Object entry) {
+    return missed.remove(entry);
+  }
+
+  /** Those of all that it has read or stored. */
+  synchronized List<Ticket> ofData() {
+    return Stream.concat(rows.stream().flatMap(Set::stream), stored.stream()).toList();
   }
 
   synchronized void collect(Set<Set<Ticket>> into, boolean withEffects) {

@@ -187,6 +187,11 @@ public final class Work {
     if (now.kind() == Kind.READER && !now.tickets().isEmpty()) {
       guard.check(now.tickets());
     }
+    mayHaveRead(row);
+  }
+
+  /** Notes data that it holds without asking for a reader. */
+  void mayHaveRead(List<Ticket> row) {
     report(work -> {
       work.sources.addRead(row);
       if (work.unit != null) {
@@ -198,6 +203,29 @@ public final class Work {
   /** Notes data that may have been seen, so that a response is held to its tickets. */
   void mayHaveSeen(List<Ticket> tickets) {
     report(work -> work.sources.addOther(tickets));
+  }
+
+  /** Notes a row that it stores, whose data is then no longer the reader's alone. */
+  void stored(List<Ticket> row) {
+    report(work -> work.sources.addStored(row));
+  }
+
+  /** Notes a cache's miss, after which the entry is filled with what is read for it. */
+  void missed(Object entry) {
+    sources.addMissed(entry);
+  }
+
+  /**
+   * The tickets for a cache's entry. One that was not missed is put there by the work's own choice,
+   * and may hold what its reader sent.
+   */
+  List<Ticket> ticketsOfEntry(Object entry) {
+    for (Work work = this; work != null; work = work.outer) {
+      if (work.sources.takeMissed(entry)) {
+        return ticketsOfData();
+      }
+    }
+    return union(tickets(), ticketsOfData());
   }
 
   /** Notes a refusal, in case the exception that ends the work no longer shows it. */
@@ -261,7 +289,7 @@ public final class Work {
       principal.tickets().forEach(all::remove);
     }
     for (Work work = this; work != null; work = work.outer) {
-      all.addAll(work.sources.read());
+      all.addAll(work.sources.ofData());
     }
     return List.copyOf(all);
   }

@@ -3,8 +3,10 @@ package io.fenceline.spring.app;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.UncheckedRefused;
 import jakarta.persistence.EntityManager;
+import jakarta.servlet.http.HttpSession;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.springframework.cache.annotation.CachePut;
 import org.springframework.cache.annotation.Cacheable;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.stereotype.Service;
@@ -37,6 +39,25 @@ class Lookups {
     String of(String id, Notes notes) {
       return notes.findById(id).map(note -> note.body).orElse("none");
     }
+
+    @CachePut(cacheNames = "bodies", key = "#id")
+    String put(String id, String body) {
+      return body;
+    }
+  }
+
+  @GetMapping("/cache-put")
+  String cachePut(String id) {
+    return bodies.put(id, "sent");
+  }
+
+  @GetMapping("/session")
+  String session(String id, HttpSession session) {
+    if (session.getAttribute("body") == null) {
+      session.setAttribute("body", notes.findById(id).map(note -> note.body).orElse("none"));
+      return "read " + session.getAttribute("body");
+    }
+    return "kept " + session.getAttribute("body");
   }
 
   @GetMapping("/jpa")

@@ -86,6 +86,14 @@ class Writes {
     notes.save(new Note(id, id, "saved"));
   }
 
+  @PostMapping("/jpql")
+  void jpql(String id) {
+    entities
+        .createQuery("UPDATE Note n SET n.body = 'changed' WHERE n.id = :id")
+        .setParameter("id", id)
+        .executeUpdate();
+  }
+
   @PostMapping("/edit")
   void edit(String patient) {
     notes.findByPatientOrderById(patient).forEach(note -> note.body = "edited");

@@ -7,6 +7,7 @@ import io.fenceline.harness.FreePorts;
 import io.fenceline.spring.app.NotesApplication;
 import io.fenceline.testkit.TestHost;
 import java.io.IOException;
+import java.net.CookieManager;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -23,7 +24,10 @@ final class App implements AutoCloseable {
   Child child;
 
   private final HttpClient http =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+      HttpClient.newBuilder()
+          .version(HttpClient.Version.HTTP_1_1)
+          .cookieHandler(new CookieManager())
+          .build();
   private final Site site;
   private final Boot boot;
   private final List<String> arguments;

@@ -209,6 +209,43 @@ class DataIT {
 
   @ParameterizedTest
   @EnumSource
+  void aSessionsAttributeDiesWithTheRowThatItCameFrom(Boot boot) throws Exception {
+    App app = site.app(boot);
+    Patient patient = site.patientWithNote();
+    Ticket viewer = site.reader(patient, "viewer");
+    assertThat(app.get(read("session", patient), viewer).body()).startsWith("read of-");
+    assertThat(app.get(read("session", patient), viewer).body()).startsWith("kept of-");
+    site.revoke(patient);
+    assertThat(app.get(read("session", patient), viewer).body()).isEqualTo("read none");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void whatARequestPutsInACacheDiesWithItsGrant(Boot boot) throws Exception {
+    App app = site.app(boot);
+    Patient patient = site.patient();
+    Ticket viewer = site.reader(patient, "viewer");
+    app.get(read("cache-put", patient), patient.ticket());
+    assertThat(app.get(read("cacheable", patient), viewer).body()).isEqualTo("sent");
+    site.revoke(patient);
+    assertThat(app.get(read("cacheable", patient), viewer).body()).isEqualTo("none");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void whatAnUpdateStatementWritesDiesWithItsGrant(Boot boot) throws Exception {
+    App app = site.app(boot);
+    Patient patient = site.patientWithNote();
+    Patient writer = site.patient();
+    assertThat(app.post("/write/jpql?id=" + patient.id(), writer.ticket()).statusCode())
+        .isEqualTo(200);
+    assertThat(app.get(read("jpa", patient), patient.ticket()).body()).isEqualTo("changed");
+    site.revoke(writer);
+    assertThat(app.get(read("jpa", patient), patient.ticket()).body()).isEqualTo("none");
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void aReadWhoseTicketsWouldBeLostIsAnError(Boot boot) throws Exception {
     App app = site.app(boot);
     Patient patient = site.patientWithNote();

@@ -43,6 +43,8 @@ class WiringIT {
                   "kafka-transactions: Fenceline cannot .* Remove its transaction-id-prefix")
               .containsPattern("async-listener: Fenceline cannot .* returns before its job is done")
               .containsPattern("by-hand: Fenceline cannot .* Declare the pool itself")
+              .containsPattern("collection: Fenceline cannot .*tags is kept in a table without")
+              .containsPattern("secondary: Fenceline cannot .*Split has a secondary table")
               .containsPattern("superuser: Fenceline cannot .* superuser")
               .contains(
                   "purge: fenceline.jdbc.purge names 'visit', which is not a protected table");

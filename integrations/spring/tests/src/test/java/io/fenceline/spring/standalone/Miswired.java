@@ -2,6 +2,13 @@ package io.fenceline.spring.standalone;
 
 import io.fenceline.guard.Guard;
 import io.fenceline.jdbc.GuardedDataSource;
+import io.fenceline.spring.GuardedEntity;
+import jakarta.persistence.Column;
+import jakarta.persistence.ElementCollection;
+import jakarta.persistence.Entity;
+import jakarta.persistence.Id;
+import jakarta.persistence.SecondaryTable;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
@@ -12,6 +19,7 @@ import org.springframework.context.annotation.Bean;
 import org.springframework.core.NestedExceptionUtils;
 import org.springframework.jdbc.datasource.DriverManagerDataSource;
 import org.springframework.kafka.annotation.KafkaListener;
+import org.springframework.orm.jpa.persistenceunit.PersistenceManagedTypes;
 
 /** Starts one application after another, and prints how each start ended. */
 public final class Miswired {
@@ -36,6 +44,29 @@ public final class Miswired {
     @Bean
     DataSource dataSource(Guard guard, @Value("${spring.datasource.url}") String url) {
       return new GuardedDataSource(guard, new DriverManagerDataSource(url));
+    }
+  }
+
+  @Entity
+  static class Tagged extends GuardedEntity {
+    @Id String id;
+    @ElementCollection List<String> tags;
+  }
+
+  @Entity
+  @SecondaryTable(name = "more")
+  static class Split extends GuardedEntity {
+    @Id String id;
+
+    @Column(table = "more")
+    String body;
+  }
+
+  /** Takes the place of the scan, which would find every entity here. */
+  static class Entities {
+    @Bean
+    PersistenceManagedTypes types(@Value("${entities:}") String[] names) {
+      return PersistenceManagedTypes.of(names);
     }
   }
 
@@ -66,11 +97,13 @@ public final class Miswired {
         arguments,
         "--spring.datasource.hikari.jdbc-url=${superuser-url}");
     start("purge", Listener.class, arguments, "--fenceline.jdbc.purge=visit");
+    start("collection", Listener.class, arguments, "--entities=" + Tagged.class.getName());
+    start("secondary", Listener.class, arguments, "--entities=" + Split.class.getName());
     System.exit(0);
   }
 
   private static void start(String name, Class<?> part, String[] arguments, String... more) {
-    var application = new SpringApplication(Plain.class, part);
+    var application = new SpringApplication(Plain.class, Entities.class, part);
     String[] all = Stream.concat(Stream.of(arguments), Stream.of(more)).toArray(String[]::new);
     try (var context = application.run(all)) {
       System.out.println(name + ": started");

@@ -1,0 +1,153 @@
+package io.fenceline.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.zaxxer.hikari.HikariDataSource;
+import io.fenceline.base.Ticket;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import javax.sql.DataSource;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An updated row stays under the tickets of all the data in it. $T stands for the new ticket. */
+class UpdatesIT extends Database {
+  private final String patient = UUID.randomUUID().toString();
+  private HikariDataSource pool;
+  private DataSource source;
+  private Ticket old;
+  private Ticket fresh;
+
+  @BeforeEach
+  void storeOneRow() throws Exception {
+    old = cluster.grant(patient, "old");
+    fresh = cluster.grant(patient, "fresh");
+    postgres.execute(
+        """
+        DROP TABLE IF EXISTS r;
+        CREATE TABLE r (id int PRIMARY KEY, secret text, other text, tickets text[] NOT NULL)
+          PARTITION BY HASH (id);
+        CREATE TABLE r0 PARTITION OF r FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+        GRANT SELECT, INSERT, UPDATE, DELETE ON r TO component;
+        INSERT INTO r VALUES (1, 'old', 'old', '{%s}')
+        """
+            .formatted(old));
+    postgres.protect("component", "r");
+    pool = pool(postgres.port(), 1, "");
+    source = new GuardedDataSource(guard, pool);
+  }
+
+  @AfterEach
+  void disconnect() {
+    pool.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE r SET other = 'new', tickets = $T WHERE id = 1",
+        "UPDATE r SET tickets = $T WHERE id = 1 RETURNING secret, other, tickets",
+        "UPDATE r SET secret = secret || '!', other = 'new', tickets = $T WHERE id = 1",
+        "UPDATE r AS a SET secret = 'new', other = a.secret, tickets = $T WHERE id = 1",
+        "UPDATE r SET (secret, other, tickets) = (CASE WHEN true THEN other END, '', $T) WHERE id = 1",
+        "UPDATE r SET secret = 'new', other = 'new', tickets = $T",
+        "MERGE INTO r USING (VALUES (1)) v(n) ON id = n WHEN MATCHED THEN UPDATE SET tickets = $T"
+      })
+  void revokedDataIsNotRevivedUnderANewTicket(String sql) throws Exception {
+    cluster.revoke(patient, "old");
+    assertThat(run(sql)).isEmpty();
+    assertThat(run("SELECT * FROM r")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE r SET secret = 'new', other = lower('NEW'), tickets = $T WHERE id = 1",
+        "UPDATE r SET (secret, \"other\", tickets) = ('new', 'new', $T) WHERE id IN (1, 2)",
+        "INSERT INTO r VALUES (1, 'new', 'new', $T) ON CONFLICT (id) DO UPDATE"
+            + " SET secret = excluded.secret, other = excluded.other, tickets = excluded.tickets"
+      })
+  void aRowThatIsReplacedWholeLeavesItsOldTicket(String sql) throws Exception {
+    cluster.revoke(patient, "old");
+    run(sql);
+    assertThat(run("SELECT * FROM r")).containsExactly("new new");
+    cluster.revoke(patient, "fresh");
+    assertThat(run("SELECT * FROM r", cluster.grant(patient, "reader"))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"old", "fresh"})
+  void aPartlyUpdatedRowDiesWithEitherTicket(String revoked) throws Exception {
+    run("UPDATE r SET other = 'new' WHERE id = 1");
+    Ticket reader = cluster.grant(patient, "reader");
+    assertThat(run("SELECT * FROM r", reader)).containsExactly("old new");
+    cluster.revoke(patient, revoked);
+    assertThat(run("SELECT * FROM r", reader)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "other = excluded.other, tickets = excluded.tickets",
+        "secret = coalesce(excluded.secret, r.secret), other = '', tickets = excluded.tickets",
+        "secret = excluded.secret, other = excluded.other"
+      })
+  void anUpsertThatWouldHideItsDataInARevokedRowFails(String set) {
+    cluster.revoke(patient, "old");
+    assertUnchecked(
+        "INSERT INTO r VALUES (1, NULL, 'new', $T) ON CONFLICT (id) DO UPDATE SET " + set);
+  }
+
+  @Test
+  void aPartialUpsertUnderTheRowsOwnTicketWorks() throws Exception {
+    run(
+        "INSERT INTO r VALUES (1, NULL, 'new', $T) ON CONFLICT (id) DO UPDATE"
+            + " SET other = excluded.other, tickets = excluded.tickets",
+        old);
+    assertThat(run("SELECT * FROM r")).containsExactly("old new");
+  }
+
+  @Test
+  void aSelfJoinShowsTheTicketsOfBothRows() throws Exception {
+    assertUnchecked("SELECT a.secret, a.other, b.tickets, b.tickets FROM r a, r b");
+    assertThat(run("SELECT a.secret, b.other, a.tickets, b.tickets FROM r a, r b"))
+        .containsExactly("old old");
+  }
+
+  private void assertUnchecked(String sql) {
+    assertThatThrownBy(() -> run(sql))
+        .isInstanceOfSatisfying(
+            SQLException.class,
+            failure -> assertThat(failure.getSQLState()).isEqualTo(SqlStates.UNCHECKED));
+  }
+
+  private List<String> run(String sql) throws Exception {
+    return run(sql, fresh);
+  }
+
+  private List<String> run(String sql, Ticket ticket) throws Exception {
+    List<String> found = new ArrayList<>();
+    guard.run(
+        ticket,
+        unused -> {
+          try (Connection connection = source.getConnection();
+              Statement statement = connection.createStatement()) {
+            if (statement.execute(sql.replace("$T", "'{" + ticket + "}'"))) {
+              for (ResultSet rows = statement.getResultSet(); rows.next(); ) {
+                found.add(rows.getString("secret") + " " + rows.getString("other"));
+              }
+            }
+          }
+        });
+    return found;
+  }
+}

@@ -4,8 +4,6 @@ import static io.fenceline.client.Problem.Kind.OVERLOADED;
 import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.vertx.core.Context;
-import io.vertx.core.http.HttpClientAgent;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,47 +15,29 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Carries calls to the best node, and moves them when that changes. One event loop owns it.
  *
- * <p>A failover with thousands of calls open must not feed on itself. So a call is never sent again
- * for being slow, and never twice at once to one node; an answer counts whichever attempt it
+ * <p>A failover with thousands of calls open must not cause a retry storm. So a call is never sent
+ * again for being slow, and never twice at once to one node; an answer counts whichever attempt it
  * belongs to; sending is paced; and the loop's own delays are not held against a node.
  */
 final class Lane {
-  private static final long TICK_MILLIS = 25;
-
-  /** While calls are stalled and no leader answers, every millisecond adds to the stall. */
-  private static final long SEARCH_TICK_MILLIS = 5;
-
-  /** A longer outage is no election, and its end should not meet a flood of probes. */
-  private static final long SEARCH_NANOS = MILLISECONDS.toNanos(1_000);
-
-  /** Looking at every open call is too dear for each tick, unless a node has just gone bad. */
-  private static final long SWEEP_NANOS = MILLISECONDS.toNanos(200);
-
   /** After sending this many, the loop reads its sockets before it sends more. */
   private static final int BURST = 64;
 
-  private static final int BROKEN_REST_MILLIS = 10;
-
-  /** While calls succeed more often than this, there is no hurry to find a better node. */
-  private static final long STALLED_NANOS = MILLISECONDS.toNanos(40);
-
   /**
-   * What a lane is for.
+   * A lane's limits.
    *
-   * @param silence how long a node may leave a probe unanswered before its calls move
+   * @param silenceMillis how long a node may leave a probe unanswered before its calls move
    * @param window the most requests, other than waits, that one node may have unanswered
    * @param capacity the most calls that may be open
    * @param capacityBytes the most that their bodies may take together
    */
-  record Sizing(Duration silence, int window, int capacity, long capacityBytes) {}
+  record Limits(long silenceMillis, int window, int capacity, long capacityBytes) {}
 
   /** A call in progress. */
   private static final class Open {
@@ -67,10 +47,10 @@ final class Lane {
     final int bytes;
 
     /** Every link on which an attempt is still out. */
-    final List<Link> attempts = new ArrayList<>(1);
+    final List<NodeLink> attempts = new ArrayList<>(1);
 
-    /** The attempt that is relied on; null while the call is queued or resting. */
-    @Nullable Link current;
+    /** The attempt that is relied on; null while the call is queued or backing off. */
+    @Nullable NodeLink current;
 
     int overloads;
     String lastRefusal = "";
@@ -83,10 +63,10 @@ final class Lane {
     }
   }
 
-  private final Context loop;
+  private final Scheduler loop;
   private final Duration patience;
-  private final Sizing sizing;
-  private final Links links;
+  private final Limits limits;
+  private final NodeSelector links;
 
   /** Callers add to it; all else happens on the loop. */
   private final Set<Open> open = ConcurrentHashMap.newKeySet();
@@ -95,50 +75,58 @@ final class Lane {
 
   private final Map<Route, Queue<Open>> queues = new HashMap<>();
 
-  /** Calls that rest because a node had no leader. Finding one ends their rest early. */
+  /** Calls that back off because a node had no leader. They are retried as soon as one is found. */
   private final Set<Open> awaitingLeader = new HashSet<>();
 
-  private boolean wasLed;
-  private long ledNanos = System.nanoTime();
+  private boolean hadLeader;
+  private long leaderSeenNanos;
   private volatile boolean closed;
   private boolean ticking;
   private boolean pumpDue;
   private long tickNanos;
-  private long sweptNanos = System.nanoTime();
-  private long progressNanos = System.nanoTime() - STALLED_NANOS;
-  private List<Link> wasStranding = List.of();
+  private long sweptNanos;
+  private long progressNanos;
+  private List<NodeLink> wereLeft = List.of();
 
-  /** Makes a lane that connects on {@link #warmUp} or its first call. */
-  Lane(Context loop, HttpClientAgent http, Profile profile, Supplier<String> token, Sizing sizing) {
+  /** Makes a lane that connects on {@link #connect} or its first call. */
+  Lane(
+      Scheduler loop,
+      NodeConnection.Connector connector,
+      List<String> nodes,
+      Duration patience,
+      Limits limits) {
     this.loop = loop;
-    this.patience = profile.patience();
-    this.sizing = sizing;
-    Runnable changed = () -> loop.runOnContext(unused -> review());
+    this.patience = patience;
+    this.limits = limits;
+    leaderSeenNanos = loop.nanoTime();
+    sweptNanos = leaderSeenNanos;
+    progressNanos = leaderSeenNanos - MILLISECONDS.toNanos(ClientTimings.STALL);
+    Runnable changed = () -> loop.execute(this::nodesChanged);
     this.links =
-        new Links(
-            profile.nodes().stream()
+        new NodeSelector(
+            nodes.stream()
                 .map(Address::parse)
-                .map(node -> new Link(loop, node, http, token, sizing.silence(), changed))
+                .map(node -> new NodeLink(loop, node, connector, limits.silenceMillis(), changed))
                 .toList());
   }
 
-  void warmUp() {
-    loop.runOnContext(unused -> startTicking());
+  void connect() {
+    loop.execute(this::startTicking);
   }
 
   void submit(Call call, Route route) {
-    if (open.size() >= sizing.capacity() || openBytes.get() >= sizing.capacityBytes()) {
+    if (open.size() >= limits.capacity() || openBytes.get() >= limits.capacityBytes()) {
       String why =
           "this client has %d calls open, of %d bytes".formatted(open.size(), openBytes.get());
       call.fail(OVERLOADED.retryAfter(100, why));
       return;
     }
-    Open entry = track(call, route, System.nanoTime() + patience.toNanos());
+    Open entry = track(call, route, loop.nanoTime() + patience.toNanos());
     if (closed) {
       close();
       return;
     }
-    loop.runOnContext(unused -> {
+    loop.execute(() -> {
       startTicking();
       enqueue(entry);
       pump();
@@ -167,7 +155,7 @@ final class Lane {
   private void startTicking() {
     if (!ticking && !closed) {
       ticking = true;
-      tickNanos = System.nanoTime();
+      tickNanos = loop.nanoTime();
       tick();
     }
   }
@@ -176,34 +164,38 @@ final class Lane {
     if (closed) {
       return;
     }
-    long nowNanos = System.nanoTime();
+    long nowNanos = loop.nanoTime();
     long lateNanos = Math.max(0, nowNanos - tickNanos);
-    boolean stalled = !open.isEmpty() && nowNanos - progressNanos > STALLED_NANOS;
-    Link.Pace pace = pace(stalled, nowNanos);
-    links.all().forEach(link -> link.tend(nowNanos, lateNanos, pace));
-    links.judge(nowNanos);
-    List<Link> stranding = links.all().stream().filter(links::strands).toList();
-    if (nowNanos - sweptNanos >= SWEEP_NANOS || !wasStranding.containsAll(stranding)) {
+    boolean stalled =
+        !open.isEmpty() && nowNanos - progressNanos > MILLISECONDS.toNanos(ClientTimings.STALL);
+    NodeLink.ProbeRate rate = rate(stalled, nowNanos);
+    links.all().forEach(link -> link.tick(nowNanos, lateNanos, rate));
+    links.refresh(nowNanos);
+    List<NodeLink> left = links.all().stream().filter(links::shouldLeave).toList();
+    if (nowNanos - sweptNanos >= MILLISECONDS.toNanos(ClientTimings.SWEEP)
+        || !wereLeft.containsAll(left)) {
       sweptNanos = nowNanos;
       sweep(nowNanos);
     }
-    wasStranding = stranding;
+    wereLeft = left;
     pump();
-    long tickMillis = pace == Link.Pace.SEARCHING ? SEARCH_TICK_MILLIS : TICK_MILLIS;
+    long tickMillis =
+        rate == NodeLink.ProbeRate.SEARCHING ? ClientTimings.SEARCH_TICK : ClientTimings.TICK;
     tickNanos = nowNanos + MILLISECONDS.toNanos(tickMillis);
-    loop.owner().setTimer(tickMillis, unused -> tick());
+    loop.schedule(tickMillis, this::tick);
   }
 
-  private Link.Pace pace(boolean stalled, long nowNanos) {
-    if (links.isLed()) {
-      ledNanos = nowNanos;
+  private NodeLink.ProbeRate rate(boolean stalled, long nowNanos) {
+    if (links.hasLeader()) {
+      leaderSeenNanos = nowNanos;
     }
     if (!stalled) {
-      return Link.Pace.IDLE;
+      return NodeLink.ProbeRate.IDLE;
     }
-    return links.isLed() || nowNanos - ledNanos > SEARCH_NANOS
-        ? Link.Pace.BUSY
-        : Link.Pace.SEARCHING;
+    return links.hasLeader()
+            || nowNanos - leaderSeenNanos > MILLISECONDS.toNanos(ClientTimings.SEARCH)
+        ? NodeLink.ProbeRate.STALLED
+        : NodeLink.ProbeRate.SEARCHING;
   }
 
   private void sweep(long nowNanos) {
@@ -212,7 +204,7 @@ final class Lane {
         forget(entry);
       } else if (nowNanos - entry.deadlineNanos > 0) {
         giveUp(entry);
-      } else if (isStranded(entry)) {
+      } else if (shouldMove(entry)) {
         retry(entry);
       }
     }
@@ -221,10 +213,10 @@ final class Lane {
     queues.values().removeIf(Queue::isEmpty);
   }
 
-  private boolean isStranded(Open entry) {
+  private boolean shouldMove(Open entry) {
     return entry.current != null
         && !(entry.route instanceof Route.Only)
-        && links.strands(entry.current);
+        && links.shouldLeave(entry.current);
   }
 
   private void giveUp(Open entry) {
@@ -234,14 +226,14 @@ final class Lane {
             .formatted(patience.toMillis(), entry.lastRefusal, links.describe()));
   }
 
-  private void review() {
-    links.judge(System.nanoTime());
-    boolean led = links.isLed();
-    if (led && !wasLed) {
+  private void nodesChanged() {
+    links.refresh(loop.nanoTime());
+    boolean hasLeader = links.hasLeader();
+    if (hasLeader && !hadLeader) {
       List.copyOf(awaitingLeader).forEach(this::retry);
       awaitingLeader.clear();
     }
-    wasLed = led;
+    hadLeader = hasLeader;
     pump();
   }
 
@@ -270,10 +262,10 @@ final class Lane {
   /** Revokes go first, and then the oldest call, however often it has been moved. */
   private void enqueue(Open entry) {
     entry.current = null;
-    queues.computeIfAbsent(entry.route, unused -> new PriorityQueue<>(Lane::inTurn)).add(entry);
+    queues.computeIfAbsent(entry.route, unused -> new PriorityQueue<>(Lane::byPriority)).add(entry);
   }
 
-  private static int inTurn(Open one, Open other) {
+  private static int byPriority(Open one, Open other) {
     int byUrgency = Boolean.compare(other.call.isUrgent(), one.call.isUrgent());
     return byUrgency != 0 ? byUrgency : Long.signum(one.deadlineNanos - other.deadlineNanos);
   }
@@ -285,12 +277,12 @@ final class Lane {
     }
     int budget = BURST;
     for (Map.Entry<Route, Queue<Open>> each : List.copyOf(queues.entrySet())) {
-      Link link = links.pick(each.getKey());
+      NodeLink link = links.pick(each.getKey());
       Queue<Open> queue = each.getValue();
       while (budget > 0 && !queue.isEmpty()) {
         if (queue.element().call.finished()) {
           queue.remove();
-        } else if (link != null && link.hasRoom(sizing.window())) {
+        } else if (link != null && link.hasRoom(limits.window())) {
           send(queue.remove(), link);
           budget--;
         } else {
@@ -306,18 +298,17 @@ final class Lane {
   private void pumpSoon() {
     if (!pumpDue && !closed) {
       pumpDue = true;
-      loop.owner()
-          .setTimer(
-              1,
-              unused -> {
-                pumpDue = false;
-                pump();
-              });
+      loop.schedule(
+          1,
+          () -> {
+            pumpDue = false;
+            pump();
+          });
     }
   }
 
   /** An earlier attempt is left to run, and not reset: it may yet answer first. */
-  private void send(Open entry, Link link) {
+  private void send(Open entry, NodeLink link) {
     entry.current = link;
     if (entry.attempts.contains(link)) {
       return;
@@ -338,7 +329,7 @@ final class Lane {
   }
 
   private void deliver(Open entry, Call.Attempt attempt, Document document) {
-    progressNanos = System.nanoTime();
+    progressNanos = loop.nanoTime();
     try {
       attempt.reader().accept(document);
     } catch (UncheckedIOException | IllegalArgumentException e) {
@@ -346,14 +337,14 @@ final class Lane {
     }
   }
 
-  private void ended(Open entry, Link link, @Nullable Throwable failure) {
+  private void ended(Open entry, NodeLink link, @Nullable Throwable failure) {
     entry.attempts.remove(link);
     if (entry.call.finished()) {
       forget(entry);
     } else if (link.equals(entry.current)) {
       entry.current = null;
       if (failure == null) {
-        rest(entry, 0);
+        backOff(entry, 0);
       } else {
         refused(entry, failure);
       }
@@ -363,7 +354,7 @@ final class Lane {
   private void refused(Open entry, Throwable cause) {
     entry.lastRefusal = "last: " + cause.getMessage() + "; ";
     if (!(cause instanceof FencelineException refusal)) {
-      rest(entry, BROKEN_REST_MILLIS);
+      backOff(entry, ClientTimings.SEARCH_PROBE);
       return;
     }
     Integer hintMillis = refusal.problem().retryAfterMillis();
@@ -372,7 +363,7 @@ final class Lane {
         fail(entry, refusal);
       }
     } else if (refusal.problem().is(OVERLOADED)) {
-      rest(entry, (long) hintMillis << Math.min(entry.overloads++, 3));
+      backOff(entry, (long) hintMillis << Math.min(entry.overloads++, 3));
     } else if (refusal.problem().is(UNAVAILABLE)) {
       awaitingLeader.add(entry);
       after(
@@ -383,24 +374,23 @@ final class Lane {
             }
           });
     } else {
-      rest(entry, hintMillis);
+      backOff(entry, hintMillis);
     }
   }
 
-  private void rest(Open entry, long millis) {
+  private void backOff(Open entry, long millis) {
     after(millis, () -> retry(entry));
   }
 
   /** Queues calls again after between once and twice the time given. */
   private void after(long millis, Runnable requeue) {
-    long jittered = 1 + millis + ThreadLocalRandom.current().nextLong(1 + millis);
-    loop.owner()
-        .setTimer(
-            jittered,
-            unused -> {
-              requeue.run();
-              pumpSoon();
-            });
+    long jittered = 1 + millis + loop.jitter(millis);
+    loop.schedule(
+        jittered,
+        () -> {
+          requeue.run();
+          pumpSoon();
+        });
   }
 
   private void fail(Open entry, RuntimeException cause) {

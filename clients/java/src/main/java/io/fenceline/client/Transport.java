@@ -13,7 +13,6 @@ import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpVersion;
 import io.vertx.core.net.TrustOptions;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -44,22 +43,11 @@ final class Transport implements AutoCloseable {
     http = vertx.createHttpClient(options);
     Context quickLoop = newLoop();
     quick =
-        new Lane(
-            quickLoop,
-            http,
-            profile,
-            token::token,
-            new Lane.Sizing(Duration.ofMillis(250), 512, MAX_OPEN, 32 << 20));
+        lane(quickLoop, profile, new Lane.Limits(ClientTimings.SILENCE, 512, MAX_OPEN, 32 << 20));
     revokes = new RevokeGatherer(quick, quickLoop, MAX_OPEN);
-    // Here a probe may have to queue behind megabytes.
     bulk =
-        new Lane(
-            newLoop(),
-            http,
-            profile,
-            token::token,
-            new Lane.Sizing(Duration.ofMillis(600), 8, 1_024, 128 << 20));
-    quick.warmUp();
+        lane(newLoop(), profile, new Lane.Limits(ClientTimings.BULK_SILENCE, 8, 1_024, 128 << 20));
+    quick.connect();
   }
 
   @Override
@@ -78,6 +66,11 @@ final class Transport implements AutoCloseable {
           .exceptionally(unused -> null)
           .join();
     }
+  }
+
+  private Lane lane(Context loop, Profile profile, Lane.Limits limits) {
+    var connector = new HttpNodeConnection.Connector(loop, http, token::token);
+    return new Lane(Scheduler.of(loop), connector, profile.nodes(), profile.patience(), limits);
   }
 
   private Context newLoop() {

@@ -10,7 +10,7 @@ import java.util.function.Supplier;
  * The connections to one node. There is one, until so many calls wait that it would be full: HTTP/2
  * costs time in proportion to a connection's open streams, so nodes limit them.
  */
-final class Connections {
+final class ConnectionPool {
   /** Leaves room for probes. */
   private static final int FULL = ApiProtocol.MAX_STREAMS - 24;
 
@@ -22,7 +22,7 @@ final class Connections {
   private boolean dialling;
   private boolean closed;
 
-  Connections(HttpClientConnection first, Supplier<Future<HttpClientConnection>> dial) {
+  ConnectionPool(HttpClientConnection first, Supplier<Future<HttpClientConnection>> dial) {
     this.first = first;
     this.dial = dial;
   }
@@ -44,7 +44,7 @@ final class Connections {
   }
 
   /** Opens a spare before it is needed, and closes one that no longer is. */
-  void tend() {
+  void tick() {
     long streams = first.activeStreams();
     for (HttpClientConnection spare : spares) {
       streams += spare.activeStreams();

@@ -12,27 +12,28 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A lane's links, and which of them is best. */
-final class Links {
-  /** How long a new client that has one answer waits for a second opinion of that node. */
-  private static final long SECOND_OPINION_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+final class NodeSelector {
+  /** A new client waits this long for a second node, which may say that the first is withdrawn. */
+  private static final long SECOND_NODE_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(ClientTimings.SILENCE);
 
-  private final List<Link> all;
+  private final List<NodeLink> all;
   private final WithdrawnNodes withdrawn = new WithdrawnNodes();
   private @Nullable Long firstAnswerNanos;
-  private List<Link> healthy = List.of();
-  private List<Link> answering = List.of();
-  private @Nullable Link best;
+  private List<NodeLink> healthy = List.of();
+  private List<NodeLink> answering = List.of();
+  private @Nullable NodeLink best;
 
-  Links(List<Link> all) {
+  NodeSelector(List<NodeLink> all) {
     this.all = all;
   }
 
-  List<Link> all() {
+  List<NodeLink> all() {
     return all;
   }
 
-  /** Judges every link afresh. Of two that claim the lead, the later claim is the live one. */
-  void judge(long nowNanos) {
+  /** Chooses again. Of two nodes that claim to lead, the one that began to later is believed. */
+  void refresh(long nowNanos) {
     for (int place = 0; place < all.size(); place++) {
       Readiness said = all.get(place).readiness();
       if (said == null) {
@@ -42,13 +43,13 @@ final class Links {
       }
     }
     answering =
-        awaitsSecondOpinion(nowNanos)
+        awaitsSecondNode(nowNanos)
             ? List.of()
-            : all.stream().filter(link -> link.answers() && !isShunned(link)).toList();
-    healthy = answering.stream().filter(Link::saysHealthy).toList();
+            : all.stream().filter(link -> link.answers() && !isWithdrawn(link)).toList();
+    healthy = answering.stream().filter(NodeLink::saysHealthy).toList();
     best =
         healthy.stream()
-            .filter(Link::leads)
+            .filter(NodeLink::isLeader)
             .max(Comparator.comparingLong(link -> link.leadsSinceNanos() - nowNanos))
             .or(() -> Optional.ofNullable(best).filter(healthy::contains))
             .or(() -> healthy.stream().findFirst())
@@ -56,44 +57,47 @@ final class Links {
   }
 
   /** Whether the best node leads, and shows no sign of having stopped. */
-  boolean isLed() {
-    return best != null && best.leads() && best.answersPromptly();
+  boolean hasLeader() {
+    return best != null && best.isLeader() && best.answersPromptly();
   }
 
-  @Nullable Link pick(Route route) {
+  @Nullable NodeLink pick(Route route) {
     if (route instanceof Route.Only only) {
       return answering(link -> link.is(only.node()));
     }
     return best == null && route instanceof Route.Any ? answering(link -> true) : best;
   }
 
-  /** Whether a call should leave this link: it is unwell or deposed, and there is a better one. */
-  boolean strands(Link link) {
-    return best != null && !link.equals(best) && (link.leads() || !healthy.contains(link));
+  /**
+   * Whether a call should leave this link: it is unhealthy or deposed, and there is a better one.
+   */
+  boolean shouldLeave(NodeLink link) {
+    return best != null && !link.equals(best) && (link.isLeader() || !healthy.contains(link));
   }
 
   String describe() {
     return all.stream()
         .map(link ->
-            link.describe() + (isShunned(link) ? ", but its certificate has been withdrawn" : ""))
+            link.describe() + (isWithdrawn(link) ? ", but its certificate has been withdrawn" : ""))
         .collect(joining("; "));
   }
 
-  private boolean isShunned(Link link) {
+  private boolean isWithdrawn(NodeLink link) {
     return withdrawn.isShunned(link.certificateId());
   }
 
-  private boolean awaitsSecondOpinion(long nowNanos) {
-    if (all.stream().filter(Link::answers).count() != 1 || all.stream().allMatch(Link::wasTried)) {
+  private boolean awaitsSecondNode(long nowNanos) {
+    if (all.stream().filter(NodeLink::answers).count() != 1
+        || all.stream().allMatch(NodeLink::wasTried)) {
       return false;
     }
     if (firstAnswerNanos == null) {
       firstAnswerNanos = nowNanos;
     }
-    return nowNanos - firstAnswerNanos < SECOND_OPINION_NANOS;
+    return nowNanos - firstAnswerNanos < SECOND_NODE_NANOS;
   }
 
-  private @Nullable Link answering(Predicate<Link> wanted) {
+  private @Nullable NodeLink answering(Predicate<NodeLink> wanted) {
     return answering.stream().filter(wanted).findFirst().orElse(null);
   }
 }

@@ -1,0 +1,222 @@
+package io.fenceline.client;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.vertx.core.Future;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a connection to one node open, probes it, and holds what the node last said of itself. */
+final class NodeLink implements NodeConnection.Listener {
+  /** How often a node is probed, and dialled if there is no connection. */
+  enum ProbeRate {
+    IDLE(ClientTimings.IDLE_PROBE, ClientTimings.IDLE_PROBE),
+    /** Calls are open and make no progress. */
+    STALLED(ClientTimings.STALL, ClientTimings.STALLED_REDIAL),
+    /** The same, and no leader answers. */
+    SEARCHING(ClientTimings.SEARCH_PROBE, ClientTimings.STALLED_REDIAL);
+
+    final long probeNanos;
+    final long redialNanos;
+
+    ProbeRate(long probeMillis, long redialMillis) {
+      probeNanos = MILLISECONDS.toNanos(probeMillis);
+      redialNanos = MILLISECONDS.toNanos(redialMillis);
+    }
+  }
+
+  private final Scheduler loop;
+  private final Address address;
+  private final NodeConnection.Connector connector;
+  private final long silenceNanos;
+  private final Runnable changed;
+
+  private @Nullable NodeConnection connection;
+  private @Nullable Readiness readiness;
+  private String lastError = "not connected yet";
+  private String certificateId = "";
+  private boolean tried;
+  private boolean asking;
+  private long askedNanos;
+  private long tickedNanos;
+
+  /** How long the node has said nothing while a probe was out, less this thread's own delays. */
+  private long silentNanos;
+
+  private int unanswered;
+  private boolean leads;
+  private long leadsSinceNanos;
+
+  NodeLink(
+      Scheduler loop,
+      Address address,
+      NodeConnection.Connector connector,
+      long silenceMillis,
+      Runnable changed) {
+    this.loop = loop;
+    this.address = address;
+    this.connector = connector;
+    this.silenceNanos = MILLISECONDS.toNanos(silenceMillis);
+    this.askedNanos = loop.nanoTime() - ProbeRate.IDLE.probeNanos;
+    this.changed = changed;
+  }
+
+  /**
+   * Connects, probes or hangs up, whichever is due.
+   *
+   * @param lateNanos how late this thread is, which is no fault of the node's
+   */
+  void tick(long nowNanos, long lateNanos, ProbeRate rate) {
+    if (asking) {
+      silentNanos += Math.max(0, nowNanos - tickedNanos - lateNanos);
+    }
+    tickedNanos = nowNanos;
+    if (connection != null) {
+      connection.tick();
+    }
+    long sinceAsked = nowNanos - askedNanos;
+    if (connection == null) {
+      if (!asking && sinceAsked >= rate.redialNanos) {
+        dial(nowNanos);
+      }
+    } else if (silentNanos > MILLISECONDS.toNanos(ClientTimings.HANG_UP)) {
+      closed(connection, "it does not answer");
+    } else if (!asking && sinceAsked >= rate.probeNanos) {
+      probe(connection, nowNanos);
+    }
+  }
+
+  boolean answers() {
+    return readiness != null && silentNanos <= silenceNanos;
+  }
+
+  boolean answersPromptly() {
+    return silentNanos <= MILLISECONDS.toNanos(ClientTimings.SUSPECT);
+  }
+
+  /** Whether it has answered or failed at least once. */
+  boolean wasTried() {
+    return tried;
+  }
+
+  String certificateId() {
+    return certificateId;
+  }
+
+  /** Null unless it has answered on this connection. */
+  @Nullable Readiness readiness() {
+    return readiness;
+  }
+
+  boolean saysHealthy() {
+    return readiness != null && readiness.healthy();
+  }
+
+  /** Whether it can take a request, with fewer than {@code window} unanswered, waits aside. */
+  boolean hasRoom(int window) {
+    return connection != null && unanswered < window && connection.hasRoom();
+  }
+
+  boolean isLeader() {
+    return leads;
+  }
+
+  long leadsSinceNanos() {
+    return leadsSinceNanos;
+  }
+
+  /** Whether this is the node with that name or API address. */
+  boolean is(String node) {
+    return address.toString().equals(node) || (readiness != null && readiness.node().equals(node));
+  }
+
+  String describe() {
+    if (readiness == null) {
+      return address + ": " + lastError;
+    }
+    return address + ": " + (answers() ? readiness.state() : "it does not answer");
+  }
+
+  /**
+   * Completes at the reply's end, and fails if it is a refusal.
+   *
+   * @param answered runs when the reply begins or the exchange fails
+   */
+  Future<Void> send(Exchange exchange, Runnable answered, Consumer<Document> reader) {
+    int weight = exchange.weight();
+    unanswered += weight;
+    return requireNonNull(connection)
+        .send(
+            exchange,
+            () -> {
+              unanswered -= weight;
+              assert unanswered >= 0 : "a request was answered twice";
+              answered.run();
+            },
+            reader);
+  }
+
+  @Override
+  public void heard() {
+    silentNanos = 0;
+  }
+
+  @Override
+  public void leads(boolean leadsNow) {
+    if (leadsNow && !leads) {
+      leadsSinceNanos = loop.nanoTime();
+    }
+    leads = leadsNow;
+  }
+
+  private void dial(long nowNanos) {
+    asking = true;
+    askedNanos = nowNanos;
+    connector
+        .connect(address, this)
+        .onComplete(
+            opened -> {
+              connection = opened;
+              certificateId = opened.certificateId();
+              silentNanos = 0;
+              probe(opened, loop.nanoTime());
+            },
+            cause -> {
+              asking = false;
+              tried = true;
+              lastError = requireNonNullElse(cause.getCause(), cause).toString();
+            });
+  }
+
+  private void probe(NodeConnection on, long nowNanos) {
+    asking = true;
+    askedNanos = nowNanos;
+    on.probe()
+        .onComplete(
+            answer -> {
+              if (on.equals(connection)) {
+                asking = false;
+                readiness = answer;
+                tried = true;
+                changed.run();
+              }
+            },
+            cause -> closed(on, cause.toString()));
+  }
+
+  @Override
+  public void closed(NodeConnection lost, String why) {
+    if (lost.equals(connection)) {
+      connection = null;
+      readiness = null;
+      asking = false;
+      leads = false;
+      tried = true;
+      lastError = why;
+      lost.close();
+      changed.run();
+    }
+  }
+}

@@ -216,7 +216,7 @@ final class Links implements Outbox, Redial.Dialler, RelayLink.Listener, AutoClo
     @Override
     protected void channelRead0(ChannelHandlerContext context, ToAgent message)
         throws InvalidProtocolBufferException {
-      if (ended || isShunned(context, message)) {
+      if (ended || closesIfWithdrawn(context, message)) {
         return;
       }
       redial.heard(node, System.nanoTime());
@@ -235,7 +235,7 @@ final class Links implements Outbox, Redial.Dialler, RelayLink.Listener, AutoClo
     }
 
     /** Notes what the node says of the others, and hangs up if they say that it is withdrawn. */
-    private boolean isShunned(ChannelHandlerContext context, ToAgent message) {
+    private boolean closesIfWithdrawn(ChannelHandlerContext context, ToAgent message) {
       if (peer.isEmpty() || message.hasWithdrawnNodes()) {
         peer = Tls.peer(context.channel()).id();
         withdrawn.heard(node, peer, Set.copyOf(message.getWithdrawnNodes().getIdsList()));

@@ -1,5 +1,7 @@
 package io.fenceline.log.seal;
 
+import static com.google.common.base.Verify.verify;
+
 import io.fenceline.protocol.pb.Cause;
 import io.fenceline.protocol.pb.Fenced;
 import io.fenceline.protocol.pb.Laggard;
@@ -21,8 +23,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What this node knows about one table that the ledger does not hold: when it saw each renewal, and
- * the agent's latest report. Losing it only delays receipts.
+ * What this node knows about one generation of a host that the ledger does not hold: when it saw
+ * each renewal, and the agent's latest report. Losing it only delays receipts.
  */
 public final class HostState {
   private record Renewal(long position, long seenNanos) {}
@@ -49,7 +51,7 @@ public final class HostState {
   private int deadlineKills;
   private boolean sharesHistory;
 
-  /** Counts from now, as if the table had renewed just before every revoke that is still open. */
+  /** Counts from now, as if the host had renewed just before every revoke that is still open. */
   public HostState(TableRow row, long fenceWaitNanos, long nowNanos) {
     this.row = row;
     this.fenceWaitNanos = fenceWaitNanos;
@@ -77,6 +79,9 @@ public final class HostState {
 
   /** A renewal has been applied, after the revoke at this position. */
   public void renewed(long position, long nowNanos) {
+    verify(
+        unexpired.isEmpty() || unexpired.getLast().position() <= position,
+        "renewals are applied in the log's order");
     unexpired.addLast(new Renewal(position, nowNanos));
     lastRenewalNanos = nowNanos;
     dropExpired(nowNanos);
@@ -96,7 +101,7 @@ public final class HostState {
   }
 
   public void renewalSettled() {
-    renewalsInFlight--;
+    verify(--renewalsInFlight >= 0, "a renewal was settled twice");
   }
 
   /** Every lease that lacks a revoke up to here has run out. */
@@ -165,9 +170,7 @@ public final class HostState {
     return silent;
   }
 
-  /**
-   * Adds this table's exceptions to a roll call that does not straddle {@link #answeredThrough}.
-   */
+  /** Adds this host's exceptions to a roll call that does not straddle {@link #answeredThrough}. */
   void explain(RollCall.Builder call) {
     if (answeredThrough < call.getLast()) {
       call.addSilentTables(row.getNumber());
@@ -185,12 +188,13 @@ public final class HostState {
   }
 
   /**
-   * Adds this table's exceptions to a seal. Whatever is still pending is put down as lease expired,
+   * Adds this host's exceptions to a seal. Whatever is still pending is put down as lease expired,
    * so each of the seal's revokes must be accounted for or expired. The seal must not straddle
    * {@link #reportedThrough}, and a held revoke must be alone in its seal.
    */
   void explain(Seal.Builder seal) {
     if (seal.getLast() > report.getThrough()) {
+      verify(seal.getFirst() > report.getThrough(), "a seal straddles a host's report");
       if (seal.getLast() > accountedThrough) {
         seal.addExpiredTables(row.getNumber());
       }
@@ -208,7 +212,7 @@ public final class HostState {
     }
   }
 
-  /** Adds where this table's members stand on one open revoke. */
+  /** Adds where this host's members stand on one open revoke. */
   void explain(long position, boolean expired, Progress.Builder progress) {
     if (position > report.getThrough()) {
       if (expired) {
@@ -284,7 +288,7 @@ public final class HostState {
         through = Math.min(through, laggard.getBlockedThrough());
       }
     }
-    // Revokes from before the first member joined list nobody from this table.
+    // Revokes from before the first member joined list nobody from this host.
     accountedThrough = Math.max(through, firstJoinedAt);
     answeredThrough = Math.max(answered, firstJoinedAt);
   }

@@ -13,10 +13,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RollCaller {
   private static final long SPACING_NANOS = MILLISECONDS.toNanos(400);
-  private static final long LOOK_NANOS = MILLISECONDS.toNanos(20);
+  private static final long POLL_NANOS = MILLISECONDS.toNanos(20);
 
   /** An agent that runs has every guard's answer, or has given up on it, within half a second. */
-  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(700);
+  private static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(700);
 
   private final Ledger ledger;
   private final HostStates hosts;
@@ -24,24 +24,24 @@ public final class RollCaller {
   /** No host is waited for any longer up to here. A new leader counts from its own start. */
   private final DelayedPosition overdue = new DelayedPosition();
 
-  private long nextLookNanos;
+  private long nextPollNanos;
   private long nextCallNanos;
   private boolean proposed;
 
   public RollCaller(Ledger ledger, HostStates hosts, long nowNanos) {
     this.ledger = ledger;
     this.hosts = hosts;
-    nextLookNanos = nowNanos;
+    nextPollNanos = nowNanos;
     nextCallNanos = nowNanos;
   }
 
   /** The roll call to propose now, without its time. There is no other until {@link #settled}. */
   public RollCall.@Nullable Builder next(long nowNanos) {
-    if (nowNanos - nextLookNanos < 0 || ledger.calledThrough() >= ledger.position()) {
+    if (nowNanos - nextPollNanos < 0 || ledger.calledThrough() >= ledger.position()) {
       return null;
     }
-    nextLookNanos = nowNanos + LOOK_NANOS;
-    overdue.advance(ledger.position(), PATIENCE_NANOS, nowNanos);
+    nextPollNanos = nowNanos + POLL_NANOS;
+    overdue.advance(ledger.position(), TIMEOUT_NANOS, nowNanos);
     if (proposed || nowNanos - nextCallNanos < 0) {
       return null;
     }
@@ -54,7 +54,7 @@ public final class RollCaller {
     nextCallNanos = last < ready ? nowNanos : nowNanos + SPACING_NANOS;
     proposed = true;
     RollCall.Builder call = RollCall.newBuilder().setFirst(first).setLast(last);
-    hosts.all().forEach(table -> table.explain(call));
+    hosts.all().forEach(host -> host.explain(call));
     return call.addAllSilent(Sealer.departures(ledger, first, last));
   }
 
@@ -64,19 +64,17 @@ public final class RollCaller {
 
   private long readyThrough() {
     long ready = ledger.position();
-    for (HostState table : hosts.all()) {
-      ready = Math.min(ready, Math.max(table.answeredThrough(), overdue.get()));
+    for (HostState host : hosts.all()) {
+      ready = Math.min(ready, Math.max(host.answeredThrough(), overdue.get()));
     }
     return ready;
   }
 
-  /**
-   * A table is silent for a whole roll call or not at all, so one ends where a table fell silent.
-   */
+  /** A host is silent for a whole roll call or not at all, so one ends where a host fell silent. */
   private long firstCut(long first, long ready) {
     long last = ready;
-    for (HostState table : hosts.all()) {
-      last = table.answeredThrough() >= first ? Math.min(last, table.answeredThrough()) : last;
+    for (HostState host : hosts.all()) {
+      last = host.answeredThrough() >= first ? Math.min(last, host.answeredThrough()) : last;
     }
     return last;
   }

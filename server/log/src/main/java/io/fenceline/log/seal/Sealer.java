@@ -19,7 +19,7 @@ import java.util.TreeSet;
  * is true, so a seal is right however late it commits, and whichever leader proposed it.
  */
 public final class Sealer {
-  /** Keeps one log entry small when thousands of tables expire together. */
+  /** Keeps one log entry small when thousands of hosts expire together. */
   private static final int EXCEPTIONS_PER_ENTRY = 100_000;
 
   private final Ledger ledger;
@@ -35,18 +35,18 @@ public final class Sealer {
     long first = candidates.span().lowerEndpoint();
     long through = ledger.position();
     NavigableSet<Long> cuts = new TreeSet<>();
-    for (HostState table : hosts.all()) {
-      // Reading a table's leases is half of this loop's cost, and few tables need it.
-      boolean holdsNothing = table.accountedThrough() >= through && table.laggards().isEmpty();
-      long expired = holdsNothing ? 0 : table.expiredThrough(nowNanos);
-      through = Math.min(through, Math.max(table.accountedThrough(), expired));
+    for (HostState host : hosts.all()) {
+      // Reading a host's leases is half of this loop's cost, and few hosts need it.
+      boolean holdsNothing = host.accountedThrough() >= through && host.laggards().isEmpty();
+      long expired = holdsNothing ? 0 : host.expiredThrough(nowNanos);
+      through = Math.min(through, Math.max(host.accountedThrough(), expired));
       if (through < first) {
         return List.of();
       }
-      if (through > table.reportedThrough()) {
-        cuts.add(table.reportedThrough() + 1);
+      if (through > host.reportedThrough()) {
+        cuts.add(host.reportedThrough() + 1);
       }
-      for (Laggard laggard : table.laggards()) {
+      for (Laggard laggard : host.laggards()) {
         for (long held : laggard.getHeldList()) {
           if (held > expired) {
             candidates.remove(Ledger.positions(held, held));
@@ -67,8 +67,8 @@ public final class Sealer {
     if (!ledger.open().contains(position)) {
       return progress.setSealed(true).build();
     }
-    for (HostState table : hosts.all()) {
-      table.explain(position, position <= table.expiredThrough(nowNanos), progress);
+    for (HostState host : hosts.all()) {
+      host.explain(position, position <= host.expiredThrough(nowNanos), progress);
     }
     departures(ledger, position, position)
         .forEach(f -> progress.putComponents(f.getComponent(), f.getCause()));
@@ -86,7 +86,7 @@ public final class Sealer {
         long end = cut == null ? range.upperEndpoint() : Math.min(cut, range.upperEndpoint());
         Seal.Builder seal =
             Seal.newBuilder().setFirst(first).setLast(end - 1).setBlockedAtHost(true);
-        hosts.all().forEach(table -> table.explain(seal));
+        hosts.all().forEach(host -> host.explain(seal));
         seal.addAllFenced(departures(ledger, first, end - 1));
         exceptions += 1 + seal.getFencedCount() + seal.getExpiredTablesCount();
         seals.add(seal.build());

@@ -136,7 +136,7 @@ class ContainersIT extends OnSite {
             "--enable-native-access=ALL-UNNAMED",
             "-XX:+EnableDynamicAgentLoading",
             "-cp",
-            "/opt/fenceline/build/lib/*:/opt/fenceline/acceptance/target/test-classes",
+            "/opt/fenceline/build/lib/*:/opt/fenceline/verification/acceptance/target/test-classes",
             ComponentMain.class.getName(),
             SHARED,
             name);

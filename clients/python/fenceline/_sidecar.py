@@ -1,5 +1,6 @@
 """The package's entry point."""
 
+import io
 import os
 import stat
 import time
@@ -50,6 +51,10 @@ class Sidecar:
         4 MiB goes in pieces, and a refusal leaves the earlier ones in the file.
         """
         request = {"tickets": listed(tickets), "pid": os.getpid()}
+        buffer = file.buffer if isinstance(file, io.TextIOWrapper) else file
+        raw = buffer.raw if isinstance(buffer, (io.BufferedWriter, io.BufferedRandom)) else buffer
+        if not isinstance(raw, io.FileIO):
+            raise ValueError("not a file from open(): the data would go past its encoder")
         descriptor = file.fileno()
         if not stat.S_ISREG(os.fstat(descriptor).st_mode):
             raise ValueError("not a regular file: a pipe or socket would pass the data on later")

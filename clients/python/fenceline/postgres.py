@@ -1,6 +1,7 @@
 """Transactions on psycopg 3 whose commit the server refuses if it comes late."""
 
 import itertools
+import re
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import Any
@@ -13,6 +14,8 @@ from ._api import Error, Revoked, listed
 from ._sidecar import Sidecar
 
 Parameters = Sequence[Any] | Mapping[str, Any] | None
+
+_TICKET = re.compile(r"fl1_[\w-]{32}")
 
 
 class CommitMissed(Error):
@@ -46,6 +49,7 @@ class Database:
         self._api = sidecar._api
         self._connection = connection
         self._tickets: list[str] = []
+        self._written: set[str] = set()
 
     @contextmanager
     def transaction(self, tickets: Iterable[str]) -> Iterator[None]:
@@ -60,18 +64,21 @@ class Database:
         # Inside this, psycopg refuses a commit of the caller's own.
         with _without_values(), self._connection.transaction():
             self._tickets = own
+            self._written = set()
             try:
                 yield
             finally:
                 self._tickets = []
             if self._connection.info.transaction_status == TransactionStatus.IDLE:
                 raise Error("the block ended the transaction itself, which nothing checked")
-            self._commit(own, protocol)
+            self._commit(list(self._written.union(own)), protocol)
 
     def write(self, statement: str, parameters: Parameters = None) -> int:
         """Changes a protected table inside `transaction`, and returns the number of rows."""
         if not self._tickets:
             raise Error("write to a protected table inside Database.transaction")
+        # The commit also needs the tickets that the rows carry.
+        self._written.update(_TICKET.findall(f"{statement} {parameters!r}"))
         with _without_values(), self._admitted(statement, write=True):
             return self._connection.execute(statement, parameters).rowcount
 

@@ -1,5 +1,6 @@
 """The package's calls against a running sidecar and database, which PythonIT provides."""
 
+import gzip
 import os
 import re
 import unittest
@@ -51,6 +52,8 @@ class Files(unittest.TestCase):
         self.assertRaisesRegex(ValueError, "not a ticket", sidecar.find_revoked, ["nonsense"])
         self.assertRaisesRegex(TypeError, "list", http.header, LIVE[0])
         self.assertRaisesRegex(ValueError, "one line", http.line, b"a\nb", LIVE)
+        with gzip.open(EXPORTS / "packed.gz", "wb") as packed:
+            self.assertRaisesRegex(ValueError, "encoder", sidecar.write, packed, b"x", LIVE)
         reading, writing = os.pipe()
         with open(reading, "rb"), open(writing, "wb") as pipe:
             self.assertRaisesRegex(ValueError, "regular", sidecar.write, pipe, b"x", LIVE)
@@ -68,6 +71,12 @@ class Postgres(unittest.TestCase):
         self.addCleanup(self.connection.close)
         self.database = Database(sidecar, self.connection)
 
+    def store_revoked(self, key: int) -> None:
+        """Stands for a row whose ticket was revoked after its commit."""
+        with self.connection.transaction():
+            self.connection.execute("SELECT fenceline_guard.admit('results')")
+            self.connection.execute(INSERT, [key, LIVE + DEAD])
+
     def stored(self, key: int) -> int:
         return len(self.database.select("SELECT * FROM results WHERE id = %s", [key]))
 
@@ -76,7 +85,7 @@ class Postgres(unittest.TestCase):
             self.connection.autocommit = autocommit
             with self.database.transaction(LIVE):
                 self.database.write(INSERT, [1, LIVE])
-                self.database.write(INSERT, [1, LIVE + DEAD])
+            self.store_revoked(1)
         self.assertEqual(self.stored(1), 2)
 
     def test_nothing_is_worked_out_from_revoked_rows(self) -> None:
@@ -92,18 +101,25 @@ class Postgres(unittest.TestCase):
             self.database.write("INSERT INTO landed SELECT id FROM results")
 
     def test_an_error_quotes_no_value(self) -> None:
-        with self.database.transaction(LIVE):
-            self.database.write(INSERT, [4711, DEAD])
+        self.store_revoked(4711)
         with self.assertRaises(psycopg.errors.InvalidTextRepresentation) as caught:
             self.database.select("SELECT id::text::bool, tickets FROM results WHERE id > 4000")
         self.assertEqual(str(caught.exception), "SQL state 22P02")
         self.assertIsNone(caught.exception.diag.message_primary)
 
     def test_an_update_keeps_the_tickets_of_old_and_new_data(self) -> None:
+        self.store_revoked(5)
         with self.database.transaction(LIVE):
-            self.database.write(INSERT, [5, DEAD])
             self.database.write("UPDATE results SET tickets = %s WHERE id = 5", [LIVE])
         self.assertEqual(self.stored(5), 0)
+
+    def test_a_row_needs_tickets_of_its_own_that_are_current(self) -> None:
+        with self.assertRaises(fenceline.Revoked), self.database.transaction(LIVE):
+            self.database.write(INSERT, [6, LIVE])
+            self.database.write(INSERT, [6, DEAD])
+        with self.assertRaises(psycopg.Error), self.database.transaction(LIVE):
+            self.database.write(INSERT, [6, []])
+        self.assertEqual(self.stored(6), 0)
 
     def test_a_plain_query_fails_even_after_a_write(self) -> None:
         with self.assertRaisesRegex(psycopg.Error, "not checked"), self.database.transaction(LIVE):

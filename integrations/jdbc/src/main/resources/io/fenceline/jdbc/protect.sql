@@ -80,7 +80,8 @@ BEGIN
       EXECUTE format('CREATE POLICY fenceline_all_rows ON %s USING (true)', part);
     END IF;
     EXECUTE format('DROP POLICY IF EXISTS fenceline ON %s', part);
-    EXECUTE format('CREATE POLICY fenceline ON %s AS RESTRICTIVE USING (fenceline_guard.require_admitted(%L::regclass))', part, part);
+    EXECUTE format('CREATE POLICY fenceline ON %s AS RESTRICTIVE USING (fenceline_guard.require_admitted(%L::regclass))'
+      ' WITH CHECK (fenceline_guard.require_admitted(%2$L::regclass) AND cardinality(tickets) > 0)', part, part);
     EXECUTE format('ALTER TABLE %s ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY', part);
   END LOOP;
   -- Partitions take it from their parent.

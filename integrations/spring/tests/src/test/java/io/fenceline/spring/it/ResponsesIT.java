@@ -199,7 +199,10 @@ class ResponsesIT {
     }
   }
 
-  /** With its default buffering, nginx would take all of the response at once, and hand it on. */
+  /**
+   * With its default buffering, nginx would take all of the response at once, and hand it on. Its
+   * send buffer is fixed, or the kernel could grow its two sockets to hold the response as well.
+   */
   @ParameterizedTest
   @EnumSource
   void aDefaultNginxDoesNotFinishARevokedDownload(Boot boot, @TempDir Path home) throws Exception {
@@ -211,7 +214,7 @@ class ResponsesIT {
         http {
           access_log off; client_body_temp_path tmp; proxy_temp_path tmp;
           fastcgi_temp_path tmp; uwsgi_temp_path tmp; scgi_temp_path tmp;
-          server { listen 127.0.0.1:%d; location / { proxy_pass http://127.0.0.1:%d; } }
+          server { listen 127.0.0.1:%d sndbuf=64k; location / { proxy_pass http://127.0.0.1:%d; } }
         }
         """
             .formatted(port, site.app(boot).port));

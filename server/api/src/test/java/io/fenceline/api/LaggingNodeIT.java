@@ -1,5 +1,7 @@
 package io.fenceline.api;
 
+import io.fenceline.client.Grant;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -17,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A token is withdrawn while a node is paused, and then used on that node as it wakes. */
+/** Something changes while a node is paused, and that node is asked about it as it wakes. */
 @Timeout(180)
 class LaggingNodeIT {
   private static final String GRANT = "{\"patient\":\"new\",\"app\":\"a\",\"scope\":\"s\"}";
@@ -34,18 +36,14 @@ class LaggingNodeIT {
           "POST /v1/compactions", "");
 
   @Test
-  void itGetsNoAnswerAndHasNoEffect(@TempDir Path directory) throws Exception {
+  void aWithdrawnTokenGetsNoAnswerAndHasNoEffect(@TempDir Path directory) throws Exception {
     try (Cluster cluster = new Cluster(directory, 3)) {
-      Map<String, NodeProcess> nodes = new HashMap<>();
-      for (String name : List.of("n1", "n2", "n3")) {
-        nodes.put(name, cluster.closing(NodeProcess.start(cluster.files.configFile(name))));
-      }
+      Map<String, NodeProcess> nodes = startAll(cluster);
       FencelineClient client = cluster.client(cluster.files.profile().withPatience(Cluster.START));
       client.revoke(Targets.patient("alice")).await();
 
       for (boolean leader : List.of(false, true, false, true)) {
-        Status status = await().until(() -> client.status().join(), now -> now.leader() != null);
-        String paused = leader ? status.leader() : status.leader().equals("n1") ? "n2" : "n1";
+        String paused = pick(client, leader);
         Token token = cluster.files.issueToken("lost", Role.ORDINARY);
         Http http = Http.to(cluster.files, paused, HttpClient.Version.HTTP_1_1).as(token.text());
         await().atMost(Cluster.START).until(() -> http.get("/v1/receipts/1").status() == 200);
@@ -74,6 +72,69 @@ class LaggingNodeIT {
       assertThat(client.lookUp(Targets.grant("new", "a", "s")).join().ticket()).isNull();
       assertThat(client.revoke(Targets.patient("last")).await().id()).isEqualTo(2);
     }
+  }
+
+  @Test
+  void noReadMissesARevoke(@TempDir Path directory) throws Exception {
+    try (Cluster cluster = new Cluster(directory, 3)) {
+      Map<String, NodeProcess> nodes = startAll(cluster);
+      FencelineClient client = cluster.client(cluster.files.profile().withPatience(Cluster.START));
+      for (int round = 0; round < 4; round++) {
+        String patient = "p" + round;
+        FencelineClient.await(client.grant(Grant.of(patient, "a", "s")));
+        String paused = pick(client, round % 2 == 1);
+        Http http = Http.to(cluster.files, paused, HttpClient.Version.HTTP_1_1);
+        String named = "{'patient':'" + patient + "'";
+        List<Read> reads =
+            List.of(
+                new Read("/v1/lookups", named + ",'app':'a','scope':'s'}", "/epoch", "1"),
+                new Read("/v1/grants/list", named + "}", "/grants/0/live", "false"),
+                new Read("/v1/revokes/preview", "{'targets':[" + named + "}]}", "/ended", "0"),
+                new Read("/v1/searches", named + "}", "/receipts/0/target/patient", patient));
+        // Each leaves a connection open, so that its next request waits in the node's socket.
+        await()
+            .atMost(Cluster.START)
+            .until(() -> ask(http, reads).stream().allMatch(each -> each.join().status() == 200));
+
+        nodes.get(paused).signal("STOP");
+        client.revoke(Targets.patient(patient)).await();
+        List<CompletableFuture<Http.Response>> replies = ask(http, reads);
+        nodes.get(paused).signal("CONT");
+
+        // Those that the node answers after it has caught up are held to the same rule.
+        for (int fresh = 0; fresh < reads.size(); replies = ask(http, reads)) {
+          fresh = 0;
+          for (int i = 0; i < reads.size(); i++) {
+            Http.Response reply = replies.get(i).join();
+            if (reply.status() != 503) {
+              assertThat(reply.json().at(reads.get(i).field).asText())
+                  .as("%s", reply.raw().body())
+                  .isEqualTo(reads.get(i).afterRevoke);
+              fresh++;
+            }
+          }
+        }
+      }
+    }
+  }
+
+  private record Read(String path, String body, String field, String afterRevoke) {}
+
+  private static List<CompletableFuture<Http.Response>> ask(Http http, List<Read> reads) {
+    return reads.stream().map(read -> http.sendAsync("POST", read.path, read.body)).toList();
+  }
+
+  private static Map<String, NodeProcess> startAll(Cluster cluster) throws IOException {
+    Map<String, NodeProcess> nodes = new HashMap<>();
+    for (String name : List.of("n1", "n2", "n3")) {
+      nodes.put(name, cluster.closing(NodeProcess.start(cluster.files.configFile(name))));
+    }
+    return nodes;
+  }
+
+  private static String pick(FencelineClient client, boolean leader) {
+    Status status = await().until(() -> client.status().join(), now -> now.leader() != null);
+    return leader ? status.leader() : status.leader().equals("n1") ? "n2" : "n1";
   }
 
   private static RawCaller connected(Http http) throws IOException {

@@ -14,21 +14,21 @@ import java.util.concurrent.TimeUnit;
  * that were withdrawn long ago.
  */
 final class CatchUp {
-  /** Puts a marker in the log, which the answer names. */
+  /** Its answer names the last entry that the leader had applied after the call came. */
   static final Call SYNC =
       Call.newBuilder()
           .setRequest(Request.newBuilder().setSync(SyncRequest.getDefaultInstance()))
           .build();
 
-  private static final long NO_MARKER = Long.MAX_VALUE;
+  private static final long UNKNOWN = Long.MAX_VALUE;
 
-  /** An ordinary election is over sooner, and should not cost callers another commit. */
+  /** An ordinary election is over sooner, and should not cost callers another round trip. */
   private static final long CUT_OFF_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private volatile boolean done;
   private long ledNanos;
   private boolean asking;
-  private long marker = NO_MARKER;
+  private long readIndex = UNKNOWN;
 
   /** Any thread may call. */
   boolean isDone() {
@@ -39,15 +39,15 @@ final class CatchUp {
   void step(Core core, Ledger ledger, boolean hasLeader, long nowNanos) {
     if (nowNanos - ledNanos > CUT_OFF_NANOS) {
       done = false;
-      marker = NO_MARKER;
+      readIndex = UNKNOWN;
     }
     if (!hasLeader) {
       return;
     }
     ledNanos = nowNanos;
-    if (core.leads() || ledger.holds(marker)) {
+    if (core.leads() || ledger.holds(readIndex)) {
       done = true;
-    } else if (!done && !asking && marker == NO_MARKER) {
+    } else if (!done && !asking && readIndex == UNKNOWN) {
       asking = true;
       core.callAnyRelease(SYNC, this::answered);
     }
@@ -55,6 +55,6 @@ final class CatchUp {
 
   private void answered(Reply reply) {
     asking = false;
-    marker = reply.hasAnswer() ? reply.getAnswer().getIndex() : NO_MARKER;
+    readIndex = reply.hasAnswer() ? reply.getAnswer().getIndex() : UNKNOWN;
   }
 }

@@ -9,17 +9,17 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells callers when this node has applied all that was committed before they asked. It commits a
- * marker and waits for it, so it rests on the majority and on no clock. One marker is out at a
- * time, and all who ask meanwhile share the next.
+ * Tells callers when this node has applied all that was committed before they asked. It asks the
+ * leader for a read index and waits for that entry, so it rests on the majority and on no clock. One
+ * question is out at a time, and all who ask meanwhile share the next.
  */
 final class ReadBarrier {
-  private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final class Round {
     final CompletableFuture<Void> passed;
     final long beganNanos;
-    long marker = Long.MAX_VALUE;
+    long readIndex = Long.MAX_VALUE;
 
     Round(CompletableFuture<Void> passed, long beganNanos) {
       this.passed = passed;
@@ -28,7 +28,7 @@ final class ReadBarrier {
 
     void answered(Reply reply) {
       if (reply.hasAnswer()) {
-        marker = reply.getAnswer().getIndex();
+        readIndex = reply.getAnswer().getIndex();
       } else {
         fail(reply.getRejection().getReason());
       }
@@ -58,9 +58,9 @@ final class ReadBarrier {
 
   /** The core's thread calls this after each step. */
   void step(Core core, Ledger ledger, long nowNanos) {
-    if (round != null && ledger.holds(round.marker)) {
+    if (round != null && ledger.holds(round.readIndex)) {
       round.passed.complete(null);
-    } else if (round != null && nowNanos - round.beganNanos > PATIENCE_NANOS) {
+    } else if (round != null && nowNanos - round.beganNanos > TIMEOUT_NANOS) {
       round.fail("this node lags behind the log");
     }
     if (round == null || round.passed.isDone()) {

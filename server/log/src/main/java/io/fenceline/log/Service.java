@@ -18,9 +18,10 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface Service {
   /**
-   * Has the leader commit a request. Always completes normally, within 2 s of going unanswered.
+   * Has the leader commit a request, or answer a read linearizably. Always completes normally,
+   * within 2 s of going unanswered.
    *
-   * @param token the id of the caller's token. A leader that commits the request has applied every
+   * @param token the id of the caller's token. A leader that serves the request has applied every
    *     withdrawal that was confirmed before it, and refuses a withdrawn token.
    */
   CompletableFuture<Answer> submit(Request request, String token);

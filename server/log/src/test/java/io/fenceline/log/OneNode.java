@@ -1,5 +1,6 @@
 package io.fenceline.log;
 
+import java.util.function.Supplier;
 import io.fenceline.base.Clock;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.base.TicketTags;
@@ -55,6 +56,7 @@ final class OneNode implements ReplicatedLog, Clock {
       (_, _) -> {
         throw new AssertionError("a lone node has nobody to send to");
       };
+  Supplier<CompletableFuture<Void>> majority = () -> CompletableFuture.completedFuture(null);
   String leader = "n1";
   List<NodeView> members = List.of(new NodeView("n1", "localhost:1", true, null));
   List<String> offeredTo = List.of();
@@ -249,6 +251,11 @@ final class OneNode implements ReplicatedLog, Clock {
   @Override
   public void propose(long proposedTerm, byte[] entry, Object proposal) {
     entries.add(new Replica.Entry(entries.size() + 1, ByteBuffer.wrap(entry), proposal));
+  }
+
+  @Override
+  public CompletableFuture<Void> readIndex() {
+    return majority.get();
   }
 
   @Override

@@ -186,8 +186,8 @@ class UpgradeTest extends OnOneNode {
   }
 
   private GrantState lookUp(Target grant) {
-    return ask(Request.newBuilder().setLookup(LookupRequest.newBuilder().addTargets(grant)).build())
-        .getGrants(0);
+    var lookup = Request.newBuilder().setLookup(LookupRequest.newBuilder().addTargets(grant));
+    return state.ledger().read(Requests.canonical(lookup.build())).getGrants(0);
   }
 
   private Answer ask(Request request) {

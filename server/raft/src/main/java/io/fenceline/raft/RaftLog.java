@@ -217,6 +217,11 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public CompletableFuture<Void> readIndex() {
+    return jraft.readIndex();
+  }
+
+  @Override
   public void send(String node, byte[] message) {
     if (message.length > MAX_BYTES) {
       throw new IllegalArgumentException(

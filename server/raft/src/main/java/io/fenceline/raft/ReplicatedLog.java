@@ -15,6 +15,13 @@ public interface ReplicatedLog extends AutoCloseable {
    */
   void propose(long term, byte[] entry, Object proposal);
 
+  /**
+   * Raft's ReadIndex, which writes nothing. Completes once a majority has confirmed, after this
+   * call, that this node leads, and the {@link Replica} has been given every entry that was
+   * committed before it. Fails within 2 s otherwise.
+   */
+  CompletableFuture<Void> readIndex();
+
   /** Sends to another node's {@link Replica#received}, in order, or drops the message. */
   void send(String node, byte[] message);
 

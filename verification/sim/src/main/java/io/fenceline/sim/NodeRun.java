@@ -199,6 +199,11 @@ final class NodeRun implements ReplicatedLog {
   }
 
   @Override
+  public CompletableFuture<Void> readIndex() {
+    throw new IllegalStateException("simulated clients only grant and revoke");
+  }
+
+  @Override
   public void send(String to, byte[] message) {
     Node other = world.node(to);
     PeerMessage parsed;

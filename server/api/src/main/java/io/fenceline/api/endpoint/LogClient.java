@@ -43,7 +43,7 @@ public record LogClient(Service service) {
         throw refusal(answer.getRejection());
       }
       if (answer.getIndex() != 0) {
-        call.wasCommitted();
+        call.wasConfirmed();
       }
       return answer;
     });

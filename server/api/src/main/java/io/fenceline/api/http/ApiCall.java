@@ -31,7 +31,7 @@ public final class ApiCall {
   private final long arrivedNanos = Clock.system().bootNanos();
   private RequestKind kind;
   private int places = 1;
-  private boolean committed;
+  private boolean confirmed;
   private long heldBytes;
   private long heldBodyBytes;
 
@@ -86,14 +86,14 @@ public final class ApiCall {
     return taken;
   }
 
-  /** The log has committed a request of this call's, and so its token was good when it arrived. */
-  public void wasCommitted() {
-    committed = true;
+  /** A majority has confirmed a request of this call's, and so its token was good when it arrived. */
+  public void wasConfirmed() {
+    confirmed = true;
   }
 
   /** Whether the majority has shown the token to be good at a moment no longer ago than this. */
   boolean isVouchedForWithin(long nanos) {
-    return committed && Clock.system().bootNanos() - arrivedNanos < nanos;
+    return confirmed && Clock.system().bootNanos() - arrivedNanos < nanos;
   }
 
   boolean hasToken() {

@@ -1,5 +1,6 @@
 package io.fenceline.log.core;
 
+import io.fenceline.log.intake.Reads;
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import io.fenceline.base.Clock;
@@ -151,7 +152,7 @@ public final class Core {
     election = null;
     leader =
         new Leader(
-            term, log, setting.time(), setting.reader(), ledger, hosts, stages, clock.bootNanos());
+            term, log, setting.time(), setting.reader(), ledger, hosts, stages, new Reads(log, ledger, setting.thread()), clock.bootNanos());
     if (!ledger.founded()) {
       byte[] secret = new byte[32];
       setting.random().nextBytes(secret);

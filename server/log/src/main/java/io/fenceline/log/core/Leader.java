@@ -1,5 +1,7 @@
 package io.fenceline.log.core;
 
+import io.fenceline.protocol.pb.SyncRequest;
+import io.fenceline.log.intake.Reads;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.fenceline.log.feed.Placement;
@@ -86,6 +88,7 @@ final class Leader {
   private final StageTimers stages;
   private final Intake intake;
   private final RequestWeigher weigher;
+  private final Reads reads;
   private final RevokeGatherer gatherer = new RevokeGatherer(this::order);
   private final RangeSet<Long> sealing = TreeRangeSet.create();
   private final Map<HostState, Asked> renewals = new LinkedHashMap<>();
@@ -104,6 +107,7 @@ final class Leader {
       Ledger ledger,
       HostStates hosts,
       StageTimers stages,
+      Reads reads,
       long nowNanos) {
     this.term = term;
     this.log = log;
@@ -115,6 +119,7 @@ final class Leader {
     this.rollCaller = new RollCaller(ledger, hosts, nowNanos);
     this.expirer = new Expirer(ledger, time, this::propose);
     this.stages = stages;
+    this.reads = reads;
     this.intake = new Intake(this::admit, this::refuse, hosts::keepsUp, nowNanos);
     this.weigher = new RequestWeigher(ledger.loads(), intake);
     this.lastRenewalsNanos = nowNanos - RENEWAL_SPACING_NANOS;
@@ -125,6 +130,7 @@ final class Leader {
   /** Ends the term. What has not been proposed yet is abandoned with the rest. */
   void stop() {
     gatherer.flush();
+    reads.stop();
   }
 
   Sealer sealer() {
@@ -147,15 +153,12 @@ final class Leader {
 
   private void refuse(Intake.PendingRequest pending) {
     stages.overloaded();
-    pending
-        .reply()
-        .accept(Calls.rejected(Rejection.Kind.KIND_OVERLOADED, "the log is at its capacity"));
+    pending.reply().accept(Reply.newBuilder().setRejection(Intake.AT_CAPACITY).build());
   }
 
   private void admit(Intake.PendingRequest pending) {
-    gatherer.add(
-        pending.request(),
-        pending.weight(),
+    Request request = pending.request();
+    Consumer<@Nullable Answer> then =
         answer -> {
           intake.settled(pending);
           pending
@@ -164,7 +167,17 @@ final class Leader {
                   answer == null
                       ? Calls.unavailable("the leader lost its majority")
                       : Reply.newBuilder().setAnswer(answer).build());
-        });
+        };
+    if (!Requests.isRead(request)) {
+      gatherer.add(request, pending.weight(), then);
+    } else if (ledger.isUpgraded()) {
+      reads.add(request, then);
+    } else {
+      // Only an entry brings an earlier release's rows to the form that reads need.
+      order(
+          Request.newBuilder().setSync(SyncRequest.getDefaultInstance()).build(),
+          answer -> then.accept(answer == null ? null : ledger.read(request)));
+    }
   }
 
   private void order(Request request, Consumer<@Nullable Answer> then) {
@@ -221,6 +234,7 @@ final class Leader {
       evict(nowNanos);
     }
     intake.step(nowNanos);
+    reads.step();
     gatherer.flush();
   }
 

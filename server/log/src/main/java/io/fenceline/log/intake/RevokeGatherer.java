@@ -83,7 +83,7 @@ public final class RevokeGatherer {
     if (whole == null || whole.hasRejection()) {
       // The whole was too heavy by the time that it was applied, which its parts need not be.
       boolean others = whole != null && group.members.size() > 1;
-      return others ? overloaded() : whole;
+      return others ? Answer.newBuilder().setRejection(Intake.AT_CAPACITY).build() : whole;
     }
     Answer.Builder own = Answer.newBuilder();
     if (member.request.hasGroup()) {
@@ -93,15 +93,6 @@ public final class RevokeGatherer {
       own.mergeFrom(whole.getEach(member.first));
     }
     return own.setEvent(whole.getEvent()).setIndex(whole.getIndex()).build();
-  }
-
-  private static Answer overloaded() {
-    return Answer.newBuilder()
-        .setRejection(
-            Rejection.newBuilder()
-                .setKind(Rejection.Kind.KIND_OVERLOADED)
-                .setReason("the log is at its capacity"))
-        .build();
   }
 
   private static RevokeGroup groupOf(RevokeRequest single) {

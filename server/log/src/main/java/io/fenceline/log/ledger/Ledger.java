@@ -209,6 +209,24 @@ public final class Ledger {
     return answer.setEvent(head.getEvent()).setIndex(index).build();
   }
 
+  /** Answers a read from the state as it is. Only once {@link #isUpgraded}. */
+  public Answer read(Request request) {
+    Answer.Builder answer = Answer.newBuilder();
+    Rejection excess = RequestCosts.excess(loads.of(request, Map.of()));
+    if (excess != null) {
+      answer.setRejection(excess);
+    } else if (request.hasLookup()) {
+      answer.addAllGrants(grants.lookup(request.getLookup().getTargetsList()));
+    } else if (request.hasList()) {
+      answer.addAllListed(grants.list(request.getList()));
+    } else if (request.hasPreview()) {
+      List<RevokedItem> items = revokes.preview(request.getPreview().getTargetsList());
+      answer.setTally(Revokes.tally(items));
+      items.forEach(item -> answer.addLive(item.getEnded()));
+    }
+    return answer.setEvent(head.getEvent()).setIndex(head.getAppliedIndex()).build();
+  }
+
   public boolean founded() {
     return head.hasFounded() && !head.getRestoring();
   }
@@ -361,34 +379,18 @@ public final class Ledger {
             grant(request.getGrant().getItemsList(), ordered.getOrdered(), answer, answered);
         case REVOKE -> revoke(request.getRevoke(), ahead, ordered.getOrdered(), answer, answered);
         case GROUP -> revoke(request.getGroup(), ahead, ordered.getOrdered(), answer);
-        case LOOKUP, PREVIEW, LIST -> {
-          if (answered) {
-            query(request, answer);
-          }
-        }
         case SETTING -> set(request.getSetting());
         case DECLARE -> registry.declare(request.getDeclare());
         case MANIFEST ->
             emit(
                 Event.newBuilder()
                     .setManifest(request.getManifest().toBuilder().setAt(ordered.getOrdered())));
-        case SYNC -> {}
+        // Older logs hold reads.
+        case LOOKUP, PREVIEW, LIST, SYNC -> {}
         case KIND_NOT_SET -> throw new IllegalStateException("a request is of an unknown kind");
       }
     } catch (Rejected e) {
       answer.setRejection(e.rejection());
-    }
-  }
-
-  private void query(Request request, Answer.Builder answer) {
-    if (request.hasLookup()) {
-      answer.addAllGrants(grants.lookup(request.getLookup().getTargetsList()));
-    } else if (request.hasList()) {
-      answer.addAllListed(grants.list(request.getList()));
-    } else {
-      List<RevokedItem> items = revokes.preview(request.getPreview().getTargetsList());
-      answer.setTally(Revokes.tally(items));
-      items.forEach(item -> answer.addLive(item.getEnded()));
     }
   }
 

@@ -16,6 +16,11 @@ public final class Requests {
     return request.hasRevoke() || request.hasGroup();
   }
 
+  /** Whether it changes nothing, and so needs no log entry. */
+  public static boolean isRead(Request request) {
+    return request.hasLookup() || request.hasPreview() || request.hasList() || request.hasSync();
+  }
+
   public static List<Target> targets(Request request) {
     return switch (request.getKindCase()) {
       case GRANT -> Lists.transform(request.getGrant().getItemsList(), GrantItem::getTarget);

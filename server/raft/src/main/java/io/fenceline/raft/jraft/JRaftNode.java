@@ -1,5 +1,8 @@
 package io.fenceline.raft.jraft;
 
+import com.alipay.sofa.jraft.option.ReadOnlyOption;
+import com.alipay.sofa.jraft.closure.ReadIndexClosure;
+import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.StateMachine;
@@ -227,6 +230,22 @@ public final class JRaftNode {
             .build();
     return node.handleAppendEntriesRequest(heartbeat, null) instanceof AppendEntriesResponse answer
         && answer.getSuccess();
+  }
+
+  /** Asks a majority each time. A leader's lease would rest on clocks and on no pause. */
+  public CompletableFuture<Void> readIndex() {
+    return await(
+        "confirm the lead",
+        done ->
+            node.readIndex(
+                ReadOnlyOption.ReadOnlySafe,
+                new byte[0],
+                new ReadIndexClosure() {
+                  @Override
+                  public void run(Status status, long index, byte[] context) {
+                    done.run(status);
+                  }
+                }));
   }
 
   /** Completes once the library's threads have ended. */

@@ -1,0 +1,58 @@
+package io.fenceline.log.intake;
+
+import io.fenceline.log.ledger.Ledger;
+import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.Request;
+import io.fenceline.raft.ReplicatedLog;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers one term's reads from the leader's ledger, linearizably and without a log entry. Each
+ * waits for a ReadIndex round that began after it came. One round is out at a time, and all who ask
+ * meanwhile share the next.
+ */
+public final class Reads {
+  private record Read(Request request, Consumer<@Nullable Answer> then) {}
+
+  private final ReplicatedLog log;
+  private final Ledger ledger;
+  private final Executor thread;
+  private final Deque<Read> waiting = new ArrayDeque<>();
+  private int inRound;
+
+  /** Takes the core's thread, which must run tasks and committed entries in the order given. */
+  public Reads(ReplicatedLog log, Ledger ledger, Executor thread) {
+    this.log = log;
+    this.ledger = ledger;
+    this.thread = thread;
+  }
+
+  /** The answer is null if no majority confirms that this node leads. */
+  public void add(Request request, Consumer<@Nullable Answer> then) {
+    waiting.add(new Read(request, then));
+  }
+
+  public void step() {
+    if (inRound == 0 && !waiting.isEmpty()) {
+      inRound = waiting.size();
+      var _ = log.readIndex().whenComplete((_, cause) -> thread.execute(() -> end(cause == null)));
+    }
+  }
+
+  /** Ends the term. A snapshot may replace the ledger after this. */
+  public void stop() {
+    inRound = waiting.size();
+    end(false);
+  }
+
+  private void end(boolean confirmed) {
+    for (; inRound > 0; inRound--) {
+      Read read = waiting.remove();
+      read.then().accept(confirmed ? ledger.read(read.request()) : null);
+    }
+  }
+}

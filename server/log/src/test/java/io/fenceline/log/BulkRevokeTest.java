@@ -27,6 +27,7 @@ class BulkRevokeTest extends OnOneNode {
     node.pass(100);
     assertThat(first.resultNow().hasAnswer()).isTrue();
     assertThat(node.revoke(LABS)).isEqualTo(Limits.BATCH_ITEMS + 1);
+    assertThat(node.ask(OneNode.granting(LABS, 1)).getGrantsCount()).isOne();
     assertThat(second).isNotDone();
 
     Report.Builder report = Report.newBuilder().setSequence(1).setThrough(node.ledger.position());

@@ -80,13 +80,17 @@ class WeightsTest extends OnOneNode {
     node.pass(grantsAreApplied ? 1 : 0);
     assertThat(granted.isDone()).isEqualTo(grantsAreApplied);
 
-    long admitted =
+    int before = node.entries.size();
+    long open =
         Stream.generate(() -> node.offer(revoking("", WHOLE)))
             .limit(4_000)
             .filter(reply -> !reply.isDone())
             .count();
+    node.core.step();
 
-    assertThat(admitted).isBetween(50L, 100L);
+    int admitted = node.entries.size() - before;
+    assertThat(admitted).isBetween(50, 100);
+    assertThat(open - admitted).as("queued outside the log").isEqualTo(32);
     assertThat(node.offer(revoking("", OTHER))).isNotDone();
   }
 

@@ -1,6 +1,9 @@
 package io.fenceline.log.intake;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.fenceline.log.ledger.Requests;
+import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Reply;
 import io.fenceline.protocol.pb.Request;
 import java.util.ArrayDeque;
@@ -9,43 +12,51 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Decides when a request goes into the log. Entries are applied in order, so what is let in is what
- * a later revoke or renewal waits behind. Work is weighed in items: see {@link RequestWeigher}.
+ * The leader's admission control. Entries are applied in order, so whatever is admitted delays
+ * every later revoke and renewal. Work is weighed in items: see {@link RequestWeigher}.
  *
- * <p>A large batch of grants or lookups waits here for its turn, since sending it again would cost
- * more than applying it. So does a large batch of revokes while the hosts are still being fed the
- * last ones: a large fleet takes them in more slowly than the log does, and would fall so far
- * behind as to lose its leases. Every other request goes in at once or is refused.
+ * <p>A small request is admitted or refused at once. A large one queues, since sending it again
+ * would cost more than applying it. While a revoke queues for the log, no grant or lookup passes.
  */
 public final class Intake {
-  /** Work in flight above which revokes are refused. */
-  private static final int REVOKE_BUDGET = 60_000;
+  public static final Rejection AT_CAPACITY =
+      Rejection.newBuilder()
+          .setKind(Rejection.Kind.KIND_OVERLOADED)
+          .setReason("the log is at its capacity")
+          .build();
 
-  /** Further budget for small ones, so that a flood of batches shuts no patient out. */
-  private static final int SMALL_REVOKE_BUDGET = 20_000;
+  private static final int LARGE_ABOVE = 500;
 
-  /** What large revokes get while small ones are about, which wait behind them: two batches. */
+  // Each budget is the most work in flight with which a request of its kind is still admitted.
+
+  /** Small revokes and administration, which a flood of batches must not shut out. */
+  private static final int URGENT_BUDGET = 80_000;
+
+  private static final int LARGE_REVOKE_BUDGET = 60_000;
+
+  /** For large revokes while small ones are coming too, and wait behind them: two batches. */
   private static final int SHARED_REVOKE_BUDGET = 25_000;
 
-  /** Grants and queries are refused earlier, which leaves revokes the rest. */
-  private static final int OTHER_BUDGET = 30_000;
+  private static final int GRANT_BUDGET = 30_000;
 
-  private static final int BULK_ABOVE = 500;
-
-  /** Enough batches in flight to keep the network, the disks and the ledger busy together. */
+  /** Large grants and lookups count apart. This keeps the network, disks and ledger all busy. */
   private static final int BULK_BUDGET = 45_000;
 
-  /** Until this long after a revoke, batches go in one at a time. */
+  /** How long after a revoke more are expected, so that batches leave them capacity. */
   private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private static final int WAITING_BATCHES = 32;
+  private static final int MAX_QUEUED = 32;
 
   /** Well within the time that its caller waits for an answer. */
   private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private static final long FLEET_LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  /** Asking whether the hosts keep up reads the state of each. */
+  private static final long HOSTS_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  /** Whether the hosts can take more, with that many items on their way into the log already. */
+  /**
+   * Whether the hosts can take more, with that many items on their way into the log already. A large
+   * fleet applies revokes more slowly than the log, and could lag until it lost its leases.
+   */
   public interface Hosts {
     boolean keepUp(int itemsInFlight, long nowNanos);
   }
@@ -55,68 +66,56 @@ public final class Intake {
       Request request, int weight, Consumer<Reply> reply, long sinceNanos) {
 
     boolean isLarge() {
-      return weight() > BULK_ABOVE;
+      return weight > LARGE_ABOVE;
     }
 
     boolean isBulk() {
       return !Requests.revokes(request) && isLarge();
     }
+
+    /** Receipts wait for a sync, and the API has few of those open. */
+    boolean yieldsToRevokes() {
+      return request.hasGrant() || (Requests.isRead(request) && !request.hasSync());
+    }
   }
 
   private final Consumer<PendingRequest> admit;
   private final Consumer<PendingRequest> refuse;
-  private final Deque<PendingRequest> waiting = new ArrayDeque<>();
-  private final Deque<PendingRequest> waitingForHosts = new ArrayDeque<>();
   private final Hosts hosts;
-  private long lookedNanos;
+  private final Deque<PendingRequest> largeRevokes = new ArrayDeque<>();
+  private final Deque<PendingRequest> bulk = new ArrayDeque<>();
+  private int inFlight;
   private int bulkInFlight;
-  private int otherInFlight;
-  private long quietFromNanos;
+  private long askHostsNanos;
+  private long noRevokesFromNanos;
   private long noSmallRevokesFromNanos;
 
   /** Whatever is admitted must later be {@link #settled}. */
   public Intake(
       Consumer<PendingRequest> admit, Consumer<PendingRequest> refuse, Hosts hosts, long nowNanos) {
-    this.hosts = hosts;
-    this.lookedNanos = nowNanos;
     this.admit = admit;
     this.refuse = refuse;
-    this.quietFromNanos = nowNanos;
-    this.noSmallRevokesFromNanos = nowNanos;
+    this.hosts = hosts;
+    askHostsNanos = nowNanos;
+    noRevokesFromNanos = nowNanos;
+    noSmallRevokesFromNanos = nowNanos;
   }
 
-  public void offer(PendingRequest pending) {
-    boolean revoke = Requests.revokes(pending.request());
-    if (revoke) {
-      quietFromNanos = pending.sinceNanos() + QUIET_NANOS;
+  void offer(PendingRequest pending) {
+    long nowNanos = pending.sinceNanos();
+    if (Requests.revokes(pending.request())) {
+      noRevokesFromNanos = nowNanos + QUIET_NANOS;
+      noSmallRevokesFromNanos = pending.isLarge() ? noSmallRevokesFromNanos : noRevokesFromNanos;
     }
-    if (revoke && !pending.isLarge()) {
-      noSmallRevokesFromNanos = quietFromNanos;
-    }
-    if (pending.isBulk()) {
-      enqueue(pending, waiting);
-    } else if (pending.isLarge()
-        && !(waitingForHosts.isEmpty() && hosts.keepUp(otherInFlight, pending.sinceNanos()))) {
-      enqueue(pending, waitingForHosts);
-    } else {
-      admitOrRefuse(pending);
-    }
-  }
-
-  private void enqueue(PendingRequest pending, Deque<PendingRequest> queue) {
-    if (queue.size() < WAITING_BATCHES) {
+    Deque<PendingRequest> queue = pending.isBulk() ? bulk : largeRevokes;
+    if (pending.isLarge() && queue.size() < MAX_QUEUED) {
       queue.add(pending);
-    } else {
-      refuse.accept(pending);
-    }
-  }
-
-  private void admitOrRefuse(PendingRequest pending) {
-    if (otherInFlight + pending.weight() > budgetFor(pending)) {
-      refuse.accept(pending);
-    } else {
-      otherInFlight += pending.weight();
+      admitLargeRevokes(nowNanos);
+    } else if (!pending.isLarge() && fits(pending, nowNanos)) {
+      inFlight += pending.weight();
       admit.accept(pending);
+    } else {
+      refuse.accept(pending);
     }
   }
 
@@ -124,50 +123,55 @@ public final class Intake {
     if (pending.isBulk()) {
       bulkInFlight -= pending.weight();
     } else {
-      otherInFlight -= pending.weight();
+      inFlight -= pending.weight();
     }
+    checkState(inFlight >= 0 && bulkInFlight >= 0, "a request was settled twice");
   }
 
   public void step(long nowNanos) {
-    if (nowNanos - lookedNanos >= FLEET_LOOK_NANOS) {
-      lookedNanos = nowNanos;
-      while (hasWaiting(waitingForHosts, nowNanos) && hosts.keepUp(otherInFlight, nowNanos)) {
-        admitOrRefuse(waitingForHosts.removeFirst());
-      }
+    admitLargeRevokes(nowNanos);
+    while (firstFits(bulk, nowNanos) && bulkFits(bulk.getFirst(), nowNanos)) {
+      bulkInFlight += bulk.getFirst().weight();
+      admit.accept(bulk.removeFirst());
     }
-    while (hasWaiting(waiting, nowNanos) && fitsBudget(waiting.getFirst(), nowNanos)) {
-      bulkInFlight += waiting.getFirst().weight();
-      admit.accept(waiting.removeFirst());
+  }
+
+  private void admitLargeRevokes(long nowNanos) {
+    while (firstFits(largeRevokes, nowNanos) && nowNanos - askHostsNanos >= 0) {
+      if (hosts.keepUp(inFlight, nowNanos)) {
+        inFlight += largeRevokes.getFirst().weight();
+        admit.accept(largeRevokes.removeFirst());
+      } else {
+        askHostsNanos = nowNanos + HOSTS_RETRY_NANOS;
+      }
     }
   }
 
   /** First refuses those that have waited too long. */
-  private boolean hasWaiting(Deque<PendingRequest> queue, long nowNanos) {
+  private boolean firstFits(Deque<PendingRequest> queue, long nowNanos) {
     while (!queue.isEmpty() && nowNanos - queue.getFirst().sinceNanos() > MAX_WAIT_NANOS) {
       refuse.accept(queue.removeFirst());
     }
-    return !queue.isEmpty();
+    return !queue.isEmpty() && fits(queue.getFirst(), nowNanos);
   }
 
-  private int budgetFor(PendingRequest pending) {
-    // Receipts wait for these, and the API has few of them open.
-    if (pending.request().hasSync()) {
-      return REVOKE_BUDGET + SMALL_REVOKE_BUDGET;
-    }
-    if (!Requests.revokes(pending.request())) {
-      return OTHER_BUDGET;
+  private boolean fits(PendingRequest pending, long nowNanos) {
+    int after = inFlight + pending.weight();
+    if (pending.yieldsToRevokes()) {
+      // A revoke that waits only for the hosts would gain nothing by their refusal.
+      return after <= GRANT_BUDGET
+          && (largeRevokes.isEmpty() || fits(largeRevokes.getFirst(), nowNanos));
     }
     if (!pending.isLarge()) {
-      return REVOKE_BUDGET + SMALL_REVOKE_BUDGET;
+      return after <= URGENT_BUDGET;
     }
-    return pending.sinceNanos() - noSmallRevokesFromNanos >= 0
-        ? REVOKE_BUDGET
-        : SHARED_REVOKE_BUDGET;
+    boolean shared = nowNanos - noSmallRevokesFromNanos < 0;
+    return after <= (shared ? SHARED_REVOKE_BUDGET : LARGE_REVOKE_BUDGET);
   }
 
-  private boolean fitsBudget(PendingRequest batch, long nowNanos) {
-    boolean quiet = nowNanos - quietFromNanos >= 0;
-    return otherInFlight + batch.weight() <= OTHER_BUDGET
-        && (bulkInFlight == 0 || (quiet && bulkInFlight + batch.weight() <= BULK_BUDGET));
+  /** While revokes are coming, one goes in at a time. */
+  private boolean bulkFits(PendingRequest batch, long nowNanos) {
+    boolean quiet = nowNanos - noRevokesFromNanos >= 0;
+    return bulkInFlight == 0 || (quiet && bulkInFlight + batch.weight() <= BULK_BUDGET);
   }
 }

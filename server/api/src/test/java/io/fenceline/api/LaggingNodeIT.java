@@ -1,11 +1,10 @@
 package io.fenceline.api;
 
-import io.fenceline.client.Grant;
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Grant;
 import io.fenceline.client.Status;
 import io.fenceline.client.Targets;
 import java.io.IOException;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;

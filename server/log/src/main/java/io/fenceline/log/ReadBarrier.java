@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells callers when this node has applied all that was committed before they asked. It asks the
- * leader for a read index and waits for that entry, so it rests on the majority and on no clock. One
- * question is out at a time, and all who ask meanwhile share the next.
+ * leader for a read index and waits for that entry, so it rests on the majority and on no clock.
+ * One question is out at a time, and all who ask meanwhile share the next.
  */
 final class ReadBarrier {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);

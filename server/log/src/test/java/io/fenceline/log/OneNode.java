@@ -1,6 +1,5 @@
 package io.fenceline.log;
 
-import java.util.function.Supplier;
 import io.fenceline.base.Clock;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.base.TicketTags;
@@ -42,6 +41,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** A core on a real store, with a log of one node and a clock that the test moves. */
 final class OneNode implements ReplicatedLog, Clock {

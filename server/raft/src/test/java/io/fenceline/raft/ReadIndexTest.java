@@ -29,8 +29,7 @@ class ReadIndexTest {
       cluster.commit(1);
       Node old = cluster.leader();
       assertThat(old.log.readIndex()).succeedsWithin(SOON);
-      assertThat(cluster.others(old).getFirst().log.readIndex())
-          .completesExceptionallyWithin(SOON);
+      assertThat(cluster.others(old).getFirst().log.readIndex()).completesExceptionallyWithin(SOON);
 
       cluster.isolate(old);
       CompletableFuture<Void> whileItStillLeads = old.log.readIndex();

@@ -25,6 +25,11 @@ public record HistoryReader(LogClient log, History history, Executor workers) {
     return log.submit(call, sync).compose(answer -> held(call, answer.getEvent()));
   }
 
+  /** A repeated key may name receipts that other nodes have already shown as complete. */
+  Future<Void> heldIfRepeated(ApiCall call, boolean repeated, long event) {
+    return repeated ? held(call, event) : Future.succeededFuture();
+  }
+
   Future<Void> held(ApiCall call, long event) {
     return call.await(history.held(event).orTimeout(CATCH_UP_MILLIS, MILLISECONDS))
         .recover(_ -> unavailable("this node's history lags; try another"));

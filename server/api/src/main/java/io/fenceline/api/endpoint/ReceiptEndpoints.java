@@ -50,12 +50,16 @@ public record ReceiptEndpoints(HistoryReader receipts, Cosigning cosigning, Exec
             .number("id", 1, Long.MAX_VALUE);
     int waitMillis = call.parameters().waitMillis();
     String format = call.parameters().choice("format", "compact", "full", "text", "html");
+    boolean isPage = format.equals("text") || format.equals("html");
     if (waitMillis > 0) {
       call.become(RequestKind.WAIT);
     }
     return receipts
         .exists(call, id)
         .compose(_ -> receipts.complete(call, id, id, waitMillis))
+        // What is complete never changes, but a page also shows the roll call, which comes later.
+        .compose(
+            complete -> complete && !isPage ? Future.succeededFuture() : receipts.upToDate(call))
         .compose(_ -> receipts.compact(call, id))
         .compose(receipt -> {
           checkReader(call.token(), receipt);

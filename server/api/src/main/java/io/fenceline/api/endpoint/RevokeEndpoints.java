@@ -64,7 +64,7 @@ public record RevokeEndpoints(
             body -> log.submit(call, naming(request, List.of(RequestReader.one(body, TARGET)))))
         .compose(answer -> {
           Accepted accepted = RevokeReplies.accepted(answer, request.getTargetsList());
-          return announce(call, accepted, waitMillis, false)
+          return announce(call, answer, accepted, waitMillis, false)
               .compose(complete ->
                   complete
                       ? call.paced(() -> reply(call, answer, accepted, true))
@@ -95,21 +95,21 @@ public record RevokeEndpoints(
           Accepted accepted = RevokeReplies.accepted(answer, request.getTargetsList());
           request.clear();
           return call.header("accept").orElse("").contains(ApiProtocol.JSON_LINES)
-              ? inTwoLines(call, accepted, waitMillis)
-              : inOneReply(call, accepted, waitMillis);
+              ? inTwoLines(call, answer, accepted, waitMillis)
+              : inOneReply(call, answer, accepted, waitMillis);
         });
   }
 
-  private Future<Reply> inTwoLines(ApiCall call, Accepted accepted, int waitMillis) {
+  private Future<Reply> inTwoLines(ApiCall call, Answer answer, Accepted accepted, int waitMillis) {
     long first = accepted.first();
     long last = accepted.last();
-    return announce(call, accepted, waitMillis, false)
+    return announce(call, answer, accepted, waitMillis, false)
         .map(complete -> Reply.json(new Completion(first, last, complete)));
   }
 
-  private Future<Reply> inOneReply(ApiCall call, Accepted accepted, int waitMillis) {
+  private Future<Reply> inOneReply(ApiCall call, Answer answer, Accepted accepted, int waitMillis) {
     boolean large = accepted.endedNothing().size() + accepted.liveAgain().size() > FEW_NAMES;
-    return announce(call, accepted, waitMillis, large)
+    return announce(call, answer, accepted, waitMillis, large)
         .compose(complete ->
             call.offload(
                 workers,
@@ -157,7 +157,7 @@ public record RevokeEndpoints(
    * @param keepPlace whether it waits in its own place, of which there are few
    */
   private Future<Boolean> announce(
-      ApiCall call, Accepted accepted, int waitMillis, boolean keepPlace) {
+      ApiCall call, Answer answer, Accepted accepted, int waitMillis, boolean keepPlace) {
     long first = accepted.first();
     call.setReplyHeader("idempotent-replayed", Boolean.toString(accepted.repeated()));
     call.transport().sendAhead(ApiProtocol.LINE_ACCEPTED, accepted);
@@ -167,7 +167,10 @@ public record RevokeEndpoints(
       var _ = completion.thenRun(() -> meters.completed(call.elapsedNanos()));
     }
     // With no room to wait, the revoke still stands, and the reply says that it is pending.
-    return HistoryReader.within(call, keepPlace || call.tryToWait() ? waitMillis : 0, completion);
+    int allowedMillis = keepPlace || call.tryToWait() ? waitMillis : 0;
+    return receipts
+        .heldIfRepeated(call, accepted.repeated(), answer.getEvent())
+        .compose(_ -> HistoryReader.within(call, allowedMillis, completion));
   }
 
   private Future<Receipt> receipt(ApiCall call, Answer answer, boolean complete) {

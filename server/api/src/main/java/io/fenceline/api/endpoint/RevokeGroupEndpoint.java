@@ -52,11 +52,12 @@ public record RevokeGroupEndpoint(
           RevokeGroup.Builder group =
               RevokeGroup.newBuilder().setRequester(call.token().name()).addAllRevokes(revokes);
           return log.submit(call, Request.newBuilder().setGroup(group))
-              .compose(answer -> accepted(call, revokes, answer.getEachList()));
+              .compose(answer -> accepted(call, revokes, answer));
         });
   }
 
-  private Future<Reply> accepted(ApiCall call, List<RevokeRequest> revokes, List<Answer> answers) {
+  private Future<Reply> accepted(ApiCall call, List<RevokeRequest> revokes, Answer whole) {
+    List<Answer> answers = whole.getEachList();
     List<GroupReplies.Outcome> outcomes = new ArrayList<>(answers.size());
     Wait wait = new Wait(this, call);
     for (int i = 0; i < answers.size(); i++) {
@@ -72,7 +73,7 @@ public record RevokeGroupEndpoint(
       }
     }
     call.transport().sendAhead(ApiProtocol.LINE_ACCEPTED, new GroupReplies.Outcomes(outcomes));
-    return wait.start();
+    return wait.start(whole.getEvent());
   }
 
   /** Sends a group's receipts as they complete, since an open effect holds back only its own. */
@@ -99,11 +100,11 @@ public record RevokeGroupEndpoint(
       }
     }
 
-    /** With no room to wait, the revokes still stand, and the caller asks again. */
-    Future<Reply> start() {
+    /** With no place among the waits, the revokes still stand, and the caller asks again. */
+    Future<Reply> start(long event) {
       int waitMillis = call.tryToWait() ? call.parameters().waitMillis() : 0;
       endNanos = System.nanoTime() + MILLISECONDS.toNanos(waitMillis);
-      return next();
+      return api.receipts.heldIfRepeated(call, !repeated.isEmpty(), event).compose(_ -> next());
     }
 
     private Future<Reply> next() {

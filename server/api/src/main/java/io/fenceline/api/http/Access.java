@@ -5,6 +5,7 @@ import static io.fenceline.client.Problem.Kind.UNAUTHENTICATED;
 import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Throwables;
 import io.fenceline.api.Role;
 import io.fenceline.api.Token;
 import io.fenceline.api.Tokens;
@@ -77,7 +78,9 @@ public record Access(Tokens tokens, Service service, CredentialReport report) {
           refuseIfEnded(call.token());
           if (caughtUp.failed()) {
             throw UNAVAILABLE.retryAfter(
-                UNAVAILABLE_RETRY_MILLIS, "no majority confirms that the token is good; try again");
+                UNAVAILABLE_RETRY_MILLIS,
+                "no majority confirms that the token is good: "
+                    + Throwables.getRootCause(caughtUp.cause()).getMessage());
           }
           return Future.succeededFuture();
         });

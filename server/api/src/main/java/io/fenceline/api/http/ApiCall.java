@@ -86,7 +86,9 @@ public final class ApiCall {
     return taken;
   }
 
-  /** A majority has confirmed a request of this call's, and so its token was good when it arrived. */
+  /**
+   * A majority has confirmed a request of this call's, and so its token was good when it arrived.
+   */
   public void wasConfirmed() {
     confirmed = true;
   }

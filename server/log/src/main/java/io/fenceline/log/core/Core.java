@@ -1,6 +1,5 @@
 package io.fenceline.log.core;
 
-import io.fenceline.log.intake.Reads;
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import io.fenceline.base.Clock;
@@ -9,6 +8,7 @@ import io.fenceline.log.feed.AgentConnection;
 import io.fenceline.log.feed.AgentSessions;
 import io.fenceline.log.feed.Hedger;
 import io.fenceline.log.feed.Placement;
+import io.fenceline.log.intake.Reads;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.ReadAhead;
 import io.fenceline.log.ledger.Registry.TableKey;
@@ -152,7 +152,15 @@ public final class Core {
     election = null;
     leader =
         new Leader(
-            term, log, setting.time(), setting.reader(), ledger, hosts, stages, new Reads(log, ledger, setting.thread()), clock.bootNanos());
+            term,
+            log,
+            setting.time(),
+            setting.reader(),
+            ledger,
+            hosts,
+            stages,
+            new Reads(log, ledger, setting.thread()),
+            clock.bootNanos());
     if (!ledger.founded()) {
       byte[] secret = new byte[32];
       setting.random().nextBytes(secret);

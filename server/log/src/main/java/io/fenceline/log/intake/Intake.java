@@ -54,8 +54,8 @@ public final class Intake {
   private static final long HOSTS_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /**
-   * Whether the hosts can take more, with that many items on their way into the log already. A large
-   * fleet applies revokes more slowly than the log, and could lag until it lost its leases.
+   * Whether the hosts can take more, with that many items on their way into the log already. A
+   * large fleet applies revokes more slowly than the log, and could lag until it lost its leases.
    */
   public interface Hosts {
     boolean keepUp(int itemsInFlight, long nowNanos);

@@ -2,7 +2,6 @@ package io.fenceline.log.intake;
 
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Moment;
-import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.RevokeGroup;
 import io.fenceline.protocol.pb.RevokeRequest;

@@ -101,6 +101,7 @@ changes, so their figures are of the commit that they name, and their class name
 - [drill-checker](drill-checker.md): A separate checker judges what clients and stores saw.
 - [fault-mixes](fault-mixes.md): Every batch of random fault mixes, and what they found.
 - [independent-check](independent-check.md): A second recorder and judge check the promises from outside.
+- [users-stacks](users-stacks.md): Spring, Java and Python components, timed at their destinations.
 - [one-harness](one-harness.md): Tests, the drill and the demo share one proxy and one child process.
 - [test-runner](test-runner.md): Test classes run side by side, each in its own JVM.
 - [release](release.md): The archive keeps the checkout's paths, so that the manual's links work.

@@ -19,4 +19,18 @@ They have no tag and must stay valid, so low stamps need none. That alone would 
 upgrade jumps past the highest stamp that 0.1.0 left, and the jump is taken out of the epoch that users see. What remains is a grant revoked before the upgrade and not since:
 its next stamp is untagged, and the table cannot tell whether 0.1.0 granted it.
 
+## When tagging begins
+It first began with the cluster's upgrade. The black-box check's upgrade plan showed what that did: until a host was upgraded, its 0.1.0 guards took every ticket that was granted again
+for another cluster's, and set 106 valid jobs aside in 8 s. I had read "stored tickets stay valid" as the whole of compatibility.
+
+| option | verdict |
+| --- | --- |
+| Upgrade the hosts first | A new agent cannot talk to an old node |
+| An operator's command | Whoever forgets it keeps the hole for good |
+| Begin when no old agent is registered | An old host that reboots, or is cut off, leaves the registry, and comes back to tagged tickets |
+| Keep the names of the hosts that are still old | The list would be written with every entry, and a retired host would stay on it |
+| **The same as the third, but wait a day if an old agent leaves with no other agent on its host** | Built. The documented steps put the new agent beside the old, so they cause no wait |
+
+A host that is already out of the registry when the last node is upgraded is not waited for, once the others are done.
+
 A table without a sound key treats a tagged ticket as too new, never as revoked, so damage drops no job.

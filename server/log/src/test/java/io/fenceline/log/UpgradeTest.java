@@ -9,6 +9,7 @@ import io.fenceline.base.Ticket;
 import io.fenceline.base.TicketTags;
 import io.fenceline.history.Query;
 import io.fenceline.log.ledger.Ledger;
+import io.fenceline.log.ledger.Registry.TableKey;
 import io.fenceline.log.ledger.Requests;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.GrantState;
@@ -45,9 +46,12 @@ class UpgradeTest extends OnOneNode {
   private static final String COMPOSED = "Zo\u00eb";
   private static final String DECOMPOSED = "Zoe\u0308";
   private static final long OLD_DIGEST = 830801263846011356L;
+  private static final Target REGRANTED = target("again", "diary", "labs");
+  private static final long DAY_MICROS = 86_400_000_000L;
   private static final int OLD_REVOKES = 10_008;
 
   private Path old;
+  private long nowMicros;
   private WorkingState state;
   private long index;
 
@@ -108,6 +112,81 @@ class UpgradeTest extends OnOneNode {
         Ticket.parse(ask(granting(target(COMPOSED, "diary", "labs"), 1)).getGrants(0).getTicket());
     assertThat(tags.fits(again)).isTrue();
     assertThat(stamp(again)).isEqualTo(again.stamp());
+  }
+
+  @Test
+  void ticketsAreTaggedOnlyOnceEveryOldAgentHasBeenReplaced() throws IOException {
+    replay(true);
+    join(1, "h1", 1, false);
+    join(1, "h2", 1, false);
+    Ticket first = grantAgain();
+    assertThat(isReadByOldGuards(first)).isTrue();
+    assertThat(state.ledger().ticketKey()).isEmpty();
+
+    join(2, "h1", 2, true);
+    join(2, "h2", 2, true);
+    evict("h1", 1);
+    state.history().held(ask(revoking("", target("somebody", "", ""))).getEvent()).join();
+    state.save(Files.createDirectories(directory.resolve("mixed"))).join();
+    state.load(directory.resolve("mixed"));
+    Ticket last = grantAgain();
+    assertThat(isReadByOldGuards(last)).isTrue();
+
+    evict("h2", 1);
+    assertThat(lookUp(REGRANTED).getTicket()).isEqualTo(last.toString());
+    TicketTags tags = OneNode.tags(state.ledger());
+    assertThat(tags.fits(last)).isTrue();
+    assertThat(stamp(last)).isEqualTo(last.stamp());
+    Ticket tagged = grantAgain();
+    assertThat(isReadByOldGuards(tagged)).isFalse();
+    assertThat(tags.fits(tagged)).isTrue();
+    assertThat(stamp(tagged)).isEqualTo(tagged.stamp());
+    assertThat(lookUp(REGRANTED).getEpoch()).isEqualTo(3);
+    assertThat(tags.fits(new Ticket(last.cluster(), last.grant(), last.app(), tagged.stamp())))
+        .as("the last untagged ticket, raised to the new stamp")
+        .isFalse();
+  }
+
+  @Test
+  void aHostThatLeavesWithoutBeingUpgradedHasADayToComeBack() throws IOException {
+    replay(true);
+    join(1, "h1", 1, false);
+    join(2, "h2", 1, true);
+    evict("h1", 1);
+    assertThat(isReadByOldGuards(grantAgain())).isTrue();
+    nowMicros += DAY_MICROS - 1;
+    assertThat(isReadByOldGuards(grantAgain())).isTrue();
+
+    join(2, "h1", 2, false);
+    nowMicros += DAY_MICROS;
+    assertThat(isReadByOldGuards(grantAgain())).isTrue();
+
+    evict("h1", 2);
+    assertThat(isReadByOldGuards(grantAgain())).isTrue();
+    nowMicros += DAY_MICROS;
+    assertThat(isReadByOldGuards(grantAgain())).isFalse();
+  }
+
+  private boolean isReadByOldGuards(Ticket ticket) {
+    return ticket.cluster() == state.ledger().cluster();
+  }
+
+  private Ticket grantAgain() {
+    ended(REGRANTED);
+    return Ticket.parse(
+        ask(granting(REGRANTED, lookUp(REGRANTED).getEpoch())).getGrants(0).getTicket());
+  }
+
+  private void join(int entryVersion, String host, long generation, boolean readsTags) {
+    LogEntry.Builder entry = LogEntry.newBuilder().setVersion(entryVersion);
+    var message = entry.getRegistryBuilder().setHost(host).setGeneration(generation);
+    message.setIncarnation(1).getMessageBuilder().getJoinBuilder().setReadsTags(readsTags);
+    apply(entry.build());
+  }
+
+  private void evict(String host, long generation) {
+    int table = state.ledger().registry().table(new TableKey(host, generation)).getNumber();
+    apply(LogEntry.newBuilder().setVersion(Ledger.FORMAT_VERSION).setEvictTable(table).build());
   }
 
   @Test
@@ -192,8 +271,13 @@ class UpgradeTest extends OnOneNode {
 
   private Answer ask(Request request) {
     var ordered = OrderedRequest.newBuilder().setRequest(Requests.canonical(request));
+    ordered.getOrderedBuilder().setEarliestMicros(nowMicros).setLatestMicros(nowMicros);
     LogEntry entry =
         LogEntry.newBuilder().setVersion(Ledger.FORMAT_VERSION).setRequest(ordered).build();
+    return apply(entry);
+  }
+
+  private Answer apply(LogEntry entry) {
     return state.ledger().apply(++index, entry, state.readAhead(entry), true);
   }
 }

@@ -351,7 +351,7 @@ public final class AgentCore {
       if (now >= amendAtNanos) {
         amendAtNanos = now + RESEND_NANOS;
         nodes.asked(now);
-        send(FromAgent.newBuilder().setJoin(Join.getDefaultInstance()));
+        send(FromAgent.newBuilder().setJoin(Join.newBuilder().setReadsTags(true)));
       }
       return amendAtNanos;
     }

@@ -259,7 +259,7 @@ public final class Ledger {
 
   /** What hosts check tickets with. Only once {@link #founded}. */
   public Optional<TicketKey> ticketKey() {
-    return isUpgraded() ? Optional.of(stamps.key()) : Optional.empty();
+    return isUpgraded() && stamps.isTagging() ? Optional.of(stamps.key()) : Optional.empty();
   }
 
   public EndDates endDates() {
@@ -328,7 +328,7 @@ public final class Ledger {
     head.setCalledThrough(calledThrough());
     Version2Rows.upgrade(rows, epochs, loads);
     if (founded()) {
-      stamps.leaveUntagged(Version2Rows.highestStamp(epochs));
+      stamps.deferTags();
     }
     // Only the last two clusters' numbers were kept.
     int restores = head.getEpochFloor() / EPOCHS_SKIPPED_BY_RESTORE;
@@ -366,6 +366,8 @@ public final class Ledger {
 
   private void request(
       OrderedRequest ordered, ReadAhead ahead, Answer.Builder answer, boolean answered) {
+    stamps.beginTagsIfDue(
+        ordered.getOrdered(), registry.tables(), () -> Version2Rows.highestStamp(epochs));
     Request request = ordered.getRequest();
     // The leader has weighed it, but an earlier leader's entries may have made its rows larger.
     Rejection excess = RequestCosts.excess(loads.of(request, Map.of()));

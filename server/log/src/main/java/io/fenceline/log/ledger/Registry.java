@@ -127,6 +127,11 @@ public final class Registry {
     byNumber.remove(table.getNumber());
     byKey.remove(TableKey.of(table));
     rows.delete(Rows.key(Rows.TABLE, table.getNumber()));
+    if (!table.getReadsTags()
+        && head.hasTagsDueMicros()
+        && tables().stream().noneMatch(other -> other.getHost().equals(table.getHost()))) {
+      head.setTagsDueMicros(TicketMaker.WAIT_BEGINS);
+    }
     announce(table, change);
   }
 
@@ -152,6 +157,7 @@ public final class Registry {
     } else {
       return;
     }
+    next.setReadsTags(message.getMessage().getJoin().getReadsTags());
     put(next.setIncarnation(message.getIncarnation()), RegistryChanged.newBuilder());
   }
 

@@ -7,15 +7,21 @@ import io.fenceline.base.TicketTags;
 import io.fenceline.protocol.pb.Founded;
 import io.fenceline.protocol.pb.HeadRow;
 import io.fenceline.protocol.pb.TicketKey;
+import io.fenceline.protocol.pb.Moment;
+import io.fenceline.protocol.pb.TableRow;
 import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How cells rise, and how tickets are made from them.
  *
  * <p>Release 0.1.0 tagged no ticket, and those that are stored must stay valid. So in a cluster
- * that it founded, low stamps have no tag, and a cell's first revoke after the upgrade makes it
- * jump past them all. The jump is no part of any epoch.
+ * that it founded, low stamps have no tag, and a cell's first revoke after tagging begins makes it
+ * jump past them all. The jump is no part of any epoch. Tagging begins only once that release's
+ * agents are gone, since their guards would set a tagged ticket's job aside as another cluster's.
  */
 final class TicketMaker {
   /**
@@ -23,6 +29,12 @@ final class TicketMaker {
    * so often cannot be granted again.
    */
   static final int MOST_REVOKES = 1 << 28;
+
+  /** In place of a time: a host has left the registry without having been upgraded. */
+  static final long WAIT_BEGINS = -1;
+
+  /** How long such a host has to come back, before it is taken to be retired. */
+  private static final long WAIT_MICROS = TimeUnit.DAYS.toMicros(1);
 
   private final HeadRow.Builder head;
   private @Nullable TicketTags tags;
@@ -45,14 +57,33 @@ final class TicketMaker {
     return head.getCellJump() + oneMore(revokes(cell));
   }
 
-  /** Call it as the rows are upgraded, with the highest stamp that any ticket can have. */
-  void leaveUntagged(int highestStamp) {
-    head.setCellJump(highestStamp + 1).setUntaggedThrough(head.getPosition());
+  /** Call it as the rows of release 0.1.0 are upgraded. */
+  void deferTags() {
+    head.setTagsDueMicros(0);
+  }
+
+  boolean isTagging() {
+    return !head.hasTagsDueMicros();
+  }
+
+  /** Call it before each request, with the highest stamp that any ticket can have. */
+  void beginTagsIfDue(Moment now, Collection<TableRow> tables, IntSupplier highestStamp) {
+    if (isTagging()) {
+      return;
+    }
+    if (head.getTagsDueMicros() == WAIT_BEGINS) {
+      head.setTagsDueMicros(now.getLatestMicros() + WAIT_MICROS);
+    } else if (now.getEarliestMicros() >= head.getTagsDueMicros()
+        && tables.stream().allMatch(TableRow::getReadsTags)) {
+      head.setCellJump(highestStamp.getAsInt() + 1).setUntaggedThrough(head.getPosition());
+      head.clearTagsDueMicros();
+      tags = null;
+    }
   }
 
   /** A new cluster has a new key, and no ticket without a tag. */
   void founded() {
-    head.clearUntaggedThrough();
+    head.clearUntaggedThrough().clearTagsDueMicros();
     tags = null;
   }
 
@@ -73,7 +104,7 @@ final class TicketMaker {
               founded.getCluster(),
               key.getLong(),
               key.getLong(),
-              untaggedBelow,
+              isTagging() ? untaggedBelow : Integer.MAX_VALUE,
               head.getUntaggedThrough());
     }
     return tags;

@@ -136,6 +136,11 @@ public final class Agent implements AutoCloseable {
     return OtherRelease.hasGuards(recovery.directory());
   }
 
+  /** Whether another release's agent runs in the same directory. */
+  public boolean isBesideOtherAgent() throws IOException {
+    return OtherRelease.isRunning(recovery.directory());
+  }
+
   /** Waits until the agent holds a lease, and returns false if it has none in time. */
   public boolean awaitServing(Duration timeout) throws InterruptedException {
     return await(() -> status().serving(), timeout);

@@ -21,14 +21,22 @@ final class OtherRelease {
   /** The names for an agent that starts now. */
   static HostDirectory chooseNames(Path root) throws IOException {
     HostDirectory found = HostDirectory.find(root);
-    FdBundle running = FdBundle.fetch(found);
+    return isServedByIt(found) ? HostDirectory.beside(root) : found;
+  }
+
+  static boolean isRunning(HostDirectory own) throws IOException {
+    return !own.suffix().isEmpty() && isServedByIt(new HostDirectory(own.root()));
+  }
+
+  private static boolean isServedByIt(HostDirectory names) throws IOException {
+    FdBundle running = FdBundle.fetch(names);
     if (running == null) {
-      return found;
+      return false;
     }
     running.slot().close();
     running.fdStore().close();
     try (var mapped = new SharedMemory(running.table(), TableLayout.HEADER_BYTES, false)) {
-      return new Table(mapped.memory()).servesThisRelease() ? found : HostDirectory.beside(root);
+      return !new Table(mapped.memory()).servesThisRelease();
     }
   }
 

@@ -198,6 +198,7 @@ class DirectoryIT extends OnLiveHost {
             assertThat(next.agent().isBesideOtherGuards()).isTrue();
           }
           assertThat(next.agent().isBesideOtherGuards()).isFalse();
+          assertThat(next.agent().isBesideOtherAgent()).isTrue();
           assertThat(listener.isOpen()).isTrue();
           assertThat(GenerationFile.read(old.generationFile()))
               .isEqualTo(new GenerationFile(42, 1));

@@ -73,8 +73,8 @@ public final class AgentCommand extends BaseCommand {
    * A rollout stops the old agent once this one is ready, which would strand the old one's guards.
    */
   private void awaitMove(Agent agent) throws IOException, InterruptedException {
-    if (agent.isBesideOtherGuards()) {
-      note("Components of another release run here. Keep their agent until they are upgraded.");
+    if (agent.isBesideOtherGuards() || agent.isBesideOtherAgent()) {
+      note("Another release runs here. Keep its agent until its components are upgraded.");
       while (agent.isBesideOtherGuards()) {
         Thread.sleep(Duration.ofSeconds(1));
       }

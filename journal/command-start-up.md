@@ -35,6 +35,9 @@ were still closing. The cache's lead all but vanished once loading ran in parall
 old, so the archive stays. Setting up in parallel also won on two cores, 0.74 against 0.92 s. A second HTTP client
 would be a second copy of failover, and would still pay for TLS in a cold JVM, so it was not tried. `--help` takes 0.5 s.
 
+Reading only the named subcommand's options was measured by itself later. `backup --help`, which reads one, took 0.41 to 0.47 s, and `help backup`,
+which reads all, took 0.78 to 0.85 s (five runs each, in turn, at a load of 38 on 32 cores).
+
 ## When to rebuild
 File times are useless once a tree has been copied. The launcher compares a hash of the sources with one
 stored beside the jars, and only where there is both a git checkout and Maven's own output.

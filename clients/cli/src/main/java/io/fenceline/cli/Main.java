@@ -139,7 +139,7 @@ public final class Main {
         .execute(args);
   }
 
-  /** The command that is named, or else all. Reading every one's options takes 150 ms. */
+  /** The command that is named, or else all. Reading every one's options doubles the start. */
   private static List<Class<?>> commandsFor(String[] args) {
     List<Class<?>> named =
         COMMANDS.stream()

@@ -16,13 +16,15 @@ import org.jspecify.annotations.Nullable;
 final class ReceiptQueue implements Executor {
   private final Context loop;
   private final BooleanSupplier isWritable;
+  private final long stallMillis;
   private final Runnable giveUp;
   private final Queue<Runnable> due = new ArrayDeque<>();
   private boolean scheduled;
   private @Nullable Timer stalled;
 
-  /** Runs {@code giveUp} if there is no room for as long as a reply has to leave. */
-  ReceiptQueue(Context loop, BooleanSupplier isWritable, Runnable giveUp) {
+  /** Runs {@code giveUp} if the stream stays full for so long. */
+  ReceiptQueue(Context loop, BooleanSupplier isWritable, long stallMillis, Runnable giveUp) {
+    this.stallMillis = stallMillis;
     this.loop = loop;
     this.isWritable = isWritable;
     this.giveUp = giveUp;
@@ -34,7 +36,7 @@ final class ReceiptQueue implements Executor {
     advance();
   }
 
-  /** Call whenever there may be room again. */
+  /** Call whenever the stream may be writable again. */
   void advance() {
     if (scheduled || due.isEmpty()) {
       return;
@@ -47,7 +49,7 @@ final class ReceiptQueue implements Executor {
       scheduled = true;
       ReceiptPacer.of(loop).execute(this::runNext);
     } else if (stalled == null) {
-      stalled = loop.owner().timer(Dispatcher.SEND_MILLIS);
+      stalled = loop.owner().timer(stallMillis);
       stalled.onSuccess(_ -> giveUp.run());
     }
   }

@@ -47,7 +47,7 @@ final class StreamSession {
     http = (HttpTransport) opening.transport();
     response = http.request().response();
     out = new Lines.Writer(http.loop(), this::write);
-    receipts = new ReceiptQueue(http.loop(), this::isWritable, this::drop);
+    receipts = new ReceiptQueue(http.loop(), this::isWritable, Dispatcher.SEND_MILLIS, this::drop);
   }
 
   /** Completes once the caller has no more to say, and every call has had its answer. */

@@ -1,5 +1,7 @@
 package io.fenceline.bench;
 
+import io.fenceline.client.FencelineClient;
+import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -46,11 +48,15 @@ final class FencelineSingles implements Callable<Integer> {
   @Option(names = "--open", description = "The most revokes that may await their receipts.")
   int open = 4_000;
 
+  @Option(names = "--clients", description = "Clients, which take the bursts in turn.")
+  int clientCount = 1;
+
   @Option(names = "--skew", description = "The share of revokes that follow Zipf's law.")
   double skew = 0.5;
 
   private final SplittableRandom random = new SplittableRandom();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+  private final List<FencelineClient> clients = new ArrayList<>();
   private long sent;
 
   /** The times of one stretch of the run. */
@@ -59,29 +65,34 @@ final class FencelineSingles implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     try (Testbed bed = new Testbed(settings)) {
+      while (clients.size() < clientCount) {
+        clients.add(FencelineClient.open(bed.profile));
+      }
       Population population = Population.of(grants, 1_000);
       population.load(bed.client);
       List<Ticket> sample = population.tickets(bed.client, SAMPLE);
-      var _ = run(bed, population, schedule.warmupSeconds);
+      var _ = run(population, schedule.warmupSeconds);
       long startNanos = System.nanoTime();
-      Times times = run(bed, population, schedule.seconds);
+      Times times = run(population, schedule.seconds);
       long perSecond =
           Report.perSecond(times.complete.getTotalCount(), System.nanoTime() - startNanos);
       if (failure.get() != null) {
         throw new IllegalStateException("a revoke failed", failure.get());
       }
-      ObjectNode report = Report.of("fenceline-singles").put("burst", burst);
+      ObjectNode report = Report.of("fenceline-singles").put("burst", burst).put("clients", clientCount);
       report.put("every_ms", everyMillis).put("revokes_per_s", perSecond);
       Report.putLatency(report, "accept_ms", times.accepted, MILLISECONDS);
       Report.putLatency(report, "complete_ms", times.complete, MILLISECONDS);
       System.out.println(report.put("stale_jobs_refused", bed.guards.requireRefusals(sample)));
       return 0;
+    } finally {
+      clients.forEach(FencelineClient::close);
     }
   }
 
-  private Times run(Testbed bed, Population population, int seconds) throws InterruptedException {
+  private Times run(Population population, int seconds) throws InterruptedException {
     Times times = new Times(new ConcurrentHistogram(3), new ConcurrentHistogram(3));
-    Semaphore room = new Semaphore(Math.max(open, burst));
+    Semaphore permits = new Semaphore(Math.max(open, burst));
     long startNanos = System.nanoTime();
     for (long n = 1; System.nanoTime() - startNanos < seconds * 1e9; n++) {
       List<Target> targets = nextBurst(population);
@@ -89,11 +100,12 @@ final class FencelineSingles implements Callable<Integer> {
       while (System.nanoTime() < scheduledNanos) {
         LockSupport.parkNanos(scheduledNanos - System.nanoTime());
       }
-      room.acquire(burst);
+      permits.acquire(burst);
       long dueNanos = everyMillis == 0 ? System.nanoTime() : scheduledNanos;
-      targets.forEach(target -> revoke(bed, target, dueNanos, times, room));
+      FencelineClient client = clients.get((int) (n % clientCount));
+      targets.forEach(target -> revoke(client, target, dueNanos, times, permits));
     }
-    room.acquire(Math.max(open, burst));
+    permits.acquire(Math.max(open, burst));
     return times;
   }
 
@@ -108,8 +120,8 @@ final class FencelineSingles implements Callable<Integer> {
     return List.of(targets);
   }
 
-  private void revoke(Testbed bed, Target target, long dueNanos, Times times, Semaphore room) {
-    Revocation<Receipt> revocation = bed.client.revoke(target);
+  private void revoke(FencelineClient client, Target target, long dueNanos, Times times, Semaphore permits) {
+    Revocation<Receipt> revocation = client.revoke(target);
     var _ =
         revocation
             .accepted()
@@ -124,7 +136,7 @@ final class FencelineSingles implements Callable<Integer> {
             })
             .whenComplete((_, cause) -> {
               failure.compareAndSet(null, cause);
-              room.release();
+              permits.release();
             });
   }
 

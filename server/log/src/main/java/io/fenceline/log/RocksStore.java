@@ -5,8 +5,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
@@ -46,7 +48,7 @@ final class RocksStore implements Store, AutoCloseable {
           .setMemtableWholeKeyFiltering(true)
           // A large write-back would hold up the log's own syncs on the same disk.
           .setBytesPerSync(1 << 20)
-          // Or whichever read was the last to use a compacted file would wait while it is deleted.
+          // Deletes compacted files in the background, and not in the last read that used them.
           .setAvoidUnnecessaryBlockingIO(true)
           .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
           // Patients are read at random, and the kernel's cache holds far more of them.
@@ -135,13 +137,16 @@ final class RocksStore implements Store, AutoCloseable {
     filter.close();
   }
 
-  /** Neighbouring keys go into the memtable faster. The sort is stable, so the last put wins. */
-  private static List<Change> inKeyOrder(List<Change> changes) {
-    return changes.stream().allMatch(Put.class::isInstance)
-        ? changes.stream()
-            .sorted(Comparator.comparing(put -> ((Put) put).key(), Arrays::compareUnsigned))
-            .toList()
-        : changes;
+  /** Neighbouring keys go into the memtable faster, and only a key's last put needs to go in. */
+  private static Collection<Change> inKeyOrder(List<Change> changes) {
+    Map<byte[], Change> puts = new TreeMap<>(Arrays::compareUnsigned);
+    for (Change change : changes) {
+      if (!(change instanceof Put put)) {
+        return changes;
+      }
+      puts.put(put.key(), put);
+    }
+    return puts.values();
   }
 
   private static IllegalStateException failed(String action, RocksDBException e) {

@@ -9,12 +9,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fenceline.base.Ticket;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Rejection;
+import io.fenceline.protocol.pb.Reply;
 import io.fenceline.protocol.pb.RevokedItem;
 import io.fenceline.protocol.pb.Target;
 import io.fenceline.raft.Replica;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class EpochsTest extends OnOneNode {
@@ -83,8 +85,9 @@ class EpochsTest extends OnOneNode {
     }
     assertThat(node.offer(granting(OTHER, 0)).resultNow().getRejection().getKind())
         .isEqualTo(Rejection.Kind.KIND_OVERLOADED);
-    assertThat(node.offer(revoking("", batch)).resultNow().hasRejection()).isTrue();
+    CompletableFuture<Reply> sixth = node.offer(revoking("", batch));
     assertThat(node.revoke(OTHER)).isEqualTo(50_001);
+    assertThat(sixth.resultNow().getAnswer().getFirstPosition()).isEqualTo(50_002);
   }
 
   @Test
@@ -102,8 +105,8 @@ class EpochsTest extends OnOneNode {
     node.revoke(OTHER);
     assertThat(node.offer(revoking("", batch))).isNotDone();
     assertThat(node.offer(revoking("", batch))).isNotDone();
-    assertThat(node.offer(revoking("", batch)).resultNow().getRejection().getKind())
-        .isEqualTo(Rejection.Kind.KIND_OVERLOADED);
+    assertThat(node.offer(revoking("", batch))).isNotDone();
+    assertThat(node.revoke(OTHER)).isEqualTo(1 + 2 * Limits.BATCH_ITEMS + 1);
   }
 
   @Test

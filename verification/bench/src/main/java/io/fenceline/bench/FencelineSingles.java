@@ -1,14 +1,14 @@
 package io.fenceline.bench;
 
-import io.fenceline.client.FencelineClient;
-import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fenceline.base.Ticket;
+import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Revocation;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Target;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -79,7 +79,8 @@ final class FencelineSingles implements Callable<Integer> {
       if (failure.get() != null) {
         throw new IllegalStateException("a revoke failed", failure.get());
       }
-      ObjectNode report = Report.of("fenceline-singles").put("burst", burst).put("clients", clientCount);
+      ObjectNode report =
+          Report.of("fenceline-singles").put("burst", burst).put("clients", clientCount);
       report.put("every_ms", everyMillis).put("revokes_per_s", perSecond);
       Report.putLatency(report, "accept_ms", times.accepted, MILLISECONDS);
       Report.putLatency(report, "complete_ms", times.complete, MILLISECONDS);
@@ -120,7 +121,8 @@ final class FencelineSingles implements Callable<Integer> {
     return List.of(targets);
   }
 
-  private void revoke(FencelineClient client, Target target, long dueNanos, Times times, Semaphore permits) {
+  private void revoke(
+      FencelineClient client, Target target, long dueNanos, Times times, Semaphore permits) {
     Revocation<Receipt> revocation = client.revoke(target);
     var _ =
         revocation

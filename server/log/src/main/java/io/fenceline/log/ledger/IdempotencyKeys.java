@@ -11,9 +11,8 @@ import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.protocol.pb.Target;
 import java.nio.ByteBuffer;
-import java.util.LinkedHashSet;
+import java.util.Arrays;
 import java.util.List;
-import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,10 +22,12 @@ import org.jspecify.annotations.Nullable;
 final class IdempotencyKeys {
   private static final int HASH_BYTES = 16;
 
-  /** More than are in flight at 100,000 revokes a second. Past it, a key is only read again. */
-  private static final int LATEST_KEYS = 1 << 14;
+  /** Many more than keys are in flight. A key that shares one with another is only read again. */
+  private static final int BUCKETS = 1 << 16;
 
-  private final SequencedSet<Long> latest = new LinkedHashSet<>();
+  /** For each bucket of hashes, the count of keyed requests when it last got a key. */
+  private final long[] lastUsed = new long[BUCKETS];
+
   private final Rows rows;
   private final HeadRow.Builder head;
   private final long keysPerGeneration;
@@ -35,6 +36,7 @@ final class IdempotencyKeys {
     this.rows = rows;
     this.head = head;
     this.keysPerGeneration = keysPerGeneration;
+    Arrays.fill(lastUsed, head.getKeyedRequests());
   }
 
   /** A request's key, hashed with its requester, and the fingerprint of its targets and case. */
@@ -75,8 +77,7 @@ final class IdempotencyKeys {
 
   /** Whether a key that was unused after so many keyed requests is certainly unused still. */
   boolean isStillUnused(HashedKey key, long keyedRequests) {
-    return head.getKeyedRequests() - keyedRequests <= latest.size()
-        && !latest.contains(key.hash().asLong());
+    return lastUsed[bucket(key)] <= keyedRequests;
   }
 
   /** The key's row, if it was among the first so many. Any thread may call. */
@@ -95,14 +96,15 @@ final class IdempotencyKeys {
     KeyRow row = outcome.setFingerprint(key.fingerprint()).build();
     rows.put(rowKey(generation(), key), row);
     head.setKeyedRequests(head.getKeyedRequests() + 1);
-    latest.addLast(key.hash().asLong());
-    if (latest.size() > LATEST_KEYS) {
-      latest.removeFirst();
-    }
+    lastUsed[bucket(key)] = head.getKeyedRequests();
     if (head.getKeyedRequests() % keysPerGeneration == 0 && generation() >= 2) {
       rows.deleteRange(Rows.key(Rows.KEY, generation() - 2), Rows.key(Rows.KEY, generation() - 1));
     }
     return row;
+  }
+
+  private static int bucket(HashedKey key) {
+    return key.hash().asInt() & (BUCKETS - 1);
   }
 
   private int generation() {

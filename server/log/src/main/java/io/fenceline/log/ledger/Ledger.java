@@ -1,39 +1,31 @@
 package io.fenceline.log.ledger;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.fenceline.base.LeaseTerms;
-import io.fenceline.log.Limits;
 import io.fenceline.protocol.pb.Answer;
-import io.fenceline.protocol.pb.Ending;
 import io.fenceline.protocol.pb.Event;
-import io.fenceline.protocol.pb.Expiry;
 import io.fenceline.protocol.pb.Founded;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.HeadRow;
-import io.fenceline.protocol.pb.KeyRow;
 import io.fenceline.protocol.pb.LogEntry;
 import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.OrderedRequest;
 import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Request;
-import io.fenceline.protocol.pb.RevokeGroup;
-import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.protocol.pb.Revoked;
 import io.fenceline.protocol.pb.RevokedItem;
 import io.fenceline.protocol.pb.RollCall;
 import io.fenceline.protocol.pb.Seal;
 import io.fenceline.protocol.pb.Sealed;
-import io.fenceline.protocol.pb.SettingRequest;
 import io.fenceline.protocol.pb.TableRow;
-import io.fenceline.protocol.pb.Target;
 import io.fenceline.protocol.pb.TicketKey;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,9 +38,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Ledger {
   public static final String WITHDRAWN = "withdrawn/";
-
-  /** Who revokes a grant at its end. No token can have this name. */
-  private static final String END_DATE = "(end date)";
 
   /** Of the log's entries and the messages between log nodes. Entries of version 1 still apply. */
   public static final int FORMAT_VERSION = 2;
@@ -94,10 +83,10 @@ public final class Ledger {
   private final Revokes revokes;
   private final Version1Requests version1;
   private final IdempotencyKeys keys;
-  private final RevokeGroups groups;
+  private final RevokeRequests revokeRequests;
   private final Registry registry;
   private final RangeSet<Long> open = TreeRangeSet.create();
-  private final Map<String, String> settings = new ConcurrentHashMap<>();
+  private final Settings settings;
 
   /** What the store holds, or null while its rows are of an older version. */
   private volatile ReadAhead.@Nullable AsOf stored;
@@ -123,7 +112,7 @@ public final class Ledger {
     for (int i = 0; i < head.getOpenCount(); i += 2) {
       open.add(positions(head.getOpen(i), head.getOpen(i + 1)));
     }
-    rows.scan(Rows.SETTING, SettingRequest.parser(), s -> settings.put(s.getKey(), s.getValue()));
+    settings = new Settings(rows);
     recent = new RecentRevokes(retention.recentRevokes(), head.getPosition(), head.getDigest());
     apps = new Apps(rows, stamps);
     loads = new RequestCosts(rows);
@@ -133,7 +122,7 @@ public final class Ledger {
     revokes = new Revokes(rows, epochs, recent);
     version1 = new Version1Requests(rows, epochs, recent);
     keys = new IdempotencyKeys(rows, head, retention.idempotencyKeys());
-    groups = new RevokeGroups(keys, revokes);
+    revokeRequests = new RevokeRequests(keys, revokes, recent, this::revoked);
     registry = new Registry(rows, head, this::emit);
   }
 
@@ -181,6 +170,8 @@ public final class Ledger {
    * @param answered whether anyone waits for the answer. If not, it lists no grants.
    */
   public Answer apply(long index, LogEntry entry, ReadAhead ahead, boolean answered) {
+    // The seals that complete a backup are in no log, and have index 0.
+    checkState(index == 0 || !holds(index), "entry %s would be applied twice", index);
     if (entry.getVersion() != 1 || (isUpgraded() && entry.hasRequest())) {
       checkVersion("a log entry", entry.getVersion());
       upgrade();
@@ -190,7 +181,8 @@ public final class Ledger {
       case FOUND -> found(entry.getFound());
       case REQUEST -> request(entry.getRequest(), ahead, answer, answered);
       case REGISTRY -> registry.apply(entry.getRegistry());
-      case EXPIRY -> expire(entry.getExpiry());
+      case EXPIRY ->
+          revokeRequests.expire(entry.getExpiry(), ends.settle(entry.getExpiry().getEndingsList()));
       case SEALS -> seal(entry.getSeals());
       case ROLL_CALL -> rollCall(entry.getRollCall());
       case EVICT_TABLE -> {
@@ -307,12 +299,12 @@ public final class Ledger {
 
   /** A live view that any thread may read. */
   public Map<String, String> settings() {
-    return Collections.unmodifiableMap(settings);
+    return settings.view();
   }
 
   /** Any thread may call. */
   public boolean withdrawn(String credential) {
-    return settings.containsKey(WITHDRAWN + credential);
+    return settings().containsKey(WITHDRAWN + credential);
   }
 
   /** Whether an entry of this release's version has been applied. */
@@ -375,13 +367,21 @@ public final class Ledger {
       answer.setRejection(excess);
       return;
     }
+    ahead.confirm(grants.grantedAgain(), epochs::isLive);
     try {
       switch (request.getKindCase()) {
         case GRANT ->
             grant(request.getGrant().getItemsList(), ordered.getOrdered(), answer, answered);
-        case REVOKE -> revoke(request.getRevoke(), ahead, ordered.getOrdered(), answer, answered);
-        case GROUP -> revoke(request.getGroup(), ahead, ordered.getOrdered(), answer);
-        case SETTING -> set(request.getSetting());
+        case REVOKE ->
+            revokeRequests.apply(
+                request.getRevoke(),
+                ahead,
+                ordered.getOrdered(),
+                isUpgraded() ? null : version1,
+                answer,
+                answered);
+        case GROUP -> revokeRequests.apply(request.getGroup(), ahead, ordered.getOrdered(), answer);
+        case SETTING -> settings.set(request.getSetting());
         case DECLARE -> registry.declare(request.getDeclare());
         case MANIFEST ->
             emit(
@@ -405,109 +405,14 @@ public final class Ledger {
     }
   }
 
-  private void revoke(
-      RevokeRequest request,
-      ReadAhead ahead,
-      Moment accepted,
-      Answer.Builder answer,
-      boolean answered)
-      throws Rejected {
-    List<Target> targets = request.getTargetsList();
-    IdempotencyKeys.HashedKey key = IdempotencyKeys.HashedKey.of(request.getRequester(), request);
-    KeyRow earlier = key == null ? null : keys.earlier(key);
-    if (key != null && earlier != null) {
-      answer.mergeFrom(RevokeGroups.repeated(key.requireOwn(earlier)).build());
-      if (answered) {
-        answer.addAllLive(revokes.liveUnder(targets));
-      }
-      return;
-    }
-    long first = position() + 1;
-    KeyRow.Builder outcome = KeyRow.newBuilder().setFirstPosition(first);
-    List<RevokedItem> items;
-    if (isUpgraded()) {
-      ahead.confirm(grants.grantedAgain(), epochs::isLive);
-      items = revokes.revoke(targets, ahead, accepted.getLatestMicros());
-      answer.setTally(outcome.setTally(Revokes.tally(items)).getTally());
-    } else {
-      items = version1.revoke(targets, accepted.getLatestMicros());
-    }
-    if (key != null) {
-      keys.remember(key, outcome);
-    }
-    answer.setFirstPosition(first);
-    revoked(
-        items,
-        request.getCaseReference(),
-        request.getRequester(),
-        request.getRequested(),
-        accepted);
-  }
-
-  private void revoke(RevokeGroup group, ReadAhead ahead, Moment accepted, Answer.Builder answer) {
-    ahead.confirm(grants.grantedAgain(), epochs::isLive);
-    List<RevokedItem> items =
-        groups.revoke(group, ahead, position() + 1, accepted.getLatestMicros(), answer);
-    if (!items.isEmpty()) {
-      revoked(items, "", group.getRequester(), group.getRequested(), accepted);
-    }
-  }
-
-  private void revoked(
-      List<RevokedItem> items,
-      String caseReference,
-      String requester,
-      Moment requested,
-      Moment accepted) {
-    long first = position() + 1;
+  private void revoked(Revoked.Builder revoked) {
+    checkState(
+        revoked.getFirst() == position() + 1
+            && position() + revoked.getItemsCount() == recent.position(),
+        "each revoke must take the next position");
     head.setPosition(recent.position()).setDigest(recent.digest());
-    open.add(positions(first, position()));
-    emit(
-        Event.newBuilder()
-            .setRevoked(
-                Revoked.newBuilder()
-                    .setFirst(first)
-                    .setCaseReference(caseReference)
-                    .setRequester(requester)
-                    .setRequested(requested)
-                    .setAccepted(accepted)
-                    .setRegistryVersion(registry.version())
-                    .addAllItems(items)));
-  }
-
-  /** The receipts give the end dates as the time of the request. */
-  private void expire(Expiry expiry) {
-    List<Ending> endings = expiry.getEndingsList();
-    RevokeRequest.Builder request = RevokeRequest.newBuilder().setRequester(END_DATE);
-    request
-        .addAllTargets(ends.settle(endings))
-        .getRequestedBuilder()
-        .setEarliestMicros(endings.getFirst().getEndsMicros())
-        .setLatestMicros(endings.getLast().getEndsMicros());
-    try {
-      if (request.getTargetsCount() > 0) {
-        revoke(request.build(), ReadAhead.NONE, expiry.getOrdered(), Answer.newBuilder(), false);
-      }
-    } catch (Rejected e) {
-      throw new IllegalStateException("only a revoke with a key can be rejected", e);
-    }
-  }
-
-  private void set(SettingRequest setting) throws Rejected {
-    byte[] key = Rows.key(Rows.SETTING, setting.getKey());
-    if (setting.getIfAbsent() && settings.containsKey(setting.getKey())) {
-      return;
-    }
-    if (setting.getValue().isEmpty()) {
-      settings.remove(setting.getKey());
-      rows.delete(key);
-    } else if (settings.size() < Limits.SETTINGS || settings.containsKey(setting.getKey())) {
-      settings.put(setting.getKey(), setting.getValue());
-      rows.put(key, setting);
-    } else {
-      throw new Rejected(
-          Rejection.Kind.KIND_INVALID, "there are " + Limits.SETTINGS + " settings, the limit");
-    }
+    open.add(positions(revoked.getFirst(), position()));
+    emit(Event.newBuilder().setRevoked(revoked.setRegistryVersion(registry.version())));
   }
 
   /** A seal that overlaps an earlier one is dropped, and the leader seals what is left anew. */
@@ -541,6 +446,8 @@ public final class Ledger {
   }
 
   private void commit(long index) {
+    checkState(position() == recent.position(), "a revoke is in the feed and not in the history");
+    checkState(calledThrough() <= position(), "a roll call covers a revoke that does not exist");
     registry.forgetDepartedBefore(Math.min(firstOpen(), calledThrough() + 1));
     cells.write();
     apps.write();

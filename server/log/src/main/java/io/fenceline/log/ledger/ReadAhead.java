@@ -6,6 +6,7 @@ import io.fenceline.log.ledger.IdempotencyKeys.HashedKey;
 import io.fenceline.protocol.pb.GrantRow;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.RevokeGroup;
+import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.protocol.pb.Target;
 import java.util.List;
 import java.util.function.Predicate;
@@ -23,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 public final class ReadAhead {
   public static final ReadAhead NONE = new ReadAhead(0, new AsOf(0, 0));
 
-  /** Fewer items are read by one thread. */
-  private static final int PARALLEL_ABOVE = 32;
+  /** Items that one thread reads in a row. For fewer, waking it costs as much as the reads. */
+  private static final int SLICE = 16;
 
   /**
    * Two counts as of an entry that the store holds, by which to tell what has changed since.
@@ -48,20 +49,29 @@ public final class ReadAhead {
       Request request, Rows rows, Apps apps, RequestCosts loads, IdempotencyKeys keys, AsOf asOf) {
     List<Target> targets = Requests.targets(request);
     ReadAhead ahead = new ReadAhead(targets.size(), asOf);
-    IntStream items = IntStream.range(0, targets.size());
-    (targets.size() > PARALLEL_ABOVE ? items.parallel() : items)
-        .forEach(item -> {
-          if (!loads.mayBeLarge(targets.get(item).getPatient())) {
-            ahead.read(item, targets.get(item), rows, apps);
-          }
-          if (request.hasGroup()) {
-            ahead.readKey(item, request.getGroup(), keys);
+    IntStream.range(0, Math.ceilDiv(targets.size(), SLICE))
+        .parallel()
+        .forEach(slice -> {
+          for (int i = slice * SLICE; i < Math.min(targets.size(), (slice + 1) * SLICE); i++) {
+            if (!loads.mayBeLarge(targets.get(i).getPatient())) {
+              ahead.read(i, targets.get(i), rows, apps);
+            }
+            if (request.hasGroup()) {
+              RevokeGroup group = request.getGroup();
+              ahead.readKey(i, HashedKey.of(group.getRequester(), group.getRevokes(i)), keys);
+            } else if (i == 0) {
+              RevokeRequest revoke = request.getRevoke();
+              ahead.readKey(0, HashedKey.of(revoke.getRequester(), revoke), keys);
+            }
           }
         });
     return ahead;
   }
 
-  /** The key of a group's revoke, if it is known to be new. */
+  /**
+   * The key of a group's revoke, or as item 0 the key of any other request, if it is known to be
+   * new.
+   */
   @Nullable HashedKey unusedKey(int item, IdempotencyKeys keys) {
     HashedKey key = item < unusedKeys.length ? unusedKeys[item] : null;
     return key != null && keys.isStillUnused(key, asOf.keyedRequests()) ? key : null;
@@ -93,8 +103,7 @@ public final class ReadAhead {
     return requireNonNull(grants[item]);
   }
 
-  private void readKey(int item, RevokeGroup group, IdempotencyKeys keys) {
-    HashedKey key = HashedKey.of(group.getRequester(), group.getRevokes(item));
+  private void readKey(int item, @Nullable HashedKey key, IdempotencyKeys keys) {
     if (key != null && keys.stored(key, asOf.keyedRequests()) == null) {
       unusedKeys[item] = key;
     }

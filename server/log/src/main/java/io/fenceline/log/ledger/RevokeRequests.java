@@ -5,29 +5,106 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.hash.HashCode;
 import io.fenceline.log.ledger.IdempotencyKeys.HashedKey;
 import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.Expiry;
 import io.fenceline.protocol.pb.KeyRow;
+import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.RevokeGroup;
+import io.fenceline.protocol.pb.RevokeRequest;
+import io.fenceline.protocol.pb.Revoked;
 import io.fenceline.protocol.pb.RevokedItem;
 import io.fenceline.protocol.pb.Target;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Applies single revokes that share an entry. Each gets the answer that it would get alone, with
- * the repeats of earlier entries' keys taken first.
- */
-record RevokeGroups(IdempotencyKeys keys, Revokes revokes) {
+/** Applies requests to revoke, each at most once for its idempotency key. */
+final class RevokeRequests {
+  /** Who revokes a grant at its end. No token can have this name. */
+  private static final String END_DATE = "(end date)";
+
+  private final IdempotencyKeys keys;
+  private final Revokes revokes;
+  private final RecentRevokes recent;
+  private final Consumer<Revoked.Builder> revoked;
+
+  /** Tells {@code revoked} of the new revokes of each request that has any. */
+  RevokeRequests(
+      IdempotencyKeys keys,
+      Revokes revokes,
+      RecentRevokes recent,
+      Consumer<Revoked.Builder> revoked) {
+    this.keys = keys;
+    this.revokes = revokes;
+    this.recent = recent;
+    this.revoked = revoked;
+  }
+
   /**
-   * Adds each revoke's outcome to the answer.
+   * A single revoke or a batch, with one key for the whole.
    *
-   * @param first the position of the first that is new
-   * @return those that are new
+   * @param version1 how to revoke if the entry is of that version
+   * @param answered whether anyone waits for the answer
    */
-  List<RevokedItem> revoke(
-      RevokeGroup group, ReadAhead ahead, long first, long acceptedMicros, Answer.Builder answer) {
+  void apply(
+      RevokeRequest request,
+      ReadAhead ahead,
+      Moment accepted,
+      @Nullable Version1Requests version1,
+      Answer.Builder answer,
+      boolean answered)
+      throws Rejected {
+    List<Target> targets = request.getTargetsList();
+    HashedKey unused = ahead.unusedKey(0, keys);
+    HashedKey key = unused != null ? unused : HashedKey.of(request.getRequester(), request);
+    KeyRow earlier = key == null || unused != null ? null : keys.earlier(key);
+    if (key != null && earlier != null) {
+      answer.mergeFrom(repeated(key.requireOwn(earlier)).build());
+      if (answered) {
+        answer.addAllLive(revokes.liveUnder(targets));
+      }
+      return;
+    }
+    Revoked.Builder event = next(request.getRequester(), request.getRequested(), accepted);
+    KeyRow.Builder outcome = KeyRow.newBuilder().setFirstPosition(event.getFirst());
+    if (version1 == null) {
+      List<RevokedItem> items = revokes.revoke(targets, ahead, accepted.getLatestMicros());
+      event.addAllItems(items);
+      answer.setTally(outcome.setTally(Revokes.tally(items)).getTally());
+    } else {
+      event.addAllItems(version1.revoke(targets, accepted.getLatestMicros()));
+    }
+    if (key != null) {
+      keys.remember(key, outcome);
+    }
+    answer.setFirstPosition(event.getFirst());
+    revoked.accept(event.setCaseReference(request.getCaseReference()));
+  }
+
+  /** Revokes grants whose ends have come. Their receipts give those as the time of the request. */
+  void expire(Expiry expiry, List<Target> due) {
+    Moment requested =
+        Moment.newBuilder()
+            .setEarliestMicros(expiry.getEndingsList().getFirst().getEndsMicros())
+            .setLatestMicros(expiry.getEndingsList().getLast().getEndsMicros())
+            .build();
+    if (!due.isEmpty()) {
+      Moment accepted = expiry.getOrdered();
+      revoked.accept(
+          next(END_DATE, requested, accepted)
+              .addAllItems(revokes.revoke(due, ReadAhead.NONE, accepted.getLatestMicros())));
+    }
+  }
+
+  /**
+   * Single revokes that share an entry. Each gets the answer that it would get alone, with the
+   * repeats of earlier entries' keys taken first.
+   */
+  void apply(RevokeGroup group, ReadAhead ahead, Moment accepted, Answer.Builder answer) {
+    Revoked.Builder event = next(group.getRequester(), group.getRequested(), accepted);
+    long first = event.getFirst();
     int count = group.getRevokesCount();
     @Nullable HashedKey[] keyOf = new HashedKey[count];
     @Nullable Answer[] outcomes = new Answer[count];
@@ -42,7 +119,7 @@ record RevokeGroups(IdempotencyKeys keys, Revokes revokes) {
       keyOf[i] = key;
       KeyRow earlier = key == null || unused != null ? null : keys.earlier(key);
       if (key != null && earlier != null) {
-        outcomes[i] = again(key, earlier, revokes.preview(List.of(target)).getFirst().getEnded());
+        outcomes[i] = again(key, earlier, revokes.liveUnder(List.of(target)).getFirst());
       } else if (key == null || !usedHere.containsKey(key.hash())) {
         fresh.add(i);
         targets.add(target);
@@ -51,7 +128,8 @@ record RevokeGroups(IdempotencyKeys keys, Revokes revokes) {
         }
       }
     }
-    List<RevokedItem> items = revokes.revoke(targets, ahead.only(fresh), acceptedMicros);
+    List<RevokedItem> items =
+        revokes.revoke(targets, ahead.only(fresh), accepted.getLatestMicros());
     for (int n = 0; n < fresh.size(); n++) {
       KeyRow.Builder row =
           KeyRow.newBuilder()
@@ -72,10 +150,20 @@ record RevokeGroups(IdempotencyKeys keys, Revokes revokes) {
       }
       answer.addEach(outcome);
     }
-    return items;
+    if (!items.isEmpty()) {
+      revoked.accept(event.addAllItems(items));
+    }
   }
 
-  static Answer.Builder repeated(KeyRow earlier) {
+  private Revoked.Builder next(String requester, Moment requested, Moment accepted) {
+    return Revoked.newBuilder()
+        .setFirst(recent.position() + 1)
+        .setRequester(requester)
+        .setRequested(requested)
+        .setAccepted(accepted);
+  }
+
+  private static Answer.Builder repeated(KeyRow earlier) {
     return Answer.newBuilder()
         .setFirstPosition(earlier.getFirstPosition())
         .setRepeated(true)

@@ -1,0 +1,42 @@
+package io.fenceline.log.ledger;
+
+import io.fenceline.log.Limits;
+import io.fenceline.protocol.pb.Rejection;
+import io.fenceline.protocol.pb.SettingRequest;
+import java.util.Collections;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The cluster's replicated settings, such as withdrawals. All are kept in memory. */
+final class Settings {
+  private final Rows rows;
+  private final Map<String, String> values = new ConcurrentHashMap<>();
+
+  Settings(Rows rows) {
+    this.rows = rows;
+    rows.scan(Rows.SETTING, SettingRequest.parser(), s -> values.put(s.getKey(), s.getValue()));
+  }
+
+  /** A live view that any thread may read. */
+  Map<String, String> view() {
+    return Collections.unmodifiableMap(values);
+  }
+
+  /** An empty value removes the setting. */
+  void set(SettingRequest setting) throws Rejected {
+    byte[] key = Rows.key(Rows.SETTING, setting.getKey());
+    if (setting.getIfAbsent() && values.containsKey(setting.getKey())) {
+      return;
+    }
+    if (setting.getValue().isEmpty()) {
+      values.remove(setting.getKey());
+      rows.delete(key);
+    } else if (values.size() < Limits.SETTINGS || values.containsKey(setting.getKey())) {
+      values.put(setting.getKey(), setting.getValue());
+      rows.put(key, setting);
+    } else {
+      throw new Rejected(
+          Rejection.Kind.KIND_INVALID, "there are " + Limits.SETTINGS + " settings, the limit");
+    }
+  }
+}

@@ -9,7 +9,7 @@ was in it, and nothing watched a real destination.
 ## What was built
 
 `verification/blackbox/stacks` has a Spring Boot service, a plain Java worker and a Python worker, written from the manual
-with default settings. A *route* is a component and one way of writing. There are 22, in `stacks/routes.py`.
+with default settings. A *route* is a component and one way of writing. There are 23, in `stacks/routes.py`.
 
 A patient's data is the text `<ROUTE TICKET>`. So an observer that finds it knows its grant without asking anyone, also
 after it has gone through Kafka, a listener, a table and a download.
@@ -54,14 +54,14 @@ under `plans/stacks.txt`. The judge failed the five routes that this weakens, an
 | `jdbc` | 1 | 0 |
 
 Unchanged, under the same plan on one overloaded machine, it had no violation: 21,204 revokes, 207 delayed commits and
-records, and the latest landing 3.2 s after acceptance, by a child of a frozen worker.
+records, and the latest landing 3.2 s after acceptance, by a child process.
 
 The short run's recording grew by 17 s. Running the doctor's cases four at a time more than paid for it: the whole of `check`
 took 124 s without either and 102 s with both, one run each at a load average of about 40.
 
 ## What the manual's caveats hid
 
-The routes do what the manual shows, and all of that held. The faults were one step to the side. About 110 small programs each
+The routes do what the manual shows, and all of that held. The faults were one step to the side. Over a hundred small programs each
 did one ordinary thing, revoked, waited for the complete receipt, and looked.
 
 | kind | what let revoked data through |
@@ -80,3 +80,7 @@ Python's `write` also corrupted a `gzip` file without an error, by writing benea
 These held: 26 other forms of plain I/O; `@Async`, deferred results, redirects and error bodies; dead-letter and retry topics,
 `@SendTo` and batch listeners; and 19 oddly saved spreadsheets, each read rightly or refused with its cause. After the run
 with faults, no component's or server's log held a patient's data.
+
+The first kind now has a route, `reimport`, which updates part of a row under another grant and copies out what a query then
+gives. With the JDBC library from before the fix, the short run found ten tickets' data after their receipts, up to 14 s after
+acceptance. With the fix, the run under faults found none.

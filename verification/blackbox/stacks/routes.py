@@ -17,7 +17,7 @@ DISPATCHER, DATABASE, BROKER = 1, 2, 3
 ASKED = (
     *("java/file", "java/plain-file", "java/task", "java/export"),
     *("java/socket", "java/plain-socket", "java/child", "java/plain-child"),
-    *("java/table", "java/jdbc", "java/send", "java/download"),
+    *("java/table", "java/jdbc", "java/reimport", "java/send", "java/download"),
     *("spring/post", "spring/download", "spring/cached"),
     *("python/file", "python/export", "python/commit", "python/download"),
 )

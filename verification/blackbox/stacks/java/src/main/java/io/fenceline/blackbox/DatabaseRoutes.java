@@ -9,9 +9,11 @@ import io.fenceline.data.Ticketed;
 import io.fenceline.export.ExportServer;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.sink.GuardedFile;
 import io.fenceline.jdbc.GuardedDataSource;
 import io.fenceline.jdbc.GuardedTable;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -33,11 +35,14 @@ final class DatabaseRoutes {
     notes = new GuardedTable<>(guard, pool, "notes", Note.class);
   }
 
-  Map<String, Route> all() throws SQLException {
+  Map<String, Route> all(Path files) throws SQLException, IOException {
     DataSource guarded = new GuardedDataSource(guard, pool);
     return Map.of(
         "table", repeated(20, this::put),
         "jdbc", repeated(10, job -> remind(guarded, job)),
+        "reimport",
+            repeated(
+                20, new Reimport(guard, guarded, GuardedFile.append(files.resolve("reimport")))),
         "unguarded-jdbc", this::remindUnguarded);
   }
 

@@ -35,7 +35,7 @@ public final class Worker {
     Path files = Path.of(setting("files"));
     start(new LocalRoutes(guard, files, port("reader")).all());
     var database = new DatabaseRoutes(guard, setting("database"));
-    start(database.all());
+    start(database.all(files));
     var _ = database.serveDownloads(port("download"));
     var kafka = new KafkaRoutes(guard, setting("broker"));
     start(kafka.all());

@@ -11,25 +11,14 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
-/**
- * Hands entries to the Raft library in rounds, and sees that each proposal comes back exactly once.
- *
- * <p>A round costs every node a sync, packets and a dozen wake-ups, however few entries it has. So
- * only a few are open at a time, and what comes meanwhile makes up the next: the slower the log is,
- * the less an entry costs it.
- */
+/** Hands entries to the Raft library, and sees that each proposal comes back exactly once. */
 final class Proposals {
   /** Roughly what an entry costs in memory besides its bytes. */
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
-  /** With fewer, the entries of a burst wait for a turn even when the log is healthy. */
-  private static final int MAX_OPEN_ROUNDS = 16;
-
   private final Node node;
   private final Replica replica;
   private final AtomicLong openBytes = new AtomicLong();
-  private final List<Open> nextRound = new ArrayList<>();
-  private int openRounds;
 
   Proposals(Node node, Replica replica) {
     this.node = node;
@@ -46,33 +35,14 @@ final class Proposals {
     // The library would read a term of -1 as "any".
     if (openBytes.addAndGet(open.bytes) > JRaftNode.MAX_UNAPPLIED_BYTES || term <= 0) {
       open.abandon();
-      return;
-    }
-    synchronized (this) {
-      nextRound.add(open);
-      startRoundIfRoom();
+    } else {
+      open.submit();
     }
   }
 
   /** Whether any proposal has yet to come back. */
   boolean isBusy() {
     return openBytes.get() > 0;
-  }
-
-  private synchronized void roundEnded() {
-    openRounds--;
-    startRoundIfRoom();
-  }
-
-  private void startRoundIfRoom() {
-    if (openRounds == MAX_OPEN_ROUNDS || nextRound.isEmpty()) {
-      return;
-    }
-    List<Open> round = List.copyOf(nextRound);
-    nextRound.clear();
-    openRounds++;
-    round.getLast().endsRound = true;
-    round.forEach(Open::submit);
   }
 
   /** A proposal on its way. The library runs it only if it will not come back with its entry. */
@@ -83,7 +53,6 @@ final class Proposals {
     private final int bytes;
     private final AtomicBoolean ended = new AtomicBoolean();
 
-    private volatile boolean endsRound;
 
     private Open(long term, byte[] entry, Object proposal) {
       this.term = term;
@@ -120,10 +89,8 @@ final class Proposals {
     private boolean end() {
       boolean first = !ended.getAndSet(true);
       if (first) {
-        openBytes.addAndGet(-bytes);
-        if (endsRound) {
-          roundEnded();
-        }
+        long left = openBytes.addAndGet(-bytes);
+        assert left >= 0 : "a proposal ended twice";
       }
       return first;
     }

@@ -48,7 +48,6 @@ final class PeerProbes {
 
   private static final long RECENT_NANOS = 10_000_000_000L;
 
-  private static final long WARMING_NANOS = 30_000_000_000L;
   private static final int TIMEOUT_MILLIS = 5_000;
   private static final long REACHABLE_NANOS = 1_000_000_000;
 
@@ -67,7 +66,6 @@ final class PeerProbes {
   private final Map<Member, LastReply> heard = new ConcurrentHashMap<>();
   private final Set<Member> asking = ConcurrentHashMap.newKeySet();
   private volatile ClockRateCheck.Verdict ownRate = ClockRateCheck.Verdict.POSSIBLE;
-  private final long startedNanos;
   private volatile long readNanos;
   private int turn;
 
@@ -84,7 +82,6 @@ final class PeerProbes {
     this.readNanos = System.nanoTime() - RECENT_NANOS;
     this.self = self;
     this.clock = clock;
-    this.startedNanos = clock.bootNanos();
     this.anchor = anchor(clock);
     this.jraft = jraft;
     this.peers = peers;
@@ -158,7 +155,7 @@ final class PeerProbes {
   }
 
   Election.Report ownReport() {
-    return new Election.Report(jraft.syncedLogEnd(), ownTrouble() == null, isWarming(), 0, 0, 0);
+    return new Election.Report(jraft.syncedLogEnd(), ownTrouble() == null, 0, 0, 0);
   }
 
   Election.@Nullable Report report(Member member) {
@@ -170,7 +167,6 @@ final class PeerProbes {
     return new Election.Report(
         new LogEnd(probe.getSyncedTerm(), probe.getSyncedIndex()),
         probe.getTrouble().isEmpty(),
-        probe.getWarming(),
         NANOSECONDS.toMillis(answer.reading().askedNanos()),
         NANOSECONDS.toMillis(answer.reading().answeredNanos()),
         answer.roundTrip().longMillis());
@@ -224,7 +220,6 @@ final class PeerProbes {
         .setLatestMicros(time.latestMicros())
         .setLearned(gate.isLearned())
         .setLineage(mark.lineage())
-        .setWarming(isWarming())
         .setSyncedIndex(synced.index())
         .setSyncedTerm(synced.term())
         .setTrouble(Objects.requireNonNullElse(ownTrouble(), ""))
@@ -240,11 +235,6 @@ final class PeerProbes {
     Interval time =
         ClusterTime.now(nowNanos, own, readings, jraft.recentMembership().current().size());
     return new Stamp(nowNanos, time);
-  }
-
-  /** Whether this node has started so lately that it would be slow to take over. */
-  private boolean isWarming() {
-    return clock.bootNanos() - startedNanos < WARMING_NANOS;
   }
 
   /** Why this node should give up the lead now, if there is a reason. */

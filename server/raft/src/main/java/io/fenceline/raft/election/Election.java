@@ -58,12 +58,10 @@ public final class Election {
    * What a node last said of itself, and when.
    *
    * @param fit nothing is known to be wrong with it
-   * @param warming it started lately, and would be slow to take over
    */
   public record Report(
       LogEnd last,
       boolean fit,
-      boolean warming,
       long askedMillis,
       long answeredMillis,
       int roundTripMillis) {}
@@ -240,7 +238,6 @@ public final class Election {
     Comparator<Candidate> order =
         Comparator.<Candidate, Boolean>comparing(candidate -> !candidate.canWin())
             .thenComparing(candidate -> !candidate.report().fit())
-            .thenComparing(candidate -> candidate.report().warming())
             .thenComparing(candidate -> candidate.member().name());
     return reports.entrySet().stream()
         .map(each -> {

@@ -56,20 +56,6 @@ class ElectionTest {
   }
 
   @Test
-  void aNodeThatHasJustStartedLeavesTheLeadToOthers() {
-    eachSeed(
-        5,
-        SEEDS,
-        group -> {
-          Node cold = followers(group).getFirst();
-          cold.warming = true;
-          group.leader().kill();
-          group.runUntil(() -> group.leader() != null, 1_000);
-          assertThat(group.leader()).isNotNull().isNotSameAs(cold);
-        });
-  }
-
-  @Test
   void theNextNodeTakesItsTurnWhenTheFirstCannotBeHeardByAMajority() {
     eachSeed(
         5,

@@ -94,7 +94,6 @@ final class SimulatedGroup {
     final Member member;
     LogEnd last = LogEnd.EMPTY;
     boolean running = true;
-    boolean warming;
     final Set<Member> closed = new HashSet<>();
     final Set<Node> deafTo = new HashSet<>();
 
@@ -170,7 +169,7 @@ final class SimulatedGroup {
 
     @Override
     public Election.Report own() {
-      return new Election.Report(last, true, warming, 0, 0, 0);
+      return new Election.Report(last, true, 0, 0, 0);
     }
 
     @Override
@@ -203,7 +202,7 @@ final class SimulatedGroup {
       roundTrips.put(other.member, trip);
       reports.put(
           other.member,
-          new Election.Report(end, true, other.warming, askedMillis, nowMillis, trip.longMillis()));
+          new Election.Report(end, true, askedMillis, nowMillis, trip.longMillis()));
       timeout.adjust(
           roundTrips.keySet().stream()
               .filter(each -> nowMillis - reports.get(each).answeredMillis() < 1_000)

@@ -31,6 +31,9 @@ for another cluster's, and set 106 valid jobs aside in 8 s. I had read "stored t
 | Keep the names of the hosts that are still old | The list would be written with every entry, and a retired host would stay on it |
 | **The same as the third, but wait a day if an old agent leaves with no other agent on its host** | Built. The documented steps put the new agent beside the old, so they cause no wait |
 
+With that alone, the plan refused no valid job, but forged tickets ran: tagging never began. An agent of 0.1.0 does not leave the registry when it stops, and was evicted only
+after an hour. It is now evicted once the new agent on its host has renewed steadily for a whole fence wait without it, which also takes its dead components out of the receipts.
+
 A host that is already out of the registry when the last node is upgraded is not waited for, once the others are done.
 
 A table without a sound key treats a tagged ticket as too new, never as revoked, so damage drops no job.

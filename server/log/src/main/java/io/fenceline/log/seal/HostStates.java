@@ -92,7 +92,8 @@ public final class HostStates {
     for (HostState host : byKey.values()) {
       if (host.lapsed(nowNanos)
           && (host.nanosSinceRenewal(nowNanos) > EVICT_AFTER_NANOS
-              || namesakes(host).getLast().joinedAfterLastRenewalOf(host))) {
+              || namesakes(host).getLast().joinedAfterLastRenewalOf(host)
+              || namesakes(host).getLast().isUpgradeOf(host))) {
         evictable.add(host);
       }
     }

@@ -15,6 +15,11 @@
   <dependencies>
     <dependency>
       <groupId>io.fenceline</groupId>
+      <artifactId>fenceline-base</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.fenceline</groupId>
       <artifactId>fenceline-receipt</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -93,6 +93,7 @@
                   <!-- The rest of it needs native code, which a client does not. -->
                   <artifact>io.fenceline:fenceline-base</artifact>
                   <includes>
+                    <include>io/fenceline/base/Addresses*</include>
                     <include>io/fenceline/base/WithdrawnNodes*</include>
                   </includes>
                 </filter>

@@ -83,7 +83,7 @@ final class NodeSelector {
   }
 
   private boolean isWithdrawn(NodeLink link) {
-    return withdrawn.isShunned(link.certificateId());
+    return withdrawn.isWithdrawn(link.certificateId());
   }
 
   private boolean awaitsSecondNode(long nowNanos) {

@@ -6,7 +6,7 @@ import java.util.Set;
 
 /**
  * What the log's nodes say of each other's certificates, for a client or an agent. A stolen node
- * may say anything, so one is shunned only if more nodes call it withdrawn than do not. Not
+ * may say anything, so one is avoided only if more nodes call it withdrawn than do not. Not
  * thread-safe.
  */
 public final class WithdrawnNodes {
@@ -23,13 +23,15 @@ public final class WithdrawnNodes {
     anyNamed |= !withdrawn.isEmpty();
   }
 
-  /** Its charges still stand, since a withdrawal is for good. Its silence clears nobody. */
+  /**
+   * The ids that it named stay counted, since a withdrawal is final. It no longer votes for others.
+   */
   public void disconnected(int place) {
     statements.computeIfPresent(
         place, (unused, last) -> new Statement(last.speaker(), last.withdrawn(), false));
   }
 
-  public boolean isShunned(String id) {
+  public boolean isWithdrawn(String id) {
     if (!anyNamed) {
       return false;
     }

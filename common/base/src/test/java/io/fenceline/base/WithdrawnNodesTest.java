@@ -10,7 +10,7 @@ class WithdrawnNodesTest {
   private final WithdrawnNodes nodes = new WithdrawnNodes();
 
   private Stream<String> shunned() {
-    return Stream.of("a", "b", "stolen").filter(nodes::isShunned);
+    return Stream.of("a", "b", "stolen").filter(nodes::isWithdrawn);
   }
 
   @Test

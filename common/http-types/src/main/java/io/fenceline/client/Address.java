@@ -1,5 +1,8 @@
 package io.fenceline.client;
 
+import io.fenceline.base.Addresses;
+import java.net.InetSocketAddress;
+
 /** A host and a TCP port, written {@code host:port} or {@code [::1]:port}. */
 public record Address(String host, int port) {
   public Address {
@@ -15,17 +18,12 @@ public record Address(String host, int port) {
    * @throws IllegalArgumentException if the text is not {@code host:port}
    */
   public static Address parse(String text) {
-    if (!text.matches("(\\[[0-9a-fA-F:.]+]|[\\w.-]+):\\d{1,5}")) {
-      throw new IllegalArgumentException("'" + text + "' is not an address: expected host:port");
-    }
-    int colon = text.lastIndexOf(':');
-    return new Address(
-        text.substring(0, colon).replaceAll("[\\[\\]]", ""),
-        Integer.parseInt(text.substring(colon + 1)));
+    InetSocketAddress parsed = Addresses.parse(text);
+    return new Address(parsed.getHostString(), parsed.getPort());
   }
 
   @Override
   public String toString() {
-    return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
+    return Addresses.format(InetSocketAddress.createUnresolved(host, port));
   }
 }

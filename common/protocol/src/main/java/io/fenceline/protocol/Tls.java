@@ -21,7 +21,7 @@ public final class Tls {
   /** Parsing a certificate would be a fifth of a returning agent's handshake. */
   private static final Map<ByteString, CertificateTerms> TERMS =
       CacheBuilder.newBuilder()
-          .maximumSize(Acquaintances.MOST_REMEMBERED)
+          .maximumSize(CachingTrustManager.MAX_CACHED)
           .<ByteString, CertificateTerms>build()
           .asMap();
 
@@ -68,20 +68,20 @@ public final class Tls {
       List<X509Certificate> chain =
           Stream.of(session.getPeerCertificates()).map(X509Certificate.class::cast).toList();
       return TERMS.computeIfAbsent(
-          Acquaintances.bytesOf(chain), unused -> CertificateTerms.of(chain));
+          CachingTrustManager.bytesOf(chain), unused -> CertificateTerms.of(chain));
     } catch (SSLPeerUnverifiedException | CertificateEncodingException e) {
       throw new IllegalStateException(channel.remoteAddress() + " has shown no certificate", e);
     }
   }
 
   private static SslContext build(
-      SslContextBuilder builder, Credential credential, boolean hostsServe) {
+      SslContextBuilder builder, Credential credential, boolean hostsMayServe) {
     try {
       return builder
           // The store never leaves memory, and PKCS12 would spend 50 ms on encrypting the key.
           .keyStoreType("JKS")
           .sslProvider(SslProvider.OPENSSL)
-          .trustManager(new Acquaintances(credential.authority(), hostsServe))
+          .trustManager(new CachingTrustManager(credential.authority(), hostsMayServe))
           .protocols("TLSv1.3")
           .ciphers(List.of("TLS_AES_128_GCM_SHA256"))
           .build();

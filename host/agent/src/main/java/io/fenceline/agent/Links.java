@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.fenceline.agent.core.Outbox;
 import io.fenceline.agent.relay.ChunkAssembler;
+import io.fenceline.base.Addresses;
 import io.fenceline.base.WithdrawnNodes;
-import io.fenceline.protocol.Addresses;
 import io.fenceline.protocol.AgentLink;
 import io.fenceline.protocol.Chunk;
 import io.fenceline.protocol.Framing;
@@ -240,7 +240,7 @@ final class Links implements Outbox, Redial.Dialler, RelayLink.Listener, AutoClo
         peer = Tls.peer(context.channel()).id();
         withdrawn.heard(node, peer, Set.copyOf(message.getWithdrawnNodes().getIdsList()));
         open().stream()
-            .filter(link -> withdrawn.isShunned(link.peer))
+            .filter(link -> withdrawn.isWithdrawn(link.peer))
             .forEach(
                 link -> link.fail("the other nodes say that its certificate has been withdrawn"));
       }

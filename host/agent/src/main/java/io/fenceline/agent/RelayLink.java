@@ -2,7 +2,7 @@ package io.fenceline.agent;
 
 import com.google.protobuf.ByteString;
 import io.fenceline.agent.relay.Relay;
-import io.fenceline.protocol.Addresses;
+import io.fenceline.base.Addresses;
 import io.fenceline.protocol.AgentLink;
 import io.fenceline.protocol.Chunk;
 import io.fenceline.protocol.Credential;

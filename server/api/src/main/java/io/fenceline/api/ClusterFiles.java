@@ -5,11 +5,11 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.fenceline.base.Addresses;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.ConfigFile;
 import io.fenceline.client.Profile;
-import io.fenceline.protocol.Addresses;
 import io.fenceline.protocol.Authority;
 import io.fenceline.protocol.Credential;
 import io.fenceline.protocol.Identity;

@@ -1,9 +1,9 @@
 package io.fenceline.api;
 
 import com.google.common.net.InetAddresses;
+import io.fenceline.base.Addresses;
 import io.fenceline.log.CredentialRecord;
 import io.fenceline.log.CredentialRecords;
-import io.fenceline.protocol.Addresses;
 import io.fenceline.protocol.Credential;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.net.KeyCertOptions;

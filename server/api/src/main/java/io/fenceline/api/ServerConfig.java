@@ -1,8 +1,8 @@
 package io.fenceline.api;
 
+import io.fenceline.base.Addresses;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.client.ConfigFile;
-import io.fenceline.protocol.Addresses;
 import io.fenceline.protocol.Credential;
 import io.fenceline.protocol.Identity;
 import io.fenceline.raft.RaftLog;

@@ -3,9 +3,9 @@ package io.fenceline.log;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.fenceline.base.Addresses;
 import io.fenceline.log.HostAdmission.Verdict;
 import io.fenceline.log.feed.AgentConnection;
-import io.fenceline.protocol.Addresses;
 import io.fenceline.protocol.AgentLink;
 import io.fenceline.protocol.CertificateTerms;
 import io.fenceline.protocol.Credential;

@@ -246,7 +246,9 @@ class SealsTest extends OnOneNode {
     keepRenewing(FENCE_WAIT_MILLIS - 400, next);
     assertThat(node.ledger.registry().tables()).hasSize(2);
     keepRenewing(1_500, next);
-    assertThat(node.ledger.registry().tables()).extracting(row -> row.getGeneration()).containsExactly(2L);
+    assertThat(node.ledger.registry().tables())
+        .extracting(row -> row.getGeneration())
+        .containsExactly(2L);
   }
 
   private void keepRenewing(int millis, OneNode.Agent... agents) {

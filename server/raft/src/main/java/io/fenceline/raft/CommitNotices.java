@@ -29,8 +29,8 @@ final class CommitNotices {
   }
 
   /**
-   * Unless it is urgent, says nothing while later entries are on their way: the news comes with
-   * those, or after them.
+   * Unless it is urgent, sends nothing while later entries are in flight: they carry the commit
+   * index, or are announced themselves.
    */
   void announce(long term, long index, boolean urgent) {
     if (!urgent && proposals.isBusy()) {

@@ -35,7 +35,7 @@ final class FatalErrors {
   @SuppressWarnings("FutureReturnValueIgnored") // Starting a thread is all that it does.
   void onFailure(Consumer<Throwable> action) {
     cause.thenAccept(
-        failure -> Thread.ofPlatform().name("raft-halt").start(() -> action.accept(failure)));
+        failure -> Thread.ofPlatform().name("raft-fatal").start(() -> action.accept(failure)));
   }
 
   void spawn(String name, Job job) {

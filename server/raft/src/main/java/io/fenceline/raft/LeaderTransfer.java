@@ -12,12 +12,12 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Hands the lead on when this node is unfit for it or is closing, and another is fit. */
+/** Transfers leadership to a healthy node when this one has a bad disk or clock, or is stopping. */
 final class LeaderTransfer {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderTransfer.class);
   private static final long HAND_OVER_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** Disks that stall together recover at nearly the same time, and that calls for no election. */
+  /** Disks that stall together recover at nearly the same time, so it waits before a transfer. */
   private static final long UNFIT_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
   private final Member self;

@@ -3,10 +3,11 @@ package io.fenceline.raft;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
-import io.fenceline.protocol.Addresses;
+import io.fenceline.base.Addresses;
 import io.fenceline.protocol.Identity;
 import io.fenceline.raft.group.Member;
 import io.fenceline.raft.jraft.JRaftNode;
+import io.fenceline.raft.transport.PeerTimings;
 import io.fenceline.raft.transport.Peers;
 import io.fenceline.raft.transport.ReplyHandler;
 import io.fenceline.raft.transport.pb.Kind;
@@ -75,7 +76,9 @@ record MemberChanges(JRaftNode jraft, Peers peers, PeerProbes probes) {
                   !probe.getLearned() ? probe.getTrouble() : linked ? "" : "not connected");
             },
             obstacle::complete);
-    peers.link(member, Peers.Lane.CONTROL).call(Kind.KIND_PROBE, ByteString.EMPTY, 1_000, reply);
+    peers
+        .link(member, Peers.Lane.CONTROL)
+        .call(Kind.KIND_PROBE, ByteString.EMPTY, PeerTimings.CONNECTION_SILENCE, reply);
     return obstacle.thenCompose(reason -> {
       if (reason.isEmpty()) {
         return CompletableFuture.completedFuture(null);

@@ -1,9 +1,11 @@
 package io.fenceline.raft;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
 import io.fenceline.base.Clock;
+import io.fenceline.protocol.ClockRateCheck;
 import io.fenceline.raft.election.Election;
 import io.fenceline.raft.group.LocalNode;
 import io.fenceline.raft.group.LogEnd;
@@ -13,13 +15,14 @@ import io.fenceline.raft.jraft.JRaftNode;
 import io.fenceline.raft.startup.StartGate;
 import io.fenceline.raft.storage.DiskMonitor;
 import io.fenceline.raft.storage.RestartMark;
-import io.fenceline.raft.time.ClockRateCheck;
+import io.fenceline.raft.time.ClockRate;
 import io.fenceline.raft.time.ClusterTime;
 import io.fenceline.raft.time.ClusterTime.Anchor;
 import io.fenceline.raft.time.ClusterTime.Reading;
 import io.fenceline.raft.time.Interval;
 import io.fenceline.raft.time.Stamp;
 import io.fenceline.raft.transport.AdaptiveTimeout;
+import io.fenceline.raft.transport.PeerTimings;
 import io.fenceline.raft.transport.Peers;
 import io.fenceline.raft.transport.ReplyHandler;
 import io.fenceline.raft.transport.RoundTrip;
@@ -43,13 +46,10 @@ final class PeerProbes {
    */
   private static final int PERIOD_MILLIS = 5;
 
-  /** For a follower that nobody has asked the time lately. */
+  /** For a follower on which {@link #now} has not been called recently. */
   private static final int IDLE_PERIOD_MILLIS = 25;
 
   private static final long RECENT_NANOS = 10_000_000_000L;
-
-  private static final int TIMEOUT_MILLIS = 5_000;
-  private static final long REACHABLE_NANOS = 1_000_000_000;
 
   private record LastReply(
       ProbeReply probe, Reading reading, ClockRateCheck rate, RoundTrip roundTrip) {}
@@ -65,7 +65,7 @@ final class PeerProbes {
   private final AdaptiveTimeout timeout;
   private final Map<Member, LastReply> heard = new ConcurrentHashMap<>();
   private final Set<Member> asking = ConcurrentHashMap.newKeySet();
-  private volatile ClockRateCheck.Verdict ownRate = ClockRateCheck.Verdict.POSSIBLE;
+  private volatile ClockRate ownRate = ClockRate.POSSIBLE;
   private volatile long readNanos;
   private int turn;
 
@@ -125,8 +125,11 @@ final class PeerProbes {
       ask(others.get(turn));
     }
     ownRate =
-        ClockRateCheck.judge(
-            heard.values().stream().filter(this::isRecent).map(h -> h.rate().verdict()).toList(),
+        ClockRate.judge(
+            heard.values().stream()
+                .filter(this::isRecent)
+                .map(h -> ClockRate.of(h.rate().faultyRatio()))
+                .toList(),
             members.size());
     timeout.adjust(
         heard.values().stream().filter(this::isRecent).map(LastReply::roundTrip).toList(),
@@ -192,16 +195,14 @@ final class PeerProbes {
             reason -> asking.remove(member));
     peers
         .link(member, Peers.Lane.CONTROL)
-        .call(Kind.KIND_PROBE, ByteString.EMPTY, TIMEOUT_MILLIS, reply);
+        .call(Kind.KIND_PROBE, ByteString.EMPTY, PeerTimings.CALL_TIMEOUT, reply);
   }
 
   private void answered(Member member, long askedNanos, long answeredNanos, ProbeReply probe) {
     Interval said = new Interval(probe.getEarliestMicros(), probe.getLatestMicros());
-    var sample =
-        new ClockRateCheck.Sample(
-            probe.getIncarnation(), askedNanos, answeredNanos, probe.getBootNanos());
     LastReply before = heard.get(member);
-    ClockRateCheck rate = before == null ? ClockRateCheck.from(sample) : before.rate().with(sample);
+    ClockRateCheck rate = before == null ? new ClockRateCheck() : before.rate();
+    rate.sample(probe.getIncarnation(), askedNanos, probe.getBootNanos(), answeredNanos);
     RoundTrip roundTrip =
         (before == null ? RoundTrip.UNKNOWN : before.roundTrip()).with(answeredNanos - askedNanos);
     heard.put(
@@ -256,7 +257,7 @@ final class PeerProbes {
     };
   }
 
-  /** In place of a stalled disk, only one that has been seen to get further will do. */
+  /** If this node's disk has stalled, the member's must have synced more entries. */
   boolean canTakeOver(Member member) {
     LastReply answer = heard.get(member);
     return answer != null
@@ -280,6 +281,7 @@ final class PeerProbes {
   }
 
   private boolean isRecent(LastReply answer) {
-    return clock.bootNanos() - answer.reading().answeredNanos() < REACHABLE_NANOS;
+    return clock.bootNanos() - answer.reading().answeredNanos()
+        < MILLISECONDS.toNanos(PeerTimings.CONNECTION_SILENCE);
   }
 }

@@ -1,13 +1,13 @@
 package io.fenceline.raft;
 
+import static com.google.common.base.Verify.verify;
+
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Node;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.entity.Task;
 import io.fenceline.raft.jraft.JRaftNode;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -53,7 +53,6 @@ final class Proposals {
     private final int bytes;
     private final AtomicBoolean ended = new AtomicBoolean();
 
-
     private Open(long term, byte[] entry, Object proposal) {
       this.term = term;
       this.entry = entry;
@@ -90,7 +89,7 @@ final class Proposals {
       boolean first = !ended.getAndSet(true);
       if (first) {
         long left = openBytes.addAndGet(-bytes);
-        assert left >= 0 : "a proposal ended twice";
+        verify(left >= 0, "each proposal ends once");
       }
       return first;
     }

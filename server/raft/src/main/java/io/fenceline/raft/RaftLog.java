@@ -192,7 +192,7 @@ public final class RaftLog implements ReplicatedLog {
             Thread.sleep(StartupRecovery.PERIOD_MILLIS);
           }
         });
-    fatalErrors.repeat("raft-pulse", probes::periodMillis, probes::askNext);
+    fatalErrors.repeat("raft-probe", probes::periodMillis, probes::askNext);
     fatalErrors.repeat("raft-election", Election.PERIOD_MILLIS, election::step);
     fatalErrors.repeat("raft-compactor", WATCH_MILLIS, compactor::poll);
     fatalErrors.repeat(

@@ -1,7 +1,7 @@
 package io.fenceline.raft;
 
+import io.fenceline.base.Addresses;
 import io.fenceline.base.Clock;
-import io.fenceline.protocol.Addresses;
 import io.fenceline.protocol.Credential;
 import io.fenceline.protocol.Identity;
 import java.nio.file.Path;

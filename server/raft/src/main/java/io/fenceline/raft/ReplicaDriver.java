@@ -1,5 +1,7 @@
 package io.fenceline.raft;
 
+import static com.google.common.base.Verify.verify;
+
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.Status;
@@ -43,6 +45,7 @@ final class ReplicaDriver extends StateMachineAdapter {
   private final FatalErrors fatalErrors;
   private final AtomicLong unsavedBytes = new AtomicLong();
   private volatile @Nullable Member leader;
+  private long appliedIndex;
 
   ReplicaDriver(
       Member self,
@@ -83,6 +86,8 @@ final class ReplicaDriver extends StateMachineAdapter {
     while (entries.hasNext() && bytes < MAX_BATCH_BYTES && batch.size() < MAX_BATCH_ENTRIES) {
       ByteBuffer data = entries.getData().slice();
       Object proposal = entries.done() instanceof Proposals.Open open ? open.committed() : null;
+      verify(entries.getIndex() > appliedIndex, "entries are applied once, in order");
+      appliedIndex = entries.getIndex();
       batch.add(new Replica.Entry(entries.getIndex(), data, proposal));
       urgent |= proposal != null && replica.isUrgent(proposal);
       bytes += data.remaining();

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
-import io.fenceline.protocol.Addresses;
+import io.fenceline.base.Addresses;
 import io.fenceline.protocol.Authority;
 import io.fenceline.protocol.Credential;
 import io.fenceline.protocol.Framing;

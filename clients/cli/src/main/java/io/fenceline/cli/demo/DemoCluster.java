@@ -1,10 +1,10 @@
 package io.fenceline.cli.demo;
 
 import io.fenceline.api.ClusterFiles;
+import io.fenceline.base.Addresses;
 import io.fenceline.cli.local.AgentConfig;
 import io.fenceline.cli.local.LocalCluster;
 import io.fenceline.harness.FaultProxy;
-import io.fenceline.protocol.Addresses;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;

@@ -1,11 +1,11 @@
 package io.fenceline.cli.evidence;
 
+import io.fenceline.base.Addresses;
 import io.fenceline.cli.common.BaseCommand;
 import io.fenceline.cli.common.Exit;
 import io.fenceline.cli.common.ShutdownHook;
 import io.fenceline.cli.witness.WitnessDirectory;
 import io.fenceline.cli.witness.WitnessServer;
-import io.fenceline.protocol.Addresses;
 import io.fenceline.receipt.Verifier;
 import io.fenceline.receipt.VerifierKey;
 import java.io.IOException;

@@ -2,10 +2,12 @@ package io.fenceline.agent.core;
 
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.guard.internal.shm.LinkTimings;
+import io.fenceline.protocol.ClockRateCheck;
 import io.fenceline.protocol.pb.Lease;
 import io.fenceline.protocol.pb.Renew;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Locale;
 
 /** The agent's lease from the log. It runs from the moment of asking, so a late answer is dead. */
 final class AgentLease {
@@ -16,7 +18,7 @@ final class AgentLease {
 
   private final Deque<Request> requests = new ArrayDeque<>();
   private final Deque<Lease> notYetUsable = new ArrayDeque<>();
-  private final ClockCheck clockCheck = new ClockCheck();
+  private final ClockRateCheck clockCheck = new ClockRateCheck();
   private final Stagger stagger;
 
   private LeaseTerms terms = LeaseTerms.DEFAULT;
@@ -45,7 +47,11 @@ final class AgentLease {
   }
 
   String clockFault() {
-    return clockCheck.fault();
+    double ratio = clockCheck.faultyRatio();
+    return ratio == 1
+        ? ""
+        : String.format(
+            Locale.ROOT, "this host's clock runs at %.2f times the rate of the log's", ratio);
   }
 
   long renewAtNanos() {

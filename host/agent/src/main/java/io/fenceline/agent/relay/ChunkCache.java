@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.protobuf.ByteString;
 import io.fenceline.protocol.Chunk;
 import io.fenceline.protocol.Framing;
-import io.fenceline.protocol.Latest;
+import io.fenceline.protocol.LruCache;
 import io.fenceline.protocol.pb.FromRelay;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -36,7 +36,8 @@ public final class ChunkCache {
     long sentNanos;
   }
 
-  private final Map<ByteString, byte[]> frames = Latest.weighing(KEPT_BYTES, frame -> frame.length);
+  private final Map<ByteString, byte[]> frames =
+      LruCache.weighing(KEPT_BYTES, frame -> frame.length);
   private final Map<ByteString, Queue> lacking = new HashMap<>();
 
   public void want(Requester requester, ByteString name, long nowNanos) {

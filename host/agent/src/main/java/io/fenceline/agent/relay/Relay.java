@@ -1,6 +1,6 @@
 package io.fenceline.agent.relay;
 
-import io.fenceline.protocol.Addresses;
+import io.fenceline.base.Addresses;
 import io.fenceline.protocol.AgentLink;
 import io.fenceline.protocol.Chunk;
 import io.fenceline.protocol.Credential;

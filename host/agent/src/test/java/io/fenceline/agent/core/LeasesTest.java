@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.internal.shm.DamagedFileException;
 import io.fenceline.protocol.CellPacker;
+import io.fenceline.protocol.ClockRateCheck;
 import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.NodeState;
@@ -287,12 +288,12 @@ class LeasesTest extends OnMemoryHost {
   @ValueSource(doubles = {0.9 / 1.1, 1, 1.1 / 0.9})
   void permittedClocksAreNeverFaultedWhateverTheDelays(double ratio) {
     SplittableRandom random = new SplittableRandom(1);
-    ClockCheck check = new ClockCheck();
+    ClockRateCheck check = new ClockRateCheck();
     for (long asked = 0; asked < 10_000_000 * MILLIS; asked += 250 * MILLIS) {
       long read = asked + random.nextLong(1L << random.nextInt(33));
       long heard = read + random.nextLong(1L << random.nextInt(33));
       check.sample(1, (long) (asked * ratio), read, (long) (heard * ratio));
-      assertThat(check.fault()).isEmpty();
+      assertThat(check.faultyRatio()).isOne();
     }
   }
 }

@@ -8,7 +8,7 @@ import io.fenceline.log.ledger.Cells;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.RecentRevokes;
 import io.fenceline.protocol.Framing;
-import io.fenceline.protocol.Latest;
+import io.fenceline.protocol.LruCache;
 import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.TablePart;
 import io.fenceline.protocol.pb.ToAgent;
@@ -49,8 +49,9 @@ final class CatchUpEncoder {
 
   private final Ledger ledger;
   private final Map<Record, CatchUpMessage> kept =
-      Latest.weighing(KEPT_BYTES, CatchUpMessage::bytes);
-  private final Map<ByteString, ByteString> chunks = Latest.weighing(KEPT_BYTES, ByteString::size);
+      LruCache.weighing(KEPT_BYTES, CatchUpMessage::bytes);
+  private final Map<ByteString, ByteString> chunks =
+      LruCache.weighing(KEPT_BYTES, ByteString::size);
   private @Nullable TableSnapshot snapshot;
   private long snapshotNanos;
   private long work;

@@ -4,6 +4,7 @@ import io.fenceline.raft.group.LogEnd;
 import io.fenceline.raft.group.Member;
 import io.fenceline.raft.group.Membership;
 import io.fenceline.raft.transport.AdaptiveTimeout;
+import io.fenceline.raft.transport.PeerTimings;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Decides when this node campaigns. It has no thread, socket or timer, so that a seeded test can
  * run it, and none of it bears on safety.
  *
- * <p>Nodes that miss their leader first ask each other where their logs end. They then take turns,
- * those that can win first, so the first campaign usually succeeds. Each election that fails
+ * <p>Nodes that stop hearing their leader first ask each other where their logs end. They then take
+ * turns, those that can win first, so the first campaign usually succeeds. Each election that fails
  * doubles the waits, since slow disks need more time.
  */
 public final class Election {
@@ -35,7 +36,9 @@ public final class Election {
   /** The least wait for a connected node's answer, to which its round trips are added. */
   private static final int QUICK_ANSWER_MILLIS = 20;
 
-  /** The voters may miss the leader a little later, so the first retries come soon. */
+  /**
+   * Voters may give the leader up a little later than this node, so the first retries come soon.
+   */
   private static final int QUICK_RETRY_MILLIS = 10;
 
   private static final int SLOW_RETRY_MILLIS = 50;
@@ -60,11 +63,7 @@ public final class Election {
    * @param fit nothing is known to be wrong with it
    */
   public record Report(
-      LogEnd last,
-      boolean fit,
-      long askedMillis,
-      long answeredMillis,
-      int roundTripMillis) {}
+      LogEnd last, boolean fit, long askedMillis, long answeredMillis, int roundTripMillis) {}
 
   /** The node that an election runs on. None of the queries may block. */
   public interface Node {
@@ -194,7 +193,7 @@ public final class Election {
       // It has given its candidacy up, and goes on asking for pre-votes.
       waitMillis = 0;
     } else {
-      waitMillis = Math.max(voteMillis, FailureDetector.LONGEST_SILENCE_MILLIS);
+      waitMillis = Math.max(voteMillis, PeerTimings.LONGEST_LEADER_SILENCE);
     }
     role = nextRole;
     term = nextTerm;

@@ -1,6 +1,7 @@
 package io.fenceline.raft.election;
 
 import io.fenceline.raft.group.Member;
+import io.fenceline.raft.transport.PeerTimings;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -9,11 +10,6 @@ import org.jspecify.annotations.Nullable;
  * the caller's. Being wrong costs little, since a campaign needs a majority that thinks the same.
  */
 public final class FailureDetector {
-  /** Longer than a lost packet takes to be sent again, which is 200 ms and a round trip. */
-  public static final int SILENCE_MILLIS = 250;
-
-  /** For a leader that has lately come back from long silences. */
-  public static final int LONGEST_SILENCE_MILLIS = 400;
 
   /** What a dead leader sent before its connection closed has arrived within this long. */
   static final int IN_FLIGHT_MILLIS = 15;
@@ -30,8 +26,9 @@ public final class FailureDetector {
 
   public void heard(Member from, long inTerm, long nowMillis) {
     long gapMillis = leader != null && inTerm == term ? nowMillis - heardMillis : 0;
-    // A leader that outlasts the longest silence was heard by others, so the trouble was here.
-    gapMillis = gapMillis > LONGEST_SILENCE_MILLIS ? 0 : gapMillis;
+    // A leader that survives a longer gap was heard by others, so the fault was on this node's
+    // side.
+    gapMillis = gapMillis > PeerTimings.LONGEST_LEADER_SILENCE ? 0 : gapMillis;
     if (inTerm != term
         || gapMillis >= longestGapMillis
         || nowMillis - longestGapEndMillis > MEMORY_MILLIS) {
@@ -43,7 +40,7 @@ public final class FailureDetector {
     heardMillis = nowMillis;
   }
 
-  /** This node did not run for so long, which is no fault of the leader's. */
+  /** Leaves out time in which this node itself was paused. */
   void discountOwnPause(long millis, long nowMillis) {
     heardMillis = Math.min(heardMillis + millis, nowMillis);
   }
@@ -69,7 +66,9 @@ public final class FailureDetector {
     closedMillis = connected.test(leader) ? CONNECTED : Math.min(closedMillis, nowMillis);
     // A leader that speaks after the close is alive, and only this node's way to it is broken.
     boolean died = closedMillis != CONNECTED && heardMillis - closedMillis < IN_FLIGHT_MILLIS;
-    long limitMillis = Math.clamp(2 * longestGapMillis, SILENCE_MILLIS, LONGEST_SILENCE_MILLIS);
+    long limitMillis =
+        Math.clamp(
+            2 * longestGapMillis, PeerTimings.LEADER_SILENCE, PeerTimings.LONGEST_LEADER_SILENCE);
     return nowMillis - heardMillis >= (died ? IN_FLIGHT_MILLIS : limitMillis + extraMillis);
   }
 }

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Holds a candidate's votes back until there are enough, then counts each only if its voter is
+ * Defers counting a candidate's votes until there are enough, then counts each only if its voter is
  * still running.
  *
  * <p>The votes that elect a leader were thus all held at one moment. Otherwise a voter could lose

@@ -15,22 +15,20 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import io.fenceline.raft.election.Election;
-import io.fenceline.raft.election.FailureDetector;
 import io.fenceline.raft.group.LocalNode;
 import io.fenceline.raft.group.LogEnd;
 import io.fenceline.raft.group.Member;
 import io.fenceline.raft.group.Membership;
 import io.fenceline.raft.storage.Storage;
 import io.fenceline.raft.transport.AdaptiveTimeout;
+import io.fenceline.raft.transport.PeerTimings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** The Raft library's node: its settings, and what the rest of this package needs to know of it. */
+/** The Raft library's node: its settings, and what the rest of this module needs to know of it. */
 public final class JRaftNode {
-  /** A leader steps down after this long without a majority, and its {@link AdaptiveTimeout}. */
-  private static final int TIMEOUT_MILLIS = FailureDetector.LONGEST_SILENCE_MILLIS;
 
   /** The most that a leader may have proposed and not yet applied. */
   public static final long MAX_UNAPPLIED_BYTES = 128L << 20;
@@ -94,7 +92,7 @@ public final class JRaftNode {
 
           @Override
           public int getLeaderLeaseTimeoutMs() {
-            return TIMEOUT_MILLIS + timeout.extraMillis();
+            return PeerTimings.LONGEST_LEADER_SILENCE + timeout.extraMillis();
           }
         };
     configure(options);

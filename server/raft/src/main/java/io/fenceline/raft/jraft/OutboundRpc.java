@@ -20,6 +20,7 @@ import io.fenceline.raft.group.Membership;
 import io.fenceline.raft.startup.StartGate;
 import io.fenceline.raft.transport.ClientConnection;
 import io.fenceline.raft.transport.PeerLink;
+import io.fenceline.raft.transport.PeerTimings;
 import io.fenceline.raft.transport.Peers;
 import io.fenceline.raft.transport.Peers.Lane;
 import io.fenceline.raft.transport.ReplyHandler;
@@ -31,11 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries the Raft library's calls to other nodes, as far as the start gate allows. */
 public final class OutboundRpc {
-  /**
-   * The library would give a heartbeat 200 ms, and then ignore the answer. A link that has really
-   * gone silent closes long before this.
-   */
-  private static final long APPEND_TIMEOUT_MILLIS = 5_000;
 
   private final Peers peers;
   private final StartGate gate;
@@ -77,8 +73,9 @@ public final class OutboundRpc {
         ReplyHandler reply =
             (heartbeat ? done : new Done(callback, Runnable::run))
                 .with(AppendEntriesResponse.parser());
+        // The library would give a heartbeat 200 ms, and then ignore the answer.
         (heartbeat ? control : peers.link(to, Lane.ENTRIES))
-            .call(Kind.KIND_APPEND, append.toByteString(), APPEND_TIMEOUT_MILLIS, reply);
+            .call(Kind.KIND_APPEND, append.toByteString(), PeerTimings.CALL_TIMEOUT, reply);
       }
       case RequestVoteRequest vote -> requestVote(to, vote, done);
       case TimeoutNowRequest handOver ->

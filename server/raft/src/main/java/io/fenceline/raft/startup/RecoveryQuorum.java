@@ -26,7 +26,8 @@ public final class RecoveryQuorum {
   sealed interface Outcome {}
 
   /**
-   * Every promise of this node's earlier lives is in a term up to this, and in a log up to this.
+   * Every vote and acknowledgement of this node's earlier runs is in a term up to this, and in a
+   * log up to this.
    *
    * @param byMark that is just what its disk holds, as its mark has proved
    */
@@ -56,7 +57,7 @@ public final class RecoveryQuorum {
     return fromLeader(self, answers, term(answers)).orElseGet(() -> fromAll(own, answers, earlier));
   }
 
-  /** On an operator's word, a majority stands for everyone. It may lack an accepted entry. */
+  /** If an operator says so, a majority is enough. It may lack an accepted entry. */
   static Outcome fromRunning(Map<Member, PeerState> answers, Map<Member, PeerState> earlier) {
     Membership members = longest(answers).membership();
     Predicate<Member> running = member -> answeredTwice(member, answers, earlier);
@@ -69,7 +70,7 @@ public final class RecoveryQuorum {
 
   /**
    * The disk holds all that the mark does, and a quorum knows of no run since the mark's. A later
-   * run would have surveyed one of them. A node that is itself starting may have been replaced
+   * run would have asked one of them. A node that is itself starting may have been replaced
    * meanwhile, so it counts only if the rest confirm it in turn.
    */
   private static boolean isProven(Member self, PeerState own, Map<Member, PeerState> answers) {
@@ -124,7 +125,7 @@ public final class RecoveryQuorum {
 
   /**
    * If every member answers twice without restarting, all ran at one moment between the rounds.
-   * Then every finished quorum had a member with a sound disk, and every leader still counting
+   * Then every finished quorum had a member with an intact disk, and every leader still counting
    * acknowledgements was among them.
    */
   private static Outcome fromAll(

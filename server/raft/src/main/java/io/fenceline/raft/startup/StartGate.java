@@ -1,5 +1,7 @@
 package io.fenceline.raft.startup;
 
+import static com.google.common.base.Verify.verify;
+
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import io.fenceline.raft.group.LogEnd;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,7 @@ public final class StartGate {
   private volatile State state = new State(null, "start gate shut: asking the other nodes");
 
   void stayShut(String reason) {
+    verify(!isLearned(), "a floor is never forgotten");
     state = new State(null, "start gate shut: " + reason);
   }
 
@@ -28,6 +31,7 @@ public final class StartGate {
   }
 
   public void open(long floorTerm) {
+    verify(isLearned(), "the gate opens only once the floor is known");
     state = new State(new RecoveryQuorum.Floor(floorTerm, LogEnd.EMPTY), null);
   }
 

@@ -8,6 +8,7 @@ import io.fenceline.raft.group.Member;
 import io.fenceline.raft.group.Membership;
 import io.fenceline.raft.storage.RestartMark;
 import io.fenceline.raft.transport.AdaptiveTimeout;
+import io.fenceline.raft.transport.PeerTimings;
 import io.fenceline.raft.transport.pb.PeerStateRequest;
 import java.io.IOException;
 import java.util.HashMap;
@@ -24,19 +25,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Surveys the other nodes until the {@link StartGate} can open, and answers their surveys. It has
- * no thread, socket or timer, so that a seeded test can run it.
+ * Asks the other nodes for their state until the {@link StartGate} can open, and answers when they
+ * ask. It has no thread, socket or timer, so that a seeded test can run it.
  */
 public final class StartupRecovery {
   public static final int PERIOD_MILLIS = 5;
 
   private static final Logger LOG = LoggerFactory.getLogger(StartupRecovery.class);
-  private static final int ANSWER_TIMEOUT_MILLIS = 500;
+  private static final int ANSWER_TIMEOUT_MILLIS = PeerTimings.CONNECTION_SILENCE / 2;
   private static final int PAUSE_MILLIS = 20;
   private static final int PAUSE_WHILE_CATCHING_UP_MILLIS = 250;
   private static final int WARNING_MILLIS = 10_000;
 
-  /** The node that a gatekeeper runs on. */
+  /** The node that it runs on. */
   public interface Node {
     long term();
 
@@ -194,7 +195,10 @@ public final class StartupRecovery {
     dueMillis = nowMillis + (floor == null ? PAUSE_MILLIS : PAUSE_WHILE_CATCHING_UP_MILLIS);
   }
 
-  /** The operator's word covers the runs that answer now, and they learn of it from this one. */
+  /**
+   * An operator's trust applies to the incarnations that answer now, which learn of it from this
+   * node.
+   */
   private RecoveryQuorum.Outcome trust() throws IOException {
     RecoveryQuorum.Outcome outcome = RecoveryQuorum.fromRunning(answers, earlier);
     if (outcome instanceof RecoveryQuorum.Floor) {

@@ -9,8 +9,8 @@ import java.time.Duration;
 import java.time.Instant;
 
 /**
- * An operator's word that the log may start from the nodes that are running. It passes through
- * files in a node's directory, since a node at its start gate cannot tell which tokens are
+ * An operator's confirmation that the log may start from the nodes that are running. It passes
+ * through files in a node's directory, since a node at its start gate cannot tell which tokens are
  * withdrawn. The files are named after one run of the node, so a copy of the directory cannot
  * repeat it.
  */

@@ -1,5 +1,7 @@
 package io.fenceline.raft.storage;
 
+import static com.google.common.base.Verify.verify;
+
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.conf.ConfigurationManager;
@@ -161,6 +163,7 @@ public final class LogStore implements LogStorage, AutoCloseable {
   }
 
   private void put(List<LogEntry> entries) throws IOException {
+    verify(entries.getFirst().getId().getIndex() == last + 1, "the log has no gap");
     db.put(entries);
     ConfigurationEntry latest = latestConfiguration();
     if (!latest.getId().equals(configured.id())) {

@@ -4,6 +4,7 @@ import io.fenceline.raft.group.LogEnd;
 import io.fenceline.raft.group.Membership;
 import io.fenceline.raft.startup.RecoveryQuorum;
 import io.fenceline.raft.storage.pb.Mark;
+import io.fenceline.raft.transport.PeerTimings;
 import io.fenceline.raft.transport.pb.PeerStateRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,7 +30,7 @@ public final class RestartMark {
   public static final int VERSION = 1;
 
   /** A node that has been silent for this long may be gone. */
-  public static final long ANSWERING_MILLIS = 250;
+  public static final long ANSWERING_MILLIS = PeerTimings.LEADER_SILENCE;
 
   private final RandomGenerator random;
   private final Consumer<Mark> memory;
@@ -108,7 +109,7 @@ public final class RestartMark {
 
   /**
    * Call before asking a node for its lineage, and give the result its answer if it has passed its
-   * gate. An answer that a later run's survey has overtaken is ignored.
+   * gate. An answer that a later run's start-up query has overtaken is ignored.
    */
   public synchronized Consumer<Long> expectLineage(String node) {
     long before = restartCounts.getOrDefault(node, 0L);

@@ -1,5 +1,6 @@
 package io.fenceline.raft.storage;
 
+import static com.google.common.base.Verify.verify;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.alipay.sofa.jraft.entity.PeerId;
@@ -41,11 +42,13 @@ public final class VoteStore implements RaftMetaStorage {
 
   @Override
   public boolean setTermAndVotedFor(long newTerm, PeerId candidate) {
+    long oldTerm = term;
     term = newTerm;
     votedFor = candidate;
     lastVotes.put(candidate, newTerm);
     byte[] line = (newTerm + " " + candidate + "\n").getBytes(UTF_8);
     return disk.sync(() -> {
+      verify(newTerm >= oldTerm, "the term never falls");
       DurableFiles.replace(file, DurableFiles.seal(line));
       mark.synced(newTerm);
     });

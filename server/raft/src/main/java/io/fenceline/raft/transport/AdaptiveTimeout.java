@@ -13,16 +13,14 @@ public final class AdaptiveTimeout {
 
   private volatile int extraMillis;
 
-  /**
-   * Nothing on a healthy network. An election, or the gap between heartbeats, is two round trips.
-   */
+  /** Zero on a healthy network. An election, or the gap between heartbeats, is two round trips. */
   public int extraMillis() {
     return extraMillis;
   }
 
   /**
-   * Goes by the nearest nodes that make a majority with this one. So neither a slow minority nor a
-   * failing leader delays an election.
+   * Uses the round trips to the nearest nodes that make a majority with this one. So neither a slow
+   * minority nor a failing leader delays an election.
    *
    * @param others the other members that have answered lately
    */

@@ -16,7 +16,6 @@ import java.util.function.Predicate;
 
 /** The dialling end of one connection. All its answers come from one run of the other node. */
 public final class ClientConnection extends Connection {
-  private static final int HELLO_TIMEOUT_MILLIS = PeerLink.LONGEST_HANDSHAKE_MILLIS;
   private static final int MAX_OPEN_CALLS = 4_096;
 
   private record Call(ReplyHandler reply, long deadlineNanos) {}
@@ -67,7 +66,7 @@ public final class ClientConnection extends Connection {
     call(
         Kind.KIND_HELLO,
         Hello.newBuilder().setVersion(VERSION).setTo(to.toString()).build().toByteString(),
-        HELLO_TIMEOUT_MILLIS,
+        PeerTimings.LONGEST_HANDSHAKE,
         ReplyHandler.of(welcome -> ready = true, reason -> close()));
   }
 

@@ -36,8 +36,6 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
   static final int MAX_FRAME_BYTES = 16 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
-  private static final int TICK_MILLIS = 100;
-  static final int SILENCE_MILLIS = 1_000;
   private static final long MAX_QUEUED_BYTES = 160L << 20;
 
   /** Roughly what a queued frame costs besides its bytes. */
@@ -51,7 +49,6 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
   private @Nullable Identity peer;
   private @Nullable Future<?> ticker;
   private boolean tooSlowToOpen;
-  private boolean peerInflates;
 
   Connection(Predicate<String> withdrawn, AdaptiveTimeout timeout) {
     this.withdrawn = withdrawn;
@@ -76,17 +73,12 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
       return false;
     }
     queuedBytes.addAndGet(cost);
-    Frame frame =
-        Frame.newBuilder().setCall(call).setKind(kind).setBody(body).setInflates(true).build();
+    Frame frame = Frame.newBuilder().setCall(call).setKind(kind).setBody(body).build();
     // Always by way of the queue, or a write on the connection's own thread could overtake others.
     return execute(() ->
         channel()
-            .writeAndFlush(Unpooled.wrappedBuffer(encode(frame)))
+            .writeAndFlush(Unpooled.wrappedBuffer(Framing.frame(FrameCompression.deflate(frame))))
             .addListener(written -> queuedBytes.addAndGet(-cost)));
-  }
-
-  private byte[] encode(Frame frame) {
-    return Framing.frame(peerInflates ? FrameCompression.deflate(frame) : frame);
   }
 
   /** Runs a task later on the connection's thread. Returns false if the node is closing. */
@@ -117,7 +109,7 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
   private void refuseAndClose(String reason) {
     peer = null;
     write(0, Kind.KIND_REFUSAL, ByteString.copyFromUtf8(reason));
-    channel().eventLoop().schedule(() -> reject(reason), TICK_MILLIS, MILLISECONDS);
+    channel().eventLoop().schedule(() -> reject(reason), PeerTimings.KEEPALIVE, MILLISECONDS);
   }
 
   @Override
@@ -133,7 +125,8 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
     ticker =
         context
             .executor()
-            .scheduleWithFixedDelay(this::watch, TICK_MILLIS, TICK_MILLIS, MILLISECONDS);
+            .scheduleWithFixedDelay(
+                this::watch, PeerTimings.KEEPALIVE, PeerTimings.KEEPALIVE, MILLISECONDS);
   }
 
   @Override
@@ -153,7 +146,6 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
 
   @Override
   protected final void channelRead0(ChannelHandlerContext context, Frame frame) throws Exception {
-    peerInflates = frame.getInflates();
     if (peer == null || frame.getKind() == Kind.KIND_KEEPALIVE) {
       return;
     }
@@ -188,7 +180,8 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
 
   private void watch() {
     if (readIdle.millis()
-        >= (peer == null ? handshakeMillis() : SILENCE_MILLIS) + 2L * timeout.extraMillis()) {
+        >= (peer == null ? handshakeMillis() : PeerTimings.CONNECTION_SILENCE)
+            + 2L * timeout.extraMillis()) {
       tooSlowToOpen = peer == null;
       close();
     } else if (peer != null && checkNotWithdrawn(peer)) {

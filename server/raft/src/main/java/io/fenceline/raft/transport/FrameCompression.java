@@ -11,7 +11,7 @@ import java.util.zip.InflaterInputStream;
 
 /** Shrinks batches of entries, which a leader sends to every follower through one network card. */
 final class FrameCompression {
-  /** Single revokes are never held up for it. */
+  /** Smaller frames are sent as they are, so single revokes never wait for compression. */
   private static final int LEAST_BYTES = 64 << 10;
 
   /** More would keep the connection's thread from its other work for too long. */

@@ -3,7 +3,7 @@ package io.fenceline.raft.transport;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
-import io.fenceline.protocol.Addresses;
+import io.fenceline.base.Addresses;
 import io.fenceline.protocol.Framing;
 import io.fenceline.raft.transport.pb.Frame;
 import io.fenceline.raft.transport.pb.Kind;
@@ -18,13 +18,6 @@ import org.jspecify.annotations.Nullable;
 /** Keeps one connection to another node up, until its thread is shut down. */
 @SuppressWarnings("FutureReturnValueIgnored") // Every attempt ends in closeFuture.
 public final class PeerLink {
-  static final int LONGEST_HANDSHAKE_MILLIS = 4_000;
-
-  /** Shorter than TCP's first retransmission, so that a healed split is found sooner. */
-  private static final int CONNECT_TIMEOUT_MILLIS = 400;
-
-  private static final int REDIAL_MILLIS = 50;
-  private static final int REDIAL_REJECTED_MILLIS = 2_000;
 
   private final EventLoop thread;
   private final SslContext tls;
@@ -33,7 +26,7 @@ public final class PeerLink {
   private final IntFunction<ClientConnection> connections;
   private volatile @Nullable ClientConnection latest;
 
-  /** {@code connections} is given the time that it may take over its handshake. */
+  /** {@code connections} makes a connection with the given handshake timeout. */
   public PeerLink(
       EventLoop thread,
       SslContext tls,
@@ -48,7 +41,7 @@ public final class PeerLink {
   }
 
   void dial() {
-    dial(Connection.SILENCE_MILLIS);
+    dial(PeerTimings.CONNECTION_SILENCE);
   }
 
   private void dial(int handshakeMillis) {
@@ -56,7 +49,8 @@ public final class PeerLink {
     latest = connection;
     Framing.client(thread)
         .option(
-            ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS + timeout.extraMillis())
+            ChannelOption.CONNECT_TIMEOUT_MILLIS,
+            PeerTimings.CONNECT_TIMEOUT + timeout.extraMillis())
         .handler(
             Framing.pipeline(
                 tls, Frame.getDefaultInstance(), Connection.MAX_FRAME_BYTES, () -> connection))
@@ -92,12 +86,12 @@ public final class PeerLink {
 
   private void redial(ClientConnection closed) {
     if (!thread.isShuttingDown()) {
-      int delayMillis = closed.wasRejected() ? REDIAL_REJECTED_MILLIS : REDIAL_MILLIS;
-      // A starved node that never gets to finish a handshake only has more of them to do.
+      int delayMillis = closed.wasRejected() ? PeerTimings.REDIAL_REJECTED : PeerTimings.REDIAL;
+      // A node that is short of CPU gets longer, since each abandoned handshake adds to its load.
       int handshakeMillis =
           closed.wasTooSlowToOpen()
-              ? Math.min(2 * closed.handshakeMillis(), LONGEST_HANDSHAKE_MILLIS)
-              : Connection.SILENCE_MILLIS;
+              ? Math.min(2 * closed.handshakeMillis(), PeerTimings.LONGEST_HANDSHAKE)
+              : PeerTimings.CONNECTION_SILENCE;
       thread.schedule(() -> dial(handshakeMillis), delayMillis, MILLISECONDS);
     }
   }

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
-import io.fenceline.protocol.Addresses;
+import io.fenceline.base.Addresses;
 import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.Identity;
 import io.fenceline.protocol.Tls;
@@ -91,7 +91,7 @@ public final class PeerServer implements AutoCloseable {
 
     @Override
     int handshakeMillis() {
-      return PeerLink.LONGEST_HANDSHAKE_MILLIS;
+      return PeerTimings.LONGEST_HANDSHAKE;
     }
 
     @Override

@@ -1,8 +1,9 @@
 package io.fenceline.raft.transport;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.fenceline.protocol.Addresses;
+import io.fenceline.base.Addresses;
 import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.Tls;
 import io.fenceline.raft.RaftOptions;
@@ -22,15 +23,13 @@ public final class Peers implements AutoCloseable {
   public enum Lane {
     /** Entries, and notice of their commit. */
     ENTRIES,
-    /** Heartbeats, votes, surveys and pulses. */
+    /** Heartbeats, votes, start-up queries and probes. */
     CONTROL,
     /** The replicas' own messages. */
     MESSAGES,
     /** Snapshot files. */
     FILES
   }
-
-  private static final long IDLE_NANOS = SECONDS.toNanos(10);
 
   private final RaftOptions options;
   private final AdaptiveTimeout timeout;
@@ -57,11 +56,14 @@ public final class Peers implements AutoCloseable {
     return link(member, Lane.CONTROL).connection() != null;
   }
 
-  /** Hangs up on nodes that have left. Members are pulsed, so they never fall idle. */
+  /**
+   * Closes the connections to nodes that have left. Members are probed, so they never fall idle.
+   */
   public void dropIdle() {
     long nowNanos = System.nanoTime();
     peers.forEach((member, peer) -> {
-      if (nowNanos - peer.usedNanos > IDLE_NANOS && peers.remove(member, peer)) {
+      if (nowNanos - peer.usedNanos > MILLISECONDS.toNanos(PeerTimings.IDLE)
+          && peers.remove(member, peer)) {
         peer.close();
       }
     });

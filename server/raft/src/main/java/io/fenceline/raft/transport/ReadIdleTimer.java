@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 
-/** Knows how long a connection has brought no byte. Netty's own watch has a fixed limit. */
+/** The time since a connection's last byte. Netty's IdleStateHandler has only a fixed limit. */
 final class ReadIdleTimer extends ChannelInboundHandlerAdapter {
   private long heardNanos = System.nanoTime();
 

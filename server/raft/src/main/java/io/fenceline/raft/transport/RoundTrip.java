@@ -4,7 +4,7 @@ package io.fenceline.raft.transport;
 public record RoundTrip(double meanMillis, double deviationMillis) {
   public static final RoundTrip UNKNOWN = new RoundTrip(0, 0);
 
-  /** One long pause says little about the link. */
+  /** Samples are capped, so that one pause of a process does not distort the estimate. */
   private static final double LONGEST_SAMPLE_MILLIS = 1_000;
 
   public RoundTrip with(long sampleNanos) {
@@ -14,7 +14,7 @@ public record RoundTrip(double meanMillis, double deviationMillis) {
         meanMillis + error / 8, deviationMillis + (Math.abs(error) - deviationMillis) / 4);
   }
 
-  /** Few answers take longer. */
+  /** An upper estimate, as in TCP's retransmission timeout. */
   public int longMillis() {
     return (int) (meanMillis + 4 * deviationMillis);
   }

@@ -201,8 +201,7 @@ final class SimulatedGroup {
               .with((nowMillis - askedMillis) * 1_000_000);
       roundTrips.put(other.member, trip);
       reports.put(
-          other.member,
-          new Election.Report(end, true, askedMillis, nowMillis, trip.longMillis()));
+          other.member, new Election.Report(end, true, askedMillis, nowMillis, trip.longMillis()));
       timeout.adjust(
           roundTrips.keySet().stream()
               .filter(each -> nowMillis - reports.get(each).answeredMillis() < 1_000)

@@ -2,8 +2,7 @@ package io.fenceline.raft.time;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fenceline.raft.time.ClockRateCheck.Sample;
-import io.fenceline.raft.time.ClockRateCheck.Verdict;
+import io.fenceline.protocol.ClockRateCheck;
 import io.fenceline.raft.time.ClusterTime.Anchor;
 import io.fenceline.raft.time.ClusterTime.Reading;
 import java.util.ArrayList;
@@ -114,21 +113,23 @@ class ClusterTimeTest {
 
   @Test
   void aRateIsBlamedOnlyWhenNoTwoAllowedRatesExplainIt() {
-    assertThat(compare(1.1, 0.9)).isEqualTo(Verdict.POSSIBLE);
-    assertThat(compare(0.9, 1.1)).isEqualTo(Verdict.POSSIBLE);
-    assertThat(compare(1.3, 1)).isEqualTo(Verdict.FAST);
-    assertThat(compare(0.75, 1)).isEqualTo(Verdict.SLOW);
+    assertThat(compare(1.1, 0.9)).isEqualTo(ClockRate.POSSIBLE);
+    assertThat(compare(0.9, 1.1)).isEqualTo(ClockRate.POSSIBLE);
+    assertThat(compare(1.3, 1)).isEqualTo(ClockRate.FAST);
+    assertThat(compare(0.75, 1)).isEqualTo(ClockRate.SLOW);
   }
 
   @Test
   void aSlowAnswerOrARestartProvesNothingAboutARate() {
-    ClockRateCheck watch = ClockRateCheck.from(new Sample(1, 0, 0, 0));
+    ClockRateCheck slow = new ClockRateCheck();
+    slow.sample(1, 0, 0, 0);
+    slow.sample(1, SECOND_NANOS, 8 * SECOND_NANOS, 9 * SECOND_NANOS);
+    assertThat(slow.faultyRatio()).isOne();
 
-    assertThat(
-            watch.with(new Sample(1, SECOND_NANOS, 9 * SECOND_NANOS, 8 * SECOND_NANOS)).verdict())
-        .isEqualTo(Verdict.POSSIBLE);
-    assertThat(watch.with(new Sample(2, SECOND_NANOS, SECOND_NANOS, 0)).verdict())
-        .isEqualTo(Verdict.POSSIBLE);
+    ClockRateCheck restarted = new ClockRateCheck();
+    restarted.sample(1, 0, 0, 0);
+    restarted.sample(2, SECOND_NANOS, 1, SECOND_NANOS);
+    assertThat(restarted.faultyRatio()).isOne();
   }
 
   @Test
@@ -145,12 +146,12 @@ class ClusterTimeTest {
 
   @Test
   void oneWildClockIsNotBlamedOnTheOthers() {
-    assertThat(ClockRateCheck.judge(List.of(Verdict.SLOW, Verdict.POSSIBLE), 3))
-        .isEqualTo(Verdict.POSSIBLE);
-    assertThat(ClockRateCheck.judge(List.of(Verdict.FAST, Verdict.FAST), 5))
-        .isEqualTo(Verdict.POSSIBLE);
-    assertThat(ClockRateCheck.judge(List.of(Verdict.FAST, Verdict.FAST), 3))
-        .isEqualTo(Verdict.FAST);
+    assertThat(ClockRate.judge(List.of(ClockRate.SLOW, ClockRate.POSSIBLE), 3))
+        .isEqualTo(ClockRate.POSSIBLE);
+    assertThat(ClockRate.judge(List.of(ClockRate.FAST, ClockRate.FAST), 5))
+        .isEqualTo(ClockRate.POSSIBLE);
+    assertThat(ClockRate.judge(List.of(ClockRate.FAST, ClockRate.FAST), 3))
+        .isEqualTo(ClockRate.FAST);
   }
 
   private static Interval at(long micros) {
@@ -168,10 +169,11 @@ class ClusterTimeTest {
     return ClusterTime.now(0, new Interval(ownMicros, ownMicros), readings, otherMicros.length + 1);
   }
 
-  private static Verdict compare(double ourRate, double theirRate) {
+  private static ClockRate compare(double ourRate, double theirRate) {
     long ours = (long) (2 * SECOND_NANOS * ourRate);
-    return ClockRateCheck.from(new Sample(1, 0, 100_000, 50_000))
-        .with(new Sample(1, ours, ours + 100_000, (long) (2 * SECOND_NANOS * theirRate) + 50_000))
-        .verdict();
+    ClockRateCheck check = new ClockRateCheck();
+    check.sample(1, 0, 50_000, 100_000);
+    check.sample(1, ours, (long) (2 * SECOND_NANOS * theirRate) + 50_000, ours + 100_000);
+    return ClockRate.of(check.faultyRatio());
   }
 }

@@ -8,13 +8,13 @@ import java.util.List;
 import javax.net.ssl.SSLEngine;
 import org.junit.jupiter.api.Test;
 
-class AcquaintancesTest {
+class CachingTrustManagerTest {
   private static final SSLEngine NO_ENGINE = null;
 
   @Test
   void aVerdictHoldsOnlyForThatCertificateInThatPart() throws Exception {
     Authority authority = Authority.create();
-    Acquaintances trust = new Acquaintances(authority.certificate(), false);
+    CachingTrustManager trust = new CachingTrustManager(authority.certificate(), false);
     X509Certificate[] host = {authority.issueHost("h1").certificate()};
     X509Certificate[] node = {authority.issueNode("n1", List.of("127.0.0.1")).certificate()};
     X509Certificate[] namesake = {Authority.create().issueHost("h1").certificate()};

@@ -1,6 +1,5 @@
-package io.fenceline.protocol;
+package io.fenceline.base;
 
-import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -42,6 +41,7 @@ public final class Addresses {
   }
 
   public static String format(InetSocketAddress address) {
-    return NetUtil.toSocketAddressString(address.getHostString(), address.getPort());
+    String host = address.getHostString();
+    return (host.contains(":") ? "[" + host + "]" : host) + ":" + address.getPort();
   }
 }

@@ -16,21 +16,21 @@ import javax.net.ssl.X509ExtendedTrustManager;
  * so the verdict stays true. TLS still has the peer prove that it holds the key, and withdrawal and
  * expiry are checked after the handshake.
  */
-final class Acquaintances extends X509ExtendedTrustManager {
-  static final int MOST_REMEMBERED = 20_000;
+final class CachingTrustManager extends X509ExtendedTrustManager {
+  static final int MAX_CACHED = 20_000;
 
   private final X509Certificate authority;
-  private final boolean hostsServe;
+  private final boolean hostsMayServe;
   private final Map<ByteString, Credential.Role> valid =
       CacheBuilder.newBuilder()
-          .maximumSize(MOST_REMEMBERED)
+          .maximumSize(MAX_CACHED)
           .<ByteString, Credential.Role>build()
           .asMap();
 
-  /** Only a log node may serve, unless {@code hostsServe}. */
-  Acquaintances(X509Certificate authority, boolean hostsServe) {
+  /** Only a log node may serve, unless {@code hostsMayServe}. */
+  CachingTrustManager(X509Certificate authority, boolean hostsMayServe) {
     this.authority = authority;
-    this.hostsServe = hostsServe;
+    this.hostsMayServe = hostsMayServe;
   }
 
   static ByteString bytesOf(List<X509Certificate> chain) throws CertificateEncodingException {
@@ -59,7 +59,7 @@ final class Acquaintances extends X509ExtendedTrustManager {
 
   @Override
   public void checkServerTrusted(X509Certificate[] chain, String type) throws CertificateException {
-    if (validate(chain) != Credential.Role.NODE && !hostsServe) {
+    if (validate(chain) != Credential.Role.NODE && !hostsMayServe) {
       throw new CertificateException("only a log node's certificate may serve");
     }
   }

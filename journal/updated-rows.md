@@ -30,5 +30,8 @@ The same check found data that took a path with no tickets on it: element collec
 A self-join that selected one side's tickets twice passed the count of ticket columns, since the protocol names a column's table and not its alias;
 the text is now checked too. Python's errors quoted revoked values, which Java's never did.
 
+The first fix missed two forms, which the same checker then found: a value that names the whole row (`prev = to_jsonb(r)`), and a session
+attribute that is set empty and filled afterwards.
+
 ## Still open
 An update's count and its condition still see revoked rows until they are purged, so a count can show that one matched.

@@ -22,6 +22,8 @@ final class SetClause {
   /** Whether the same statement inserts the row if it is not there. */
   boolean upserts;
 
+  private boolean usesWholeRow;
+
   /**
    * Reads one list.
    *
@@ -51,6 +53,7 @@ final class SetClause {
     used.addAll(other.used);
     named.retainAll(other.named);
     upserts |= other.upserts;
+    usesWholeRow |= other.usesWholeRow;
     return this;
   }
 
@@ -60,7 +63,10 @@ final class SetClause {
 
   /** The columns of whose old value nothing is left. */
   List<String> replaced() {
-    return assigned.stream().filter(column -> !used.contains(column)).sorted().toList();
+    return assigned.stream()
+        .filter(column -> !usesWholeRow && !used.contains(column))
+        .sorted()
+        .toList();
   }
 
   /** Reads {@code a} or {@code (a, b)}, and passes over a part such as {@code a[1]}. */
@@ -94,6 +100,9 @@ final class SetClause {
         break;
       }
       depth += OPENS.contains(token) ? 1 : CLOSES.contains(token) ? -1 : 0;
+      boolean qualifies =
+          SqlText.at(tokens, i + 1).equals(".") && !SqlText.at(tokens, i + 2).equals("*");
+      usesWholeRow |= !qualifies && oldRow.contains(SqlText.unquoted(token));
       if (!before.equals(".") || oldRow.contains(SqlText.unquoted(tokens.get(i - 2)))) {
         used.add(SqlText.unquoted(token));
       }

@@ -77,7 +77,7 @@ final class SqlText {
   @Nullable SetClause set;
 
   /** The aliases whose tickets a query selects, with "" for {@code *}. */
-  private final Set<String> selectedTickets = new HashSet<>();
+  private final List<String> selectedTickets = new ArrayList<>();
 
   boolean rollsBack;
   boolean mayChangeSchema;
@@ -169,6 +169,7 @@ final class SqlText {
           oldRow.add(unquoted(at(k)));
         }
       } else if (at(i).equals("set") && !at(i - 1).equals(".") && !oldRow.isEmpty()) {
+        oldRow.removeAll(Set.of("as", "."));
         SetClause clause = new SetClause(tokens, i, oldRow);
         set = set == null ? clause : set.and(clause);
       }
@@ -190,7 +191,8 @@ final class SqlText {
   boolean selectsTicketsOfEach(List<Name> uses) {
     return uses.stream().map(Name::table).distinct().count() == uses.size()
         || selectedTickets.contains("")
-        || selectedTickets.size() >= uses.size();
+        || (selectedTickets.size() >= uses.size()
+            && Set.copyOf(selectedTickets).size() == selectedTickets.size());
   }
 
   private void addIf(boolean condition, List<Name> names, int index) {

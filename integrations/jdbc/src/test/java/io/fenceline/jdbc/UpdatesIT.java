@@ -60,6 +60,8 @@ class UpdatesIT extends Database {
         "UPDATE r AS a SET secret = 'new', other = a.secret, tickets = $T WHERE id = 1",
         "UPDATE r SET (secret, other, tickets) = (CASE WHEN true THEN other END, '', $T) WHERE id = 1",
         "UPDATE r SET secret = 'new', other = 'new', tickets = $T",
+        "UPDATE r SET secret = 'new', other = r::text, tickets = $T WHERE id = 1",
+        "UPDATE r a SET secret = 'new', other = to_jsonb(a.*), tickets = $T WHERE id = 1",
         "MERGE INTO r USING (VALUES (1)) v(n) ON id = n WHEN MATCHED THEN UPDATE SET tickets = $T"
       })
   void revokedDataIsNotRevivedUnderANewTicket(String sql) throws Exception {
@@ -119,6 +121,7 @@ class UpdatesIT extends Database {
   @Test
   void aSelfJoinShowsTheTicketsOfBothRows() throws Exception {
     assertUnchecked("SELECT a.secret, a.other, b.tickets, b.tickets FROM r a, r b");
+    assertUnchecked("SELECT a.secret, a.tickets IS NULL, b.tickets, b.tickets FROM r a, r b");
     assertThat(run("SELECT a.secret, b.other, a.tickets, b.tickets FROM r a, r b"))
         .containsExactly("old old");
   }

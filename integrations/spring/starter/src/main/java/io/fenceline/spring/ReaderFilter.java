@@ -35,7 +35,12 @@ final class ReaderFilter extends HttpFilter {
     Work work = exchange == null ? Work.ofRequest(guard) : exchange.work();
     try (Permit.Scope entered = exchange == null ? work.enterUntilEnd() : () -> {}) {
       if (request.getDispatcherType() != DispatcherType.REQUEST || nameReader(request, response)) {
-        chain.doFilter(new SessionChecks(request, guard, work), response);
+        SessionChecks checked = new SessionChecks(request, guard, work);
+        try {
+          chain.doFilter(checked, response);
+        } finally {
+          checked.finish();
+        }
       }
     } catch (Refused | IOException | ServletException | RuntimeException failure) {
       Refused refused = work.refusalBehind(failure);

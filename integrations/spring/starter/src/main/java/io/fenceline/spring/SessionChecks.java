@@ -8,19 +8,28 @@ import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletRequestWrapper;
 import jakarta.servlet.http.HttpSession;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.aopalliance.intercept.MethodInvocation;
 import org.jspecify.annotations.Nullable;
 import org.springframework.aop.framework.ProxyFactory;
+import org.springframework.util.ClassUtils;
 
 /**
- * A request whose session's attributes keep the tickets of the data that had been read when they
- * were set. A revoked attribute is removed when it is asked for.
+ * A request whose session's attributes keep the tickets of the data that may be in them. A revoked
+ * attribute is removed when it is asked for.
  */
 final class SessionChecks extends HttpServletRequestWrapper {
   private static final String TICKETS_OF = "io.fenceline.tickets.";
+
+  /** More would soon pass the tickets that one response can depend on. */
+  private static final int MAX_TICKETS = 1_024;
+
+  /** The attributes that the handler holds and can still fill, such as a list. */
+  private final Set<String> mutable = ConcurrentHashMap.newKeySet();
 
   private final Guard guard;
   private final Work work;
@@ -61,13 +70,32 @@ final class SessionChecks extends HttpServletRequestWrapper {
       }
       default -> {}
     }
-    return call.proceed();
+    Object result = call.proceed();
+    if (call.getMethod().getName().matches("[gs]etAttribute")) {
+      Object value = arguments.length == 2 ? arguments[1] : result;
+      if (value != null
+          && !(value instanceof String || ClassUtils.isPrimitiveWrapper(value.getClass()))) {
+        mutable.add((String) arguments[0]);
+      }
+    }
+    return result;
+  }
+
+  /** Call it when the handler has returned. */
+  void finish() {
+    HttpSession session = mutable.isEmpty() ? null : super.getSession(false);
+    if (session != null) {
+      mutable.forEach(name -> noteTickets(session, name));
+    }
   }
 
   private void noteTickets(HttpSession session, String name) {
-    String tickets =
-        work.ticketsOfData().stream().map(Ticket::toString).collect(Collectors.joining(","));
-    session.setAttribute(TICKETS_OF + name, tickets.isEmpty() ? null : tickets);
+    Set<String> tickets = new LinkedHashSet<>();
+    if (mutable.contains(name) && session.getAttribute(TICKETS_OF + name) instanceof String old) {
+      tickets.addAll(List.of(old.split(",")));
+    }
+    work.ticketsOfData().forEach(ticket -> tickets.add(ticket.toString()));
+    session.setAttribute(TICKETS_OF + name, tickets.isEmpty() ? null : String.join(",", tickets));
   }
 
   private void check(HttpSession session, String name) {
@@ -75,15 +103,16 @@ final class SessionChecks extends HttpServletRequestWrapper {
       return;
     }
     List<Ticket> tickets = Tickets.parse(text);
-    try {
-      guard.check(tickets);
-      work.mayHaveRead(tickets);
-    } catch (Refused refused) {
-      if (refused.reason() != Refused.Reason.REVOKED) {
-        throw refused.unchecked();
-      }
+    if (tickets.size() > MAX_TICKETS || !guard.findRevoked(tickets).isEmpty()) {
       session.removeAttribute(name);
       session.removeAttribute(TICKETS_OF + name);
+      return;
     }
+    try {
+      guard.check(tickets);
+    } catch (Refused refused) {
+      throw refused.unchecked();
+    }
+    work.mayHaveRead(tickets);
   }
 }

@@ -4,6 +4,7 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.UncheckedRefused;
 import jakarta.persistence.EntityManager;
 import jakarta.servlet.http.HttpSession;
+import java.io.StringWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.springframework.cache.annotation.CachePut;
@@ -49,6 +50,16 @@ class Lookups {
   @GetMapping("/cache-put")
   String cachePut(String id) {
     return bodies.put(id, "sent");
+  }
+
+  @GetMapping("/session-buffer")
+  String sessionBuffer(String id, HttpSession session) {
+    if (session.getAttribute("buffer") instanceof StringWriter kept) {
+      return "kept " + kept;
+    }
+    StringWriter buffer = new StringWriter();
+    session.setAttribute("buffer", buffer);
+    return "read " + buffer.append(notes.findById(id).map(note -> note.body).orElse("none"));
   }
 
   @GetMapping("/session")

@@ -213,10 +213,15 @@ class DataIT {
     App app = site.app(boot);
     Patient patient = site.patientWithNote();
     Ticket viewer = site.reader(patient, "viewer");
-    assertThat(app.get(read("session", patient), viewer).body()).startsWith("read of-");
-    assertThat(app.get(read("session", patient), viewer).body()).startsWith("kept of-");
+    List<String> ways = List.of("session", "session-buffer");
+    for (String way : ways) {
+      assertThat(app.get(read(way, patient), viewer).body()).startsWith("read of-");
+      assertThat(app.get(read(way, patient), viewer).body()).startsWith("kept of-");
+    }
     site.revoke(patient);
-    assertThat(app.get(read("session", patient), viewer).body()).isEqualTo("read none");
+    for (String way : ways) {
+      assertThat(app.get(read(way, patient), viewer).body()).as(way).isEqualTo("read none");
+    }
   }
 
   @ParameterizedTest

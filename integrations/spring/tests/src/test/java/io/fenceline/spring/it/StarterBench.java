@@ -1,0 +1,75 @@
+package io.fenceline.spring.it;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Grant;
+import io.fenceline.testkit.Directories;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Times requests through the starter, for results of one row and of many, on one connection. */
+final class StarterBench {
+  private static final long NANOS_A_CASE = 1_500_000_000;
+
+  private StarterBench() {}
+
+  public static void main(String[] args) throws Exception {
+    Path directory = Files.createTempDirectory("starter");
+    try (Site site = new Site(directory);
+        App app = new App(site, Boot.BOOT4, List.of())) {
+      site.postgres.execute("CREATE INDEX ON note (patient)");
+      app.awaitStart();
+      app.awaitHealth("UP");
+      Site.Patient one = site.patientWithNote();
+      Ticket reader = site.reader(one, "viewer");
+      time("no data", app, "/actuator/health/fenceline", reader);
+      for (String way : List.of("jdbc", "jpa", "cacheable")) {
+        time(way + ", 1 row", app, "/read/" + way + "?id=" + one.id(), reader);
+      }
+      for (int rows : new int[] {1, 1_000, 10_000}) {
+        insert(site, "same" + rows, rows, 1);
+        time("JSON, %d rows, 1 grant".formatted(rows), app, notesOf("same" + rows), reader);
+        insert(site, "each" + rows, rows, rows);
+        time("JSON, %d rows and grants".formatted(rows), app, notesOf("each" + rows), reader);
+        time("stream, %d rows and grants".formatted(rows), app, "/export?patients=each" + rows, reader);
+      }
+    } finally {
+      Directories.delete(directory);
+    }
+    System.exit(0);
+  }
+
+  private static String notesOf(String patient) {
+    return "/patients/" + patient + "/notes";
+  }
+
+  private static void insert(Site site, String patient, int rows, int grants) throws Exception {
+    var wanted = IntStream.range(0, grants).mapToObj(i -> Grant.of(patient, "app" + i, "labs"));
+    List<String> tickets =
+        FencelineClient.await(site.cluster.client().grantBatch(wanted.toList(), true)).tickets();
+    site.postgres.execute(
+        IntStream.range(0, rows)
+            .mapToObj(i ->
+                "('%1$s-%2$d', '%1$s', repeat('x', 100), '{%3$s}')"
+                    .formatted(patient, i, tickets.get(i % grants)))
+            .collect(Collectors.joining(",", "INSERT INTO note VALUES ", "")));
+  }
+
+  /** Prints the median of the later half of the requests. */
+  private static void time(String name, App app, String path, Ticket reader) {
+    long[] nanos = new long[100_000];
+    int count = 0;
+    int status = 0;
+    for (long start = System.nanoTime(); count < 2 || System.nanoTime() - start < NANOS_A_CASE; ) {
+      long before = System.nanoTime();
+      status = app.get(path, reader).statusCode();
+      nanos[count++] = System.nanoTime() - before;
+    }
+    Arrays.sort(nanos, count / 2, count);
+    System.out.printf("%s: %.2f ms (%d)%n", name, nanos[count * 3 / 4] / 1e6, status);
+  }
+}

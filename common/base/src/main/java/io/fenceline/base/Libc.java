@@ -34,11 +34,11 @@ public final class Libc {
   }
 
   /** Returns -1 on failure. */
-  public static long syscall(long number, long a, long b, long c, long d) {
-    return INVOKER.invokeN6(SIX, SYSCALL, number, a, b, c, d, 0);
+  public static long syscall(long number, long a, long b, long c, long d, long e) {
+    return INVOKER.invokeN6(SIX, SYSCALL, number, a, b, c, d, e);
   }
 
-  /** The same, and slower. */
+  /** The same with six arguments, which is slower. */
   public static long syscall(long number, long a, long b, long c, long d, long e, long f) {
     HeapInvocationBuffer arguments = new HeapInvocationBuffer(SEVEN);
     for (long argument : new long[] {number, a, b, c, d, e, f}) {

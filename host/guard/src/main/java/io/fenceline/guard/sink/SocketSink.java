@@ -214,7 +214,7 @@ public final class SocketSink implements AutoCloseable {
         hold.endOffset = Math.max(hold.endOffset, endOffset);
       }
       used.clear();
-      makeExact();
+      releaseDrained();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -238,7 +238,7 @@ public final class SocketSink implements AutoCloseable {
   }
 
   /** Closes the permits whose bytes have gone. */
-  private void makeExact() throws IOException {
+  private void releaseDrained() throws IOException {
     if (!holds.isEmpty()) {
       long acknowledged = socket.unsentBytes() == 0 ? Long.MAX_VALUE : socket.acknowledgedBytes();
       for (Hold hold : holds) {
@@ -276,7 +276,7 @@ public final class SocketSink implements AutoCloseable {
         if (!hold.released) {
           socket.reset();
           abort = why != null ? why : Refused.leaseExpired("the effect was aborted");
-          makeExact();
+          releaseDrained();
         }
       }
     } catch (IOException e) {
@@ -288,7 +288,7 @@ public final class SocketSink implements AutoCloseable {
   /** Whether nothing that it covered can still land. */
   public synchronized boolean isDrained() {
     try {
-      makeExact();
+      releaseDrained();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -332,7 +332,7 @@ public final class SocketSink implements AutoCloseable {
   private void await(BooleanSupplier done) throws IOException {
     for (long pause = FIRST_POLL_NANOS; ; pause = Math.min(2 * pause, LAST_WAIT_POLL_NANOS)) {
       synchronized (this) {
-        makeExact();
+        releaseDrained();
         if (done.getAsBoolean()) {
           return;
         }
@@ -350,6 +350,6 @@ public final class SocketSink implements AutoCloseable {
   @Override
   public synchronized void close() throws IOException {
     closed = true;
-    makeExact();
+    releaseDrained();
   }
 }

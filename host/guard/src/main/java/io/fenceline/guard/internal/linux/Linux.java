@@ -61,7 +61,11 @@ public enum Linux {
 
   /** Returns -1 on failure. */
   public long call(long a, long b, long c, long d) {
-    return Libc.syscall(number, a, b, c, d);
+    return call(a, b, c, d, 0);
+  }
+
+  public long call(long a, long b, long c, long d, long e) {
+    return Libc.syscall(number, a, b, c, d, e);
   }
 
   public long call(long a, long b, long c, long d, long e, long f) {

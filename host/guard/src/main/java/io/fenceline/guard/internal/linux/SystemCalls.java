@@ -1,5 +1,6 @@
 package io.fenceline.guard.internal.linux;
 
+import java.nio.ByteOrder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,11 @@ public final class SystemCalls {
   private static final int SHUT_RDWR = 2;
   private static final int SIGKILL = 9;
   private static final int SOCKADDR_BYTES = 128;
+  private static final int MAX_VALUE_BYTES = 256;
+
+  /** A value and its length. A guarded write makes several calls, too many to allocate for each. */
+  private static final ThreadLocal<NativeBuffer> SOCKET_BUFFER =
+      ThreadLocal.withInitial(() -> new NativeBuffer(MAX_VALUE_BYTES + Integer.BYTES));
 
   private SystemCalls() {}
 
@@ -43,22 +49,19 @@ public final class SystemCalls {
 
   /** The bytes that a socket has not sent or has had no acknowledgement of, or -1. */
   public static int sendQueue(int socket) {
-    try (NativeBuffer count = new NativeBuffer(4)) {
-      boolean done = Linux.IOCTL.call(socket, SIOCOUTQ, count.address(), 0) == 0;
-      return done ? count.bytes.getInt(0) : -1;
-    }
+    NativeBuffer count = SOCKET_BUFFER.get();
+    return Linux.IOCTL.call(socket, SIOCOUTQ, count.address(), 0) == 0 ? count.bytes.getInt(0) : -1;
   }
 
   /** A socket option of up to that many bytes, or null if this descriptor has none such. */
   public static @Nullable ByteBuffer option(int socket, int level, int name, int bytes) {
-    return filled(bytes, (at, length) -> Linux.GETSOCKOPT.call(socket, level, name, at, length, 0));
+    return filled(bytes, (at, length) -> Linux.GETSOCKOPT.call(socket, level, name, at, length));
   }
 
   public static boolean setOption(int socket, int level, int name, byte[] value) {
-    try (NativeBuffer copy = new NativeBuffer(value.length)) {
-      copy.bytes.put(0, value);
-      return Linux.SETSOCKOPT.call(socket, level, name, copy.address(), value.length, 0) == 0;
-    }
+    NativeBuffer copy = SOCKET_BUFFER.get();
+    copy.bytes.put(0, value);
+    return Linux.SETSOCKOPT.call(socket, level, name, copy.address(), value.length) == 0;
   }
 
   /** The {@code sockaddr} of a socket's own end or of its peer's, or null. */
@@ -83,10 +86,14 @@ public final class SystemCalls {
   }
 
   private static @Nullable ByteBuffer filled(int bytes, Filler filler) {
-    try (NativeBuffer value = new NativeBuffer(bytes);
-        NativeBuffer length = new NativeBuffer(4)) {
-      length.bytes.putInt(0, bytes);
-      return filler.call(value.address(), length.address()) == 0 ? value.bytes : null;
+    NativeBuffer buffer = SOCKET_BUFFER.get();
+    buffer.bytes.putInt(MAX_VALUE_BYTES, bytes);
+    if (filler.call(buffer.address(), buffer.address() + MAX_VALUE_BYTES) != 0) {
+      return null;
     }
+    // What the kernel did not fill in reads as zeroes.
+    byte[] value = new byte[bytes];
+    buffer.bytes.get(0, value, 0, Math.min(bytes, buffer.bytes.getInt(MAX_VALUE_BYTES)));
+    return ByteBuffer.wrap(value).order(ByteOrder.nativeOrder());
   }
 }

@@ -57,9 +57,10 @@ def files(rows: int) -> None:
         Path("c.ndjson").write_text("".join(consent(f"c{name}-{i}", status) for i in range(rows)))
         timed(f"consent {status} {rows}", lambda: run("consent", "c.ndjson"))
         timed(f"consent {status} again {rows}", lambda: run("consent", "c.ndjson"))
-    Path("one.csv").write_text("patient,app,scope\n" + "".join(f"{name},app,s{i}\n" for i in range(rows)))
+    listed = min(rows, 1_000)
+    Path("one.csv").write_text("patient,app,scope\n" + "".join(f"{name},app,s{i}\n" for i in range(listed)))
     run("grant", "--file", "one.csv")
-    timed(f"list a patient's {rows}", lambda: run("grants", "--patient", name))
+    timed(f"list a patient's {listed}", lambda: run("grants", "--patient", name))
 
 
 def backfill(table: str, rows: int) -> None:

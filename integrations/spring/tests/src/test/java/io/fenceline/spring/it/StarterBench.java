@@ -1,5 +1,8 @@
 package io.fenceline.spring.it;
 
+import java.util.ArrayList;
+import java.net.InetAddress;
+import java.net.Socket;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
@@ -13,7 +16,8 @@ import java.util.stream.IntStream;
 
 /** Times requests through the starter, for results of one row and of many, on one connection. */
 final class StarterBench {
-  private static final long NANOS_A_CASE = 1_500_000_000;
+  private static final long NANOS_A_CASE = 2_000_000_000;
+  private static final int IDLE_CONNECTIONS = 4_000;
 
   private StarterBench() {}
 
@@ -26,17 +30,23 @@ final class StarterBench {
       app.awaitHealth("UP");
       Site.Patient one = site.patientWithNote();
       Ticket reader = site.reader(one, "viewer");
+      time("warm-up", app, notesOf(one.id()), reader);
       time("no data", app, "/actuator/health/fenceline", reader);
       for (String way : List.of("jdbc", "jpa", "cacheable")) {
         time(way + ", 1 row", app, "/read/" + way + "?id=" + one.id(), reader);
       }
-      for (int rows : new int[] {1, 1_000, 10_000}) {
+      for (int rows : new int[] {1, 4_000}) {
         insert(site, "same" + rows, rows, 1);
         time("JSON, %d rows, 1 grant".formatted(rows), app, notesOf("same" + rows), reader);
         insert(site, "each" + rows, rows, rows);
         time("JSON, %d rows and grants".formatted(rows), app, notesOf("each" + rows), reader);
         time("stream, %d rows and grants".formatted(rows), app, "/export?patients=each" + rows, reader);
       }
+      List<Socket> idle = new ArrayList<>();
+      while (idle.size() < IDLE_CONNECTIONS) {
+        idle.add(new Socket(InetAddress.getLoopbackAddress(), app.port));
+      }
+      time("JSON, 1 row, beside idle connections", app, notesOf("same1"), reader);
     } finally {
       Directories.delete(directory);
     }

@@ -1,6 +1,7 @@
 package io.fenceline.guard;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.guard.internal.core.ApplicationCode;
 import io.fenceline.guard.internal.core.NestedPermit;
 import java.time.Duration;
 import java.util.Collection;
@@ -15,11 +16,16 @@ import org.jspecify.annotations.Nullable;
  * {@linkplain #makeCurrent current}, sinks check its tickets whenever something is to land.
  */
 public final class UnitOfWork extends NestedPermit {
+  private static final StackWalker STACK =
+      StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
+
   private final Set<Ticket> added = new LinkedHashSet<>();
   private @Nullable List<Ticket> listed;
   private @Nullable Refused firstAbort;
 
+  /** Tasks that its caller's code gives to other threads while it is current get its tickets. */
   public UnitOfWork(Guard guard) {
+    ApplicationCode.addPackage(STACK.getCallerClass().getPackageName());
     setGuard(guard);
   }
 

@@ -7,6 +7,7 @@ import io.fenceline.harness.Wait;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Timer;
@@ -15,7 +16,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.RecursiveAction;
+import java.util.concurrent.RecursiveTask;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -54,6 +59,44 @@ class HandOffsIT extends OnCluster {
     }
   }
 
+  @SuppressWarnings("serial")
+  private static final class Forked extends RecursiveAction {
+    private final Runnable body;
+
+    Forked(Runnable body) {
+      this.body = body;
+    }
+
+    @Override
+    protected void compute() {
+      body.run();
+    }
+  }
+
+  @SuppressWarnings("serial")
+  private static final class Sum extends RecursiveTask<Integer> {
+    private final int depth;
+
+    Sum(int depth) {
+      this.depth = depth;
+    }
+
+    @Override
+    protected Integer compute() {
+      if (depth == 0) {
+        return Permit.current() == null ? 0 : 1;
+      }
+      ForkJoinTask<Integer> half = new Sum(depth - 1).fork();
+      return new Sum(depth - 1).compute() + half.join();
+    }
+  }
+
+  @Test
+  void everyPartOfAForkJoinComputationIsAnEffect() throws Exception {
+    guard.run(
+        ticket, permit -> assertThat(ForkJoinPool.commonPool().invoke(new Sum(8))).isEqualTo(256));
+  }
+
   private static TimerTask timed(Runnable body) {
     return new TimerTask() {
       @Override
@@ -78,16 +121,26 @@ class HandOffsIT extends OnCluster {
     pool.prestartAllCoreThreads();
     Timer timer = new Timer(true);
     Map<String, Executor> ways =
-        Map.of(
-            "named", task -> pool.execute(new Job(task)),
-            "thread", task -> new Worker(task).start(),
-            "timer", task -> timer.schedule(timed(task), 1),
-            "thenAccept", task -> soon().thenAccept(result -> task.run()),
-            "thenApplyAsync", task -> soon().thenApplyAsync(result -> ran(task)),
-            "thenRunAsync", task -> soon().thenRunAsync(() -> task.run()),
-            "thenCombine", task -> soon().thenCombine(soon(), (a, b) -> ran(task)),
-            "whenComplete", task -> soon().whenComplete((result, failure) -> task.run()),
-            "completeAsync", task -> new CompletableFuture<>().completeAsync(() -> ran(task)));
+        new HashMap<>(
+            Map.of(
+                "named", task -> pool.execute(new Job(task)),
+                "thread", task -> new Worker(task).start(),
+                "timer", task -> timer.schedule(timed(task), 1),
+                "thenAccept", task -> soon().thenAccept(result -> task.run()),
+                "thenApplyAsync", task -> soon().thenApplyAsync(result -> ran(task)),
+                "thenRunAsync", task -> soon().thenRunAsync(() -> task.run()),
+                "thenCombine", task -> soon().thenCombine(soon(), (a, b) -> ran(task)),
+                "whenComplete", task -> soon().whenComplete((result, failure) -> task.run()),
+                "completeAsync", task -> new CompletableFuture<>().completeAsync(() -> ran(task))));
+    ways.put("fork", task -> new Forked(task).fork());
+    ways.put("fork-join pool", task -> ForkJoinPool.commonPool().execute(new Forked(task)));
+    ways.put("adapt", task -> ForkJoinTask.adapt(task).fork());
+    ways.put(
+        "exceptionally",
+        task ->
+            new CompletableFuture<String>()
+                .orTimeout(100, TimeUnit.MILLISECONDS)
+                .exceptionallyAsync(failure -> ran(task)));
     for (var way : ways.entrySet()) {
       grant();
       CountDownLatch running = new CountDownLatch(1);

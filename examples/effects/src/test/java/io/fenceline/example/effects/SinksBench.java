@@ -5,8 +5,8 @@ import io.fenceline.base.Ticket;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.sink.GuardedFile;
 import io.fenceline.guard.sink.GuardedSocketStream;
+import io.fenceline.harness.Directories;
 import io.fenceline.harness.Threads;
-import io.fenceline.testkit.Directories;
 import io.fenceline.testkit.TestCluster;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -49,7 +49,8 @@ final class SinksBench {
     System.setProperty("sun.net.httpserver.nodelay", "true");
     Path home = Files.createTempDirectory("sinks");
     try (TestCluster cluster = new TestCluster(home, 1)) {
-      var bench = new SinksBench(cluster.addHost("host").guard("bench"), cluster.grant("p", "labs"));
+      var bench =
+          new SinksBench(cluster.addHost("host").guard("bench"), cluster.grant("p", "labs"));
       for (int size : new int[] {100, 1 << 20}) {
         byte[] bytes = new byte[size];
         new Random(1).nextBytes(bytes);

@@ -3,6 +3,7 @@ package io.fenceline.guard.sink;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.internal.intercept.ChildInputs;
 import io.fenceline.guard.internal.linux.Daemons;
 import io.fenceline.guard.internal.linux.SystemCalls;
 import java.io.File;
@@ -10,6 +11,8 @@ import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -31,23 +34,28 @@ public final class GuardedProcess {
   /** Its arguments are the pipe and the command. The second fork hides it from the command. */
   private static final String SCRIPT =
       """
-      exec 3<"$1" || exit 126
+      exec 9<"$1" || exit 126
       shift
       ( (
         trap '' HUP INT TERM
         printf %s >/proc/self/comm
         read -r me _ </proc/self/stat
-        read -r _ <&3
+        read -r _ <&9
         for stat in /proc/[0-9]*/stat; do
           read -r line <"$stat" || continue
           set -- ${line##*) }
-          [ "$4" = $$ ] && [ "${line%%%% *}" != "$me" ] && kill -KILL "${line%%%% *}"
+          pid=${line%%%% *}
+          [ "$4" = $$ ] || [ "/proc/$pid/fd/9" -ef "/proc/$me/fd/9" ] || continue
+          [ "$pid" != "$me" ] && kill -KILL "$pid"
         done
         kill -KILL 0
       ) </dev/null >/dev/null 2>&1 & )
-      exec "$@" 3<&-
+      exec "$@"
       """
           .formatted(WATCHDOG);
+
+  /** Every descendant inherits the pipe under this number, even one that leaves the session. */
+  private static final int INHERITED = 9;
 
   private final Permit permit;
   private final int[] pipe;
@@ -59,10 +67,24 @@ public final class GuardedProcess {
         outer.join(
             EffectOptions.sending(EffectOptions.DEFAULT.budget()).withAbort(changed::countDown));
     try {
-      pipe = SystemCalls.pipe();
+      pipe = newPipe();
     } catch (IOException e) {
       permit.close();
       throw e;
+    }
+  }
+
+  /** If this process had it as {@link #INHERITED}, it would pass for a descendant. */
+  private static int[] newPipe() throws IOException {
+    int[] ends = SystemCalls.pipe();
+    if (ends[0] != INHERITED && ends[1] != INHERITED) {
+      return ends;
+    }
+    try {
+      return SystemCalls.pipe();
+    } finally {
+      SystemCalls.close(ends[0]);
+      SystemCalls.close(ends[1]);
     }
   }
 
@@ -131,6 +153,7 @@ public final class GuardedProcess {
       release();
       return;
     }
+    ChildInputs.register(process, permit.tickets());
     var unused = process.onExit().thenRun(changed::countDown);
     Daemons.named("fenceline-child").newThread(() -> follow(process)).start();
   }
@@ -170,8 +193,11 @@ public final class GuardedProcess {
     permit.close();
   }
 
-  /** The live processes of its session. Two looks, as one can miss a fork followed by an exit. */
-  private static List<Long> members(Process leader) throws IOException {
+  /**
+   * Its live processes, in its session or not. Two looks, as one can miss a fork followed by an
+   * exit.
+   */
+  private List<Long> members(Process leader) throws IOException {
     List<Long> members = scan(leader.pid());
     if (members.isEmpty() && leader.isAlive()) {
       return List.of(leader.pid());
@@ -179,20 +205,29 @@ public final class GuardedProcess {
     return members.isEmpty() ? scan(leader.pid()) : members;
   }
 
-  private static List<Long> scan(long session) throws IOException {
+  private List<Long> scan(long session) throws IOException {
     String[] names = new File("/proc").list();
     if (names == null) {
       throw new IOException("cannot list /proc");
     }
+    Path own = Files.readSymbolicLink(Path.of("/proc/self/fd/" + pipe[0]));
     List<Long> members = new ArrayList<>();
     for (String name : names) {
       if (Character.isDigit(name.charAt(0))
-          && SystemCalls.sessionOf(Long.parseLong(name)) == session
+          && (SystemCalls.sessionOf(Long.parseLong(name)) == session || hasPipe(name, own))
           && isWorking(name)) {
         members.add(Long.parseLong(name));
       }
     }
     return members;
+  }
+
+  private static boolean hasPipe(String pid, Path pipe) {
+    try {
+      return Files.readSymbolicLink(Path.of("/proc", pid, "fd", "" + INHERITED)).equals(pipe);
+    } catch (IOException noneOrAnotherUsers) {
+      return false;
+    }
   }
 
   private static boolean isWorking(String pid) {

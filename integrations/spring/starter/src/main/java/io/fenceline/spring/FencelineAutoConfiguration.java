@@ -2,6 +2,7 @@ package io.fenceline.spring;
 
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
+import io.fenceline.guard.internal.core.ApplicationCode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.Supplier;
@@ -9,6 +10,7 @@ import org.apache.commons.logging.LogFactory;
 import org.jspecify.annotations.Nullable;
 import org.springframework.beans.factory.BeanFactory;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
+import org.springframework.boot.autoconfigure.AutoConfigurationPackages;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
 import org.springframework.boot.context.properties.EnableConfigurationProperties;
 import org.springframework.context.annotation.Bean;
@@ -59,6 +61,10 @@ public final class FencelineAutoConfiguration {
 
   @Bean
   static TaskWork fencelineTaskWork(BeanFactory beans) {
+    if (AutoConfigurationPackages.has(beans)) {
+      // So that a request's tickets also follow its tasks to executors that are no beans.
+      AutoConfigurationPackages.get(beans).forEach(ApplicationCode::addPackage);
+    }
     return new TaskWork(later(beans, Guard.class));
   }
 

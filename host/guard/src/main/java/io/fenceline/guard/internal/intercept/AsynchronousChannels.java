@@ -3,9 +3,18 @@ package io.fenceline.guard.internal.intercept;
 import java.nio.channels.AsynchronousFileChannel;
 import org.jspecify.annotations.Nullable;
 
-/** Refuses an effect's writes that a channel's own threads would make, perhaps after a receipt. */
+/** Refuses an effect's writes that the JDK's own threads would make, perhaps after a receipt. */
 final class AsynchronousChannels {
   private AsynchronousChannels() {}
+
+  static @Nullable Object publishing(@Nullable Object publisher, @Nullable Object unused) {
+    if (publisher != null && EffectIo.current() != null) {
+      throw new UnsupportedOperationException(
+          "an effect cannot publish to a SubmissionPublisher, as subscribers could act after a revoke."
+              + " Nothing was published. Give a task to an executor, which the guard holds");
+    }
+    return null;
+  }
 
   static @Nullable Object writing(@Nullable Object channel, @Nullable Object unused) {
     if (channel == null || EffectIo.current() == null) {

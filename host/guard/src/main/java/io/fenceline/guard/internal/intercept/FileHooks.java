@@ -27,6 +27,7 @@ final class FileHooks {
       throws IOException {
     EffectIo io = EffectIo.current();
     if (io != null && buffer instanceof Flushable flushable) {
+      ChildInputs.check(buffer, io.effect);
       stopIfIgnoring(io.effect, io.effect.graceNanos());
       io.buffers.add(flushable);
     }

@@ -65,6 +65,8 @@ record HookPoint(
   static final String COMPRESSOR = "java/util/zip/DeflaterOutputStream";
   static final String HTTP = "jdk/internal/net/http/";
 
+  static final String ZIP = "jdk/nio/zipfs/ZipFileSystem";
+  private static final String CIPHER = "javax/crypto/CipherOutputStream";
   private static final String FUTURE = "java/util/concurrent/CompletableFuture";
   private static final String CHANNEL = "sun/nio/ch/FileChannelImpl";
   private static final String STATEMENT = "org/postgresql/jdbc/PgStatement";
@@ -119,6 +121,30 @@ record HookPoint(
               Operand.NONE,
               AsynchronousChannels::writing,
               null),
+          observing(
+              CONCURRENT + "SubmissionPublisher", AsynchronousChannels::publishing, "doOffer"),
+          observing(ZIP, DeferredOutput::writing, "checkWritable"),
+          observing(ZIP + "$EntryOutputStream", DeferredOutput::writingZipEntry, "write"),
+          observing(ZIP + "$DeflatingEntryOutputStream", DeferredOutput::writingZipEntry, "write"),
+          observing("sun/net/www/http/PosterOutputStream", DeferredOutput::writing, "write"),
+          new HookPoint(
+              List.of(CIPHER),
+              List.of("write"),
+              Operand.NONE,
+              DeferredOutput::encrypting,
+              DeferredOutput::sent),
+          new HookPoint(
+              List.of(ZIP, CIPHER),
+              List.of("close"),
+              Operand.NONE,
+              DeferredOutput::sending,
+              DeferredOutput::sent),
+          new HookPoint(
+              List.of("sun/net/www/http/HttpClient"),
+              List.of("writeRequests"),
+              Operand.ARGUMENT,
+              DeferredOutput::posting,
+              DeferredOutput::sent),
           replacing(CHANNEL, FileHooks::transferring, "transferTo"),
           new HookPoint(
               List.of(CHANNEL), List.of("beginBlocking"), Operand.NONE, FileHooks::blocking, null),
@@ -173,7 +199,13 @@ record HookPoint(
               "orApplyStage",
               "orAcceptStage",
               "orRunStage"),
-          replacing(FUTURE, TaskHooks::handling, "uniHandleStage", "uniWhenCompleteStage"),
+          replacing(
+              FUTURE,
+              TaskHooks::handling,
+              "uniHandleStage",
+              "uniWhenCompleteStage",
+              "uniExceptionallyStage",
+              "uniComposeExceptionallyStage"),
           replacing(
               "java/util/stream/ReferencePipeline",
               TaskHooks::streaming,
@@ -185,9 +217,17 @@ record HookPoint(
               CONCURRENT + "ForkJoinPool",
               "execute",
               "submit",
+              "invoke",
+              "externalSubmit",
+              "lazySubmit",
               "schedule",
               "scheduleAtFixedRate",
               "scheduleWithFixedDelay"),
+          observing(CONCURRENT + "ForkJoinTask", ForkJoinHooks::forking, "fork"),
+          tasks(CONCURRENT + "ForkJoinTask", "adapt", "adaptInterruptible"),
+          instead(CONCURRENT + "RecursiveAction", ForkJoinHooks::executing, "exec"),
+          instead(CONCURRENT + "RecursiveTask", ForkJoinHooks::executing, "exec"),
+          instead(CONCURRENT + "CountedCompleter", ForkJoinHooks::executing, "exec"),
           tasks(CONCURRENT + "ThreadPerTaskExecutor", "execute"),
           replacing(CONCURRENT + "ThreadPoolExecutor", TaskHooks::queueing, "execute"),
           replacing("java/util/Timer", TaskHooks::scheduling, "sched"),
@@ -218,6 +258,10 @@ record HookPoint(
 
   private static HookPoint tasks(String owner, String... methods) {
     return replacing(owner, TaskHooks::handingOff, methods);
+  }
+
+  private static HookPoint observing(String owner, Hook hook, String method) {
+    return new HookPoint(List.of(owner), List.of(method), Operand.NONE, hook, null);
   }
 
   private static HookPoint instead(String owner, Hook hook, String method) {

@@ -8,6 +8,7 @@ import java.lang.instrument.Instrumentation;
 import java.lang.instrument.UnmodifiableClassException;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.security.ProtectionDomain;
 import java.util.Arrays;
 import java.util.Map;
@@ -87,6 +88,18 @@ public final class Interception implements ClassFileTransformer {
     }
   }
 
+  /** A method of the JDK that takes no arguments, and is not public. */
+  static Method method(Class<?> type, String name) {
+    requireNonNull(installed).open(type.getModule(), type.getPackageName());
+    try {
+      Method method = type.getDeclaredMethod(name);
+      method.setAccessible(true);
+      return method;
+    } catch (NoSuchMethodException e) {
+      throw new LinkageError("the guard does not know this JDK's " + type.getName(), e);
+    }
+  }
+
   static @Nullable Object read(Field field, Object owner) {
     try {
       return field.get(owner);
@@ -113,6 +126,7 @@ public final class Interception implements ClassFileTransformer {
     for (String owner : owners) {
       if (!owner.startsWith("org/")
           && !owner.startsWith(HookPoint.HTTP)
+          && !owner.startsWith(HookPoint.ZIP)
           && (!OPTIONAL.contains(owner) || Runtime.version().feature() >= 21)) {
         Class.forName(owner.replace('/', '.'), false, null);
       }

@@ -14,7 +14,7 @@ final class ObjectStreams {
   private static final Field DEPTH = Interception.field(ObjectOutputStream.class, "depth");
   private static final Field BLOCKS = Interception.field(ObjectOutputStream.class, "bout");
   private static final Field OUT = Interception.field(BLOCKS.getType(), "out");
-  private static final Method DRAIN = drainMethod();
+  private static final Method DRAIN = Interception.method(ObjectOutputStream.class, "drain");
 
   private ObjectStreams() {}
 
@@ -40,16 +40,6 @@ final class ObjectStreams {
       throw new IOException(e.getCause());
     } catch (IllegalAccessException e) {
       throw new LinkageError("cannot call " + DRAIN, e);
-    }
-  }
-
-  private static Method drainMethod() {
-    try {
-      Method method = ObjectOutputStream.class.getDeclaredMethod("drain");
-      method.setAccessible(true);
-      return method;
-    } catch (NoSuchMethodException e) {
-      throw new LinkageError("the guard does not know this JDK's ObjectOutputStream", e);
     }
   }
 }

@@ -18,6 +18,7 @@ import static org.objectweb.asm.Opcodes.GETSTATIC;
 import static org.objectweb.asm.Opcodes.IFNULL;
 import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
 import static org.objectweb.asm.Opcodes.IRETURN;
 import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.RETURN;
@@ -52,6 +53,8 @@ final class Rewriter {
           "java/util/function/BiConsumer",
           "java/util/function/IntConsumer",
           "java/nio/channels/WritableByteChannel",
+          "java/util/concurrent/ForkJoinTask",
+          "sun/net/www/http/PosterOutputStream",
           "java/net/http/HttpRequest");
 
   /** The class whose static fields hold the hooks. */
@@ -194,6 +197,10 @@ final class Rewriter {
       super.visitJumpInsn(IFNULL, notDone);
       if (returned.equals(Type.VOID_TYPE)) {
         super.visitInsn(RETURN);
+      } else if (returned.equals(Type.BOOLEAN_TYPE)) {
+        super.visitTypeInsn(CHECKCAST, "java/lang/Boolean");
+        super.visitMethodInsn(INVOKEVIRTUAL, "java/lang/Boolean", "booleanValue", "()Z", false);
+        super.visitInsn(IRETURN);
       } else {
         super.visitTypeInsn(CHECKCAST, returned.getInternalName());
         super.visitInsn(ARETURN);

@@ -1,18 +1,22 @@
 package io.fenceline.guard.internal.intercept;
 
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.UnitOfWork;
+import io.fenceline.guard.internal.core.ApplicationCode;
 import io.fenceline.guard.internal.core.OpenEffect;
 import io.fenceline.guard.sink.HandOff;
 import java.lang.StackWalker.StackFrame;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ForkJoinTask;
 import java.util.stream.BaseStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a {@link HandOff} of each task of the effect's own code that it gives to another thread.
  * The threads that pools and libraries happen to start during an effect serve everyone, and must
- * not come under its tickets.
+ * not come under its tickets. A unit of work passes its tickets on in the same way.
  */
 final class TaskHooks {
   private static final StackWalker STACK =
@@ -31,6 +35,10 @@ final class TaskHooks {
   private TaskHooks() {}
 
   static @Nullable Object handingOff(@Nullable Object unused, @Nullable Object task) {
+    if (task instanceof ForkJoinTask) {
+      var ignored = ForkJoinHooks.forking(task, null);
+      return task;
+    }
     return task != null && isHandedOff(task) ? TaskWrapper.of(task) : task;
   }
 
@@ -69,9 +77,14 @@ final class TaskHooks {
     return handler != null && isHandedOff(handler) ? TaskWrapper.ofHandler(handler) : handler;
   }
 
-  private static boolean isHandedOff(Object task) {
+  static boolean isHandedOff(Object task) {
     OpenEffect effect = OpenEffect.inProgress();
-    return effect != null && effect.isDirect() && isEffectsOwn(task.getClass());
+    if (effect != null) {
+      return effect.isDirect() && isEffectsOwn(task.getClass());
+    }
+    return Permit.current() instanceof UnitOfWork
+        && ApplicationCode.contains(task.getClass())
+        && STACK.walk(all -> all.noneMatch(frame -> SHARED_START.contains(frame.getMethodName())));
   }
 
   private static boolean isEffectsOwn(Class<?> task) {
@@ -96,19 +109,13 @@ final class TaskHooks {
         && Objects.equals(
             effect.getProtectionDomain().getCodeSource(),
             task.getProtectionDomain().getCodeSource())
-        && organisation(effect).equals(organisation(task));
+        && ApplicationCode.organisation(effect.getPackageName())
+            .equals(ApplicationCode.organisation(task.getPackageName()));
   }
 
   private static boolean isPlumbing(Class<?> type) {
     return type.getClassLoader() == null
         || ClassLoader.getPlatformClassLoader().equals(type.getClassLoader())
         || type.getName().startsWith("io.fenceline.guard.");
-  }
-
-  /** The first two parts of its package's name. */
-  private static String organisation(Class<?> type) {
-    String name = type.getPackageName();
-    int end = name.indexOf('.', name.indexOf('.') + 1);
-    return end < 0 ? name : name.substring(0, end);
   }
 }

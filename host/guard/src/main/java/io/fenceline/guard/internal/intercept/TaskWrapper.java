@@ -1,6 +1,9 @@
 package io.fenceline.guard.internal.intercept;
 
+import io.fenceline.guard.Permit;
 import io.fenceline.guard.UncheckedRefused;
+import io.fenceline.guard.UnitOfWork;
+import io.fenceline.guard.internal.core.OpenEffect;
 import io.fenceline.guard.sink.HandOff;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -27,11 +30,36 @@ final class TaskWrapper {
           BiConsumer.class,
           IntConsumer.class);
 
-  private final Function<Supplier<@Nullable Object>, @Nullable Object> handOff =
-      HandOff.<Supplier<@Nullable Object>, @Nullable Object>function(Supplier::get);
+  private final Function<Supplier<@Nullable Object>, @Nullable Object> handOff;
 
   /** Takes the current permit's tickets. */
-  TaskWrapper() {}
+  TaskWrapper() {
+    UnitOfWork unit = currentUnit();
+    handOff =
+        unit == null
+            ? HandOff.<Supplier<@Nullable Object>, @Nullable Object>function(Supplier::get)
+            : task -> {
+              try (Permit.Scope scope = enter(unit)) {
+                return task.get();
+              }
+            };
+  }
+
+  /** Null inside an effect, whose tasks are effects too. */
+  private static @Nullable UnitOfWork currentUnit() {
+    return OpenEffect.inProgress() == null && Permit.current() instanceof UnitOfWork unit
+        ? unit
+        : null;
+  }
+
+  /**
+   * A unit's task holds nothing open either. Its sinks check what the unit has gathered by then.
+   */
+  private static Permit.Scope enter(UnitOfWork origin) {
+    UnitOfWork own = new UnitOfWork(origin.guard());
+    own.add(origin.tickets());
+    return own.makeCurrent();
+  }
 
   @Nullable Object get(Supplier<@Nullable Object> task) {
     return handOff.apply(task);
@@ -48,16 +76,28 @@ final class TaskWrapper {
   static Object of(Object task) {
     if (isAmbiguous(task)) {
       return task;
-    } else if (task instanceof Runnable runnable) {
-      return HandOff.runnable(runnable);
-    } else if (task instanceof Callable<?> callable) {
-      return HandOff.callable(callable);
-    } else if (task instanceof Supplier<?> supplier) {
-      return HandOff.supplier(supplier);
-    } else if (task instanceof Function<?, ?> function) {
-      return HandOff.function(function);
+    }
+    if (task instanceof Callable<?> callable) {
+      UnitOfWork unit = currentUnit();
+      return unit == null
+          ? HandOff.callable(callable)
+          : (Callable<@Nullable Object>)
+              () -> {
+                try (Permit.Scope scope = enter(unit)) {
+                  return callable.call();
+                }
+              };
     }
     TaskWrapper carried = new TaskWrapper();
+    if (task instanceof Runnable runnable) {
+      return (Runnable) () -> carried.run(runnable);
+    } else if (task instanceof Supplier<?> supplier) {
+      return (Supplier<@Nullable Object>) () -> carried.get(supplier::get);
+    } else if (task instanceof Function) {
+      var function = (Function<@Nullable Object, @Nullable Object>) task;
+      return (Function<@Nullable Object, @Nullable Object>)
+          a -> carried.get(() -> function.apply(a));
+    }
     if (task instanceof Consumer) {
       return (Consumer<Object>) a -> carried.run(() -> ((Consumer<Object>) task).accept(a));
     } else if (task instanceof IntConsumer consumer) {
@@ -104,6 +144,12 @@ final class TaskWrapper {
   }
 
   private static Object around(Object task, Function<Binary, Binary> wrap) {
+    if (task instanceof Function) {
+      // As for exceptionally, which is given only the failure.
+      var function = (Function<@Nullable Object, @Nullable Object>) task;
+      Binary wrapped = wrap.apply((result, failure) -> function.apply(failure));
+      return (Function<@Nullable Object, @Nullable Object>) failure -> wrapped.call(null, failure);
+    }
     if (task instanceof BiFunction) {
       var function = (BiFunction<@Nullable Object, @Nullable Object, @Nullable Object>) task;
       Binary wrapped = wrap.apply(function::apply);

@@ -1,8 +1,8 @@
 package io.fenceline.guard.internal.linux;
 
-import java.nio.ByteOrder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that sinks make on sockets and processes, in plain Java types. */

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import org.springframework.core.task.AsyncTaskExecutor;
+import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.scheduling.annotation.Async;
 import org.springframework.scheduling.concurrent.ThreadPoolTaskScheduler;
 import org.springframework.stereotype.Service;
@@ -34,10 +35,12 @@ class Background {
 
   private final Guard guard;
   private final Archive archive;
+  private final JdbcTemplate jdbc;
   private final AsyncTaskExecutor executor;
   private final ThreadPoolTaskScheduler scheduler = new ThreadPoolTaskScheduler();
 
-  Background(Guard guard, Archive archive, AsyncTaskExecutor executor) {
+  Background(Guard guard, Archive archive, AsyncTaskExecutor executor, JdbcTemplate jdbc) {
+    this.jdbc = jdbc;
     this.guard = guard;
     this.archive = archive;
     this.executor = executor;
@@ -60,6 +63,26 @@ class Background {
             default -> scheduler.schedule(task, Instant.now());
           }
         });
+  }
+
+  /** No effect: the request's own tickets must follow the task to a thread that is not Spring's. */
+  @PostMapping("/background/insert")
+  @SuppressWarnings("FutureReturnValueIgnored")
+  void insert(String way, String id, String file) {
+    Runnable task =
+        () -> {
+          try {
+            writeWhenTold(file);
+            jdbc.update("INSERT INTO visit VALUES (?)", id);
+          } finally {
+            System.out.println("tried " + id);
+          }
+        };
+    if (way.equals("thread")) {
+      new Thread(task).start();
+    } else {
+      CompletableFuture.runAsync(task);
+    }
   }
 
   private static void writeWhenTold(String file) {

@@ -84,6 +84,30 @@ class DataIT {
 
   @ParameterizedTest
   @EnumSource
+  void aRequestsTaskOnAnyThreadCommitsNothingAfterTheReceipt(Boot boot) throws Exception {
+    App app = site.app(boot);
+    for (String way : List.of("common-pool", "thread")) {
+      for (boolean revoked : List.of(false, true)) {
+        Patient patient = site.patient();
+        Path file = site.directory.resolve(patient.id());
+        String query = "?way=%s&id=%s&file=%s".formatted(way, patient.id(), file);
+        assertThat(app.post("/background/insert" + query, patient.ticket()).statusCode())
+            .isEqualTo(200);
+        app.child.awaitOutput("began " + file);
+
+        if (revoked) {
+          site.revoke(patient);
+        }
+        Files.createFile(Path.of(file + ".go"));
+
+        app.child.awaitOutput("tried " + patient.id());
+        assertThat(site.rows("visit", patient.id())).as(way).isEqualTo(revoked ? 0 : 1);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void aRevokeDuringALoopRollsItBackEvenIfTheRefusalIsCaught(Boot boot) throws Exception {
     App app = site.app(boot);
     for (boolean swallow : List.of(false, true)) {

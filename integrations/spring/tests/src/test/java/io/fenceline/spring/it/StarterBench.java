@@ -1,14 +1,14 @@
 package io.fenceline.spring.it;
 
-import java.util.ArrayList;
-import java.net.InetAddress;
-import java.net.Socket;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
-import io.fenceline.testkit.Directories;
+import io.fenceline.harness.Directories;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -40,7 +40,11 @@ final class StarterBench {
         time("JSON, %d rows, 1 grant".formatted(rows), app, notesOf("same" + rows), reader);
         insert(site, "each" + rows, rows, rows);
         time("JSON, %d rows and grants".formatted(rows), app, notesOf("each" + rows), reader);
-        time("stream, %d rows and grants".formatted(rows), app, "/export?patients=each" + rows, reader);
+        time(
+            "stream, %d rows and grants".formatted(rows),
+            app,
+            "/export?patients=each" + rows,
+            reader);
       }
       List<Socket> idle = new ArrayList<>();
       while (idle.size() < IDLE_CONNECTIONS) {

@@ -1,0 +1,173 @@
+package io.fenceline.example.effects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import io.fenceline.harness.Wait;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.SubmissionPublisher;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.zip.ZipFile;
+import javax.crypto.Cipher;
+import javax.crypto.CipherOutputStream;
+import javax.crypto.KeyGenerator;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Outputs that no flush empties: each is held until it sends, or is refused. */
+@Tag("java17")
+class DeferredOutputIT extends OnCluster {
+  private static final byte[] RECORD = new byte[12];
+
+  @Test
+  void zipFileIsWrittenOnlyWhileItsTicketsAreCurrent() throws Exception {
+    FileSystem valid = zip("valid.zip");
+    FileSystem whole = zip("whole.zip");
+    FileSystem entry = zip("entry.zip");
+    OutputStream opened = Files.newOutputStream(entry.getPath("r"));
+    guard.run(othersTicket, permit -> Files.write(valid.getPath("r"), RECORD));
+    guard.run(ticket, permit -> Files.write(whole.getPath("r"), RECORD));
+    guard.run(ticket, permit -> opened.write(RECORD));
+    opened.close();
+
+    revoke();
+
+    valid.close();
+    assertThatThrownBy(whole::close).satisfies(OnCluster::assertRevoked);
+    assertThatThrownBy(entry::close).satisfies(OnCluster::assertRevoked);
+    assertThat(entries("valid.zip")).isOne();
+    assertThat(entries("whole.zip") + entries("entry.zip")).isZero();
+  }
+
+  private FileSystem zip(String name) throws IOException {
+    return FileSystems.newFileSystem(directory.resolve(name), Map.of("create", "true"));
+  }
+
+  private int entries(String name) throws IOException {
+    try (ZipFile file = new ZipFile(directory.resolve(name).toFile())) {
+      return file.size();
+    }
+  }
+
+  @Test
+  void lastBlockOfACipherLeavesNeitherWithALaterWriteNorAtTheClose() throws Exception {
+    Path path = directory.resolve("secret");
+    OutputStream out = encrypted(path);
+    guard.run(ticket, permit -> out.write(RECORD));
+
+    revoke();
+
+    assertThatThrownBy(() -> guard.run(othersTicket, permit -> out.write(RECORD)))
+        .satisfies(OnCluster::assertRevoked);
+    assertThatThrownBy(out::close).satisfies(OnCluster::assertRevoked);
+    assertThat(path).isEmptyFile();
+  }
+
+  @Test
+  void cipherForgetsAnEffectWhoseBytesHaveLeft() throws Exception {
+    Path path = directory.resolve("secret");
+    try (OutputStream out = encrypted(path)) {
+      guard.run(ticket, permit -> out.write(RECORD));
+      for (int i = 0; i < 32; i++) {
+        guard.run(cluster.grant("cipher" + i, "labs"), permit -> out.write(RECORD));
+      }
+      revoke();
+    }
+    assertThat(path).hasSize(400);
+  }
+
+  private static OutputStream encrypted(Path path) throws Exception {
+    Cipher cipher = Cipher.getInstance("AES/CBC/PKCS5Padding");
+    cipher.init(Cipher.ENCRYPT_MODE, KeyGenerator.getInstance("AES").generateKey());
+    return new CipherOutputStream(Files.newOutputStream(path), cipher);
+  }
+
+  @Test
+  void bodyOfAUrlConnectionIsSentOnlyWhileItsTicketsAreCurrent() throws Exception {
+    AtomicInteger received = new AtomicInteger();
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          received.addAndGet(exchange.getRequestBody().readAllBytes().length);
+          exchange.sendResponseHeaders(204, -1);
+        });
+    server.start();
+    try {
+      HttpURLConnection valid = post(server);
+      HttpURLConnection stale = post(server);
+      guard.run(othersTicket, permit -> valid.getOutputStream().write(RECORD));
+      guard.run(ticket, permit -> stale.getOutputStream().write(RECORD));
+
+      revoke();
+
+      assertThatThrownBy(stale::getResponseCode).satisfies(OnCluster::assertRevoked);
+      assertThat(valid.getResponseCode()).isEqualTo(204);
+      assertThat(received).hasValue(RECORD.length);
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  private static HttpURLConnection post(HttpServer server) throws IOException {
+    URI uri = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    var connection = (HttpURLConnection) uri.toURL().openConnection();
+    connection.setDoOutput(true);
+    return connection;
+  }
+
+  @Test
+  void publisherIsRefused() {
+    try (var publisher = new SubmissionPublisher<String>()) {
+      assertThatThrownBy(() -> guard.run(ticket, permit -> publisher.submit("a record")))
+          .isInstanceOf(UnsupportedOperationException.class);
+      assertThat(publisher.submit("unguarded")).isZero();
+    }
+  }
+
+  @Test
+  void onlyAChildThatTheEffectStartedTakesItsInput() throws Exception {
+    Path path = directory.resolve("copy");
+    ProcessBuilder copy = new ProcessBuilder("cat").redirectOutput(path.toFile());
+    Process earlier = copy.start();
+    assertThatThrownBy(() -> guard.run(ticket, permit -> earlier.getOutputStream().write(RECORD)))
+        .isInstanceOf(UnsupportedOperationException.class);
+    earlier.waitFor();
+    assertThat(path).isEmptyFile();
+
+    guard.run(
+        ticket,
+        permit -> {
+          Process own = copy.start();
+          own.getOutputStream().write(RECORD);
+          own.getOutputStream().close();
+          own.waitFor();
+        });
+    assertThat(path).hasSize(RECORD.length);
+  }
+
+  @Test
+  void childThatLeavesItsSessionIsGoneByTheReceipt() throws Exception {
+    Path pid = directory.resolve("pid");
+    String daemon = "setsid sh -c 'echo $$ >%s; exec sleep 30' >/dev/null 2>&1 &".formatted(pid);
+    guard.run(ticket, permit -> new ProcessBuilder("sh", "-c", daemon).start().waitFor());
+    Wait.until("its start", PATIENCE, () -> pid.toFile().length() > 0);
+    Path descriptor = Path.of("/proc", Files.readString(pid).strip(), "fd", "1");
+    assertThat(descriptor).exists();
+
+    revoke();
+
+    assertThat(descriptor).doesNotExist();
+  }
+}

@@ -1,0 +1,34 @@
+package io.fenceline.guard.internal.core;
+
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+
+/**
+ * Tells an application's classes from its libraries', by the first two parts of their package's
+ * name. A unit of work passes its tickets only to tasks of the former.
+ */
+public final class ApplicationCode {
+  private static final Pattern OWN_LIBRARIES =
+      Pattern.compile(
+          "io\\.fenceline\\.(guard(\\..*)?|spring|data|jdbc|kafka|cache|export|client)");
+  private static final Set<String> ORGANISATIONS = ConcurrentHashMap.newKeySet();
+
+  private ApplicationCode() {}
+
+  public static void addPackage(String name) {
+    if (!OWN_LIBRARIES.matcher(name).matches()) {
+      ORGANISATIONS.add(organisation(name));
+    }
+  }
+
+  public static boolean contains(Class<?> type) {
+    String name = type.getPackageName();
+    return ORGANISATIONS.contains(organisation(name)) && !OWN_LIBRARIES.matcher(name).matches();
+  }
+
+  public static String organisation(String packageName) {
+    int end = packageName.indexOf('.', packageName.indexOf('.') + 1);
+    return end < 0 ? packageName : packageName.substring(0, end);
+  }
+}

@@ -1,0 +1,132 @@
+package io.fenceline.guard.internal.intercept;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.EffectOptions;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.Refused;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An output that keeps an effect's bytes where no flush reaches them: a zip file system, the body
+ * of an {@code HttpURLConnection}, or a cipher's last block. It remembers the effects' tickets, and
+ * the later call that sends those bytes runs as an effect under them.
+ */
+final class DeferredOutput {
+  /** A cipher keeps less than this many bytes back, so those of earlier effects have left. */
+  private static final int CIPHER_BYTES = 32;
+
+  private static final WeakIdentityMap<DeferredOutput> ALL = new WeakIdentityMap<>();
+  private static final Permit.Scope NOTHING = () -> {};
+
+  /** One for each sending call that this thread is in. */
+  private static final ThreadLocal<Deque<Call>> CALLS = ThreadLocal.withInitial(ArrayDeque::new);
+
+  private record Call(@Nullable Object output, Permit.Scope scope) {}
+
+  private final Guard guard;
+
+  /** The tickets of each effect that wrote, oldest first. */
+  private final Set<List<Ticket>> writers = new LinkedHashSet<>();
+
+  private DeferredOutput(Guard guard) {
+    this.guard = guard;
+  }
+
+  static @Nullable Object writing(@Nullable Object output, @Nullable Object unused) {
+    remember(output, effect(), Integer.MAX_VALUE);
+    return null;
+  }
+
+  /** An entry's stream may have been opened before the effect. */
+  static @Nullable Object writingZipEntry(@Nullable Object entry, @Nullable Object unused) {
+    return entry == null || EffectIo.current() == null
+        ? null
+        : writing(Interception.read(Interception.field(entry.getClass(), "this$0"), entry), null);
+  }
+
+  /** Each write also sends what the cipher kept of earlier ones. */
+  @SuppressWarnings("ReferenceEquality")
+  static @Nullable Object encrypting(@Nullable Object stream, @Nullable Object unused)
+      throws IOException {
+    // Once sending has begun, as in an outer overload, the permit has earlier writers' tickets too.
+    Call outer = CALLS.get().peek();
+    Permit writer = outer != null && outer.output() == stream ? null : effect();
+    var ignored = sending(stream, null);
+    remember(stream, writer, CIPHER_BYTES);
+    return null;
+  }
+
+  private static void remember(@Nullable Object output, @Nullable Permit writer, int most) {
+    if (output != null && writer != null) {
+      ALL.computeIfAbsent(output, () -> new DeferredOutput(writer.guard()))
+          .add(writer.tickets(), most);
+    }
+  }
+
+  private static @Nullable Permit effect() {
+    EffectIo io = EffectIo.current();
+    return io == null ? null : io.effect;
+  }
+
+  static @Nullable Object posting(@Nullable Object client, @Nullable Object body)
+      throws IOException {
+    var unused = sending(body, null);
+    return body;
+  }
+
+  static @Nullable Object sending(@Nullable Object output, @Nullable Object unused)
+      throws IOException {
+    DeferredOutput deferred = output == null ? null : ALL.get(output);
+    Permit.Scope scope = deferred == null ? NOTHING : deferred.begin();
+    CALLS.get().push(new Call(output, scope));
+    return null;
+  }
+
+  static @Nullable Object sent(@Nullable Object result, @Nullable Object unused) {
+    Call call = CALLS.get().poll();
+    if (call != null) {
+      call.scope().close();
+    }
+    return null;
+  }
+
+  private synchronized void add(List<Ticket> tickets, int most) {
+    writers.remove(tickets);
+    writers.add(tickets);
+    if (writers.size() > most) {
+      writers.remove(writers.iterator().next());
+    }
+  }
+
+  private synchronized List<Ticket> tickets() {
+    return writers.stream().flatMap(List::stream).distinct().toList();
+  }
+
+  private Permit.Scope begin() throws IOException {
+    List<Ticket> tickets = tickets();
+    Permit writer = effect();
+    if (writer != null && writer.tickets().containsAll(tickets)) {
+      return NOTHING;
+    }
+    try {
+      Permit permit = guard.begin(tickets, EffectOptions.DEFAULT);
+      Permit.Scope current = permit.makeCurrent();
+      return () -> {
+        // The permit first: its last flush must still find it current.
+        try (current) {
+          permit.close();
+        }
+      };
+    } catch (Refused refused) {
+      throw new IOException(
+          "what an earlier effect wrote here may not be sent: " + refused.getMessage(), refused);
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.fenceline.guard.internal.intercept;
+
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.UndeclaredThrowableException;
+import java.util.concurrent.CountedCompleter;
+import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.RecursiveAction;
+import java.util.concurrent.RecursiveTask;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hands off an application's fork-join tasks, which cannot be wrapped as their caller joins them.
+ */
+final class ForkJoinHooks {
+  private static final WeakIdentityMap<TaskWrapper> WAITING = new WeakIdentityMap<>();
+
+  private ForkJoinHooks() {}
+
+  static @Nullable Object forking(@Nullable Object task, @Nullable Object unused) {
+    if (task != null && TaskHooks.isHandedOff(task)) {
+      if (!(task instanceof RecursiveAction
+          || task instanceof RecursiveTask
+          || task instanceof CountedCompleter)) {
+        throw new UnsupportedOperationException(
+            "the guard cannot follow a direct subclass of ForkJoinTask; extend RecursiveTask");
+      }
+      WAITING.put(task, new TaskWrapper());
+    }
+    return null;
+  }
+
+  /** Runs the task's body as an effect. A refusal completes the task exceptionally. */
+  static @Nullable Object executing(@Nullable Object task, @Nullable Object unused) {
+    TaskWrapper wrapper =
+        task == null || task.getClass().getClassLoader() == null ? null : WAITING.get(task);
+    if (task == null || wrapper == null) {
+      return null;
+    }
+    WAITING.remove(task);
+    return wrapper.get(() -> Exec.call(task));
+  }
+
+  /** Loaded on first use, once the JDK's package can be opened. */
+  private static final class Exec {
+    private static final Method EXEC = Interception.method(ForkJoinTask.class, "exec");
+
+    static Object call(Object task) {
+      try {
+        return EXEC.invoke(task);
+      } catch (InvocationTargetException e) {
+        if (e.getCause() instanceof Error error) {
+          throw error;
+        }
+        throw e.getCause() instanceof RuntimeException failure
+            ? failure
+            : new UndeclaredThrowableException(e.getCause());
+      } catch (IllegalAccessException e) {
+        throw new LinkageError("cannot call " + EXEC, e);
+      }
+    }
+  }
+}

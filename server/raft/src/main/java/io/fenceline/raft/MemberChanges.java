@@ -87,9 +87,7 @@ record MemberChanges(JRaftNode jraft, Peers peers, PeerProbes probes) {
         throw new IllegalStateException(
             "cannot add %s: %s. Start it first, as a joining node".formatted(member, reason));
       }
-      return CompletableFuture.runAsync(
-              () -> {}, CompletableFuture.delayedExecutor(READY_PAUSE_MILLIS, MILLISECONDS))
-          .thenCompose(later -> whenReady(member, tries - 1));
+      return later(() -> whenReady(member, tries - 1));
     });
   }
 
@@ -101,8 +99,26 @@ record MemberChanges(JRaftNode jraft, Peers peers, PeerProbes probes) {
   }
 
   /** Off the caller's thread, since the library takes its lock. */
-  private static CompletableFuture<Void> checked(Supplier<CompletableFuture<Void>> change) {
-    return CompletableFuture.completedFuture(change).thenComposeAsync(Supplier::get);
+  private CompletableFuture<Void> checked(Supplier<CompletableFuture<Void>> change) {
+    // Reading the members again has the next status show the change.
+    return inTurn(change, READY_TRIES).thenRunAsync(jraft::membership);
+  }
+
+  /** Waits for an earlier change, such as the one with which every new leader begins. */
+  private static CompletableFuture<Void> inTurn(
+      Supplier<CompletableFuture<Void>> change, int tries) {
+    return CompletableFuture.completedFuture(change)
+        .thenComposeAsync(Supplier::get)
+        .exceptionallyCompose(failure ->
+            tries > 1 && failure.getCause() instanceof JRaftNode.BusyException
+                ? later(() -> inTurn(change, tries - 1))
+                : CompletableFuture.failedFuture(failure));
+  }
+
+  private static CompletableFuture<Void> later(Supplier<CompletableFuture<Void>> step) {
+    return CompletableFuture.completedFuture(step)
+        .thenComposeAsync(
+            Supplier::get, CompletableFuture.delayedExecutor(READY_PAUSE_MILLIS, MILLISECONDS));
   }
 
   private static void require(boolean condition, String otherwise) {

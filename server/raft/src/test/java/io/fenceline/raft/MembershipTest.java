@@ -68,6 +68,27 @@ class MembershipTest {
   }
 
   @Test
+  void aChangeWaitsForTheOneBeforeIt() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 2).start()) {
+      Node leader = cluster.leader();
+      cluster.commit(1);
+      List<Node> joining = cluster.nodes.subList(3, 5);
+      for (Node node : joining) {
+        node.start();
+        await().until(() -> node.trouble().endsWith("waiting to be added"));
+      }
+
+      List<CompletableFuture<Void>> changes =
+          joining.stream().map(node -> leader.log.addNode(node.name, node.address())).toList();
+
+      for (CompletableFuture<Void> change : changes) {
+        change.get(20, SECONDS);
+      }
+      assertThat(leader.log.nodes()).hasSize(5);
+    }
+  }
+
+  @Test
   void refusesChangesThatMakeNoSenseOrWouldStopTheLog() throws Exception {
     try (TestCluster cluster = new TestCluster(root, 3, 1).start()) {
       Node leader = cluster.leader();

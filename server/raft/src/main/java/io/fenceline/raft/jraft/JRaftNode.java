@@ -9,6 +9,7 @@ import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.ReadOnlyOption;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
@@ -34,6 +35,13 @@ public final class JRaftNode {
   public static final long MAX_UNAPPLIED_BYTES = 128L << 20;
 
   private static final String GROUP = "fenceline";
+
+  /** The library is still at an earlier operation of the same kind. */
+  public static final class BusyException extends IllegalStateException {
+    BusyException(String message) {
+      super(message);
+    }
+  }
 
   private final LocalNode self;
   private final Storage storage;
@@ -61,6 +69,9 @@ public final class JRaftNode {
       call.accept(status -> {
         if (status.isOk()) {
           done.complete(null);
+        } else if (status.getRaftError() == RaftError.EBUSY) {
+          done.completeExceptionally(
+              new BusyException("cannot " + action + ": " + status.getErrorMsg()));
         } else {
           fail.accept(status.getErrorMsg());
         }

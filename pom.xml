@@ -231,6 +231,9 @@
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <!-- As in bin/test, each class has a JVM and a time limit of its own. -->
           <reuseForks>false</reuseForks>
+          <systemPropertyVariables>
+            <fenceline.home>${fenceline.home}</fenceline.home>
+          </systemPropertyVariables>
         </configuration>
       </plugin>
       <plugin>

@@ -18,7 +18,8 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 public final class AgentLink {
   public static final int VERSION = 2;
 
-  private static final int UNREACHABLE_MILLIS = (int) (LinkTimings.UNREACHABLE_NANOS / 1_000_000);
+  private static final int UNREACHABLE_MILLIS =
+      (int) (AgentLinkTimings.UNREACHABLE_NANOS / 1_000_000);
   private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
 
   private AgentLink() {}

@@ -1,6 +1,6 @@
 package io.fenceline.agent;
 
-import io.fenceline.protocol.LinkTimings;
+import io.fenceline.protocol.AgentLinkTimings;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -116,7 +116,7 @@ final class Redial {
       } else if (paused) {
         sinceNanos[node] = nowNanos;
       } else if (phases[node] == Phase.UP
-          && nowNanos - sinceNanos[node] > LinkTimings.HANG_UP_NANOS) {
+          && nowNanos - sinceNanos[node] > AgentLinkTimings.HANG_UP_NANOS) {
         hangUp(node);
       }
     }

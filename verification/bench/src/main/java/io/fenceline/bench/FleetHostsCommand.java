@@ -1,5 +1,7 @@
 package io.fenceline.bench;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fenceline.agent.Agent;
@@ -23,6 +25,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -69,14 +72,18 @@ final class FleetHostsCommand implements Callable<Integer> {
     ClusterFiles files = ClusterFiles.open(plan.cluster);
     var logs = files.configs().stream().map(c -> Addresses.resolve(c.agentListen())).toList();
     List<AgentOptions> hosts = hosts(logs);
+    FleetStages stages = new FleetStages(plan);
+    Future<?> started = Background.start(() -> start(hosts, stages));
+    // A guard polls while its agent is not serving, and thousands of them would starve the agents.
+    if (!cold) {
+      started.get();
+    }
     List<Guard> guards = new ArrayList<>();
     for (AgentOptions host : hosts) {
       for (int i = 0; i < guardsPerAgent; i++) {
         guards.add(Guard.open(GuardOptions.of(host.directory(), "worker-" + i, "cache", "bench")));
       }
     }
-    FleetStages stages = new FleetStages(plan);
-    Future<?> started = Background.start(() -> start(hosts, stages));
     Future<List<FleetProbe.Cut>> cuts = Background.start(new FleetProbe(plan, logs)::watch);
     FleetChecks checks = new FleetChecks(tickets(files), plan::nowMillis);
 
@@ -113,12 +120,13 @@ final class FleetHostsCommand implements Callable<Integer> {
   }
 
   /** The agents end with the process, as a host that is switched off would. */
-  private ClosedLoop.Result start(List<AgentOptions> hosts, FleetStages stages) throws Exception {
+  private boolean start(List<AgentOptions> hosts, FleetStages stages) throws Exception {
     if (cold) {
       plan.sleepUntil(0);
     }
     int stride = Math.ceilDiv(agents, FOLLOWED_AGENTS) | 1;
-    return ClosedLoop.forCalls(
+    AtomicReference<Agent> last = new AtomicReference<>();
+    ClosedLoop.forCalls(
         agents,
         STARTERS,
         (_, n) -> {
@@ -126,7 +134,9 @@ final class FleetHostsCommand implements Callable<Integer> {
           if (n % stride == 0) {
             stages.follow(agent);
           }
+          last.set(agent);
         });
+    return requireNonNull(last.get()).awaitServing(Duration.ofMillis(-plan.nowMillis()));
   }
 
   /** Waits for the revoker to load the grants. */

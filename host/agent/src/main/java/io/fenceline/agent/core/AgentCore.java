@@ -12,7 +12,7 @@ import io.fenceline.base.TicketTags;
 import io.fenceline.guard.internal.shm.DamagedFileException;
 import io.fenceline.guard.internal.shm.Table;
 import io.fenceline.protocol.AgentLink;
-import io.fenceline.protocol.LinkTimings;
+import io.fenceline.protocol.AgentLinkTimings;
 import io.fenceline.protocol.pb.Amend;
 import io.fenceline.protocol.pb.ClockAnswer;
 import io.fenceline.protocol.pb.Feed;
@@ -189,7 +189,7 @@ public final class AgentCore {
     }
     if (node != nodes.feeder()) {
       hedging = node;
-      hedgingUntilNanos = now + LinkTimings.HEDGE_NANOS;
+      hedgingUntilNanos = now + AgentLinkTimings.HEDGE_NANOS;
       reportWanted = true;
     } else {
       feederPosition = feed.getThrough();

@@ -4,7 +4,7 @@ import static io.fenceline.agent.core.Times.LONG_AGO;
 import static io.fenceline.agent.core.Times.MILLIS;
 import static io.fenceline.agent.core.Times.NEVER;
 
-import io.fenceline.protocol.LinkTimings;
+import io.fenceline.protocol.AgentLinkTimings;
 import io.fenceline.protocol.pb.NodeState;
 import java.util.Comparator;
 import java.util.List;
@@ -69,7 +69,7 @@ final class Nodes {
     }
 
     private long silentNanos() {
-      return LinkTimings.silentAfterNanos(state.getQuiet());
+      return AgentLinkTimings.silentAfterNanos(state.getQuiet());
     }
 
     void said(NodeState next) {
@@ -237,9 +237,10 @@ final class Nodes {
   }
 
   private boolean isFailing(Node node, long nowNanos, long position) {
-    boolean stalled = nowNanos - Math.max(progressNanos, targetSeenNanos) > LinkTimings.STALL_NANOS;
+    boolean stalled =
+        nowNanos - Math.max(progressNanos, targetSeenNanos) > AgentLinkTimings.STALL_NANOS;
     if (loadingTable) {
-      return nowNanos - progressNanos > LinkTimings.STALL_NANOS;
+      return nowNanos - progressNanos > AgentLinkTimings.STALL_NANOS;
     }
     boolean lags = node.state.getPosition() < target && nowNanos - targetSeenNanos > LAG_NANOS;
     return !node.speaks(nowNanos)

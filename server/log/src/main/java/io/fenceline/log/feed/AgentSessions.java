@@ -7,7 +7,7 @@ import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.Registry.TableKey;
 import io.fenceline.log.time.HostClockPoller;
 import io.fenceline.protocol.AgentLink;
-import io.fenceline.protocol.LinkTimings;
+import io.fenceline.protocol.AgentLinkTimings;
 import io.fenceline.protocol.pb.AgentMessage;
 import io.fenceline.protocol.pb.Cause;
 import io.fenceline.protocol.pb.FromAgent;
@@ -46,7 +46,7 @@ public final class AgentSessions {
       this.link = link;
       this.table = new TableKey(link.host(), hello.getGeneration());
       this.incarnation = hello.getIncarnation();
-      this.announcedNanos = nowNanos - LinkTimings.heartbeatNanos(false);
+      this.announcedNanos = nowNanos - AgentLinkTimings.heartbeatNanos(false);
     }
 
     /** Each agent has its own phase, so that a fleet's heartbeats never go out in one burst. */
@@ -143,7 +143,7 @@ public final class AgentSessions {
     int visited = 0;
     for (Session session : sessions.values()) {
       boolean quiet = ++visited > FULL_RATE_LINKS && session.subscriber == null;
-      long intervalNanos = LinkTimings.heartbeatNanos(quiet && session.toldQuiet);
+      long intervalNanos = AgentLinkTimings.heartbeatNanos(quiet && session.toldQuiet);
       if ((changed || session.isHeartbeatDue(intervalNanos, nowNanos)) && session.link.writable()) {
         session.announcedNanos = nowNanos;
         session.toldQuiet = quiet;

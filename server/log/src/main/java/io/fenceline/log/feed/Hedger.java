@@ -7,7 +7,7 @@ import io.fenceline.log.pacing.DelayedPosition;
 import io.fenceline.log.pacing.TokenBucket;
 import io.fenceline.log.seal.HostState;
 import io.fenceline.log.seal.HostStates;
-import io.fenceline.protocol.LinkTimings;
+import io.fenceline.protocol.AgentLinkTimings;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -57,7 +57,7 @@ public final class Hedger {
       scannedDue = due.get();
       scans.spend(agents.links().size() * SCAN_NANOS_PER_HOST, nowNanos);
       // A stall lasts, and the revokes that follow should not each have to be late first.
-      scan(nowNanos + lateNanos * LinkTimings.HEDGE_NANOS / LATE_NANOS, nowNanos);
+      scan(nowNanos + lateNanos * AgentLinkTimings.HEDGE_NANOS / LATE_NANOS, nowNanos);
     }
   }
 

@@ -1,7 +1,7 @@
 package io.fenceline.log.feed;
 
 import static com.google.common.base.Verify.verify;
-import static io.fenceline.protocol.LinkTimings.REMINDER_NANOS;
+import static io.fenceline.protocol.AgentLinkTimings.REMINDER_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;

@@ -4,7 +4,7 @@ package io.fenceline.protocol;
  * The timings that both ends of an agent's link rely on. Each timeout is derived from the interval
  * at which the other end speaks. They decide only which node feeds an agent, never what is safe.
  */
-public final class LinkTimings {
+public final class AgentLinkTimings {
   private static final long MILLIS = 1_000_000;
   private static final long HEARTBEAT_NANOS = 200 * MILLIS;
   private static final long QUIET_HEARTBEAT_NANOS = 4 * HEARTBEAT_NANOS;
@@ -30,7 +30,7 @@ public final class LinkTimings {
   /** After a feed from a node other than its own, an agent reports to both for this long. */
   public static final long HEDGE_NANOS = HEARTBEAT_NANOS / 2;
 
-  private LinkTimings() {}
+  private AgentLinkTimings() {}
 
   /** The interval between a node's heartbeats. A quiet link is a spare one in a large fleet. */
   public static long heartbeatNanos(boolean quiet) {

@@ -138,7 +138,7 @@ final class AgentServer implements AutoCloseable {
         HostLink admitted = new HostLink(context.channel(), Tls.peerTerms(context.channel()));
         if (admitted.identity().role() == Credential.Role.HOST) {
           link = admitted;
-          Verdict verdict = admission.judge(admitted.terms());
+          Verdict verdict = admission.judge(admitted.terms);
           onlyRenews = verdict != Verdict.SERVE && verdict != Verdict.RENEW;
           follow(admitted, verdict);
           Future<?> reviews =
@@ -159,7 +159,7 @@ final class AgentServer implements AutoCloseable {
       if (from == null) {
         return;
       }
-      if (admission.isWithdrawn(from.terms())) {
+      if (admission.isWithdrawn(from.terms)) {
         from.refuse(Verdict.WITHDRAWN.refusal);
         return;
       }
@@ -213,7 +213,7 @@ final class AgentServer implements AutoCloseable {
 
     /** Judges the certificate again, and passes on which log nodes have been withdrawn. */
     private void review(HostLink own) {
-      follow(own, admission.judge(own.terms()));
+      follow(own, admission.judge(own.terms));
       Set<String> withdrawn = admission.withdrawnNodes();
       if (canRenew && !withdrawn.equals(toldWithdrawn)) {
         toldWithdrawn = withdrawn;
@@ -246,8 +246,8 @@ final class AgentServer implements AutoCloseable {
       answeredBefore = true;
       var _ =
           admission
-              .renew(own.terms(), HostCertificates.readKey(key.toByteArray()), again)
-              .thenAcceptAsync(renewal -> answer(own, renewal, again), own.channel().eventLoop());
+              .renew(own.terms, HostCertificates.readKey(key.toByteArray()), again)
+              .thenAcceptAsync(renewal -> answer(own, renewal, again), own.channel.eventLoop());
     }
 
     private void answer(HostLink own, HostAdmission.Renewal renewal, boolean again) {
@@ -262,7 +262,16 @@ final class AgentServer implements AutoCloseable {
     }
   }
 
-  private record HostLink(Channel channel, CertificateTerms terms) implements AgentConnection {
+  /** Not a record: the core looks links up for every message, and must not hash a certificate. */
+  private static final class HostLink implements AgentConnection {
+    final Channel channel;
+    final CertificateTerms terms;
+
+    HostLink(Channel channel, CertificateTerms terms) {
+      this.channel = channel;
+      this.terms = terms;
+    }
+
     Identity identity() {
       return terms.identity();
     }

@@ -11,9 +11,12 @@ import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.ToAgent;
 import io.fenceline.raft.ReplicatedLog.NodeView;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The leader, and a host that takes its feed from another node. */
 class HedgeTest extends OnOneNode {
@@ -89,23 +92,27 @@ class HedgeTest extends OnOneNode {
     assertThat(feeds()).hasSize(sent);
   }
 
-  @Test
-  void inALargeFleetAHostIsLateOnlyAfterItsFollowersCycle() {
+  /** One follower's share is hedged. If most hosts are late, the leader would be no faster. */
+  @ParameterizedTest
+  @CsvSource({"1000, 1", "3000, 0"})
+  void inALargeFleetAHostIsLateOnlyAfterItsFollowersCycle(int lateHosts, int hedgedFeeds) {
     node.members =
         Stream.of("n1", "n2", "n3", "n4", "n5")
             .map(name -> new NodeView(name, name + ":1", true, null))
             .toList();
     node.peers = (_, _) -> {};
     var join = FromAgent.newBuilder().setJoin(Join.getDefaultInstance()).build();
-    for (int i = 2; i <= 4_000; i++) {
-      node.core.received(node.connectAtOnce("h" + i, i, 1), join);
-    }
+    var renew = FromAgent.newBuilder().setRenew(Renew.getDefaultInstance()).build();
+    var others =
+        IntStream.range(1, 4_000).mapToObj(i -> node.connectAtOnce("h" + i, i, 1)).toList();
+    others.forEach(other -> node.core.received(other, join));
     node.pass(50);
-    long position = revoke();
+    others.subList(0, lateHosts - 1).forEach(other -> node.core.received(other, renew));
+    revoke();
     node.pass(45);
     assertThat(feeds()).isEmpty();
     node.pass(10);
-    assertThat(feeds()).extracting(Feed::getThrough).containsExactly(position);
+    assertThat(feeds()).hasSize(hedgedFeeds);
   }
 
   private long revoke() {

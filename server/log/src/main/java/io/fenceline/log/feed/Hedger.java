@@ -56,8 +56,7 @@ public final class Hedger {
       scannedPosition = ledger.position();
       scannedDue = due.get();
       scans.spend(agents.links().size() * SCAN_NANOS_PER_HOST, nowNanos);
-      // A stall lasts, and the revokes that follow should not each have to be late first.
-      scan(nowNanos + lateNanos * AgentLinkTimings.HEDGE_NANOS / LATE_NANOS, nowNanos);
+      scan(lateNanos, nowNanos);
     }
   }
 
@@ -67,8 +66,9 @@ public final class Hedger {
     hedges.clear();
   }
 
-  private void scan(long untilNanos, long nowNanos) {
+  private void scan(long lateNanos, long nowNanos) {
     Map<AgentConnection, Hedge> kept = new LinkedHashMap<>();
+    Map<AgentConnection, Long> late = new LinkedHashMap<>();
     agents.forEachFedElsewhere((link, key) -> {
       HostState host = hosts.get(key);
       // No Subscribe has vouched for its history, and a log that went back must not extend it.
@@ -76,20 +76,34 @@ public final class Hedger {
         return;
       }
       long reported = host.reportedThrough();
-      boolean late = reported < due.get() && reported >= givenUp.get();
-      Hedge hedge = hedges.isEmpty() ? null : hedges.get(link);
+      if (reported < due.get() && reported >= givenUp.get()) {
+        late.put(link, reported);
+      }
+      Hedge hedge = hedges.get(link);
       if (hedge != null
           && nowNanos - hedge.untilNanos <= 0
           && !Transfer.isNeeded(ledger, hedge.subscriber.position())) {
-        hedges.remove(link);
-        kept.put(link, late ? new Hedge(hedge.subscriber, untilNanos) : hedge);
-      } else if (late && !Transfer.isNeeded(ledger, reported)) {
-        Subscriber subscriber = Subscriber.hedge(link, reported);
-        agents.feeder().addLive(subscriber);
-        kept.put(link, new Hedge(subscriber, untilNanos));
+        kept.put(link, hedges.remove(link));
       }
     });
     stop();
     hedges = kept;
+    // With more, the leader's cycle would be no faster, and only add to the load of a busy fleet.
+    if (late.size() * Feeder.NANOS_PER_FEED <= lateNanos) {
+      // A stall lasts, and the revokes that follow should not each have to be late first.
+      long untilNanos = nowNanos + lateNanos * AgentLinkTimings.HEDGE_NANOS / LATE_NANOS;
+      late.forEach((link, reported) -> hedge(link, reported, untilNanos));
+    }
+  }
+
+  private void hedge(AgentConnection link, long reported, long untilNanos) {
+    Hedge earlier = hedges.get(link);
+    if (earlier != null) {
+      hedges.put(link, new Hedge(earlier.subscriber, untilNanos));
+    } else if (!Transfer.isNeeded(ledger, reported)) {
+      Subscriber subscriber = Subscriber.hedge(link, reported);
+      agents.feeder().addLive(subscriber);
+      hedges.put(link, new Hedge(subscriber, untilNanos));
+    }
   }
 }

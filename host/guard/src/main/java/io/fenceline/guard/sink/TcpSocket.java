@@ -1,5 +1,6 @@
 package io.fenceline.guard.sink;
 
+import java.util.Objects;
 import io.fenceline.guard.internal.linux.SystemCalls;
 import java.io.File;
 import java.io.IOException;
@@ -36,6 +37,12 @@ public final class TcpSocket implements AutoCloseable {
   /** By the kernel's id of the socket, since two of these may stand for one connection. */
   private static final Map<Long, SavedLinger> SAVED = new HashMap<>();
 
+  /**
+   * Where each connection was last found, by a hash of its addresses. It spares a server's later
+   * requests a search of all descriptors. A hint is always verified, so races do no harm.
+   */
+  private static final int[] HINTS = new int[1 << 14];
+
   private static final class SavedLinger {
     final byte[] value = new byte[8];
     int users;
@@ -68,19 +75,31 @@ public final class TcpSocket implements AutoCloseable {
 
   /** Looks through this process's descriptors for the connection between those two addresses. */
   public static TcpSocket find(SocketAddress local, SocketAddress remote) throws IOException {
-    String[] names = new File("/proc/self/fd").list();
-    for (int i = names == null ? -1 : names.length - 1; names != null && i >= 0; i--) {
-      int candidate = Integer.parseInt(names[i]);
-      if (connects(candidate, local, remote)) {
-        TcpSocket socket = of(candidate);
-        // The number may have been closed and used again since the first look.
-        if (connects(socket.descriptor(), local, remote)) {
-          return socket;
-        }
-        socket.close();
-      }
+    int hint = Objects.hash(local, remote) & (HINTS.length - 1);
+    TcpSocket socket = copyIfConnects(HINTS[hint], local, remote);
+    String[] names = socket == null ? new File("/proc/self/fd").list() : null;
+    for (int i = names == null ? -1 : names.length - 1; names != null && socket == null && i >= 0; i--) {
+      HINTS[hint] = Integer.parseInt(names[i]);
+      socket = copyIfConnects(Integer.parseInt(names[i]), local, remote);
     }
-    throw new IOException("this process has no TCP connection from " + local + " to " + remote);
+    if (socket == null) {
+      throw new IOException("this process has no TCP connection from " + local + " to " + remote);
+    }
+    return socket;
+  }
+
+  private static @Nullable TcpSocket copyIfConnects(int descriptor, SocketAddress local, SocketAddress remote)
+      throws IOException {
+    if (!connects(descriptor, local, remote)) {
+      return null;
+    }
+    TcpSocket socket = of(descriptor);
+    // The number may have been closed and used again since the first look.
+    if (connects(socket.descriptor(), local, remote)) {
+      return socket;
+    }
+    socket.close();
+    return null;
   }
 
   private static boolean connects(int descriptor, SocketAddress local, SocketAddress remote)

@@ -1,6 +1,5 @@
 package io.fenceline.guard.sink;
 
-import java.util.Objects;
 import io.fenceline.guard.internal.linux.SystemCalls;
 import java.io.File;
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +78,9 @@ public final class TcpSocket implements AutoCloseable {
     int hint = Objects.hash(local, remote) & (HINTS.length - 1);
     TcpSocket socket = copyIfConnects(HINTS[hint], local, remote);
     String[] names = socket == null ? new File("/proc/self/fd").list() : null;
-    for (int i = names == null ? -1 : names.length - 1; names != null && socket == null && i >= 0; i--) {
+    for (int i = names == null ? -1 : names.length - 1;
+        names != null && socket == null && i >= 0;
+        i--) {
       HINTS[hint] = Integer.parseInt(names[i]);
       socket = copyIfConnects(Integer.parseInt(names[i]), local, remote);
     }
@@ -88,8 +90,8 @@ public final class TcpSocket implements AutoCloseable {
     return socket;
   }
 
-  private static @Nullable TcpSocket copyIfConnects(int descriptor, SocketAddress local, SocketAddress remote)
-      throws IOException {
+  private static @Nullable TcpSocket copyIfConnects(
+      int descriptor, SocketAddress local, SocketAddress remote) throws IOException {
     if (!connects(descriptor, local, remote)) {
       return null;
     }

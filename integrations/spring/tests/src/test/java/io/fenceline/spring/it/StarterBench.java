@@ -30,7 +30,9 @@ final class StarterBench {
       app.awaitHealth("UP");
       Site.Patient one = site.patientWithNote();
       Ticket reader = site.reader(one, "viewer");
-      time("warm-up", app, notesOf(one.id()), reader);
+      for (int i = 0; i < 5; i++) {
+        time("warm-up", app, notesOf(one.id()), reader);
+      }
       time("no data", app, "/actuator/health/fenceline", reader);
       for (String way : List.of("jdbc", "jpa", "cacheable")) {
         time(way + ", 1 row", app, "/read/" + way + "?id=" + one.id(), reader);

@@ -44,6 +44,18 @@ against 3.7. That is within the noise, but two costs nothing, and it bounds the 
 Spacing rounds 2 ms apart (e71f5fe, removed in ec86b63) saved 15% of the CPU and added 1.2 ms to the median; 3 ms saved 25% and
 added 1.9. Acceptance already misses its target, so it went.
 
+**The limit on open rounds is gone** (removed in 17700a26). It went from two to five to sixteen, each time with a gain, and never showed one over having none.
+So is the rule that a node which started in the last 30 s campaigns last (removed in ae66ea19): it answered one stall of 1.3 s, and came with other changes.
+Both were taken out together and compared on a quiet 32-core machine: five nodes, 667 revokes a second for 27 s, the leader restarted at 19 s and the next
+one killed at 24 s, three runs of each in turn. The rounds bear on the median and the rank on the slowest receipt.
+
+| receipt, ms | p50 | p99 | slowest |
+| --- | --- | --- | --- |
+| with both | 7.7, 7.9, 6.8 | 183, 187, 186 | 323, 398, 352 |
+| with neither | 8.2, 7.4, 7.7 | 249, 166, 227 | 359, 338, 357 |
+
+The restarted node won only in the last run without the rank, so that is one sample of the case that the rank was for, and at a small size.
+
 ## Result
 Old and new side by side or in turn; the new code has other changes of the same day in it.
 

@@ -157,7 +157,7 @@ public record Evidence(
       add(leaves, call.leaf(), Leaves.rollCall(call.statement()));
       callByFirst.put(call.statement().first(), call.statement());
     }
-    Summing sum = new Summing(sealByFirst, callByFirst);
+    SummaryBuilder sum = new SummaryBuilder(sealByFirst, callByFirst);
     Roster roster = Roster.EMPTY;
     int next = 0;
     for (RegistryStep step : registry) {

@@ -35,7 +35,7 @@ public final class FileExport extends Export implements AutoCloseable {
   }
 
   private final Path path;
-  private final Draft draft;
+  private final PendingFile draft;
   private List<Ticketed<Span>> spans = new ArrayList<>();
   private long length;
   private boolean usable = true;
@@ -48,7 +48,7 @@ public final class FileExport extends Export implements AutoCloseable {
       throw new FileAlreadyExistsException(path.toString());
     }
     this.path = path;
-    draft = new Draft(path);
+    draft = new PendingFile(path);
   }
 
   /**
@@ -125,9 +125,9 @@ public final class FileExport extends Export implements AutoCloseable {
   }
 
   private boolean tryToFinish() throws Refused, IOException {
-    try (var check = new LastCheck(guard)) {
+    try (var check = new FinalPermit(guard)) {
       remove(check.begin(spans));
-      try (Draft.Naming naming = draft.prepare()) {
+      try (PendingFile.Naming naming = draft.prepare()) {
         return check.link(naming);
       }
     }

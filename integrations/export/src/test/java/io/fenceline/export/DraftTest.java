@@ -19,18 +19,18 @@ class DraftTest {
   @ValueSource(booleans = {true, false})
   void itAppearsWholeAndReplacesNoFile(boolean unnamed) throws Exception {
     Path target = directory.resolve("export");
-    try (Draft draft = unnamed ? new Draft(target) : new Draft(target, null)) {
+    try (PendingFile draft = unnamed ? new PendingFile(target) : new PendingFile(target, null)) {
       draft.write(0, ByteBuffer.wrap("data".getBytes(UTF_8)));
       assertThat(directory).isEmptyDirectory();
 
       Files.writeString(target, "another's");
-      try (Draft.Naming naming = draft.prepare()) {
+      try (PendingFile.Naming naming = draft.prepare()) {
         assertThatThrownBy(naming::link).isInstanceOf(FileAlreadyExistsException.class);
       }
       assertThat(target).hasContent("another's");
 
       Files.delete(target);
-      try (Draft.Naming naming = draft.prepare()) {
+      try (PendingFile.Naming naming = draft.prepare()) {
         naming.link();
       }
     }

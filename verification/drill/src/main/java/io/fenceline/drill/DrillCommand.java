@@ -6,8 +6,8 @@ import io.fenceline.checker.Checker;
 import io.fenceline.checker.Verdict;
 import io.fenceline.drill.fault.Signals;
 import io.fenceline.drill.part.Jvm;
+import io.fenceline.drill.part.PartContext;
 import io.fenceline.drill.part.Secrets;
-import io.fenceline.drill.part.Stage;
 import io.fenceline.drill.workload.RandomMix;
 import io.fenceline.drill.workload.Workload;
 import java.io.IOException;
@@ -71,7 +71,7 @@ public final class DrillCommand implements Callable<Integer> {
           new CommandLine(new DrillCommand())
               .setCaseInsensitiveEnumValuesAllowed(true)
               .setExecutionExceptionHandler((failure, command, parsed) -> {
-                command.getErr().println("fenceline drill: " + Stage.causeOf(failure));
+                command.getErr().println("fenceline drill: " + PartContext.causeOf(failure));
                 return VOID;
               })
               .execute(args);

@@ -4,12 +4,12 @@ import io.fenceline.checker.Line;
 import io.fenceline.checker.Recorder;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Status;
+import io.fenceline.drill.part.PartContext;
 import io.fenceline.drill.part.Site;
-import io.fenceline.drill.part.Stage;
 import io.fenceline.drill.pb.FromDriver;
 import io.fenceline.drill.workload.Names;
 import io.fenceline.drill.workload.Population;
-import io.fenceline.drill.workload.Strike;
+import io.fenceline.drill.workload.ScheduledFault;
 import io.fenceline.drill.workload.Workload;
 import io.fenceline.receipt.Verifier;
 import java.io.IOException;
@@ -33,7 +33,7 @@ public final class Driver implements AutoCloseable {
   /** Long enough for every part to hear of second 0, and for the warm-up's last jobs to end. */
   private static final long START_LEAD_MICROS = 1_500_000;
 
-  private final Stage stage;
+  private final PartContext stage;
   private final Workload workload;
   private final Recorder recorder;
   private final Parts parts;
@@ -43,7 +43,7 @@ public final class Driver implements AutoCloseable {
   private boolean isVoid;
 
   public Driver(Site site) throws IOException {
-    stage = new Stage(site, Site.DRIVER);
+    stage = new PartContext(site, Site.DRIVER);
     workload = site.workload();
     recorder = stage.recorder();
     parts = new Parts(stage);
@@ -86,7 +86,7 @@ public final class Driver implements AutoCloseable {
       measure(traffic, setUp(traffic, hosts));
       audit(traffic.revoker());
     } catch (RuntimeException e) {
-      voided(Stage.causeOf(e));
+      voided(PartContext.causeOf(e));
       patience = BRIEF_PATIENCE;
     }
     gather(patience);
@@ -181,7 +181,7 @@ public final class Driver implements AutoCloseable {
             workload.fleet().size(),
             status.boundMillis(),
             workload.roundTripMillis()));
-    for (Strike strike : stage.plan().strikes()) {
+    for (ScheduledFault strike : stage.plan().strikes()) {
       recorder.buffer(
           new Line.FaultPlanned(
               stage.microsAt(strike.atS()),
@@ -214,7 +214,7 @@ public final class Driver implements AutoCloseable {
       Thread.sleep(20);
     }
     if (stage.failure().isDone()) {
-      voided(Stage.causeOf(stage.failure().exceptionNow()));
+      voided(PartContext.causeOf(stage.failure().exceptionNow()));
     }
     stage.finish(() -> recorder.write(new Line.JobsLeft(Recorder.now(), queue.left())));
     if (!isVoid) {

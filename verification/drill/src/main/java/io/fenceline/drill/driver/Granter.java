@@ -7,20 +7,20 @@ import io.fenceline.checker.Recorder;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.Grant;
-import io.fenceline.drill.part.Stage;
+import io.fenceline.drill.part.PartContext;
 import io.fenceline.drill.workload.Population;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the run's new grants, and grants revoked ones again. The stage's thread owns it. */
 @SuppressWarnings("BadInstanceof") // It names a value that may be null.
 final class Granter {
-  private final Stage stage;
+  private final PartContext stage;
   private final FencelineClient client;
   private final Tickets tickets;
   private final JobQueue queue;
   private int made;
 
-  Granter(Stage stage, FencelineClient client, Tickets tickets, JobQueue queue) {
+  Granter(PartContext stage, FencelineClient client, Tickets tickets, JobQueue queue) {
     this.stage = stage;
     this.client = client;
     this.tickets = tickets;

@@ -1,12 +1,12 @@
 package io.fenceline.drill.driver;
 
 import io.fenceline.client.FencelineClient;
-import io.fenceline.drill.part.Stage;
+import io.fenceline.drill.part.PartContext;
 import io.fenceline.drill.pb.FromDriver;
 import io.fenceline.drill.pb.Leader;
 import io.fenceline.drill.workload.Names;
-import io.fenceline.drill.workload.Strike;
-import io.fenceline.drill.workload.Strike.LogVictims;
+import io.fenceline.drill.workload.ScheduledFault;
+import io.fenceline.drill.workload.ScheduledFault.LogVictims;
 import java.io.IOException;
 import java.time.Duration;
 
@@ -22,12 +22,12 @@ final class Leaders implements AutoCloseable {
   private static final double AGAIN_S = 0.05;
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
-  private final Stage stage;
+  private final PartContext stage;
   private final Parts parts;
   private final FencelineClient client;
   private volatile int lastSeen;
 
-  Leaders(Stage stage, Parts parts) throws IOException {
+  Leaders(PartContext stage, Parts parts) throws IOException {
     this.stage = stage;
     this.parts = parts;
     this.client = stage.site().directClient(PATIENCE);
@@ -38,7 +38,7 @@ final class Leaders implements AutoCloseable {
     // Connects now, so that the first real question is answered quickly.
     ask(() -> {});
     stage.plan().strikes().stream()
-        .map(Strike::logVictims)
+        .map(ScheduledFault::logVictims)
         .filter(LogVictims::dependOnLeader)
         .map(LogVictims::atS)
         .distinct()
@@ -53,7 +53,7 @@ final class Leaders implements AutoCloseable {
     client.close();
   }
 
-  private void ask(Stage.Task answered) {
+  private void ask(PartContext.Task answered) {
     var unused =
         client
             .status()

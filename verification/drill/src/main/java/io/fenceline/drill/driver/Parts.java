@@ -5,8 +5,8 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.fenceline.checker.Recorder;
 import io.fenceline.drill.part.DriverLink;
+import io.fenceline.drill.part.PartContext;
 import io.fenceline.drill.part.Site;
-import io.fenceline.drill.part.Stage;
 import io.fenceline.drill.pb.FilePiece;
 import io.fenceline.drill.pb.FromDriver;
 import io.fenceline.drill.pb.Hello;
@@ -60,7 +60,7 @@ final class Parts implements AutoCloseable {
     }
   }
 
-  private final Stage stage;
+  private final PartContext stage;
   private final EventLoopGroup threads = Framing.threads("drill-link", 1);
   private final Map<String, Peer> peers = new LinkedHashMap<>();
   private final List<Peer> hosts = new ArrayList<>();
@@ -68,7 +68,7 @@ final class Parts implements AutoCloseable {
   /** What a part that connects late, or again, has missed. The link's thread owns it. */
   private final List<FromDriver> announcements = new ArrayList<>();
 
-  Parts(Stage stage) {
+  Parts(PartContext stage) {
     this.stage = stage;
     for (int node = 0; node < stage.workload().logNodes(); node++) {
       peers.put(Names.logNode(node), new Peer(-1));

@@ -10,7 +10,7 @@ import io.fenceline.client.FencelineException;
 import io.fenceline.client.Problem;
 import io.fenceline.client.Revocation;
 import io.fenceline.client.Targets;
-import io.fenceline.drill.part.Stage;
+import io.fenceline.drill.part.PartContext;
 import io.fenceline.drill.pb.Notices;
 import io.fenceline.drill.workload.Population;
 import io.fenceline.drill.workload.RevokeSchedule;
@@ -36,7 +36,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class Revoker implements AutoCloseable {
   private static final double LOOK_AHEAD_S = 0.05;
 
-  private final Stage stage;
+  private final PartContext stage;
   private final FencelineClient client;
   private final Tickets tickets;
   private final Population population;
@@ -47,14 +47,15 @@ final class Revoker implements AutoCloseable {
   private final Queue<BulkRevoke> bulk;
   private final List<Request> requests = new ArrayList<>();
   private final AtomicInteger open = new AtomicInteger();
-  private final ScheduledExecutorService sender = Stage.daemon("drill-sender");
+  private final ScheduledExecutorService sender = PartContext.daemon("drill-sender");
 
   /** The sender's thread owns it until {@link #close}. */
   private final LongSummaryStatistics sendLagMicros = new LongSummaryStatistics();
 
   private Notices.Builder notices = Notices.newBuilder();
 
-  Revoker(Stage stage, FencelineClient client, Tickets tickets, Picker picker, Granter granter) {
+  Revoker(
+      PartContext stage, FencelineClient client, Tickets tickets, Picker picker, Granter granter) {
     Workload workload = stage.workload();
     this.stage = stage;
     this.client = client;

@@ -2,7 +2,7 @@ package io.fenceline.drill.driver;
 
 import io.fenceline.checker.Recorder;
 import io.fenceline.client.FencelineClient;
-import io.fenceline.drill.part.Stage;
+import io.fenceline.drill.part.PartContext;
 import io.fenceline.receipt.RollCall;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,14 +11,14 @@ import java.util.List;
 final class RollCalls {
   record Heard(long at, RollCall.Statement statement) {}
 
-  private final Stage stage;
+  private final PartContext stage;
   private final FencelineClient client;
   private final List<Heard> heard = new ArrayList<>();
   private long acceptedThrough;
   private long calledThrough;
   private volatile boolean asking;
 
-  RollCalls(Stage stage, FencelineClient client) {
+  RollCalls(PartContext stage, FencelineClient client) {
     this.stage = stage;
     this.client = client;
   }

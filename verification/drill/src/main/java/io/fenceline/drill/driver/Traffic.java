@@ -6,13 +6,13 @@ import io.fenceline.checker.Recorder;
 import io.fenceline.client.Address;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.drill.fault.Place;
+import io.fenceline.drill.part.FaultInjector;
+import io.fenceline.drill.part.PartContext;
 import io.fenceline.drill.part.Routes;
 import io.fenceline.drill.part.Site.Port;
-import io.fenceline.drill.part.Stage;
-import io.fenceline.drill.part.Strikes;
 import io.fenceline.drill.pb.FromDriver;
 import io.fenceline.drill.pb.Notices;
-import io.fenceline.drill.workload.Strike;
+import io.fenceline.drill.workload.ScheduledFault;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -25,23 +25,23 @@ final class Traffic implements AutoCloseable {
 
   private static final double TICK_S = 0.01;
 
-  private final Stage stage;
+  private final PartContext stage;
   private final Parts parts;
   private final JobQueue queue;
   private final Routes routes;
-  private final Strikes strikes;
+  private final FaultInjector strikes;
   private final Leaders leaders;
   private final FencelineClient client;
   private final Granter granter;
   private final Revoker revoker;
   private volatile boolean ended;
 
-  Traffic(Stage stage, Parts parts, Tickets tickets, JobQueue queue) throws IOException {
+  Traffic(PartContext stage, Parts parts, Tickets tickets, JobQueue queue) throws IOException {
     this.stage = stage;
     this.parts = parts;
     this.queue = queue;
     routes = new Routes(stage);
-    strikes = new Strikes(stage, strike -> Routes.touches(strike, Port.API));
+    strikes = new FaultInjector(stage, strike -> Routes.touches(strike, Port.API));
     leaders = new Leaders(stage, parts);
     List<Address> nodes =
         IntStream.range(0, stage.workload().logNodes())
@@ -109,9 +109,9 @@ final class Traffic implements AutoCloseable {
         .buffer(new Line.Gauge(Recorder.now(), Line.Metric.QUEUE_DEPTH, "queue", queue.depth()));
   }
 
-  private void strike(Strike strike, List<Integer> victims) {
+  private void strike(ScheduledFault strike, List<Integer> victims) {
     long beganAt = Recorder.now();
     Runnable lift = routes.network().impose(strike, victims);
-    strikes.applied(strike, beganAt, Strikes.describe(victims), IdSet.EMPTY, lift);
+    strikes.applied(strike, beganAt, FaultInjector.describe(victims), IdSet.EMPTY, lift);
   }
 }

@@ -5,7 +5,7 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.Revocation;
 import io.fenceline.client.Targets;
-import io.fenceline.drill.part.Stage;
+import io.fenceline.drill.part.PartContext;
 import io.fenceline.receipt.Target;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
  * Gets every part's code compiled before second 0, as it would be in a service that has been up for
  * a minute. It uses grants of its own, and leaves no line in the history.
  */
-record WarmUp(Stage stage, FencelineClient client, JobQueue queue) {
+record WarmUp(PartContext stage, FencelineClient client, JobQueue queue) {
   private static final int REVOKES_PER_S = 2_000;
   private static final int REVOKES_PER_GRANT = 2;
   private static final int REVOKES_PER_LOAN = 20;

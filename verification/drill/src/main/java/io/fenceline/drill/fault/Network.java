@@ -3,7 +3,7 @@ package io.fenceline.drill.fault;
 import io.fenceline.drill.workload.Fault;
 import io.fenceline.drill.workload.Fault.Direction;
 import io.fenceline.drill.workload.Fault.Target;
-import io.fenceline.drill.workload.Strike;
+import io.fenceline.drill.workload.ScheduledFault;
 import io.fenceline.harness.NetworkPath;
 import io.fenceline.harness.TcpProxy;
 import io.netty.channel.EventLoopGroup;
@@ -30,7 +30,7 @@ public final class Network {
   }
 
   /** Puts a split or a delay in force, and returns what lifts it. */
-  public Runnable impose(Strike strike, List<Integer> logNodes) {
+  public Runnable impose(ScheduledFault strike, List<Integer> logNodes) {
     Fault fault = strike.fault();
     Rule rule =
         new Rule(
@@ -84,7 +84,7 @@ public final class Network {
     return place.type() == Place.Type.LOG_NODE || place.type() == Place.Type.AGENT;
   }
 
-  private static Set<Place> victims(Strike strike, List<Integer> logNodes) {
+  private static Set<Place> victims(ScheduledFault strike, List<Integer> logNodes) {
     Set<Place> victims = new HashSet<>();
     logNodes.forEach(node -> victims.add(Place.logNode(node)));
     strike.hosts().forEach(host -> victims.add(Place.agent(host)));

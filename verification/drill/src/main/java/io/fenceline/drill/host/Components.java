@@ -6,7 +6,7 @@ import io.fenceline.checker.Line.Ending;
 import io.fenceline.checker.Recorder;
 import io.fenceline.drill.component.ComponentMain;
 import io.fenceline.drill.part.Jvm;
-import io.fenceline.drill.part.Stage;
+import io.fenceline.drill.part.PartContext;
 import io.fenceline.drill.part.Supervised;
 import io.fenceline.drill.workload.Member;
 import io.fenceline.drill.workload.Names;
@@ -76,7 +76,7 @@ final class Components {
     }
   }
 
-  private final Stage stage;
+  private final PartContext stage;
   private final HostFiles files;
   private final Numbering numbering;
   private final Jvm jvm;
@@ -85,7 +85,7 @@ final class Components {
   private final Map<Integer, Place> members = new LinkedHashMap<>();
   private final List<Place> founders = new ArrayList<>();
 
-  Components(Stage stage, HostFiles files, int host) throws IOException {
+  Components(PartContext stage, HostFiles files, int host) throws IOException {
     this.stage = stage;
     this.files = files;
     this.numbering = new Numbering(stage.plan());
@@ -134,7 +134,7 @@ final class Components {
   }
 
   /** Each run of the part has opened one history file. */
-  private static int earlierRuns(Stage stage) throws IOException {
+  private static int earlierRuns(PartContext stage) throws IOException {
     try (Stream<Path> all = Files.walk(stage.site().out().resolve("history"))) {
       String prefix = stage.name() + "-";
       return (int) all.filter(file -> file.getFileName().toString().startsWith(prefix)).count() - 1;

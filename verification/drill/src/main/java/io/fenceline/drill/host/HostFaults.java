@@ -6,12 +6,12 @@ import io.fenceline.checker.Recorder;
 import io.fenceline.drill.fault.Network;
 import io.fenceline.drill.host.Components.Place;
 import io.fenceline.drill.part.Disk;
-import io.fenceline.drill.part.Stage;
-import io.fenceline.drill.part.Strikes;
+import io.fenceline.drill.part.FaultInjector;
+import io.fenceline.drill.part.PartContext;
 import io.fenceline.drill.part.Supervised;
 import io.fenceline.drill.workload.Fault.Action;
 import io.fenceline.drill.workload.Fault.Target;
-import io.fenceline.drill.workload.Strike;
+import io.fenceline.drill.workload.ScheduledFault;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -20,18 +20,18 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Applies a host's share of each strike. */
 record HostFaults(
-    Stage stage,
+    PartContext stage,
     int host,
-    Strikes strikes,
+    FaultInjector strikes,
     Network network,
-    Hub hub,
+    ComponentServer hub,
     Components components,
     Supervised agent,
     Disk disk)
-    implements Strikes.Striker {
+    implements FaultInjector.Striker {
 
   @Override
-  public void strike(Strike strike, List<Integer> logNodes) {
+  public void strike(ScheduledFault strike, List<Integer> logNodes) {
     List<Place> reached = new ArrayList<>(components.among(strike.members()));
     if (strike.fault().action() == Action.PAUSE_IN_EFFECT) {
       reached.forEach(place -> freezeInEffect(strike, place));
@@ -50,12 +50,12 @@ record HostFaults(
         stopsAgent ? agent.onExit() : CompletableFuture.completedFuture(true);
     Runnable lift = apply(strike, logNodes, reached);
     IdSet numbers = IdSet.of(reached.stream().mapToInt(Place::number).filter(n -> n >= 0));
-    String victims = logNodes.isEmpty() ? stage.name() : Strikes.describe(logNodes);
+    String victims = logNodes.isEmpty() ? stage.name() : FaultInjector.describe(logNodes);
     strikes.applied(strike, beganAt, victims, numbers, gone, lift);
   }
 
   /** Returns what lifts it. */
-  private Runnable apply(Strike strike, List<Integer> logNodes, List<Place> reached) {
+  private Runnable apply(ScheduledFault strike, List<Integer> logNodes, List<Place> reached) {
     Target target = strike.fault().target();
     if (strike.fault().action().hitsNetwork() || target == Target.SINK) {
       return network.impose(strike, logNodes);
@@ -113,7 +113,7 @@ record HostFaults(
   }
 
   /** A victim that begins no effect before the run ends is frozen wherever it is. */
-  private void freezeInEffect(Strike strike, Place place) {
+  private void freezeInEffect(ScheduledFault strike, Place place) {
     AtomicBoolean frozen = new AtomicBoolean();
     awaitEffect(
         place,
@@ -145,7 +145,7 @@ record HostFaults(
             }));
   }
 
-  private void freezeFor(Strike strike, Place place, String victims) {
+  private void freezeFor(ScheduledFault strike, Place place, String victims) {
     long beganAt = Recorder.now();
     IdSet numbers = place.number() < 0 ? IdSet.EMPTY : IdSet.of(place.number());
     strikes.applied(strike, beganAt, victims, numbers, freeze(place));

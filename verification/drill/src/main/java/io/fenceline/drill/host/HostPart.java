@@ -9,16 +9,16 @@ import io.fenceline.drill.fault.SkewFile;
 import io.fenceline.drill.part.CpuGauge;
 import io.fenceline.drill.part.Disk;
 import io.fenceline.drill.part.DriverLink;
+import io.fenceline.drill.part.FaultInjector;
 import io.fenceline.drill.part.Jvm;
 import io.fenceline.drill.part.Part;
+import io.fenceline.drill.part.PartContext;
 import io.fenceline.drill.part.Routes;
 import io.fenceline.drill.part.Site.Port;
-import io.fenceline.drill.part.Stage;
-import io.fenceline.drill.part.Strikes;
 import io.fenceline.drill.part.Supervised;
 import io.fenceline.drill.part.Tuning;
 import io.fenceline.drill.workload.Fault;
-import io.fenceline.drill.workload.Strike;
+import io.fenceline.drill.workload.ScheduledFault;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -30,27 +30,27 @@ public final class HostPart implements Part {
   private static final int STARTING_AT_ONCE = 4;
   private static final double START_POLL_S = 0.02;
 
-  private final Stage stage;
+  private final PartContext stage;
   private final DriverLink link;
   private final int host;
   private final HostFiles files;
   private final @Nullable SkewFile skews;
   private final Routes routes;
-  private final Hub hub;
+  private final ComponentServer hub;
   private final Components components;
   private final Supervised agent;
-  private final Strikes strikes;
+  private final FaultInjector strikes;
   private int started;
 
-  public HostPart(Stage stage, DriverLink link, int host) throws IOException {
+  public HostPart(PartContext stage, DriverLink link, int host) throws IOException {
     this.stage = stage;
     this.link = link;
     this.host = host;
     files = HostFiles.create(stage.site().data(), stage.name());
     routes = new Routes(stage);
-    hub = new Hub(stage, link, routes.network());
+    hub = new ComponentServer(stage, link, routes.network());
     components = new Components(stage, files, host);
-    strikes = new Strikes(stage, this::concerns);
+    strikes = new FaultInjector(stage, this::concerns);
     boolean skewed = stage.plan().strikes().stream().anyMatch(this::skewsThisHost);
     skews = skewed ? SkewFile.open(files.skews()) : null;
     String logs =
@@ -83,7 +83,7 @@ public final class HostPart implements Part {
   @Override
   public void begin() {
     Disk disk = new Disk(files.agent(), agent);
-    for (Strike strike : strikes.upcoming()) {
+    for (ScheduledFault strike : strikes.upcoming()) {
       if (skews != null && skewsThisHost(strike)) {
         skews.add(Skew.of(strike.fault(), stage.skewStartNanos(strike.atS())));
       } else if (strike.hosts().contains(host)) {
@@ -110,14 +110,14 @@ public final class HostPart implements Part {
     return components.all().stream().map(place -> place.process);
   }
 
-  private boolean concerns(Strike strike) {
+  private boolean concerns(ScheduledFault strike) {
     return strike.hosts().contains(host)
         || !components.among(strike.members()).isEmpty()
         || (strike.fault().target() == Fault.Target.SINK && host == 0)
         || (strike.fault().target().isLog() && Routes.touches(strike, Port.AGENT));
   }
 
-  private boolean skewsThisHost(Strike strike) {
+  private boolean skewsThisHost(ScheduledFault strike) {
     return strike.fault().action().hitsClock() && strike.hosts().contains(host);
   }
 

@@ -12,14 +12,14 @@ import java.util.Queue;
  * reads, just as a host that is cut off can still serve its own cache.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which is seen.
-final class Probe implements Wire.End {
+final class Probe implements ComponentSocket.End {
   private static final int ROWS_PER_TICK = 3;
 
-  private final Hub hub;
-  private final Wire wire;
+  private final ComponentServer hub;
+  private final ComponentSocket wire;
   private final Queue<Stores.Row> asked = new ArrayDeque<>();
 
-  Probe(Hub hub, Wire wire) {
+  Probe(ComponentServer hub, ComponentSocket wire) {
     this.hub = hub;
     this.wire = wire;
   }

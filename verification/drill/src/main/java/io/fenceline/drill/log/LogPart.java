@@ -11,17 +11,17 @@ import io.fenceline.drill.fault.SkewFile;
 import io.fenceline.drill.part.CpuGauge;
 import io.fenceline.drill.part.Disk;
 import io.fenceline.drill.part.DriverLink;
+import io.fenceline.drill.part.FaultInjector;
 import io.fenceline.drill.part.Jvm;
 import io.fenceline.drill.part.Part;
+import io.fenceline.drill.part.PartContext;
 import io.fenceline.drill.part.Routes;
 import io.fenceline.drill.part.Site;
 import io.fenceline.drill.part.Site.Port;
-import io.fenceline.drill.part.Stage;
-import io.fenceline.drill.part.Strikes;
 import io.fenceline.drill.part.Supervised;
 import io.fenceline.drill.workload.Fault.Action;
 import io.fenceline.drill.workload.Names;
-import io.fenceline.drill.workload.Strike;
+import io.fenceline.drill.workload.ScheduledFault;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -37,11 +37,11 @@ import org.jspecify.annotations.Nullable;
 public final class LogPart implements Part {
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
-  private final Stage stage;
+  private final PartContext stage;
   private final DriverLink link;
   private final int index;
   private final Routes routes;
-  private final Strikes strikes;
+  private final FaultInjector strikes;
   private final @Nullable SkewFile skews;
   private final Supervised node;
   private final Disk disk;
@@ -49,13 +49,13 @@ public final class LogPart implements Part {
   private final Path restartMark;
   private boolean rebooting;
 
-  public LogPart(Stage stage, DriverLink link, int index) throws IOException {
+  public LogPart(PartContext stage, DriverLink link, int index) throws IOException {
     this.stage = stage;
     this.link = link;
     this.index = index;
     Site site = stage.site();
     routes = new Routes(stage);
-    strikes = new Strikes(stage, strike -> strike.fault().target().isLog());
+    strikes = new FaultInjector(stage, strike -> strike.fault().target().isLog());
     Path home = Files.createDirectories(site.data().toAbsolutePath().resolve(stage.name()));
     Path skewFile = home.resolve("skews");
     Files.deleteIfExists(skewFile);
@@ -118,16 +118,16 @@ public final class LogPart implements Part {
     var unused = client.compact(stage.name());
   }
 
-  private void strike(Strike strike, List<Integer> victims) {
+  private void strike(ScheduledFault strike, List<Integer> victims) {
     if (victims.contains(index) || strike.fault().action().hitsNetwork()) {
       long beganAt = Recorder.now();
       Runnable lift = apply(strike, victims);
-      strikes.applied(strike, beganAt, Strikes.describe(victims), IdSet.EMPTY, lift);
+      strikes.applied(strike, beganAt, FaultInjector.describe(victims), IdSet.EMPTY, lift);
     }
   }
 
   /** Returns what lifts it. */
-  private Runnable apply(Strike strike, List<Integer> victims) {
+  private Runnable apply(ScheduledFault strike, List<Integer> victims) {
     rebooting |= strike.fault().losesMemory();
     return switch (strike.fault().action()) {
       case SPLIT, DELAY -> routes.network().impose(strike, victims);

@@ -3,7 +3,7 @@ package io.fenceline.drill.log;
 import io.fenceline.checker.Line;
 import io.fenceline.checker.Recorder;
 import io.fenceline.client.FencelineClient;
-import io.fenceline.drill.part.Stage;
+import io.fenceline.drill.part.PartContext;
 import java.nio.file.Files;
 import java.util.regex.Pattern;
 
@@ -17,12 +17,12 @@ final class NodeMetrics implements Runnable {
           "(?m)^fenceline_agent_messages_total\\{[^}]*kind=\"(?:renew|subscribe)\"[^}]*} (\\S+)$");
   private static final Pattern TERM = Pattern.compile("(?m)^fenceline_term(?:\\{.*})? (\\S+)$");
 
-  private final Stage stage;
+  private final PartContext stage;
   private final FencelineClient client;
   private double lastRequests;
   private long lastAt;
 
-  NodeMetrics(Stage stage, FencelineClient client) {
+  NodeMetrics(PartContext stage, FencelineClient client) {
     this.stage = stage;
     this.client = client;
   }

@@ -28,7 +28,7 @@ public final class CpuGauge implements Runnable {
     this.pids = pids;
   }
 
-  public static CpuGauge of(Stage stage, String role, List<Supervised> processes) {
+  public static CpuGauge of(PartContext stage, String role, List<Supervised> processes) {
     return new CpuGauge(
         stage.recorder(),
         role + "/" + stage.name(),

@@ -3,7 +3,7 @@ package io.fenceline.drill.part;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.fenceline.drill.workload.Fault;
-import io.fenceline.drill.workload.Strike;
+import io.fenceline.drill.workload.ScheduledFault;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,14 +26,14 @@ public final class Disk {
   /**
    * Has the copy that an {@code old_disk} strike needs taken in time, at second 0 at the latest.
    */
-  public void prepare(Stage stage, Strike strike) {
+  public void prepare(PartContext stage, ScheduledFault strike) {
     if (strike.fault().action() == Fault.Action.OLD_DISK) {
       stage.at(Math.max(0, strike.atS() - strike.fault().amount()), () -> copy(strike));
     }
   }
 
   /** Waits for the killed owner to be gone, then removes or replaces its data. */
-  public void spoil(Strike strike) {
+  public void spoil(ScheduledFault strike) {
     owner.awaitEnd();
     try {
       delete(directory);
@@ -62,7 +62,7 @@ public final class Disk {
   }
 
   /** The owner is stopped meanwhile, so the copy is what a crash at that moment would leave. */
-  private void copy(Strike strike) {
+  private void copy(ScheduledFault strike) {
     Runnable resume = owner.pause();
     try {
       copy(directory, copyFor(strike));
@@ -91,7 +91,7 @@ public final class Disk {
     }
   }
 
-  private Path copyFor(Strike strike) {
+  private Path copyFor(ScheduledFault strike) {
     return directory.resolveSibling(directory.getFileName() + "-before-" + strike.number());
   }
 }

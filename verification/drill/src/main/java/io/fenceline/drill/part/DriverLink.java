@@ -40,7 +40,7 @@ public final class DriverLink {
   private static final int PINGS_PER_RECORD = 10;
   private static final int PIECE_BYTES = 1 << 20;
 
-  private final Stage stage;
+  private final PartContext stage;
   private final EventLoop loop;
   private final Bootstrap bootstrap;
   private final CompletableFuture<Long> start = new CompletableFuture<>();
@@ -51,10 +51,10 @@ public final class DriverLink {
   private boolean ready;
   private long announcedMicros;
   private int pongs;
-  private @Nullable Offset best;
+  private @Nullable ClockOffset best;
   private long offsetMicros;
 
-  DriverLink(Stage stage, EventLoop loop) throws IOException {
+  DriverLink(PartContext stage, EventLoop loop) throws IOException {
     this.stage = stage;
     this.loop = loop;
     this.bootstrap =
@@ -156,8 +156,8 @@ public final class DriverLink {
 
   /** Records the best of each few measurements, which is the one that waited least. */
   private void measure(Pong pong) {
-    Offset sample = Offset.of(pong.getPing(), pong.getDriverMicros(), Recorder.now());
-    Offset chosen = best == null || sample.errorMicros() < best.errorMicros() ? sample : best;
+    ClockOffset sample = ClockOffset.of(pong.getPing(), pong.getDriverMicros(), Recorder.now());
+    ClockOffset chosen = best == null || sample.errorMicros() < best.errorMicros() ? sample : best;
     best = chosen;
     if (++pongs % PINGS_PER_RECORD == 1 && !stage.site().besideDriver() && !over.isDone()) {
       offsetMicros = chosen.offsetMicros();

@@ -17,7 +17,7 @@ public interface Part {
   /** Makes a part, without starting any process. */
   @FunctionalInterface
   interface Factory {
-    Part make(Stage stage, DriverLink link) throws IOException;
+    Part make(PartContext stage, DriverLink link) throws IOException;
   }
 
   /** Opens the link, starts the processes, and says when they are ready. On the stage's thread. */
@@ -33,12 +33,12 @@ public interface Part {
   static void run(Site site, String name, Factory factory)
       throws IOException, InterruptedException {
     EventLoopGroup threads = Framing.threads("drill-link", 1);
-    try (Stage stage = new Stage(site, name)) {
+    try (PartContext stage = new PartContext(site, name)) {
       DriverLink link = new DriverLink(stage, threads.next());
       try {
         play(stage, link, factory.make(stage, link));
       } catch (CompletionException e) {
-        link.send(ToDriver.newBuilder().setFailure(name + ": " + Stage.causeOf(e)));
+        link.send(ToDriver.newBuilder().setFailure(name + ": " + PartContext.causeOf(e)));
         link.deliver();
         throw e;
       }
@@ -55,7 +55,7 @@ public interface Part {
     }
   }
 
-  private static void play(Stage stage, DriverLink link, Part part) {
+  private static void play(PartContext stage, DriverLink link, Part part) {
     try {
       stage.run(part::setUp);
       var unused =

@@ -5,7 +5,7 @@ import io.fenceline.drill.fault.Network;
 import io.fenceline.drill.fault.Place;
 import io.fenceline.drill.part.Site.Port;
 import io.fenceline.drill.workload.Fault.Target;
-import io.fenceline.drill.workload.Strike;
+import io.fenceline.drill.workload.ScheduledFault;
 import io.fenceline.harness.TcpProxy;
 import io.netty.channel.EventLoopGroup;
 import java.net.InetSocketAddress;
@@ -13,11 +13,11 @@ import java.util.concurrent.TimeUnit;
 
 /** Says what a process should dial: a proxy if the workload touches that link, else the node. */
 public final class Routes implements AutoCloseable {
-  private final Stage stage;
+  private final PartContext stage;
   private final Network network;
   private final EventLoopGroup threads = TcpProxy.threads("drill-proxy", 1);
 
-  public Routes(Stage stage) {
+  public Routes(PartContext stage) {
     this.stage = stage;
     this.network = new Network(stage.workload().roundTripMillis());
   }
@@ -38,7 +38,7 @@ public final class Routes implements AutoCloseable {
   }
 
   /** Whether a strike cuts or delays some link to this port of the log nodes. */
-  public static boolean touches(Strike strike, Port port) {
+  public static boolean touches(ScheduledFault strike, Port port) {
     Target target = strike.fault().target();
     boolean ofTheProduct = target != Target.COMPONENT && target != Target.SINK;
     return strike.fault().action().hitsNetwork()

@@ -25,7 +25,7 @@ public final class Supervised {
   private static final double RESTART_AFTER_S = 1;
   private static final double STOP_PATIENCE_S = 15;
 
-  private final Stage stage;
+  private final PartContext stage;
   private final String name;
   private final Supplier<ProcessBuilder> command;
   private final Consumer<Ending> onEnd;
@@ -41,7 +41,7 @@ public final class Supervised {
   private @Nullable Process predecessor;
 
   public Supervised(
-      Stage stage, String name, Supplier<ProcessBuilder> command, Consumer<Ending> onEnd) {
+      PartContext stage, String name, Supplier<ProcessBuilder> command, Consumer<Ending> onEnd) {
     this.stage = stage;
     this.name = name;
     this.command = command;

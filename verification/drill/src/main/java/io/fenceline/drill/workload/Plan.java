@@ -2,7 +2,7 @@ package io.fenceline.drill.workload;
 
 import io.fenceline.drill.workload.Fault.Action;
 import io.fenceline.drill.workload.Fault.Target;
-import io.fenceline.drill.workload.Strike.LogVictims;
+import io.fenceline.drill.workload.ScheduledFault.LogVictims;
 import io.fenceline.drill.workload.Workload.Kind;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,8 +20,8 @@ public final class Plan {
   private final Workload workload;
   private final SplittableRandom random;
   private final List<Member> members = new ArrayList<>();
-  private final List<Strike> strikes = new ArrayList<>();
-  private final Map<String, Strike> named = new HashMap<>();
+  private final List<ScheduledFault> strikes = new ArrayList<>();
+  private final Map<String, ScheduledFault> named = new HashMap<>();
 
   public Plan(Workload workload) {
     this.workload = workload;
@@ -56,7 +56,7 @@ public final class Plan {
   }
 
   /** In the order of their times. */
-  public List<Strike> strikes() {
+  public List<ScheduledFault> strikes() {
     return Collections.unmodifiableList(strikes);
   }
 
@@ -76,14 +76,14 @@ public final class Plan {
   }
 
   private void add(double atS, Fault fault) {
-    Strike strike = fault.sameAs().isEmpty() ? draw(atS, fault) : repeat(atS, fault);
+    ScheduledFault strike = fault.sameAs().isEmpty() ? draw(atS, fault) : repeat(atS, fault);
     strikes.add(strike);
     if (!fault.name().isEmpty()) {
       named.put(fault.name(), strike);
     }
   }
 
-  private Strike draw(double atS, Fault fault) {
+  private ScheduledFault draw(double atS, Fault fault) {
     return switch (fault.target()) {
       case LEADER, FOLLOWER, LOG -> onLog(atS, fault, drawLog(atS, fault));
       case HOST, HOST_SERVICE -> onHosts(atS, fault, drawHosts(atS, fault));
@@ -97,8 +97,8 @@ public final class Plan {
     };
   }
 
-  private Strike repeat(double atS, Fault fault) {
-    Strike first = named.get(fault.sameAs());
+  private ScheduledFault repeat(double atS, Fault fault) {
+    ScheduledFault first = named.get(fault.sameAs());
     if (first == null) {
       throw new IllegalArgumentException(
           "same_as names no earlier fault: \"" + fault.sameAs() + "\"");
@@ -158,7 +158,7 @@ public final class Plan {
   }
 
   /** The earlier strikes that keep their victims dead or stopped at this moment. */
-  private List<Strike> stopping(double atS) {
+  private List<ScheduledFault> stopping(double atS) {
     return strikes.stream()
         .filter(strike -> {
           Action action = strike.fault().action();
@@ -202,22 +202,22 @@ public final class Plan {
     return IntStream.range(first, members.size()).boxed().toList();
   }
 
-  private Strike onLog(double atS, Fault fault, LogVictims victims) {
+  private ScheduledFault onLog(double atS, Fault fault, LogVictims victims) {
     List<Integer> reached = victims.dependOnLeader() ? List.of() : range(members.size());
-    return new Strike(strikes.size(), atS, fault, List.of(), reached, victims);
+    return new ScheduledFault(strikes.size(), atS, fault, List.of(), reached, victims);
   }
 
-  private Strike onHosts(double atS, Fault fault, List<Integer> hosts) {
+  private ScheduledFault onHosts(double atS, Fault fault, List<Integer> hosts) {
     List<Integer> reached =
         members.stream().filter(m -> hosts.contains(m.host())).map(Member::index).toList();
-    return new Strike(strikes.size(), atS, fault, hosts, reached, LogVictims.NONE);
+    return new ScheduledFault(strikes.size(), atS, fault, hosts, reached, LogVictims.NONE);
   }
 
   /** A host is the unit of clocks, so a component's wrong clock is its host's. */
-  private Strike onMembers(double atS, Fault fault, List<Integer> victims) {
+  private ScheduledFault onMembers(double atS, Fault fault, List<Integer> victims) {
     return fault.action().hitsClock()
         ? onHosts(atS, fault, hostsOf(victims))
-        : new Strike(strikes.size(), atS, fault, List.of(), victims, LogVictims.NONE);
+        : new ScheduledFault(strikes.size(), atS, fault, List.of(), victims, LogVictims.NONE);
   }
 
   private List<Integer> hostsOf(List<Integer> indexes) {

@@ -3,7 +3,7 @@ package io.fenceline.drill.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import io.fenceline.drill.workload.Strike;
+import io.fenceline.drill.workload.ScheduledFault;
 import io.fenceline.drill.workload.Workloads;
 import io.fenceline.harness.TcpProxy;
 import io.netty.channel.EventLoopGroup;
@@ -104,7 +104,7 @@ class ProxyTest {
 
   @Test
   void victimsStayInTouchAndTheClientStaysWithAWholeLog() {
-    List<Strike> strikes =
+    List<ScheduledFault> strikes =
         Workloads.faults(
                 """
                 {'at_s': 1, 'kind': 'split', 'target': 'follower', 'count': 2},

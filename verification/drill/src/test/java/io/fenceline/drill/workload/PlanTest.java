@@ -25,9 +25,9 @@ class PlanTest {
     String fault =
         "{'at_s': 5, 'kind': 'pause', 'target': 'component', 'share': 0.1, 'for_s': 15,"
             + " 'every_s': 10, 'until_s': 35}";
-    List<Strike> strikes = Workloads.faults(fault).strikes();
+    List<ScheduledFault> strikes = Workloads.faults(fault).strikes();
 
-    assertThat(strikes).extracting(Strike::atS).containsExactly(5.0, 15.0, 25.0, 35.0);
+    assertThat(strikes).extracting(ScheduledFault::atS).containsExactly(5.0, 15.0, 25.0, 35.0);
     for (int i = 1; i < strikes.size(); i++) {
       assertThat(strikes.get(i).members())
           .hasSize(4)
@@ -38,7 +38,7 @@ class PlanTest {
 
   @Test
   void sameAsHitsTheSameHostsAndTheNodeThatLedThen() {
-    List<Strike> strikes =
+    List<ScheduledFault> strikes =
         Workloads.faults(
                 """
                 {'at_s': 1, 'kind': 'clock_rate', 'target': 'host', 'count': 2, 'rate': 0.9, 'name': 'slow'},
@@ -56,7 +56,7 @@ class PlanTest {
 
   @Test
   void followersNeverIncludeTheLeader() {
-    Strike strike =
+    ScheduledFault strike =
         Workloads.faults("{'at_s': 1, 'kind': 'kill', 'target': 'follower', 'count': 2}")
             .strikes()
             .getFirst();
@@ -76,7 +76,7 @@ class PlanTest {
             {'at_s': 3, 'kind': 'pause_in_effect', 'target': 'component', 'count': 33, 'for_s': 1},
             {'at_s': 5, 'kind': 'kill', 'target': 'component', 'count': 37}
             """);
-    List<Strike> strikes = plan.strikes();
+    List<ScheduledFault> strikes = plan.strikes();
 
     assertThat(strikes.get(1).members()).containsExactly(40, 41, 42);
     assertThat(strikes.get(2).members()).noneMatch(index -> plan.members().get(index).idle());

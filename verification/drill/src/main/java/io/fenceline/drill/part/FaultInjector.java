@@ -4,35 +4,35 @@ import io.fenceline.checker.IdSet;
 import io.fenceline.checker.Line;
 import io.fenceline.checker.Recorder;
 import io.fenceline.drill.workload.Names;
-import io.fenceline.drill.workload.Strike;
-import io.fenceline.drill.workload.Strike.LogVictims;
+import io.fenceline.drill.workload.ScheduledFault;
+import io.fenceline.drill.workload.ScheduledFault.LogVictims;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /** Applies a part's share of the plan's strikes at their times, and records that. */
-public final class Strikes {
+public final class FaultInjector {
   /** Applies one strike. */
   @FunctionalInterface
   public interface Striker {
-    void strike(Strike strike, List<Integer> logNodes);
+    void strike(ScheduledFault strike, List<Integer> logNodes);
   }
 
-  private final Stage stage;
-  private final List<Strike> concerning;
+  private final PartContext stage;
+  private final List<ScheduledFault> concerning;
 
-  public Strikes(Stage stage, Predicate<Strike> concerns) {
+  public FaultInjector(PartContext stage, Predicate<ScheduledFault> concerns) {
     this.stage = stage;
     this.concerning = stage.plan().strikes().stream().filter(concerns).toList();
   }
 
   /** Those that are still to come: a part that is started again leaves out what it has missed. */
-  public List<Strike> upcoming() {
+  public List<ScheduledFault> upcoming() {
     return concerning.stream().filter(strike -> strike.atS() >= stage.madeS()).toList();
   }
 
   public void schedule(Striker striker) {
-    for (Strike strike : upcoming()) {
+    for (ScheduledFault strike : upcoming()) {
       LogVictims victims = strike.logVictims();
       if (victims.dependOnLeader()) {
         var unused =
@@ -47,13 +47,14 @@ public final class Strikes {
   }
 
   /** Records a strike as in force, and has it lifted in time. */
-  public void applied(Strike strike, long beganAt, String victims, IdSet numbers, Runnable lift) {
+  public void applied(
+      ScheduledFault strike, long beganAt, String victims, IdSet numbers, Runnable lift) {
     applied(strike, beganAt, victims, numbers, CompletableFuture.completedFuture(true), lift);
   }
 
   /** The same for a strike that is not lifted before something has ended. */
   public void applied(
-      Strike strike,
+      ScheduledFault strike,
       long beganAt,
       String victims,
       IdSet numbers,
@@ -62,7 +63,7 @@ public final class Strikes {
     Recorder recorder = stage.recorder();
     recorder.write(
         new Line.FaultApplied(Recorder.now(), beganAt, strike.number(), victims, numbers));
-    Stage.Task lifted =
+    PartContext.Task lifted =
         () -> {
           recorder.write(new Line.FaultLifted(Recorder.now(), strike.number()));
           lift.run();

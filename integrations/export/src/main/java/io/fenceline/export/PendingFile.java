@@ -19,18 +19,18 @@ import org.jspecify.annotations.Nullable;
  * A file before it has its name. It has none at all, so a crash leaves nothing behind. It is
  * written without a channel, which an interrupt would close under the other grants' data.
  */
-final class Draft implements AutoCloseable {
+final class PendingFile implements AutoCloseable {
   private static final int COPY_BYTES = 256 * 1024;
 
   private final Path target;
   private final @Nullable UnnamedFile unnamed;
   private final RandomAccessFile file;
 
-  Draft(Path target) throws IOException {
+  PendingFile(Path target) throws IOException {
     this(target, UnnamedFile.in(target.toAbsolutePath().resolveSibling(".")));
   }
 
-  Draft(Path target, @Nullable UnnamedFile unnamed) throws IOException {
+  PendingFile(Path target, @Nullable UnnamedFile unnamed) throws IOException {
     this.target = target;
     this.unnamed = unnamed;
     file = unnamed != null ? new RandomAccessFile(unnamed.path().toFile(), "rw") : unlinked();

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
   "BadInstanceof", // It names a value that may be null.
   "EnumOrdinal" // The link numbers kinds in their order.
 })
-final class Depot {
+final class HostJobQueue {
   /** The stock covers this much work, which is well over a tally and the driver's answer. */
   private static final double STOCK_MILLIS = 60;
 
@@ -27,7 +27,7 @@ final class Depot {
   private Tally.Builder tally = Tally.newBuilder();
   private TicketTags tags = new TicketTags(0, 0, 0, 0, 0);
 
-  Depot(Workload workload) {
+  HostJobQueue(Workload workload) {
     jobsPerTaker =
         1 + (int) Math.ceil(STOCK_MILLIS / Math.max(0.25, workload.jobs().effectP50Millis()));
   }
@@ -54,10 +54,10 @@ final class Depot {
   }
 
   /** What has happened since the last tally. Jobs that nobody here can take are handed back. */
-  Tally tally(List<Station> stations) {
+  Tally tally(List<ComponentEndpoint> stations) {
     int[] takers = new int[stock.size()];
     int[] stuck = new int[stock.size()];
-    for (Station station : stations) {
+    for (ComponentEndpoint station : stations) {
       int kind = station.member().kind().ordinal();
       if (station.canWork()) {
         takers[kind]++;

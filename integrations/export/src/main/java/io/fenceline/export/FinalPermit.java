@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * that, or a storm could keep the file from ever being finished. If it takes too long, the permit
  * is given up, so that a slow disk neither holds receipts nor gets the process killed.
  */
-final class LastCheck implements AutoCloseable {
+final class FinalPermit implements AutoCloseable {
   private static final long GRACE_MILLIS = 500;
 
   /** A permit for more would leave the guard no room for the component's other work. */
@@ -31,7 +31,7 @@ final class LastCheck implements AutoCloseable {
   private final EffectOptions options = EffectOptions.DEFAULT.withAbort(this::giveUpSoon);
   private @Nullable Permit permit;
 
-  LastCheck(Guard guard) {
+  FinalPermit(Guard guard) {
     this.guard = guard;
   }
 
@@ -74,7 +74,7 @@ final class LastCheck implements AutoCloseable {
   }
 
   /** Names the file, unless the permit has been given up. */
-  synchronized boolean link(Draft.Naming naming) throws IOException {
+  synchronized boolean link(PendingFile.Naming naming) throws IOException {
     if (ended.getCount() == 0) {
       return false;
     }

@@ -24,7 +24,7 @@ import java.util.concurrent.ScheduledExecutorService;
  * What every part has: the plan, the run's timetable, a history file, and the one thread that
  * starts processes and applies faults. An exception on that thread fails the part.
  */
-public final class Stage implements AutoCloseable {
+public final class PartContext implements AutoCloseable {
   /** Work for the stage's thread. */
   @FunctionalInterface
   public interface Task {
@@ -46,7 +46,7 @@ public final class Stage implements AutoCloseable {
   private volatile long startNanos;
   private volatile boolean finished;
 
-  public Stage(Site site, String name) throws IOException {
+  public PartContext(Site site, String name) throws IOException {
     this.site = site;
     this.name = name;
     this.plan = new Plan(site.workload());

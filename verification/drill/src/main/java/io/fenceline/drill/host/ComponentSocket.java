@@ -6,7 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 
 /** The hub's end of the socket to one start of a component. */
-record Wire(Channel channel, int number) {
+record ComponentSocket(Channel channel, int number) {
   /** What is at the hub's end. */
   interface End {
     void receive(Message message);

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Makes a {@link BundleSummary} from revokes in order of id. Neighbours mostly have the same
  * exceptions, so those are counted once for each run of them.
  */
-final class Summing {
+final class SummaryBuilder {
   /**
    * Revokes from {@code first} on that the same components did not confirm. It can reach {@code
    * limit}.
@@ -45,7 +45,7 @@ final class Summing {
   private Instant lastStale = Instant.MIN;
 
   /** Takes the statements by their first ids. */
-  Summing(NavigableMap<Long, Seal> seals, NavigableMap<Long, RollCall.Statement> rollCalls) {
+  SummaryBuilder(NavigableMap<Long, Seal> seals, NavigableMap<Long, RollCall.Statement> rollCalls) {
     this.seals = seals;
     this.rollCalls = rollCalls;
   }

@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
   "BadInstanceof", // It names a value that may be null.
   "FutureReturnValueIgnored" // A failed write closes the channel, which is seen.
 })
-final class Station implements Wire.End {
-  private final Hub hub;
-  private final Wire wire;
+final class ComponentEndpoint implements ComponentSocket.End {
+  private final ComponentServer hub;
+  private final ComponentSocket wire;
   private final Member member;
   private final DelayLine toQueue;
   private final DelayLine fromQueue;
@@ -37,7 +37,7 @@ final class Station implements Wire.End {
   private boolean frozen;
   private boolean awaitsThaw;
 
-  Station(Hub hub, Wire wire, Member member) {
+  ComponentEndpoint(ComponentServer hub, ComponentSocket wire, Member member) {
     this.hub = hub;
     this.wire = wire;
     this.member = member;

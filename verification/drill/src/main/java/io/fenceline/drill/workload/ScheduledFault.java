@@ -10,7 +10,7 @@ import java.util.stream.Stream;
  * @param members the members that it reaches, themselves or through their host, sink or log
  * @param logVictims how log nodes are chosen once the leader is known
  */
-public record Strike(
+public record ScheduledFault(
     int number,
     double atS,
     Fault fault,

@@ -9,7 +9,7 @@ import io.fenceline.drill.component.Message;
 import io.fenceline.drill.fault.Network;
 import io.fenceline.drill.fault.Place;
 import io.fenceline.drill.part.DriverLink;
-import io.fenceline.drill.part.Stage;
+import io.fenceline.drill.part.PartContext;
 import io.fenceline.drill.pb.FromDriver;
 import io.fenceline.drill.pb.ToDriver;
 import io.fenceline.drill.workload.Member;
@@ -39,18 +39,18 @@ import org.jspecify.annotations.Nullable;
  * fault on the host stops it. The link's thread owns all of its state.
  */
 @SuppressWarnings("BadInstanceof") // It names a value that may be null.
-final class Hub {
+final class ComponentServer {
   private static final int TICK_MILLIS = 10;
 
-  private final Stage stage;
+  private final PartContext stage;
   private final DriverLink link;
   private final EventLoop loop;
   private final Network network;
   private final Numbering numbering;
   private final Population population;
-  private final Depot depot;
+  private final HostJobQueue depot;
   private final Stores stores;
-  private final List<Station> stations = new ArrayList<>();
+  private final List<ComponentEndpoint> stations = new ArrayList<>();
   private final List<Probe> probes = new ArrayList<>();
   private final ListMultimap<Integer, IntConsumer> toFreeze = LinkedListMultimap.create();
   private final AtomicInteger hellos = new AtomicInteger();
@@ -58,7 +58,7 @@ final class Hub {
   private int firstToOffer;
   private boolean closed;
 
-  Hub(Stage stage, DriverLink link, Network network) {
+  ComponentServer(PartContext stage, DriverLink link, Network network) {
     Workload workload = stage.workload();
     this.stage = stage;
     this.link = link;
@@ -66,7 +66,7 @@ final class Hub {
     this.network = network;
     this.numbering = new Numbering(stage.plan());
     this.population = new Population(workload);
-    this.depot = new Depot(workload);
+    this.depot = new HostJobQueue(workload);
     double jobs = workload.jobs().backlog() + workload.jobs().perS() * workload.durationS();
     this.stores =
         new Stores(population, (int) Math.min(1 << 22, jobs / workload.fleet().hosts() / 3));
@@ -127,7 +127,7 @@ final class Hub {
         .syncUninterruptibly();
   }
 
-  Depot depot() {
+  HostJobQueue depot() {
     return depot;
   }
 
@@ -153,11 +153,11 @@ final class Hub {
     return toFreeze.containsKey(member.index());
   }
 
-  void inEffect(Station station) {
+  void inEffect(ComponentEndpoint station) {
     toFreeze.get(station.member().index()).removeFirst().accept(station.number());
   }
 
-  void remove(Wire.End end) {
+  void remove(ComponentSocket.End end) {
     stations.removeIf(end::equals);
     probes.removeIf(end::equals);
   }
@@ -181,7 +181,7 @@ final class Hub {
 
   /** Starts one further on each time, so that scarce jobs are spread over the components. */
   private void offerAll() {
-    List<Station> all = List.copyOf(stations);
+    List<ComponentEndpoint> all = List.copyOf(stations);
     firstToOffer++;
     for (int i = 0; i < all.size(); i++) {
       all.get((firstToOffer + i) % all.size()).offer();
@@ -195,7 +195,7 @@ final class Hub {
   }
 
   private final class Reader extends SimpleChannelInboundHandler<ByteBuf> {
-    private Wire.@Nullable End end;
+    private ComponentSocket.@Nullable End end;
     private int number;
     private boolean hasHeldLease;
 
@@ -204,7 +204,7 @@ final class Hub {
       Message message = Message.read(frame.nioBuffer());
       if (end == null) {
         number = message.id();
-        end = greet(new Wire(context.channel(), number));
+        end = greet(new ComponentSocket(context.channel(), number));
         return;
       }
       if (message.verb() == Message.Verb.LEASE_HELD) {
@@ -219,13 +219,13 @@ final class Hub {
       }
     }
 
-    private Wire.End greet(Wire wire) {
+    private ComponentSocket.End greet(ComponentSocket wire) {
       hellos.incrementAndGet();
       if (numbering.memberOf(wire.number()) instanceof Member member) {
-        stations.add(new Station(Hub.this, wire, member));
+        stations.add(new ComponentEndpoint(ComponentServer.this, wire, member));
         return stations.getLast();
       }
-      probes.add(new Probe(Hub.this, wire));
+      probes.add(new Probe(ComponentServer.this, wire));
       return probes.getLast();
     }
 

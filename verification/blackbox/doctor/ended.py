@@ -7,14 +7,14 @@ from .planting import breaks, pick
 
 @breaks("ended")
 def live_grant_that_was_not_counted(record: Record) -> None:
-    receipt = pick(record, "receipt", lambda each: each["ended"])
+    receipt = pick(record, "receipt", lambda each: each.get("ended"))
     receipt["ended"] = 0
     agree_with_receipts(record)
 
 
 @breaks("ended")
 def dead_grant_that_was_counted(record: Record) -> None:
-    receipt = pick(record, "receipt", lambda each: "scope" in each["target"] and each["ended"])
+    receipt = pick(record, "receipt", lambda each: "scope" in each["target"] and each.get("ended"))
     receipt["ended"] += 1
     agree_with_receipts(record)
 
@@ -23,7 +23,7 @@ def agree_with_receipts(record: Record) -> None:
     """Leaves only the grants to show that a count is false."""
     for call in record.events["revoke"]:
         if call["status"] == 200:
-            ended = [record.receipts[i]["ended"] for i in range(call["first"], call["last"] + 1)]
+            ended = [record.receipts[i].get("ended", 0) for i in range(call["first"], call["last"] + 1)]
             call["ended"] = sum(ended)
             call["ended_nothing"] = [index for index, count in enumerate(ended) if not count]
 

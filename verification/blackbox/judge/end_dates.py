@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterator
+from functools import cache, partial
 from statistics import median
 
 from .effects import bound_us
@@ -41,12 +42,13 @@ def kept(record: Record) -> Iterator[Violation]:
         elif dated["status"] == 200:
             yield Violation("end-dates", f"{dated} was never revoked")
     allowed = OVERDUE_US + bound_us(record) + WALL_SLACK_US
+    disagreement_us = cache(partial(_disagreement_us, record))
     for effect in record.effects:
         key, _ = record.tickets[effect["ticket"]]
         if key in enders and key in record.dated:
             end = max(record.ends(record.dated[key]))
             late = effect["at"] - end - allowed
-            if late > 0 and late > _disagreement_us(record, enders[key], end):
+            if late > 0 and late > disagreement_us(enders[key], end):
                 yield Violation("end-dates", f"{effect} was {late} us late for {record.dated[key]}")
 
 

@@ -79,6 +79,7 @@ def coverage(record: Record) -> Json:
         {
             "revokes": len(record.receipts),
             "revokes a second": round(len(answers) * 1e6 / max(1, answers[-1] - answers[0])),
+            "calls that the recorder was too far behind to begin": len(events["not-begun"]),
             "calls by status": {
                 kind: Counter(call["status"] for call in events[kind])
                 for kind in ("revoke", "grant", "lookup")

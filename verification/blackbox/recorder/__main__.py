@@ -19,7 +19,7 @@ from .sink import Sink
 from .sweeps import Order
 from .tape import FORMAT, Tape, clocks
 
-PROCESSES = 4
+PROCESSES = 5
 FOR_THE_JUDGE = ("hand-over", "leave", "expect-calm", "upgraded")
 ACTIONS = (*cohort.ACTIONS, *withdrawals.ACTIONS, *operations.COMMANDS, "end-dates", "greedy", *FOR_THE_JUDGE)
 

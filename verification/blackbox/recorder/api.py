@@ -14,7 +14,7 @@ from .tape import Json
 # A node that has stopped answering gets no more calls than this, so that the others stay loaded.
 MOST_CALLS_TO_A_NODE = 40
 PATIENCE_S = 60
-# A node that is down gets no calls for this long after it has refused a connection.
+# A node that is down gets no calls for this long after it has refused a connection or said 503.
 SHUN_S = 0.3
 
 
@@ -37,6 +37,9 @@ class Api:
         up = [n for n in self.nodes if self._refused[n] < time.monotonic() - SHUN_S]
         free = [n for n in up if len(self._busy[n]) < MOST_CALLS_TO_A_NODE]
         return rng.choice(free or self.nodes)
+
+    def shun(self, node: str) -> None:
+        self._refused[node] = time.monotonic()
 
     @contextmanager
     def open(
@@ -61,13 +64,15 @@ class Api:
             with self.occupying(node):
                 connection.request(method or ("GET" if data is None else "POST"), path, data, headers)
                 response = connection.getresponse()
+                if response.status == 503:
+                    self.shun(node)
                 yield response
                 response.read()
             self._idle[node].append(connection)
         except (OSError, http.client.HTTPException, json.JSONDecodeError) as failure:
             connection.close()
             if isinstance(failure, ConnectionRefusedError):
-                self._refused[node] = time.monotonic()
+                self.shun(node)
             raise NoAnswer(repr(failure)) from failure
 
     @contextmanager

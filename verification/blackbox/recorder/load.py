@@ -29,6 +29,8 @@ BULK_TARGETS = 5_000
 BULK_EVERY = 20_000
 BATCH = 10_000
 GIVE_UP_AFTER_END_US = 60_000_000
+# A recorder that has fallen behind begins nothing after this, so that all it begins has time to succeed.
+BEGIN_BEFORE_GIVING_UP_US = 30_000_000
 Answers = Iterator[tuple[int, Json]]
 
 
@@ -62,20 +64,26 @@ class Load:
         with ThreadPoolExecutor(THREADS) as pool:
             for turn in range(int(revokes_per_s * self._seconds)):
                 time.sleep(max(0, self._start_us + turn * 1e6 / revokes_per_s - now_us()) / 1e6)
-                calls.append(pool.submit(self.revoke, f"{self.name}/{turn}", self.any_targets()))
+                calls.append(pool.submit(self._begin, self.revoke, f"{self.name}/{turn}", self.any_targets()))
                 if turn % 2 == 0:
                     other = (self._grant, self._look_up, self._grant)[turn % 3]
-                    calls.append(pool.submit(other, self._any_grant()))
+                    calls.append(pool.submit(self._begin, other, self._any_grant()))
                 if turn % GROUP_EVERY == 0 and self._upgraded():
                     group = {f"{self.name}/{turn}.{i}": self.any_targets()[0] for i in range(GROUP)}
-                    calls.append(pool.submit(self._revoke_group, group))
+                    calls.append(pool.submit(self._begin, self._revoke_group, group))
                 if turn % BULK_EVERY == bulk_turn:
                     targets = [self._any_grant() for _ in range(BULK_TARGETS)]
-                    calls.append(pool.submit(self.revoke, f"{self.name}/bulk{turn}", targets))
+                    calls.append(pool.submit(self._begin, self.revoke, f"{self.name}/bulk{turn}", targets))
                 if turn % 200 == 0:
-                    calls.append(pool.submit(self._checkpoint))
+                    calls.append(pool.submit(self._begin, self._checkpoint))
         for call in calls:
             call.result()
+
+    def _begin(self, call: Callable[..., None], *arguments: object) -> None:
+        if now_us() < self._give_up_us - BEGIN_BEFORE_GIVING_UP_US:
+            call(*arguments)
+        else:
+            self._tape.write("not-begun")
 
     def _upgraded(self) -> bool:
         return now_us() > self._upgraded_us

@@ -48,6 +48,8 @@ class Streams:
 
     def _send(self, node: str, words: str, body: Json, replies: Replies) -> None:
         if node not in self._streams or self._streams[node].talking.done():
+            if node in self._streams:
+                self._api.shun(node)
             self._streams[node] = Stream(self._api, node)
         self._streams[node].send(next(self._numbers), f"{words} {json.dumps(body)}", replies)
 

@@ -56,6 +56,9 @@ under `plans/stacks.txt`. The judge failed the five routes that this weakens, an
 Unchanged, under the same plan on one overloaded machine, it had no violation: 21,204 revokes, 207 delayed commits and
 records, and the latest landing 3.2 s after acceptance, by a child process.
 
+On real machines, under the operations plan at `ddc1c647`, the 22 routes of that time had none either: 16,744 pairs of route and
+ticket, 660 delayed commits and records, and the latest landing 3.3 s after acceptance. The bundle of 192 revokes agreed with the record.
+
 The short run's recording grew by 17 s. Running the doctor's cases four at a time more than paid for it: the whole of `check`
 took 124 s without either and 102 s with both, one run each at a load average of about 40.
 
@@ -77,10 +80,14 @@ did one ordinary thing, revoked, waited for the complete receipt, and looked.
 
 Python's `write` also corrupted a `gzip` file without an error, by writing beneath the compressor.
 
-These held: 26 other forms of plain I/O; `@Async`, deferred results, redirects and error bodies; dead-letter and retry topics,
+These held: 25 other forms of plain I/O; `@Async`, deferred results, redirects and error bodies; dead-letter and retry topics,
 `@SendTo` and batch listeners; and 19 oddly saved spreadsheets, each read rightly or refused with its cause. After the run
 with faults, no component's or server's log held a patient's data.
 
 The first kind now has a route, `reimport`, which updates part of a row under another grant and copies out what a query then
 gives. With the JDBC library from before the fix, the short run found ten tickets' data after their receipts, up to 14 s after
 acceptance. With the fix, the run under faults found none.
+
+The same programs were run again after each fix, with variations, and those found three more: a whole-row value such as
+`to_jsonb(r)` in an update, a session attribute that is filled after it is set, and a query of a subclass's table under joined
+inheritance. At `c7e30615` only the last was still there.

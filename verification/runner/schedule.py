@@ -11,9 +11,10 @@ from jobs import Job
 
 # The cores that are set aside for a job: those of the first pattern that its name matches.
 CORES = [
+    # Dozens of JVMs under load, in which a starved process is killed at its deadline.
+    (r"verification/drill/.*IT|examples/pipeline/.*Storm", 12),
     # Clusters of processes under load, and the simulator, which uses every core that it finds.
-    (r"verification/(drill/.*IT|acceptance/|blackbox/.*check|sim/)", 8),
-    (r"examples/pipeline/.*Storm", 8),
+    (r"verification/(acceptance/|blackbox/.*check|sim/)", 8),
     # Several processes, which work mostly in turn.
     (r"(deploy/dist|examples/pipeline|server/api)/.*IT", 6),
     (r"integrations/spring/tests/", 6),

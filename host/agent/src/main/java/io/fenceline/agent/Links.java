@@ -1,5 +1,6 @@
 package io.fenceline.agent;
 
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.fenceline.agent.core.Outbox;
@@ -210,6 +211,7 @@ final class Links implements Outbox, Redial.Dialler, RelayLink.Listener, AutoClo
     @Override
     public void channelActive(ChannelHandlerContext context) {
       greeted = true;
+      context.pipeline().addFirst(new ByteWatch());
       var _ = context.writeAndFlush(listener.hello());
     }
 
@@ -270,9 +272,6 @@ final class Links implements Outbox, Redial.Dialler, RelayLink.Listener, AutoClo
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-      if (!ended) {
-        redial.gotBytes(node, System.nanoTime());
-      }
       passedOn();
     }
 
@@ -314,6 +313,17 @@ final class Links implements Outbox, Redial.Dialler, RelayLink.Listener, AutoClo
       links[node] = null;
       withdrawn.disconnected(node);
       Channels.hangUp(channel);
+    }
+
+    /** Sits beneath TLS, to see a handshake's bytes. A completed read may be a mere close. */
+    private final class ByteWatch extends ChannelInboundHandlerAdapter {
+      @Override
+      public void channelRead(ChannelHandlerContext context, Object bytes) {
+        if (!ended) {
+          redial.gotBytes(node, System.nanoTime());
+        }
+        context.fireChannelRead(bytes);
+      }
     }
   }
 }

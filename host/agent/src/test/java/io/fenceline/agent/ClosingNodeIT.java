@@ -1,6 +1,5 @@
 package io.fenceline.agent;
 
-import java.net.SocketException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.harness.Threads;
@@ -9,6 +8,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.concurrent.FutureTask;
@@ -26,18 +26,19 @@ class ClosingNodeIT {
   void aNodeThatAcceptsAndClosesDoesNotSlowTheSearch(@TempDir Path directory) throws Exception {
     Semaphore attempts = new Semaphore(0);
     try (ServerSocket node = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
-      Threads.start(new FutureTask<Void>(() -> {
-        while (true) {
-          Socket caller = node.accept();
-          try (caller) {
-            caller.shutdownOutput();
-            caller.getInputStream().readAllBytes();
-          } catch (SocketException reset) {
-            // The caller may close with a reset.
-          }
-          attempts.release();
-        }
-      }));
+      Threads.start(
+          new FutureTask<Void>(() -> {
+            while (true) {
+              Socket caller = node.accept();
+              try (caller) {
+                caller.shutdownOutput();
+                caller.getInputStream().readAllBytes();
+              } catch (SocketException reset) {
+                // The caller may close with a reset.
+              }
+              attempts.release();
+            }
+          }));
       var logs = Collections.nCopies(3, (InetSocketAddress) node.getLocalSocketAddress());
       var options = AgentOptions.of(directory, logs, Authority.create().issueHost("h1"));
       try (Agent agent = Agent.start(options)) {

@@ -106,7 +106,9 @@ public final class Child implements AutoCloseable {
           boolean alive = process.isAlive();
           boolean met = condition.call();
           if (!met && !alive) {
-            throw new IOException("exit status %d while waiting for %s:\n%s".formatted(process.exitValue(), what, output()));
+            throw new IOException(
+                "exit status %d while waiting for %s:\n%s"
+                    .formatted(process.exitValue(), what, output()));
           }
           return met;
         });
@@ -141,7 +143,8 @@ public final class Child implements AutoCloseable {
       throws IOException, InterruptedException {
     String script =
         "kill -$0 $1 && while [ $0 = STOP ] && grep -qs '^State:.[RSD]' /proc/$1/task/*/status; do :; done";
-    return process.isAlive() && new ProcessBuilder("sh", "-c", script, name, "" + process.pid()).start().waitFor() == 0;
+    return process.isAlive()
+        && new ProcessBuilder("sh", "-c", script, name, "" + process.pid()).start().waitFor() == 0;
   }
 
   /** Sends SIGKILL to this process alone, as in a crash, and waits for it to be gone. */
@@ -155,7 +158,7 @@ public final class Child implements AutoCloseable {
   public void close() {
     List<ProcessHandle> descendants =
         // The id of a process that has ended may be a stranger's by now.
- process.isAlive() ? process.descendants().toList() : List.of();
+        process.isAlive() ? process.descendants().toList() : List.of();
     kill();
     descendants.forEach(ProcessHandle::destroyForcibly);
   }

@@ -4,12 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Permit;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** An abort that is lost here has the kernel kill this JVM. */
 class AbortIT extends OnCluster {
@@ -50,6 +56,49 @@ class AbortIT extends OnCluster {
     inside.acquire();
     revoke();
     assertRevoked(job);
+  }
+
+  /**
+   * Spring Boot's class loader reads its jar under a lock, which an abort needs to load classes.
+   */
+  @Test
+  void abortThatNeedsTheLockOfAFileReadDoesNotDeadlock(@TempDir Path directory) throws Exception {
+    Path jar = Files.write(directory.resolve("jar"), new byte[1]);
+    ReentrantLock loader = new ReentrantLock();
+    Semaphore inside = new Semaphore(0);
+    AtomicBoolean loaded = new AtomicBoolean();
+    Runnable hook = () -> loaded.set(tryLockBriefly(loader));
+    Future<?> job =
+        begin(outer ->
+            guard.run(
+                ticket,
+                EffectOptions.DEFAULT.withAbort(hook),
+                inner -> {
+                  loader.lock();
+                  try (FileChannel file = FileChannel.open(jar)) {
+                    inside.release();
+                    while (!loader.hasQueuedThreads()) {
+                      Thread.onSpinWait();
+                    }
+                    file.read(ByteBuffer.allocate(1));
+                  } finally {
+                    loader.unlock();
+                  }
+                  inner.check();
+                }));
+    inside.acquire();
+    revoke();
+    assertRevoked(job);
+    assertThat(loaded).isTrue();
+  }
+
+  /** It gives up before the kernel would end this process. */
+  private static boolean tryLockBriefly(ReentrantLock lock) {
+    try {
+      return lock.tryLock(1, TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      return false;
+    }
   }
 
   @Test

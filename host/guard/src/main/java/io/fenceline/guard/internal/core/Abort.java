@@ -23,13 +23,18 @@ final class Abort {
   private final Executor executor;
   private final long graceNanos;
 
-  /** Held while the effect's own hook runs, and while its thread is interrupted. */
-  private final Object acting = new Object();
+  private final Object runningHook = new Object();
+
+  /**
+   * The effect's thread takes this inside a file read, where it may hold a class loader's lock. So
+   * nothing that could load a class, or wait, may run under it.
+   */
+  private final Object interrupting = new Object();
 
   private final List<SinkHook> sinks = new ArrayList<>();
   private volatile boolean started;
   private volatile long startNanos;
-  private boolean interrupted;
+  private volatile boolean interrupted;
 
   Abort(OpenEffect effect) {
     this.effect = effect;
@@ -63,7 +68,7 @@ final class Abort {
       look();
       return;
     }
-    synchronized (acting) {
+    synchronized (runningHook) {
       if (!effect.closed) {
         ownHook.run();
       }
@@ -78,11 +83,11 @@ final class Abort {
     long waitedNanos = elapsedNanos();
     boolean late = waitedNanos >= graceNanos;
     boolean killIsNear = late && effect.remaining().toNanos() <= graceNanos;
-    synchronized (acting) {
+    boolean due = late || (!interrupted && !hasSinks() && Waits.endsOnInterrupt(effect.beginner));
+    synchronized (interrupting) {
       if (effect.closed) {
         return;
       }
-      boolean due = late || (!interrupted && !hasSinks() && Waits.endsOnInterrupt(effect.beginner));
       if (killIsNear || (due && !effect.interruptsDeferred)) {
         interrupted = true;
         effect.beginner.interrupt();
@@ -103,9 +108,16 @@ final class Abort {
     return !sinks.isEmpty();
   }
 
-  /** Waits for a hook that is running, and clears the calling thread's interrupt if it is ours. */
+  /** For an effect that has closed: waits for its hook, if that is running. */
+  void end() {
+    synchronized (runningHook) {
+      takeInterruptBack();
+    }
+  }
+
+  /** Clears the calling thread's interrupt if it is ours. */
   void takeInterruptBack() {
-    synchronized (acting) {
+    synchronized (interrupting) {
       if (interrupted && Thread.currentThread().equals(effect.beginner)) {
         interrupted = false;
         Thread.interrupted();

@@ -320,7 +320,7 @@ public final class OpenEffect extends NestedPermit {
     core.close(this);
     Abort started = abort;
     if (started != null) {
-      started.takeInterruptBack();
+      started.end();
     }
     enclosingAbort.close();
   }

@@ -31,7 +31,7 @@ A self-join that selected one side's tickets twice passed the count of ticket co
 the text is now checked too. Python's errors quoted revoked values, which Java's never did.
 
 The first fix missed two forms, which the same checker then found: a value that names the whole row (`prev = to_jsonb(r)`), and a session
-attribute that is set empty and filled afterwards.
+attribute that is set empty and filled afterwards. A third look found joined inheritance, where Hibernate reads the subclass's table alone.
 
 ## Still open
 An update's count and its condition still see revoked rows until they are purged, so a count can show that one matched.

@@ -15,7 +15,6 @@ import org.hibernate.event.spi.PostLoadEventListener;
 import org.hibernate.persister.collection.CollectionPersister;
 import org.hibernate.persister.entity.AbstractEntityPersister;
 import org.hibernate.persister.entity.EntityPersister;
-import org.hibernate.persister.entity.SingleTableEntityPersister;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,11 +87,12 @@ final class EntityChecks implements LoadEventListener, PostLoadEventListener {
 
   private static void requireCheckable(EntityPersister entity) {
     if (hasTickets(entity)
-        && entity instanceof SingleTableEntityPersister mapped
+        && entity instanceof AbstractEntityPersister mapped
         && mapped.getTableSpan() > 1) {
       throw new UnsafeWiringException(
-          entity.getEntityName() + " has a secondary table, whose rows outlive a revoke",
-          "Keep its columns in its own table, or in an entity that extends GuardedEntity.");
+          entity.getEntityName()
+              + " has a secondary table or a joined one, whose rows outlive a revoke",
+          "Keep all its columns in the table that has its tickets.");
     }
     if (!entity.canWriteToCache() || !hasTickets(entity)) {
       return;

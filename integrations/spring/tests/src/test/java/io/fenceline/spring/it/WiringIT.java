@@ -45,6 +45,7 @@ class WiringIT {
               .containsPattern("by-hand: Fenceline cannot .* Declare the pool itself")
               .containsPattern("collection: Fenceline cannot .*tags is kept in a table without")
               .containsPattern("secondary: Fenceline cannot .*Split has a secondary table")
+              .containsPattern("joined: Fenceline cannot .*Lab has .* a joined one")
               .containsPattern("superuser: Fenceline cannot .* superuser")
               .contains(
                   "purge: fenceline.jdbc.purge names 'visit', which is not a protected table");

@@ -7,6 +7,8 @@ import jakarta.persistence.Column;
 import jakarta.persistence.ElementCollection;
 import jakarta.persistence.Entity;
 import jakarta.persistence.Id;
+import jakarta.persistence.Inheritance;
+import jakarta.persistence.InheritanceType;
 import jakarta.persistence.SecondaryTable;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -62,6 +64,17 @@ public final class Miswired {
     String body;
   }
 
+  @Entity
+  @Inheritance(strategy = InheritanceType.JOINED)
+  static class Result extends GuardedEntity {
+    @Id String id;
+  }
+
+  @Entity
+  static class Lab extends Result {
+    String finding;
+  }
+
   /** Takes the place of the scan, which would find every entity here. */
   static class Entities {
     @Bean
@@ -99,6 +112,8 @@ public final class Miswired {
     start("purge", Listener.class, arguments, "--fenceline.jdbc.purge=visit");
     start("collection", Listener.class, arguments, "--entities=" + Tagged.class.getName());
     start("secondary", Listener.class, arguments, "--entities=" + Split.class.getName());
+    String joined = Result.class.getName() + "," + Lab.class.getName();
+    start("joined", Listener.class, arguments, "--entities=" + joined);
     System.exit(0);
   }
 

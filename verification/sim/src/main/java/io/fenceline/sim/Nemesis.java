@@ -288,8 +288,11 @@ final class Nemesis {
   }
 
   private void putBackTable(Host host, long ageNanos) {
-    if (host.table != null) {
-      putBack(host.table.memory, ageNanos);
+    Host.TableFile table = host.table;
+    if (table != null) {
+      putBack(table.memory, ageNanos);
+      time.after(
+          ageNanos, () -> table.rolledBackNanos = Math.min(table.rolledBackNanos, time.now()));
     }
   }
 

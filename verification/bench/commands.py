@@ -89,7 +89,7 @@ def python() -> None:
 
 def effects(sidecar: fenceline.Sidecar, tickets: list[str]) -> None:
     with open("written", "ab") as file:
-        for size, times in (100, 3_000), (100, 3_000), (1 << 20, 200):
+        for size, times in (100, 2_000), (100, 1_000), (1 << 20, 200):
             data = bytes(size)
             timed(f"Python write {size} B", lambda: sidecar.write(file, data, tickets), times)
 

@@ -1,5 +1,9 @@
 package io.fenceline.sidecar;
 
+import java.util.IdentityHashMap;
+import java.util.Collections;
+import java.util.Map;
+import java.net.InetSocketAddress;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.fenceline.export.Request;
@@ -18,6 +22,15 @@ final class Worker {
   private static final int STATE = 0;
   private static final int THREADS = 17;
   private static final int START_TIME = 19;
+
+  private static final int MAX_KNOWN_SOCKETS = 1_024;
+
+  /**
+   * Reading the kernel's table of connections takes milliseconds, so it is done once for each. The
+   * key is the address object, which one connection keeps; a later one may have an equal address.
+   */
+  private static final Map<InetSocketAddress, Set<String>> KNOWN_SOCKETS =
+      Collections.synchronizedMap(new IdentityHashMap<>());
 
   private final Path proc;
   private final String startTime;
@@ -88,6 +101,18 @@ final class Worker {
 
   /** The far end of the request's connection, as a descriptor's link names it. */
   private static Set<String> callersSockets(Request request) throws IOException {
+    Set<String> sockets = KNOWN_SOCKETS.get(request.remoteAddress());
+    if (sockets == null || sockets.isEmpty()) {
+      sockets = lookUpSockets(request);
+      if (KNOWN_SOCKETS.size() >= MAX_KNOWN_SOCKETS) {
+        KNOWN_SOCKETS.clear();
+      }
+      KNOWN_SOCKETS.put(request.remoteAddress(), sockets);
+    }
+    return sockets;
+  }
+
+  private static Set<String> lookUpSockets(Request request) throws IOException {
     String from = ":%04X".formatted(request.remoteAddress().getPort());
     String to = ":%04X".formatted(request.localAddress().getPort());
     Set<String> sockets = new HashSet<>();

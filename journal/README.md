@@ -68,6 +68,9 @@ changes, so their figures are of the commit that they name, and their class name
 - [leaving-hosts](leaving-hosts.md): An agent that stops gives its lease back, and two releases can run together.
 - [agent-memory](agent-memory.md): The agent uses the serial collector with a small young generation.
 - [guard-lanes](guard-lanes.md): A busy guard gives its threads their own locks, timers and slot entries.
+- [guard-cost](guard-cost.md): What a cache hit, a queued job and a commit pay for the guard, and which mechanisms earn their place.
+- [deferred-output](deferred-output.md): Outputs that no flush empties remember their writers' tickets.
+- [interface-timings](interface-timings.md): Each interface of 0.2.0 on small and large inputs, and three costs that were removed.
 - [plain-io](plain-io.md): The guard instruments the JDK to cover ordinary I/O.
 - [java-17](java-17.md): The libraries run on Java 17, and reach the kernel through jffi.
 

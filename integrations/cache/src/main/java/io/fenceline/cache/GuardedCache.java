@@ -165,14 +165,6 @@ public final class GuardedCache<K, V> {
         return null;
       }
       guard.check(loaded.tickets());
-      if (Boolean.getBoolean("fenceline.copy")) {
-        return Ticketed.of(
-                loaded.tickets().stream()
-                    .map(t -> new Ticket(t.cluster(), t.grant(), t.app(), t.stamp()))
-                    .toList(),
-                loaded.uncheckedValue())
-            .checkedBy(guard);
-      }
       return loaded.checkedBy(guard);
     } catch (Refused refused) {
       throw refused.unchecked();

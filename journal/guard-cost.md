@@ -1,0 +1,49 @@
+# What the integrations pay for the guard
+
+## The problem
+Guarded work ran at 1% of plain for a cache hit, 83 to 85% for a queue with a permit a job, and 56% for a row a commit. The aims were 20, 95 and 75%.
+**All three are still missed.** No safety rule and no step of the slot protocol changed, so no model did.
+
+## Measured
+`examples/pipeline/run throughput`, three runs of each, each the median of nine pairs. The machine was shared, with a load average of 48 to 110.
+
+FIGURES
+
+## A cache hit
+A hit that stays in the process needs a lease and current tickets, and nothing more. The slot and the timer exist so that a receipt can wait for
+something that may still land, and a value that keeps its tickets lands only through a destination that checks again. That is `fetch`.
+`read` hands the value to any code, which may write it to a file, so it stays a direct effect, with the floor of 0.77 µs for
+[the timer's two system calls](guard-lanes.md#the-miss-a-lone-direct-effect). The old figure was of `read` alone.
+
+`fetch` made two checks and a screening. It now makes one check, and screens only after that fails. I expected the clock to lead what was left. It has
+3% of the samples. The first touch of the ticket has 36%, and the load of its cell 29%: two cache misses in a row, where a plain hit has none, as
+the benchmark's keys are in order.
+
+| option | |
+| --- | --- |
+| Copy the tickets next to the entry (43fc8d59, a switch) | Quicker here, since the benchmark's tickets lie shuffled in the heap. A real loader has just parsed them, so they lie there already. Removed |
+| Skip the cell while the table's position stands still | On paper: it would shine without revokes. At 200 a second only entries that are in the processor's cache anyway would gain |
+
+## A queue
+The consumer parsed all of a poll's tickets first, and met each again cold. It now parses one as its job runs. In the profile the load of the cell is the
+guard's largest part, 40% of opening a permit, and reading the record's header is next. With the `ftruncate` of the first 4,096 effects after each wake-up
+switched off, which would be [less safe](scanning-slots.md), the aim is still missed.
+
+## A row a commit
+Nothing was changed. [The SQL alone](postgres-commit.md#what-a-row-a-commit-costs), with no guard, reaches 75%. The profile of the library is flat: opening permits is 13% of its samples.
+
+## Mechanisms, each alone
+`RoundsBench` with 128 guards and 667 feeds a second, switching every 3 s, three times each, at a load average of 35 to 66.
+
+| mechanism | with | without | |
+| --- | --- | --- | --- |
+| The filter of a large slot's grants, with 500 tickets open | agent 21 to 24% of a core; p50 0.5 to 0.6 ms | 47 to 51%; 1.4 to 1.7 ms | Kept |
+| Spreading an offer's wake-ups | p99 1.1, 1.0, 2.2 ms | 1.2, 3.0, 2.4 | Kept, on [the figure at 250 guards](receipt-latency.md); this is within the noise |
+| Waking eight at a time | the same | 1.0, 3.2, 3.5 | Kept: better in two rounds of three, which is weak |
+| The agent's warm-up of its catch-up code | | | Deleted unmeasured |
+
+`roundSpacing` is a documented setting, and its gain was not measured.
+
+## A standby that gave up
+A standby exited when the host's files were removed or its table zeroed. The running agent lets go of its lock to repair those, the standby took the
+free lock for a stop, lost the race, and treated that as fatal. It now waits again.

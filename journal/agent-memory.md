@@ -32,3 +32,6 @@ Not measured: a whole table of 100 million grants arriving, and hosts with thous
 Its parts now start with 16 MB of heap and aim for 96. Peak proportional set sizes on `small-storm` were 142 MiB for a host's part, 95 for its
 agent, 33 for a component, 1,122 for a log node and 557 for the driver. `Footprint` rounds these up, and refuses what will not fit. That
 puts `box-hosts`, with 200 hosts, at 80 GiB.
+
+Its first run, on 32 cores and 126 GiB, was void. All 200 hosts started at once, the load average passed 670, and the log nodes were not
+listening within the driver's minute. 77 GiB were in use by then, and rising. So hosts now start 16 at a time there.

@@ -5,9 +5,19 @@ Guarded work ran at 1% of plain for a cache hit, 83 to 85% for a queue with a pe
 **All three are still missed.** No safety rule and no step of the slot protocol changed, so no model did.
 
 ## Measured
-`examples/pipeline/run throughput`, three runs of each, each the median of nine pairs. The machine was shared, with a load average of 48 to 110.
+`examples/pipeline/run throughput`, three runs of each, each the median of nine pairs. The machine was shared, with a load average of 28 to 110.
 
-FIGURES
+| guarded ÷ plain, % | before | now | worst | aim |
+| --- | --- | --- | --- | --- |
+| Cache, `fetch` | 3, 4, 4 | 5, 7, 10 | 5 | 20 |
+| the same, with copied tickets (below) | | 11, 13, 8 | | |
+| Cache, `read` | 1, 1, 1 | 1, 1, 1 | 1 | 20 |
+| Queue, 867 B of JSON, a permit a job | 85, 83, 83 | 86, 87, 85 | 85 | 95 |
+| the same, without the `ftruncate` (below) | | 92, 87, 85 | | |
+| A row a commit | | 47, 59, 44 | 44 | 75 |
+
+The load moves these more than the changes did, apart from `fetch`. A plain hit took 25 to 35 ns, so 20% leaves about 150 ns, and a `check` of a
+ticket that is already in the processor's cache takes 100.
 
 ## A cache hit
 A hit that stays in the process needs a lease and current tickets, and nothing more. The slot and the timer exist so that a receipt can wait for
@@ -16,8 +26,8 @@ something that may still land, and a value that keeps its tickets lands only thr
 [the timer's two system calls](guard-lanes.md#the-miss-a-lone-direct-effect). The old figure was of `read` alone.
 
 `fetch` made two checks and a screening. It now makes one check, and screens only after that fails. I expected the clock to lead what was left. It has
-3% of the samples. The first touch of the ticket has 36%, and the load of its cell 29%: two cache misses in a row, where a plain hit has none, as
-the benchmark's keys are in order.
+3% of the samples. The first touch of the ticket has 36%, and the load of its cell 29%: two loads, of which the second depends on the first, and
+both at scattered addresses, while the benchmark's plain side reads its keys in order.
 
 | option | |
 | --- | --- |
@@ -30,7 +40,7 @@ guard's largest part, 40% of opening a permit, and reading the record's header i
 switched off, which would be [less safe](scanning-slots.md), the aim is still missed.
 
 ## A row a commit
-Nothing was changed. [The SQL alone](postgres-commit.md#what-a-row-a-commit-costs), with no guard, reaches 75%. The profile of the library is flat: opening permits is 13% of its samples.
+Nothing was changed. [The SQL alone](postgres-commit.md#what-a-row-a-commit-costs), with no guard, reaches 75%. The profile of the library is flat: opening permits is 13% of its samples, taken over single rows and batches together.
 
 ## Mechanisms, each alone
 `RoundsBench` with 128 guards and 667 feeds a second, switching every 3 s, three times each, at a load average of 35 to 66.

@@ -40,7 +40,7 @@ A response under 10,000 distinct tickets fails with the stated limit of 4,096. K
 | --- | --- | --- | --- | --- |
 | Each guarded Spring response, with 4,000 sockets open | `TcpSocket.find` listed and asked every descriptor | It first tries the number under which that connection was last found | 5.7 to 7.7 ms of CPU; 0.13 ms with 50 open | 8 to 10 µs once warm |
 | Each Python `write` | The sidecar read `/proc/net/tcp` to learn which socket had called | Once for each connection. That the process holds the socket is still checked each time | 15 ms | 1.5 ms |
-| A small socket write | About ten direct buffers were allocated for the arguments of system calls | One buffer for each thread | SOCKETS |
+| A small socket write | About ten direct buffers were allocated for the arguments of system calls | One buffer for each thread | 21 to 23 µs | 13 to 14 µs, at a lower load, so part of that is noise |
 
 The first was the worst, as it grew with the server's load and appeared in no benchmark with one client. A connection's first request still searches.
 

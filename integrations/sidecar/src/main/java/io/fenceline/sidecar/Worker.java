@@ -1,19 +1,19 @@
 package io.fenceline.sidecar;
 
-import java.util.IdentityHashMap;
-import java.util.Collections;
-import java.util.Map;
-import java.net.InetSocketAddress;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.fenceline.export.Request;
 import io.fenceline.guard.internal.linux.DeathSignal;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** A local process that holds a permit. The kernel kills it if the sidecar dies first. */

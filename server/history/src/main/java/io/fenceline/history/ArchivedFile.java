@@ -13,7 +13,7 @@ public record ArchivedFile(String name, long first, long last) {
   /** An archive may be terabytes. Files that are not read in this time are only opened. */
   private static final Duration READING = Duration.ofMinutes(2);
 
-  /** Lists the archived eras, and throws unless a directory has a sound copy of each. */
+  /** Lists the archived eras, and throws unless a directory has an intact copy of each. */
   static List<ArchivedFile> check(List<Era> eras, List<Path> directories) throws IOException {
     List<Era> archived = eras.stream().filter(Era::archived).toList();
     List<Era> shuffled = new ArrayList<>(archived);

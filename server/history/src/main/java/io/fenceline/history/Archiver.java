@@ -13,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies old eras into the archive directories, says when the store may drop one, and mends the
+ * Copies old eras into the archive directories, says when the store may drop one, and repairs the
  * archive. It never deletes a segment.
  *
  * <p>An era may be dropped only once two or more directories each hold a copy that this node has
@@ -72,7 +72,7 @@ final class Archiver {
         } else if ((scrub >= 0 && scrub % old.size() == era.number() - 1)
             || earlierTrouble.stream().anyMatch(cause -> cause.startsWith(era.segmentName()))
             || !copies(era).stream().allMatch(Files::exists)) {
-          mend(era);
+          repair(era);
         }
       } catch (IOException | RocksDBException | HistoryException e) {
         trouble.add(era.segmentName() + ": " + e.getMessage());
@@ -102,20 +102,20 @@ final class Archiver {
     }
   }
 
-  private void mend(Era era) throws IOException, RocksDBException {
-    List<Path> sound = new ArrayList<>();
+  private void repair(Era era) throws IOException, RocksDBException {
+    List<Path> intact = new ArrayList<>();
     for (Path copy : copies(era)) {
       if (Segment.isSound(copy, era, era.archivedDigest())) {
-        sound.add(copy);
+        intact.add(copy);
       }
     }
-    if (sound.isEmpty()) {
+    if (intact.isEmpty()) {
       throw new IOException("no archive directory has a sound copy; restore one from a backup");
     }
     for (Path copy : copies(era)) {
-      if (!sound.contains(copy)) {
-        LOG.warn("{} is missing or damaged; copying it from {}", copy, sound.getFirst());
-        try (Cursor source = Segment.open(sound.getFirst(), era)) {
+      if (!intact.contains(copy)) {
+        LOG.warn("{} is missing or damaged; copying it from {}", copy, intact.getFirst());
+        try (Cursor source = Segment.open(intact.getFirst(), era)) {
           Segment.write(source, era, era.archivedDigest(), copy, node);
         }
       }

@@ -133,7 +133,7 @@ public final class History implements AutoCloseable {
     return archives;
   }
 
-  /** The files that alone hold some receipts. Slow: it throws unless each has a sound copy. */
+  /** The files that alone hold some receipts. Slow: it throws unless each has an intact copy. */
   public List<ArchivedFile> checkArchive() throws IOException {
     return ArchivedFile.check(writer.head().eras(), archives);
   }

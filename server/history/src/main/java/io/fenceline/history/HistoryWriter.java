@@ -50,7 +50,7 @@ final class HistoryWriter {
   private final ExecutorService saver =
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("history-saver").daemon().factory());
-  private final Semaphore room = new Semaphore(QUEUE_WEIGHT);
+  private final Semaphore capacity = new Semaphore(QUEUE_WEIGHT);
   private final AtomicInteger saving = new AtomicInteger();
   private final AtomicBoolean closed = new AtomicBoolean();
 
@@ -89,17 +89,17 @@ final class HistoryWriter {
   void append(List<Event> events) {
     List<Event> own = List.copyOf(events);
     int weight = (int) Math.min(QUEUE_WEIGHT, weight(own));
-    room.acquireUninterruptibly(weight);
+    capacity.acquireUninterruptibly(weight);
     Queue<List<Event>> queue = queued;
     queue.add(own);
-    var _ = submit(() -> vital(() -> write(queue))).whenComplete((_, _) -> room.release(weight));
+    var _ = submit(() -> orStop(() -> write(queue))).whenComplete((_, _) -> capacity.release(weight));
   }
 
   CompletableFuture<Void> save(Path snapshot) {
     CompletableFuture<HistoryStore> marked = new CompletableFuture<>();
     return between(
             () -> {
-              vital(store::markSavePoint);
+              orStop(store::markSavePoint);
               marked.complete(acquire());
               saving.incrementAndGet();
             })
@@ -108,7 +108,7 @@ final class HistoryWriter {
 
   CompletableFuture<Void> saveExactly(Path snapshot) {
     return between(() -> {
-      vital(store::markSavePoint);
+      orStop(store::markSavePoint);
       store.checkpoint(snapshot);
     });
   }
@@ -131,7 +131,7 @@ final class HistoryWriter {
   CompletableFuture<Void> drop(HistoryStore from, int era, ByteString digest) {
     return submit(() -> {
       if (from == store && saving.get() == 0) {
-        vital(() -> from.drop(era, digest));
+        orStop(() -> from.drop(era, digest));
       }
     });
   }
@@ -180,7 +180,7 @@ final class HistoryWriter {
   }
 
   /** Runs a step whose failure leaves the history in doubt, so that it must stop answering. */
-  private void vital(Step step) {
+  private void orStop(Step step) {
     try {
       step.run();
     } catch (IOException | RocksDBException | RuntimeException | Error e) {

@@ -75,7 +75,7 @@ final class ReceiptBuilder {
                 Outcomes.of(roster(revoke), seal.get().seal(), position),
                 null);
           }
-          // Word of a seal that is not here yet names no exceptions, so it vouches for nobody.
+          // The leader says that it is sealed, but not who was fenced, so all are shown as pending.
           return progress.getSealed()
               ? unsealed(revoke)
               : listed(revoke, null, Events.outcomes(roster(revoke), progress), null);

@@ -11,7 +11,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Finds a record wherever its era is: in the store, or in a sound copy of its segment. */
+/** Finds a record wherever its era is: in the store, or in an intact copy of its segment. */
 final class RecordLookup implements AutoCloseable {
   private final HistoryStore store;
   private final List<Path> archives;

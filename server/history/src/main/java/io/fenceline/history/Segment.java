@@ -79,7 +79,7 @@ final class Segment {
     }
   }
 
-  /** Another node may have written a sound copy meanwhile, which is simply replaced. */
+  /** Another node may have written an intact copy meanwhile, which is simply replaced. */
   private static void setAsideUnlessSound(Path file, Era era, ByteString digest)
       throws IOException, RocksDBException {
     if (Files.exists(file) && !isSound(file, era, digest)) {

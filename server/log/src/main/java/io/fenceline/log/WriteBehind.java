@@ -29,7 +29,7 @@ final class WriteBehind implements Store, AutoCloseable {
 
   private final Store store;
   private final Map<ByteBuffer, Put> unwritten = new ConcurrentHashMap<>();
-  private final Semaphore room = new Semaphore(MAX_UNWRITTEN_BYTES);
+  private final Semaphore capacity = new Semaphore(MAX_UNWRITTEN_BYTES);
   private final ExecutorService writer =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("log-rows").daemon().factory());
 
@@ -91,7 +91,7 @@ final class WriteBehind implements Store, AutoCloseable {
     List<Change> changes = List.copyOf(given);
     int weight =
         (int) Math.min(changes.stream().mapToLong(WriteBehind::bytes).sum(), MAX_UNWRITTEN_BYTES);
-    room.acquireUninterruptibly(weight);
+    capacity.acquireUninterruptibly(weight);
     for (Change change : changes) {
       if (change instanceof Put put) {
         unwritten.put(ByteBuffer.wrap(put.key()), put);
@@ -102,7 +102,7 @@ final class WriteBehind implements Store, AutoCloseable {
     written =
         written
             .thenRunAsync(() -> writeThrough(queue), writer)
-            .whenComplete((_, _) -> room.release(weight));
+            .whenComplete((_, _) -> capacity.release(weight));
   }
 
   @Override

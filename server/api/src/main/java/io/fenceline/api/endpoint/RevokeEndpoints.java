@@ -154,10 +154,10 @@ public record RevokeEndpoints(
   /**
    * Announces the acceptance, waits if asked to, and tells whether the revokes are complete.
    *
-   * @param keepPlace whether it waits in its own place, of which there are few
+   * @param keepPermit whether it keeps its batch permit while it waits, since its reply is large
    */
   private Future<Boolean> announce(
-      ApiCall call, Answer answer, Accepted accepted, int waitMillis, boolean keepPlace) {
+      ApiCall call, Answer answer, Accepted accepted, int waitMillis, boolean keepPermit) {
     long first = accepted.first();
     call.setReplyHeader("idempotent-replayed", Boolean.toString(accepted.repeated()));
     call.transport().sendAhead(ApiProtocol.LINE_ACCEPTED, accepted);
@@ -166,8 +166,8 @@ public record RevokeEndpoints(
       meters.accepted((int) (accepted.last() - first + 1), call.elapsedNanos());
       var _ = completion.thenRun(() -> meters.completed(call.elapsedNanos()));
     }
-    // With no room to wait, the revoke still stands, and the reply says that it is pending.
-    int allowedMillis = keepPlace || call.tryToWait() ? waitMillis : 0;
+    // If too many are waiting, the revoke still stands, and the reply says that it is pending.
+    int allowedMillis = keepPermit || call.tryToWait() ? waitMillis : 0;
     return receipts
         .heldIfRepeated(call, accepted.repeated(), answer.getEvent())
         .compose(_ -> HistoryReader.within(call, allowedMillis, completion));

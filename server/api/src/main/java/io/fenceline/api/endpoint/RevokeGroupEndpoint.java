@@ -45,7 +45,7 @@ public record RevokeGroupEndpoint(
     return call.body()
         .compose(body -> {
           List<RevokeRequest> revokes = RequestReader.group(body);
-          call.standFor(revokes.size());
+          call.countAs(revokes.size());
           if (!call.tryToHold((long) BYTES_PER_REVOKE * revokes.size())) {
             throw call.noMemory();
           }
@@ -60,6 +60,7 @@ public record RevokeGroupEndpoint(
     List<Answer> answers = whole.getEachList();
     List<GroupReplies.Outcome> outcomes = new ArrayList<>(answers.size());
     Wait wait = new Wait(this, call);
+    long elapsedNanos = call.elapsedNanos();
     for (int i = 0; i < answers.size(); i++) {
       Answer answer = answers.get(i);
       if (answer.hasRejection()) {
@@ -69,7 +70,7 @@ public record RevokeGroupEndpoint(
         outcomes.add(
             new GroupReplies.Outcome(
                 RevokeReplies.accepted(answer, revokes.get(i).getTargetsList()), null));
-        wait.add(answer.getFirstPosition(), answer.getRepeated());
+        wait.add(answer.getFirstPosition(), answer.getRepeated(), elapsedNanos);
       }
     }
     call.transport().sendAhead(ApiProtocol.LINE_ACCEPTED, new GroupReplies.Outcomes(outcomes));
@@ -91,16 +92,16 @@ public record RevokeGroupEndpoint(
       this.history = api.receipts.history();
     }
 
-    void add(long id, boolean isRepeat) {
+    void add(long id, boolean isRepeat, long elapsedNanos) {
       if (open.add(id) && isRepeat) {
         repeated.add(id);
       }
       if (!isRepeat) {
-        api.meters.accepted(1, call.elapsedNanos());
+        api.meters.accepted(1, elapsedNanos);
       }
     }
 
-    /** With no place among the waits, the revokes still stand, and the caller asks again. */
+    /** If too many are waiting, the revokes still stand, and the caller asks again. */
     Future<Reply> start(long event) {
       int waitMillis = call.tryToWait() ? call.parameters().waitMillis() : 0;
       endNanos = System.nanoTime() + MILLISECONDS.toNanos(waitMillis);
@@ -128,10 +129,11 @@ public record RevokeGroupEndpoint(
     }
 
     private Future<Reply> send(List<Receipt> complete, boolean waitOn) {
+      long elapsedNanos = call.elapsedNanos();
       for (Receipt receipt : complete) {
         open.remove(receipt.id());
         if (!repeated.remove(receipt.id())) {
-          api.meters.completed(call.elapsedNanos());
+          api.meters.completed(elapsedNanos);
         }
       }
       GroupReplies.Receipts line = GroupReplies.Receipts.of(complete);

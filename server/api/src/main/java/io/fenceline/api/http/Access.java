@@ -23,7 +23,7 @@ public record Access(Tokens tokens, Service service, CredentialReport report) {
   private static final String BEARER = "Bearer ";
 
   /** How long after a withdrawal a call that was already open may still be answered. */
-  private static final long VOUCHED_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long CONFIRMED_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** Returns the caller's token, or null if the endpoint needs none. Throws a refusal. */
   @Nullable Token check(Endpoint endpoint, @Nullable String authorization) {
@@ -70,7 +70,7 @@ public record Access(Tokens tokens, Service service, CredentialReport report) {
 
   /** Completes once a part of a reply may be sent ahead of the rest. */
   public Future<Void> confirm(ApiCall call) {
-    if (call.isVouchedForWithin(VOUCHED_NANOS)) {
+    if (call.isConfirmedWithin(CONFIRMED_NANOS)) {
       return Future.succeededFuture();
     }
     return call.await(service.catchUp())

@@ -12,7 +12,7 @@ import java.util.concurrent.Semaphore;
  * excess away at once.
  */
 public final class Admission {
-  private final Map<RequestKind, Semaphore> places = new EnumMap<>(RequestKind.class);
+  private final Map<RequestKind, Semaphore> permits = new EnumMap<>(RequestKind.class);
   final ByteBudget calls;
 
   /** Apart from the rest, so that a flood of batches leaves room for single revokes. */
@@ -22,11 +22,11 @@ public final class Admission {
     calls = new ByteBudget(limits.callBytes());
     batches = new ByteBudget(limits.batchBytes());
     for (RequestKind kind : RequestKind.values()) {
-      places.put(kind, new Semaphore(kind.maxOpen));
+      permits.put(kind, new Semaphore(kind.maxOpen));
     }
   }
 
-  /** Takes so many places, or throws a refusal with a retry hint. */
+  /** Takes so many permits, or throws a refusal with a retry hint. */
   void enter(RequestKind kind, int count) {
     if (kind.yieldsToRevokes && revokesAreQueuing()) {
       throw OVERLOADED.retryAfter(kind.retryMillis, "revokes are queuing, and they go first");
@@ -40,15 +40,15 @@ public final class Admission {
   }
 
   boolean tryEnter(RequestKind kind, int count) {
-    return placesOf(kind).tryAcquire(count);
+    return permitsOf(kind).tryAcquire(count);
   }
 
   void leave(RequestKind kind, int count) {
-    placesOf(kind).release(count);
+    permitsOf(kind).release(count);
   }
 
   int open(RequestKind kind) {
-    return kind.maxOpen - placesOf(kind).availablePermits();
+    return kind.maxOpen - permitsOf(kind).availablePermits();
   }
 
   private boolean revokesAreQueuing() {
@@ -56,7 +56,7 @@ public final class Admission {
         || open(RequestKind.REVOKE_BATCH) > RequestKind.REVOKE_BATCH.maxOpen / 2;
   }
 
-  private Semaphore placesOf(RequestKind kind) {
-    return requireNonNull(places.get(kind));
+  private Semaphore permitsOf(RequestKind kind) {
+    return requireNonNull(permits.get(kind));
   }
 }

@@ -30,12 +30,12 @@ public final class ApiCall {
   private final boolean keepsConnection;
   private final long arrivedNanos = Clock.system().bootNanos();
   private RequestKind kind;
-  private int places = 1;
+  private int permits = 1;
   private boolean confirmed;
   private long heldBytes;
   private long heldBodyBytes;
 
-  /** Takes a place among {@code kind} and some memory, which {@link #leave} gives back. */
+  /** Takes a permit among {@code kind} and some memory, which {@link #leave} gives back. */
   ApiCall(
       CallTransport transport,
       @Nullable Token token,
@@ -51,9 +51,9 @@ public final class ApiCall {
     String caller = token == null ? "" : token.id();
     account = admission.calls.of(caller);
     bodyAccount = kind.isBatch() ? admission.batches.of(caller) : account;
-    admission.enter(kind, places);
+    admission.enter(kind, permits);
     if (token != null && !tryToHold(transport.overheadBytes())) {
-      admission.leave(kind, places);
+      admission.leave(kind, permits);
       throw noMemory();
     }
     // A stream is as busy as the calls on it.
@@ -63,7 +63,7 @@ public final class ApiCall {
     }
   }
 
-  /** A further call under the same token and parameters, with a place of its own. */
+  /** A further call under the same token and parameters, with a permit of its own. */
   ApiCall another(CallTransport next, RequestKind kind) {
     return new ApiCall(next, token, parameters, admission, kind);
   }
@@ -94,7 +94,7 @@ public final class ApiCall {
   }
 
   /** Whether the majority has shown the token to be good at a moment no longer ago than this. */
-  boolean isVouchedForWithin(long nanos) {
+  boolean isConfirmedWithin(long nanos) {
     return confirmed && Clock.system().bootNanos() - arrivedNanos < nanos;
   }
 
@@ -155,7 +155,7 @@ public final class ApiCall {
     return Future.fromCompletionStage(result, loop);
   }
 
-  /** Runs the rest of a call when it is its receipts' turn. */
+  /** Queues the rest of a call with the work on receipts, which acceptances overtake. */
   public Future<Reply> paced(Supplier<Future<Reply>> rest) {
     Promise<Void> turn = Promise.promise();
     Future<Reply> reply = turn.future().compose(_ -> rest.get());
@@ -168,24 +168,24 @@ public final class ApiCall {
     return await(CompletableFuture.supplyAsync(work, workers));
   }
 
-  /** Takes further places, for a call that stands for so many, or throws if there are none. */
-  public void standFor(int calls) {
-    admission.enter(kind, calls - places);
-    places = calls;
+  /** Takes a permit for each revoke of a group, or throws if there are none. */
+  public void countAs(int calls) {
+    admission.enter(kind, calls - permits);
+    permits = calls;
   }
 
-  /** Gives up this request's place for one among {@code other}, or throws if there is none. */
+  /** Gives up this request's permit for one among {@code other}, or throws if there is none. */
   public void become(RequestKind other) {
-    admission.enter(other, places);
-    admission.leave(kind, places);
+    admission.enter(other, permits);
+    admission.leave(kind, permits);
     kind = other;
   }
 
-  /** Gives up this request's place for one among those that wait, if there is one. */
+  /** Gives up this request's permit for one among those that wait, if there is one. */
   public boolean tryToWait() {
-    boolean taken = admission.tryEnter(RequestKind.WAIT, places);
+    boolean taken = admission.tryEnter(RequestKind.WAIT, permits);
     if (taken) {
-      admission.leave(kind, places);
+      admission.leave(kind, permits);
       kind = RequestKind.WAIT;
     }
     return taken;
@@ -197,6 +197,6 @@ public final class ApiCall {
     if (keepsConnection) {
       transport.connection().callEnded();
     }
-    admission.leave(kind, places);
+    admission.leave(kind, permits);
   }
 }

@@ -57,7 +57,7 @@ public final class Dispatcher {
       RequestFields parameters = parameters(request, endpoint);
       run(endpoint, new ApiCall(http, token, parameters, admission, endpoint.kind()), http);
     } catch (RuntimeException e) {
-      var _ = sendUnpaid(http, label, refusal(request, label, e));
+      var _ = sendUncharged(http, label, refusal(request, label, e));
     }
   }
 
@@ -68,7 +68,7 @@ public final class Dispatcher {
         request.decoderResult().cause() instanceof TooLongFrameException
             ? TOO_LARGE.because("the request line or the headers are too long")
             : INVALID.because("that is not valid HTTP");
-    sendUnpaid(http, NO_ENDPOINT, Reply.of(why.problem()))
+    sendUncharged(http, NO_ENDPOINT, Reply.of(why.problem()))
         .onComplete(_ -> request.connection().close());
   }
 
@@ -76,15 +76,15 @@ public final class Dispatcher {
     String label = endpoint.label();
     access
         .serve(endpoint, call)
-        .map(reply -> paidFor(call, reply))
+        .map(reply -> chargedToToken(call, reply))
         .otherwise(cause -> refusal(http.request(), label, cause))
         .compose(
-            reply -> call.hasToken() ? send(http, label, reply) : sendUnpaid(http, label, reply))
+            reply -> call.hasToken() ? send(http, label, reply) : sendUncharged(http, label, reply))
         .onComplete(_ -> call.leave());
   }
 
   /** The request may have taken effect by now, so this is not a refusal for overload. */
-  private static Reply paidFor(ApiCall call, Reply reply) {
+  private static Reply chargedToToken(ApiCall call, Reply reply) {
     if (call.hasToken() && reply.isLarge() && !call.tryToHold(reply)) {
       throw UNAVAILABLE.retryAfter(
           NO_MEMORY_RETRY_MILLIS,
@@ -94,7 +94,7 @@ public final class Dispatcher {
   }
 
   /** For a reply that no token's share of memory covers. */
-  private Future<Void> sendUnpaid(HttpTransport http, String label, Reply reply) {
+  private Future<Void> sendUncharged(HttpTransport http, String label, Reply reply) {
     Future<Void> sent = send(http, label, reply);
     if (!sent.isComplete()) {
       ApiConnection connection = http.connection();

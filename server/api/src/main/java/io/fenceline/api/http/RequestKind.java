@@ -14,7 +14,7 @@ public enum RequestKind {
   RECEIPT(4_096, 0, 100, false),
   /** A request that only waits for completion has left its first kind for this one. */
   WAIT(65_536, 0, 250, false),
-  /** Each call on a stream takes a place of its own kind as well. */
+  /** Each call on a stream takes a permit of its own kind as well. */
   STREAM(16_384, 0, 100, false),
   GRANT(1_024, RequestKind.SMALL, 100, true),
   GRANT_BATCH(16, RequestKind.LARGE, 50, true),

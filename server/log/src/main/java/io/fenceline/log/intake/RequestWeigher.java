@@ -22,24 +22,24 @@ public final class RequestWeigher {
 
   private static final int BYTES_PER_ITEM = 256;
 
-  private final RequestCosts loads;
+  private final RequestCosts costs;
   private final Intake intake;
 
   /** What unanswered grant requests may add to patients' rows, which the ledger does not show. */
   private final Map<String, Integer> growing = new HashMap<>();
 
-  public RequestWeigher(RequestCosts loads, Intake intake) {
-    this.loads = loads;
+  public RequestWeigher(RequestCosts costs, Intake intake) {
+    this.costs = costs;
     this.intake = intake;
   }
 
   public void offer(Request request, Consumer<Reply> reply, long nowNanos) {
-    Rejection excess = RequestCosts.excess(loads.of(request, Map.of()));
+    Rejection excess = RequestCosts.excess(costs.of(request, Map.of()));
     if (excess != null) {
       reply.accept(Reply.newBuilder().setRejection(excess).build());
       return;
     }
-    long load = Math.min(loads.of(request, growing), Limits.REQUEST_LOAD);
+    long load = Math.min(costs.of(request, growing), Limits.REQUEST_LOAD);
     int items = Math.max(Requests.targets(request).size(), (int) load / RequestCosts.OF_AN_ITEM);
     int weight = ENTRY_WEIGHT + Math.max(items, request.getSerializedSize() / BYTES_PER_ITEM);
     Consumer<Reply> answer = request.hasGrant() ? growingUntil(request.getGrant(), reply) : reply;

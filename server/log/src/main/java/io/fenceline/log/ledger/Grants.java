@@ -25,17 +25,17 @@ final class Grants {
   private final Epochs epochs;
   private final HeadRow.Builder head;
   private final Apps apps;
-  private final RequestCosts loads;
+  private final RequestCosts costs;
   private final EndDates ends;
   private long grantedAgain;
 
-  Grants(Rows rows, Epochs epochs, RequestCosts loads, EndDates ends) {
+  Grants(Rows rows, Epochs epochs, RequestCosts costs, EndDates ends) {
     this.ends = ends;
     this.rows = rows;
     this.epochs = epochs;
     this.head = epochs.head();
     this.apps = epochs.apps();
-    this.loads = loads;
+    this.costs = costs;
   }
 
   /** Rises whenever a grant that had ended is granted again. It is not stored. */
@@ -88,7 +88,7 @@ final class Grants {
         states.add(granted ? state : state.toBuilder().clearTicket().clearEndsMicros().build());
       }
     }
-    patients.distinct().stream().filter(Patient::hasGrown).forEach(loads::record);
+    patients.distinct().stream().filter(Patient::hasGrown).forEach(costs::record);
     patients.write();
     return states;
   }

@@ -76,7 +76,7 @@ public final class Ledger {
   private final StoredCells cells;
   private final RecentRevokes recent;
   private final Apps apps;
-  private final RequestCosts loads;
+  private final RequestCosts costs;
   private final Epochs epochs;
   private final EndDates ends;
   private final Grants grants;
@@ -115,10 +115,10 @@ public final class Ledger {
     settings = new Settings(rows);
     recent = new RecentRevokes(retention.recentRevokes(), head.getPosition(), head.getDigest());
     apps = new Apps(rows, stamps);
-    loads = new RequestCosts(rows);
+    costs = new RequestCosts(rows);
     epochs = new Epochs(head, apps, cells, new EarlyRevokes(rows), stamps);
     ends = new EndDates(rows, epochs);
-    grants = new Grants(rows, epochs, loads, ends);
+    grants = new Grants(rows, epochs, costs, ends);
     revokes = new Revokes(rows, epochs, recent);
     version1 = new Version1Requests(rows, epochs, recent);
     keys = new IdempotencyKeys(rows, head, retention.idempotencyKeys());
@@ -161,7 +161,7 @@ public final class Ledger {
     Request request = entry.getRequest().getRequest();
     return asOf == null || !Requests.revokes(request)
         ? ReadAhead.NONE
-        : ReadAhead.of(request, rows, apps, loads, keys, asOf);
+        : ReadAhead.of(request, rows, apps, costs, keys, asOf);
   }
 
   /**
@@ -204,7 +204,7 @@ public final class Ledger {
   /** Answers a read from the state as it is. Only once {@link #isUpgraded}. */
   public Answer read(Request request) {
     Answer.Builder answer = Answer.newBuilder();
-    Rejection excess = RequestCosts.excess(loads.of(request, Map.of()));
+    Rejection excess = RequestCosts.excess(costs.of(request, Map.of()));
     if (excess != null) {
       answer.setRejection(excess);
     } else if (request.hasLookup()) {
@@ -259,7 +259,7 @@ public final class Ledger {
   }
 
   public RequestCosts loads() {
-    return loads;
+    return costs;
   }
 
   /** A copy of the positions that are not sealed. */
@@ -318,7 +318,7 @@ public final class Ledger {
       return;
     }
     head.setCalledThrough(calledThrough());
-    Version2Rows.upgrade(rows, epochs, loads);
+    Version2Rows.upgrade(rows, epochs, costs);
     if (founded()) {
       stamps.deferTags();
     }
@@ -362,7 +362,7 @@ public final class Ledger {
         ordered.getOrdered(), registry.tables(), () -> Version2Rows.highestStamp(epochs));
     Request request = ordered.getRequest();
     // The leader has weighed it, but an earlier leader's entries may have made its rows larger.
-    Rejection excess = RequestCosts.excess(loads.of(request, Map.of()));
+    Rejection excess = RequestCosts.excess(costs.of(request, Map.of()));
     if (excess != null) {
       answer.setRejection(excess);
       return;

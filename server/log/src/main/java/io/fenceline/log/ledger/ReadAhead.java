@@ -46,14 +46,14 @@ public final class ReadAhead {
 
   /** Reads the rows, but for large ones, which a request may name many times. */
   static ReadAhead of(
-      Request request, Rows rows, Apps apps, RequestCosts loads, IdempotencyKeys keys, AsOf asOf) {
+      Request request, Rows rows, Apps apps, RequestCosts costs, IdempotencyKeys keys, AsOf asOf) {
     List<Target> targets = Requests.targets(request);
     ReadAhead ahead = new ReadAhead(targets.size(), asOf);
     IntStream.range(0, Math.ceilDiv(targets.size(), SLICE))
         .parallel()
         .forEach(slice -> {
           for (int i = slice * SLICE; i < Math.min(targets.size(), (slice + 1) * SLICE); i++) {
-            if (!loads.mayBeLarge(targets.get(i).getPatient())) {
+            if (!costs.mayBeLarge(targets.get(i).getPatient())) {
               ahead.read(i, targets.get(i), rows, apps);
             }
             if (request.hasGroup()) {

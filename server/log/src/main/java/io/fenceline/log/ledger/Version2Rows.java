@@ -24,7 +24,7 @@ final class Version2Rows {
         + IntStream.range(0, apps.count()).map(apps::revokes).max().orElse(0);
   }
 
-  static void upgrade(Rows rows, Epochs epochs, RequestCosts loads) {
+  static void upgrade(Rows rows, Epochs epochs, RequestCosts costs) {
     Apps apps = epochs.apps();
     Map<String, Patient> moved = new LinkedHashMap<>();
     rows.scanNamed(
@@ -38,14 +38,14 @@ final class Version2Rows {
           }
           String canonical = Texts.canonical(name);
           if (canonical.equals(name)) {
-            loads.record(name, RequestCosts.of(row.getGrantsCount(), scopeBytes));
+            costs.record(name, RequestCosts.of(row.getGrantsCount(), scopeBytes));
           } else {
             moved.computeIfAbsent(canonical, _ -> read(rows, canonical)).absorb(row);
             rows.delete(Rows.key(Rows.PATIENT, name));
           }
         });
     for (Patient patient : moved.values()) {
-      loads.record(patient);
+      costs.record(patient);
       rows.add(patient.row());
     }
   }

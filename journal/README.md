@@ -32,6 +32,8 @@ changes, so their figures are of the commit that they name, and their class name
 - [http-api](http-api.md): One request reports both acceptance and completion, and bodies are strict.
 - [call-streams](call-streams.md): Single calls travel as lines of one open request.
 - [gathering-revokes](gathering-revokes.md): Single revokes that arrive together share one log entry.
+- [linearizable-reads](linearizable-reads.md): Reads wait for a majority's heartbeats, and write nothing.
+- [revoke-rates](revoke-rates.md): What limits single and batch revokes a second, and who gives way under overload.
 - [receipt-bursts](receipt-bursts.md): Sending receipts is paced, so that acceptances overtake them.
 - [api-memory](api-memory.md): The API limits bytes as well as requests, for each token.
 - [what-a-revoke-ended](what-a-revoke-ended.md): Every revoke counts and signs the live grants that it ended.

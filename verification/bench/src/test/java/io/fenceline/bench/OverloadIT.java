@@ -31,10 +31,20 @@ class OverloadIT {
         .containsExactly(BareCaller.DONE, BareCaller.REFUSED);
     assertThat(report.at("/singles/done/calls").asInt()).isEqualTo(5 * 200);
     assertThat(report.at("/singles/done/ms/max").asDouble()).isLessThan(5_000);
-    assertThat(report.get("grants").fieldNames())
-        .toIterable()
-        .isSubsetOf(BareCaller.DONE, BareCaller.REFUSED);
+    for (String other : List.of("grants", "lookups")) {
+      assertThat(report.get(other).fieldNames())
+          .toIterable()
+          .isSubsetOf(BareCaller.DONE, BareCaller.REFUSED);
+      assertThat(refusedShare(report.get(other)))
+          .as("%s give way to batches of revokes", other)
+          .isGreaterThanOrEqualTo(refusedShare(report.get("batches")));
+    }
     assertThat(report.get("looks_without_lease").asInt()).isZero();
+  }
+
+  private static double refusedShare(JsonNode outcomes) {
+    double refused = outcomes.path(BareCaller.REFUSED).path("calls").asInt();
+    return refused / (refused + outcomes.path(BareCaller.DONE).path("calls").asInt());
   }
 
   private JsonNode run() throws Exception {

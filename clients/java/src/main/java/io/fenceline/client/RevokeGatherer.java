@@ -9,15 +9,12 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Puts single revokes into groups, each of which is one call. It never waits for more to come: a
  * group is whatever was asked for while the lane's thread was busy.
  */
 final class RevokeGatherer {
-  private static final long RUN_GAP_NANOS = 10_000;
-
   private final Lane lane;
   private final Context loop;
   private final int capacity;
@@ -63,24 +60,13 @@ final class RevokeGatherer {
     }
   }
 
-  /** A caller that is in the middle of a run of revokes is given a moment to go on. */
-  private @Nullable SingleRevoke nextOfRun() {
-    SingleRevoke next = waiting.poll();
-    for (long start = System.nanoTime();
-        next == null && System.nanoTime() - start < RUN_GAP_NANOS;
-        next = waiting.poll()) {
-      Thread.onSpinWait();
-    }
-    return next;
-  }
-
   /** One group a task, so that the first is on its way while the next is written. */
   private void sendGroup() {
     List<SingleRevoke> group = new ArrayList<>();
     int bytes = 0;
     while (group.size() < ApiProtocol.MAX_GROUP
         && bytes < ApiProtocol.MAX_SMALL_BODY_BYTES * 7 / 8) {
-      SingleRevoke next = group.size() < 2 ? waiting.poll() : nextOfRun();
+      SingleRevoke next = waiting.poll();
       if (next == null) {
         break;
       }

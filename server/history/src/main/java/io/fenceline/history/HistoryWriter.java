@@ -92,7 +92,8 @@ final class HistoryWriter {
     capacity.acquireUninterruptibly(weight);
     Queue<List<Event>> queue = queued;
     queue.add(own);
-    var _ = submit(() -> orStop(() -> write(queue))).whenComplete((_, _) -> capacity.release(weight));
+    var _ =
+        submit(() -> orStop(() -> write(queue))).whenComplete((_, _) -> capacity.release(weight));
   }
 
   CompletableFuture<Void> save(Path snapshot) {

@@ -43,7 +43,11 @@ final class SetClause {
     }
     int i = set;
     do {
-      i = skipValue(tokens, readColumns(tokens, i + 1), oldRow);
+      int start = i + 1;
+      i = skipValue(tokens, readColumns(tokens, start), oldRow);
+      if (keepsTickets(tokens.subList(start, Math.min(i, tokens.size())), oldRow)) {
+        assigned.remove(TicketsColumn.NAME);
+      }
     } while (SqlText.at(tokens, i).equals(","));
   }
 
@@ -69,7 +73,20 @@ final class SetClause {
         .toList();
   }
 
-  /** Reads {@code a} or {@code (a, b)}, and passes over a part such as {@code a[1]}. */
+  /** Whether it is {@code tickets = tickets}, which says nothing about the new values. */
+  private static boolean keepsTickets(List<String> assignment, Set<String> oldRow) {
+    List<String> words =
+        assignment.stream()
+            .map(SqlText::unquoted)
+            .filter(word -> !word.equals(".") && !oldRow.contains(word))
+            .toList();
+    return words.equals(List.of(TicketsColumn.NAME, "=", TicketsColumn.NAME));
+  }
+
+  /**
+   * Reads {@code a} or {@code (a, b)}. It passes over a part of a column, such as {@code a[1]}, or
+   * {@code lower(a)} in an upsert's key.
+   */
   private int readColumns(List<String> tokens, int start) {
     if (!SqlText.at(tokens, start).equals("(")) {
       if (SqlText.at(tokens, start + 1).equals("=")) {
@@ -77,15 +94,17 @@ final class SetClause {
       }
       return start + 1;
     }
-    int i = start;
-    do {
-      i++;
-      if (Set.of(",", "(").contains(tokens.get(i - 1))
+    int i = start + 1;
+    for (int depth = 1; depth > 0 && i < tokens.size(); i++) {
+      String token = tokens.get(i);
+      if (depth == 1
+          && Set.of(",", "(").contains(tokens.get(i - 1))
           && Set.of(",", ")").contains(SqlText.at(tokens, i + 1))) {
-        assigned.add(SqlText.unquoted(tokens.get(i)));
+        assigned.add(SqlText.unquoted(token));
       }
-    } while (i < tokens.size() && !tokens.get(i).equals(")"));
-    return i + 1;
+      depth += token.equals("(") ? 1 : token.equals(")") ? -1 : 0;
+    }
+    return i;
   }
 
   /** Returns the index of the token that ends the value. */

@@ -15,11 +15,14 @@ import org.jspecify.annotations.Nullable;
  * tables found here are admitted, so the server refuses a protected table that this overlooks.
  */
 final class SqlText {
-  /** Comments and strings, which are passed over; then names, numbers and the marks that matter. */
+  /**
+   * Comments, strings and operators that only look like {@code =}, which are passed over; then
+   * names, numbers and the marks that matter.
+   */
   private static final Pattern TOKEN =
       Pattern.compile(
           """
-          --[^\\n]*+ | /\\*.*?\\*/ | [eE]'(?:[^'\\\\]++|\\\\.|'')*+' | '[^']*+'
+          --[^\\n]*+ | /\\*.*?\\*/ | [eE]'(?:[^'\\\\]++|\\\\.|'')*+' | '[^']*+' | [<>!]= | =>
           | \\$(?<tag>(?:[\\p{L}_]\\w*+)?)\\$.*?\\$\\k<tag>\\$
           | (?<token>(?:"[^"]*+")++ | [\\p{L}_][\\p{L}\\w$]*+ | \\d[\\w.]*+ | [(),;.*?=\\[\\]])
           """,

@@ -60,6 +60,8 @@ class UpdatesIT extends Database {
         "UPDATE r AS a SET secret = 'new', other = a.secret, tickets = $T WHERE id = 1",
         "UPDATE r SET (secret, other, tickets) = (CASE WHEN true THEN other END, '', $T) WHERE id = 1",
         "UPDATE r SET secret = 'new', other = 'new', tickets = $T",
+        "UPDATE r SET secret = 'new', other = 'new', tickets = $T WHERE id >= 0",
+        "UPDATE r SET secret = 'new', other = 'new', tickets = $T WHERE id != 0",
         "UPDATE r SET secret = 'new', other = r::text, tickets = $T WHERE id = 1",
         "UPDATE r a SET secret = 'new', other = to_jsonb(a.*), tickets = $T WHERE id = 1",
         "MERGE INTO r USING (VALUES (1)) v(n) ON id = n WHEN MATCHED THEN UPDATE SET tickets = $T"
@@ -107,6 +109,33 @@ class UpdatesIT extends Database {
     cluster.revoke(patient, "old");
     assertUnchecked(
         "INSERT INTO r VALUES (1, NULL, 'new', $T) ON CONFLICT (id) DO UPDATE SET " + set);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"(doc ->> 'id')", "jsonb_extract_path_text(doc, 'id')"})
+  void anUpsertThatMatchesOnPartOfAColumnDoesNotReviveTheRest(String key) throws Exception {
+    postgres.execute(
+        """
+        DROP TABLE r;
+        CREATE TABLE r (doc jsonb, other text, tickets text[] NOT NULL);
+        CREATE UNIQUE INDEX ON r (%s);
+        GRANT SELECT, INSERT, UPDATE ON r TO component;
+        INSERT INTO r VALUES ('{"id": 1, "secret": "old"}', 'old', '{%s}')
+        """
+            .formatted(key, old));
+    postgres.protect("component", "r");
+    cluster.revoke(patient, "old");
+    assertUnchecked(
+        "INSERT INTO r VALUES ('{\"id\": 1}', 'new', $T) ON CONFLICT (%s) DO UPDATE".formatted(key)
+            + " SET other = excluded.other, tickets = excluded.tickets");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tickets", "r.tickets"})
+  void newValuesDieWithTheirGrantThoughTheRowIsGivenItsOwnTickets(String value) throws Exception {
+    run("UPDATE r SET other = 'new', tickets = " + value + " WHERE id = 1");
+    cluster.revoke(patient, "fresh");
+    assertThat(run("SELECT * FROM r", old)).isEmpty();
   }
 
   @Test

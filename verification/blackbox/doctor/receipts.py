@@ -13,6 +13,11 @@ def receipt_that_stays_open(record: Record) -> None:
     pick(record, "receipt")["state"] = "pending"
 
 
+@breaks("recovers")
+def load_that_a_stall_cut_short(record: Record) -> None:
+    record.events["not-begun"].append({"is": "not-begun"})
+
+
 @breaks("stable")
 def receipt_that_changed(record: Record) -> None:
     pick(record, "seen")["whole"] = "another"

@@ -10,6 +10,8 @@ from .record import NEVER, Json, Key, Record, Violation, key_of
 
 def stored_once(record: Record) -> Iterator[Violation]:
     owners: dict[int, str] = {}
+    if skipped := len(record.events["not-begun"]):
+        yield Violation("recovers", f"the load fell so far behind that {skipped} calls were not begun")
     for key, attempts in record.attempts.items():
         answers = [attempt for attempt in attempts if attempt["status"] == 200]
         if not answers:

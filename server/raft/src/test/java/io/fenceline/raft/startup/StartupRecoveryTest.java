@@ -28,7 +28,7 @@ class StartupRecoveryTest {
         gates -> {
           for (Node node : survivors(gates)) {
             for (int again = 0; again < 2; again++) {
-              fatalErrors(node, how);
+              halt(node, how);
               node.start();
               assertThat(gates.commitsWithin(A_WHILE_MILLIS)).isTrue();
             }
@@ -43,7 +43,7 @@ class StartupRecoveryTest {
         size,
         gates -> {
           List<Node> survivors = survivors(gates);
-          survivors.forEach(node -> fatalErrors(node, how));
+          survivors.forEach(node -> halt(node, how));
           survivors.forEach(Node::start);
           assertThat(gates.commitsWithin(A_WHILE_MILLIS)).isTrue();
         });
@@ -68,7 +68,7 @@ class StartupRecoveryTest {
         5,
         gates -> {
           Node node = gates.nodes.getFirst();
-          fatalErrors(node, "reboot");
+          halt(node, "reboot");
           node.start();
           gates.run(5 + gates.random.nextInt(15));
           node.crash();
@@ -84,7 +84,7 @@ class StartupRecoveryTest {
         size,
         gates -> {
           List<Node> survivors = survivors(gates);
-          survivors.forEach(node -> fatalErrors(node, "power cut"));
+          survivors.forEach(node -> halt(node, "power cut"));
           Node first = survivors.getFirst();
           first.start();
           first.run.trustAsked = true;
@@ -99,7 +99,7 @@ class StartupRecoveryTest {
           assertThat(gates.commitsWithin(A_WHILE_MILLIS)).isTrue();
           assertThat(first.run.trustAnswer).isEmpty();
 
-          fatalErrors(first, "power cut");
+          halt(first, "power cut");
           first.start();
           assertThat(gates.commitsWithin(A_WHILE_MILLIS)).isFalse();
         });
@@ -117,12 +117,12 @@ class StartupRecoveryTest {
           List<Node> pair = gates.nodes.subList(3, 5);
           pair.forEach(lost -> lost.side = 1);
           gates.run(A_WHILE_MILLIS);
-          fatalErrors(node, "reboot");
+          halt(node, "reboot");
           Disk copy = node.disk;
           node.start();
           assertThat(gates.commitsWithin(A_WHILE_MILLIS)).isTrue();
 
-          fatalErrors(node, how);
+          halt(node, how);
           node.replaceDisk(copy);
           node.side = 1;
           node.start();
@@ -191,8 +191,7 @@ class StartupRecoveryTest {
       return;
     }
     if (node.run != null) {
-      fatalErrors(
-          node, List.of("crash", "stop", "reboot", "reboot", "power cut").get(random.nextInt(5)));
+      halt(node, List.of("crash", "stop", "reboot", "reboot", "power cut").get(random.nextInt(5)));
       copies.add(node.disk);
     }
     long lost = gates.nodes.stream().filter(each -> each.lost && each != node).count();
@@ -206,7 +205,7 @@ class StartupRecoveryTest {
     }
   }
 
-  private static void fatalErrors(Node node, String how) {
+  private static void halt(Node node, String how) {
     switch (how) {
       case "crash", "power cut" -> node.crash();
       default -> node.stop();

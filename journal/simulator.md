@@ -70,8 +70,8 @@ early receipt, which teaches people to dismiss one. A fault aimed at the case (b
 
 **There was a second such case,** which I had not looked for. Seed 5002047 (one of 3,200) put a *table* back by 22 ms, just after a revoke. No guard had looked
 since, so one started a revoked effect 31 ms after the seal, and the agent noticed 36 ms after the rollback. While every guard was woken for every revoke, its acknowledged
-position gave that away; [scanning](scanning-slots.md) lost this, and nothing said so. It is outside the assumptions, as the slot's case is. The manual now states it, and the judge
-excuses exactly it. The product could close it if the agent wrote the table's position into each slot as it scans. That adds a write to every guard's memory to each feed, and was not tried.
+position gave that away; [scanning](scanning-slots.md) lost this, and nothing said so. At first the manual stated it and the judge excused it (c2386fa6), which was wrong: the
+product could be mended, and 0.1.0 did not have the fault. The agent now writes the table's position into each slot before it scans, one store a guard, and the excuse is gone.
 
 My first form took an effect as hidden if the slot's count had fallen below the effect's. A busy guard shows effects in side lanes that leave that count
 as it is, so effects are now numbered by the simulator. It follows that the agent's having scanned such an effect does not help it notice.

@@ -20,9 +20,6 @@ final class Host {
   static final class TableFile {
     final Memory memory = Memory.allocate(TableLayout.bytesFor(MOST_GRANTS));
     final Milestones position = new Milestones();
-
-    /** When an older copy was first put in its place. */
-    long rolledBackNanos = Long.MAX_VALUE;
   }
 
   /** One guard's slot. The kernel holds a lock on it while its owner lives. */

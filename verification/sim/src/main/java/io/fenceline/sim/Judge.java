@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Holds what really happened against the promises. It uses none of the product's logic. */
 final class Judge {
-  static final String EXCUSED = "effects let through by a rollback that is not covered";
+  static final String EXCUSED = "effects hidden by the rollback that is not covered";
 
   private static final long PROMISE_NANOS = 5 * SECONDS;
 
@@ -167,12 +167,7 @@ final class Judge {
       unless(landed <= receipt.acceptedNanos + bound, LATE_EFFECT, () -> what + " by its receipt");
       if (landed > receipt.sealedNanos) {
         unless(
-            beganOnOldTable(effect, revoke)
-                || effect
-                    .by
-                    .slot
-                    .rollbacks()
-                    .excuses(effect, revoke.acceptedNanos(), receipt.sealedNanos),
+            effect.by.slot.rollbacks().excuses(effect, revoke.acceptedNanos(), receipt.sealedNanos),
             EFFECT_AFTER_SEAL,
             () -> what + ", was sealed at " + format(receipt.sealedNanos));
         tally.add(EXCUSED);
@@ -267,17 +262,6 @@ final class Judge {
     return revoke.position() <= world.receipts.count()
         ? world.receipts.get(revoke.position())
         : null;
-  }
-
-  /**
-   * Whether a rollback had taken the revoke out of the table, to a state that the guard last saw.
-   */
-  private static boolean beganOnOldTable(Effect effect, Revoke revoke) {
-    return effect.by.file.rolledBackNanos <= effect.beganNanos
-        && effect.by.file.position.reachedBy(revoke.position(), effect.beganNanos)
-        && effect.position >= 0
-        && effect.position < revoke.position()
-        && !effect.by.seen.reachedBy(effect.position + 1, effect.beganNanos);
   }
 
   private long boundNanos() {

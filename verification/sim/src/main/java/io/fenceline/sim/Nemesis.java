@@ -288,11 +288,8 @@ final class Nemesis {
   }
 
   private void putBackTable(Host host, long ageNanos) {
-    Host.TableFile table = host.table;
-    if (table != null) {
-      putBack(table.memory, ageNanos);
-      time.after(
-          ageNanos, () -> table.rolledBackNanos = Math.min(table.rolledBackNanos, time.now()));
+    if (host.table != null) {
+      putBack(host.table.memory, ageNanos);
     }
   }
 

@@ -19,6 +19,7 @@ import io.fenceline.protocol.pb.Member;
 import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.Roster;
 import io.fenceline.protocol.pb.Silence;
+import java.lang.invoke.VarHandle;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -79,6 +80,8 @@ final class GuardSet {
         found.remove();
       } else {
         GuardState guard = new GuardState(found.id(), found, startNanos);
+        guard.announceScan(table.position());
+        VarHandle.fullFence();
         abortIf(guard.scanBlind(table, 0), guard);
         byId.put(found.id(), guard);
       }
@@ -97,6 +100,7 @@ final class GuardSet {
 
   void scan(Feed feed) throws DamagedFileException {
     Changes changes = new Changes(feed);
+    announceScan();
     for (GuardState guard : byId.values()) {
       abortIf(guard.scan(table, changes), guard);
     }
@@ -105,10 +109,18 @@ final class GuardSet {
   }
 
   void scanBlind(long after) throws DamagedFileException {
+    announceScan();
     for (GuardState guard : byId.values()) {
       abortIf(guard.scanBlind(table, after), guard);
     }
     table.verifyHeader();
+  }
+
+  /** An effect that the scan misses would otherwise pass on a table that has been rolled back. */
+  private void announceScan() {
+    long position = table.position();
+    byId.values().forEach(guard -> guard.announceScan(position));
+    VarHandle.fullFence();
   }
 
   /** A receipt waits for the abort, so this wake-up waits for nothing. */

@@ -96,6 +96,12 @@ final class GuardState {
     return found != null && gone == Cause.CAUSE_UNSPECIFIED;
   }
 
+  void announceScan(long position) {
+    if (found != null) {
+      found.slot().announceScan(position);
+    }
+  }
+
   /** Returns whether the guard has something to abort. */
   boolean scan(TableWriter table, Changes changes) {
     return withSlot(slot ->

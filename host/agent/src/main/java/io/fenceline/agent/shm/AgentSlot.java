@@ -147,6 +147,11 @@ public final class AgentSlot {
     return (int) (read(SlotLayout.entry(index), 1L << 31) - 1);
   }
 
+  /** From the next fence on, the guard starts nothing on a table that is older than this. */
+  public void announceScan(long tablePosition) {
+    CheckedWords.write(memory, SlotLayout.SCANNED, id, tablePosition);
+  }
+
   /** Grants a lease. The caller measured {@code leftNanos} after it read that request. */
   public void answer(long serial, long tablePosition, long leftNanos) {
     CheckedWords.write(memory, SlotLayout.ANSWER_POSITION, id, tablePosition);

@@ -41,9 +41,10 @@ final class GuardLease {
    */
   boolean fits(Table table) {
     // Each is read before the table, since both may rise meanwhile.
+    long least = Math.max(position, slot.scannedPosition());
     long seen = slot.acknowledged();
     return seen >= 0
-        && Math.max(position, seen) <= table.position()
+        && Math.max(least, seen) <= table.position()
         && serial <= table.leaseSerial()
         && recalledSerial.get() <= table.recalledSerial();
   }

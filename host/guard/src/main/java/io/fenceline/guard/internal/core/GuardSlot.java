@@ -157,6 +157,11 @@ public final class GuardSlot implements Entries {
             memory, SlotLayout.ANSWER_MICROS, salt, LeaseTerms.MAX_LEASE_MILLIS * 1_000L);
   }
 
+  /** The position that the table had reached when the agent last scanned, or -1. */
+  long scannedPosition() {
+    return CheckedWords.read(memory, SlotLayout.SCANNED, id, CheckedWords.MAX_VALUE);
+  }
+
   /** The position that the table had reached when the agent last answered, or -1. */
   long answerPosition() {
     return CheckedWords.read(memory, SlotLayout.ANSWER_POSITION, id, CheckedWords.MAX_VALUE);

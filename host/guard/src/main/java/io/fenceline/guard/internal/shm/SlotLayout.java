@@ -46,6 +46,9 @@ public final class SlotLayout {
   /** A plain count, which either side may raise. */
   static final long WAKE_COUNT = 144;
 
+  /** The table's position at the last scan. A guard that was not woken knows it only from here. */
+  public static final long SCANNED = 152;
+
   /** The incarnation of the last agent that served the slot, or 0 once one has given it up. */
   static final long SERVED_BY = 184;
 

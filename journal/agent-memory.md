@@ -35,3 +35,7 @@ puts `box-hosts`, with 200 hosts, at 80 GiB.
 
 Its first run, on 32 cores and 126 GiB, was void. All 200 hosts started at once, the load average passed 670, and the log nodes were not
 listening within the driver's minute. 77 GiB were in use by then, and rising. So hosts now start 16 at a time there.
+
+In the second run all 200 hosts came up in about 220 s, and all 400 components held a lease. The machine's memory in use peaked at 88.4 GiB, a tenth above the estimate.
+The run was cut off by its time limit during the warm-up, so it has no verdict, and the peak under the workload's traffic is not known. The load average
+was above 200 by then: cores, not memory, limit this workload.

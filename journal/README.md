@@ -102,6 +102,7 @@ changes, so their figures are of the commit that they name, and their class name
 
 - [lease-model](lease-model.md): The Spin model counts time left instead of reading clocks.
 - [simulator](simulator.md): The product's cores run on a fake consensus, network and clock.
+- [second-reading](second-reading.md): Which changed tests were weaker, and three faults in how updates are read.
 - [drill-effects](drill-effects.md): What counts as an effect in the drill, so that a late one shows.
 - [drill-faults](drill-faults.md): Each part of a drill derives its faults from the workload, and takes no commands.
 - [drill-checker](drill-checker.md): A separate checker judges what clients and stores saw.

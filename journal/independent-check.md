@@ -266,3 +266,78 @@ It was wide again from the first wrong clock on, so more than half of the receip
 
 Not in this run: a fleet that the leader feeds, which had only one-machine runs before the last changes; relays; membership changes, an upgrade or a restore; bundles, witnesses and end dates;
 interception, the sinks, the starter, Python and the other integrations; 4,000 processes, a queue of 2 million jobs, and a late import.
+
+## Operations, end dates and reads
+Run 11 left out most of what an operator does. The check, now in `verification/blackbox/`, has all of these. [The users' stacks](users-stacks.md) came at the same time.
+
+| added | how it is judged | what I weighed |
+| --- | --- | --- |
+| Receipts, searches and listings as reads | A receipt that is there, a 404 and a search's last page each limit the log's position, and go into the one order | The load's calls give up after 2 s, so none was waiting when a paused leader woke. Readers keep 24 open connections to each node, and wait 8 s |
+| End dates | Such a revoke counts as sent at its end, so every older check also catches one that is early | Lateness is allowed the clocks' disagreement, as the receipts of that time show it. With a clock an hour off, only earliness is tested |
+| A greedy caller, hung components, hosts that leave | In a span that the plan calls calm, no single revoke fails, no bystander loses a lease, and no receipt for a never-granted target is open for 2 s | A flood of new batches would make the history too large to read back, so the greedy batch keeps one key |
+| A frozen component in a roll call | Its machine fetches a stamp after the stop and another before the wake | The plan's own times are too loose to convict |
+| An upgrade | One record across both releases. Only revokes sent before the plan says `upgraded` may have 0.1.0's form | Separate records would miss the mixed cluster, which is where both faults were |
+| A restore | A short second part, held against the first part's history and tickets | One record would need ids and epochs to jump in every check. The components restart, so their moving over is left to `RestoreIT` |
+
+The doctor has 33 new faults for these, and the judge finds each.
+
+### The allowance for a hand-over
+The judge excused a component's absence from any receipt for 8 s around a planned hand-over. I had not written that, and read it for what it hides. Some allowance is right, since between two
+agents a component has no lease and is in no registry. But the excuse did not depend on what the component did. An heir that leased before it enrolled would have passed, unless a
+stale effect happened to fall in the gap. The allowance stays, and a second rule has none: no effect may be open between two receipts that both lack its component. A planted
+fault of that kind, with hand-overs all through the run, is caught. No run has broken the rule. The author of the stacks' check read this change, and the allowances for 0.1.0.
+
+## Runs 12 to 14
+Five log nodes' machines and three hosts' machines had 4 cores each, and the recorder's had 8. From run 13 on, two more of 4 cores ran the stacks. 667 revoke requests a second were offered, with
+groups, batches and bursts on top. No run was discarded.
+
+| plan `operations` | run 12 | run 13 | run 14 |
+| --- | --- | --- | --- |
+| commit; seed | a1304764; `ops-5821` | ddc1c647; `ops-9377` | 85242e55; `ops-9377` |
+| revokes | 372,505 | 364,206 | 394,680 |
+| grants and lookups answered; the readers' calls answered | 120,918; 14,790 | 114,190; 11,017 | 145,219; 12,490 |
+| effects, besides the stacks'; those after their revoke's acceptance | 895,447; 92,508 | 713,872; 51,503 | 688,826; 63,797 |
+| latest of those | 3.75 s | 3.64 s | 3.68 s |
+| routes of the stacks, on each of two hosts; latest landing | none | 22; 3.29 s | 23; 3.14 s |
+| grants revoked at their end; median delay | 1,366; 47 ms | 1,218; 57 ms | 1,412; 44 ms |
+| roll calls; full receipts verified offline | 641; 600 | 792; 600 | 701; 599 |
+| a bystander's receipt in the calm, longest | 4.4 s | 0.97 s | 0.36 s |
+| gap in acceptance: a zone lost and power cut, with `node trust` 12 s later | 14.5 s | 13.7 s | 15.0 s |
+| the same when all log nodes lost power | 8.6 s | 24.3 s | 17.1 s |
+| **violations** | **2 of *linearizable*, 669 of *bystanders*** | **2,796 of *recovers*** | **0** |
+
+Each had six splits, two of them one way; two power cuts, of four and of six machines; slow disks and a lossy network; four pauses and two kills of the leader; a lost zone, with a crash, a stop and a
+reboot of the other nodes; an old and an empty disk; three members removed, which later came back, and two added; six hung components and a greedy caller; five hosts leaving; two tokens and
+a host withdrawn; and wrong rates and times on log nodes and hosts. The stacks' hosts had 35 further steps.
+
+| plan `upgrade`, after each | run 12 | run 13 | run 14 |
+| --- | --- | --- | --- |
+| revokes; receipts in 0.1.0's format | 163,732; 53,778 | 164,581; 53,720 | 159,699; 54,063 |
+| effects; latest after acceptance | 230,057; 3.39 s | 193,048; 3.41 s | 232,118; 3.45 s |
+| **violations** | **12,973 of *refusals*** | **451 of *forgeries*** | **2 of *forgeries*** |
+| then a restore: receipts served by each node; former tickets refused | 93,601; 11,739 | not run | 103,100; 11,686 |
+| **violations in the restore** | **0** | | **0** |
+
+Five nodes and nine hosts were upgraded from 0e5b84c and the keys rotated, with a split, a power cut, and a pause and a kill of the leader.
+
+| fault of the product | found by | fix |
+| --- | --- | --- |
+| Components that were not yet upgraded took new tickets for another cluster's, and so set valid jobs aside | The first upgrade on one machine, and run 12 | 39468a82 |
+| With that fix, tags waited an hour for an old agent that had been stopped promptly, so raised tickets ran | Run 13 | e9ee7767 |
+| A node called a receipt pending after another had shown it complete | The first run of the readers, and run 12 | 22f3cf7d |
+| `node add` failed at once if it met a change of leader | Run 12 | 18fd8ff7 |
+| A new agent never said that all components had moved, if they had moved before it was up | A plan that did not wait for it | Fixed with the first |
+
+Three findings were the check's own faults. Each change was given to a reader who had not written it.
+
+| finding | why the check was wrong | now |
+| --- | --- | --- |
+| Run 12's *bystanders* | The plan stopped an agent alone, under an effect that outlasted 5.4 s. The manual says that receipts then wait. The list of promises and the changelog had said more | The calm stops a whole host. The lone stop comes just after it, under every other check |
+| Run 13's *recovers* | With the stores on its machine the recorder fell 95 s behind, and began requests just as it gave up. Nearly half of its calls went to nodes that were down or removed | It avoids such a node for 0.3 s. I also let it drop what it could not begin in time; the reader found that laxer, and made it a violation. Run 14 dropped nothing |
+| Run 14's *forgeries* | One ticket was raised at second 84.9. The last old agent had stopped at 79.8, and tags began by 85.5, when its lease was out | Forging begins 6 s after the plan's `upgraded`. **The plan was not run again after this change** |
+
+**A slow start.** After the second power cut the elected node took 16 s and 10 s to begin leading, in runs 13 and 14. I suspected a hang. Thread dumps in run 14 show it replaying its log, on a machine
+at 7% idle that it shared with a removed node's cold JVM, under the callers' retries. The judge sets no limit there.
+
+Not in these runs: a relay, the archive and witnesses; a power cut of the stacks' hosts; a restore under running components, or from a backup by 0.1.0; 4,000 processes, a queue of 2 million jobs, and a late import.
+The recorder's machine is nearly saturated, so the callers' times say little about the product's.

@@ -20,6 +20,8 @@ from .sweeps import Order
 from .tape import FORMAT, Tape, clocks
 
 PROCESSES = 5
+# Tickets get their tags only once the last old agent's lease is surely out, as its guards would reject them.
+TAGS_BEGIN_S = 6
 FOR_THE_JUDGE = ("hand-over", "leave", "expect-calm", "upgraded")
 ACTIONS = (*cohort.ACTIONS, *withdrawals.ACTIONS, *operations.COMMANDS, "end-dates", "greedy", *FOR_THE_JUDGE)
 
@@ -82,7 +84,7 @@ def main() -> None:
     for step in steps:
         if step.action in FOR_THE_JUDGE:
             tape.write(step.action, hosts=step.who, words=step.words, at=run.at_us(step.second))
-    sink = Sink(tape, args.seed, run.at_us(run.upgraded_s) if run.upgraded_s else 0)
+    sink = Sink(tape, args.seed, run.at_us(run.upgraded_s + TAGS_BEGIN_S) if run.upgraded_s else 0)
 
     def pass_tickets_on() -> None:
         while True:

@@ -35,9 +35,9 @@ FORGED_SHARE = 0.03
 
 
 class Sink:
-    def __init__(self, tape: Tape, seed: str, upgraded_us: int = 0) -> None:
-        """It forges no ticket from before `upgraded_us`, since those of 0.1.0 have no tag."""
-        self._upgraded_us = upgraded_us
+    def __init__(self, tape: Tape, seed: str, tagged_us: int = 0) -> None:
+        """It forges no ticket from before `tagged_us`, since those have no tag."""
+        self._tagged_us = tagged_us
         self._untagged: set[str] = set()
         self._tape = tape
         self._rng = random.Random(seed)
@@ -47,7 +47,7 @@ class Sink:
         self.sweeps = Sweeps()
 
     def offer(self, ticket: str) -> None:
-        if now_us() < self._upgraded_us:
+        if now_us() < self._tagged_us:
             self._untagged.add(ticket)
         self._tickets.append(ticket)
 

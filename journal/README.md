@@ -82,6 +82,7 @@ changes, so their figures are of the commit that they name, and their class name
 - [pipeline](pipeline.md): Data carries its tickets, and each destination checks them.
 - [postgres-commit](postgres-commit.md): PostgreSQL's own time limits refuse a late commit.
 - [protected-tables](protected-tables.md): Row security makes an unchecked query fail.
+- [updated-rows](updated-rows.md): An updated row stays under the tickets of all the data in it.
 - [kafka-deadline](kafka-deadline.md): The broker's timestamp check refuses a late send.
 - [export-sockets](export-sockets.md): A permit stays open until the send queue is empty, and an abort resets the connection.
 - [file-exports](file-exports.md): An exported file gets its name only under a permit.
@@ -111,6 +112,7 @@ changes, so their figures are of the commit that they name, and their class name
 - [users-stacks](users-stacks.md): Spring, Java and Python components, timed at their destinations.
 - [one-harness](one-harness.md): Tests, the drill and the demo share one proxy and one child process.
 - [test-runner](test-runner.md): Test classes run side by side, each in its own JVM.
+- [three-failures-in-ci](three-failures-in-ci.md): Tests that failed once in CI had found a slow redial and a deadlock in the product.
 - [release](release.md): The archive keeps the checkout's paths, so that the manual's links work.
 
 ## Measurements
@@ -127,12 +129,15 @@ Older entries name modules at the top level. `raft`, `log`, `history` and `api` 
 
 | module | old name → new name |
 | --- | --- |
-| `clients/cli` | `Cable` → `FaultProxy`, `Fate` → `RowStatus`, `Halves` → `BatchSplitter`, `Reach` → `TargetKind`, `Tally` → `RowReport` |
-| `clients/java` | `Wire` → `ApiProtocol` |
-| `common/protocol` | `Parcel` → `Chunk` |
-| `host/agent` | `Inbox` → `ChunkAssembler`, `Tenant` → `GuardState`, `Tenants` → `GuardSet`, `Vault` → `FdStore` |
-| `host/guard` | `Bare` → `EffectIo`, `Bell` → `WakeFutex`, `Carried` → `TaskWrapper`, `Notice` → `GenerationFile`, `Point` → `HookPoint`, `Scratch` → `NativeBuffer`, `Words` → `CheckedWords` |
-| `server/api` | `Call` → `ApiCall`, `Fields` → `RequestFields`, `Receipts` → `HistoryReader`, `Rehearsal` → removed, `Statuses` → `StatusReplies`, `Traffic` → `RequestKind` |
+| `clients/cli` | `Fleet` → `DemoCluster`, `Tally` → `RowReport` |
+| `clients/java` | `Connections` → `ConnectionPool`, `Link` → `NodeLink`, `Links` → `NodeSelector`, `Wire` → `ApiProtocol` |
+| `common/protocol` | `Latest` → `LruCache`, `Parcel` → `Chunk` |
+| `host/agent` | `ClockCheck` → `ClockRateCheck`, `Inbox` → `ChunkAssembler`, `Rehearsal` → removed, `Tenant` → `GuardState`, `Tenants` → `GuardSet`, `Vault` → `FdStore` |
+| `host/guard` | `Bare` → `EffectIo`, `Bell` → `WakeFutex`, `Carried` → `TaskWrapper`, `Notice` → `GenerationFile`, `Scratch` → `NativeBuffer` |
+| `receipt` | `Summing` → `SummaryBuilder` |
+| `server/api` | `Call` → `ApiCall`, `Fields` → `RequestFields`, `Receipts` → `HistoryReader`, `Rehearsal` → removed |
 | `server/history` | `Founding` → `ClusterIdentity`, `Gathering` → `EvidenceReader`, `Reading` → `HistoryView`, `Receipts` → `ReceiptBuilder`, `Recent` → `RecordCache`, `Recorder` → `EventRecorder`, `Search` → `PageSearch`, `Span` → `PositionSpan`, `Store` → `HistoryStore`, `Tuning` → `StoreOptions`, `Writer` → `HistoryWriter` |
-| `server/log` | `Agents` → `AgentSessions`, `Backlog` → `CatchUpEncoder`, `Fleet` → `HostStates`, `Link` → `AgentConnection`, `Loads` → `RequestCosts`, `Scale` → `RequestWeigher`, `Stages` → `StageTimers`, `Stamps` → `TicketMaker`, `Stretch` → `FeedBatch`, `Witnesses` → `HostClockSamples` |
-| `server/raft` | `Caller` → `ClientConnection`, `Durable` → `DurableFiles`, `Engine` → `JRaftNode`, `Gate` → `StartGate`, `Link` → `PeerLink`, `Patience` → `AdaptiveTimeout`, `Proof` → `MarkProof`, `Pulses` → `PeerProbes`, `Reply` → `ReplyHandler`, `Self` → `LocalNode`, `Silence` → `ReadIdleTimer`, `Survey` → `RecoveryQuorum` |
+| `server/log` | `Agents` → `AgentSessions`, `Backlog` → `CatchUpEncoder`, `Fleet` → `HostStates`, `Link` → `AgentConnection`, `Loads` → `RequestCosts`, `Scale` → `RequestWeigher`, `Stages` → `StageTimers`, `Stamps` → `TicketMaker`, `Stretch` → `FeedBatch`, `TableWatch` → `HostState`, `Witnesses` → `HostClockSamples` |
+| `server/raft` | `Caller` → `ClientConnection`, `Durable` → `DurableFiles`, `Engine` → `JRaftNode`, `Gate` → `StartGate`, `Link` → `PeerLink`, `Patience` → `AdaptiveTimeout`, `Proof` → `MarkProof`, `Pulses` → `PeerProbes`, `RateWatch` → `ClockRateCheck`, `Reply` → `ReplyHandler`, `Self` → `LocalNode`, `Silence` → `ReadIdleTimer`, `Survey` → `RecoveryQuorum` |
+| `verification/drill` | `Lane` → `DelayLine`, `Proxy` → `TcpProxy`, `Strike` → `ScheduledFault`, `Strikes` → `FaultInjector` |
+| `verification/testkit` | `Wire` → `FaultProxy` |

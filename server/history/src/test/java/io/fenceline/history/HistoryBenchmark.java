@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 
-/** Prints the figures in docs/receipts.md. The arguments are a scratch directory and a job. */
+/** Measures the size and speed of history. The arguments are a scratch directory and a job. */
 final class HistoryBenchmark {
   private final Path scratch;
 

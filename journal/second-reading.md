@@ -15,11 +15,13 @@ seal, and "accepted" suggests `intake`, which only admits. [The code path](../do
 | --- | --- | --- |
 | The simulator excused an early receipt after a table was rolled back (c2386fa6) | A seed had failed, and the judge changed instead of the product. The excuse had no time limit. | Fixed in the product (c16b3d96): the agent writes the table's position into each slot before it scans. The excuse is gone, and seeds 5000000 to 5003199 pass, the failed one among them. The cost of that write and that read was not measured. |
 | The recorder began no call in its last 30 s | A stalled log holds the recorder up. Those calls used to end as "never accepted", and now had no verdict. | Any such call fails the run. |
+| The judge allows format 1 in receipts from before an upgrade | The doctor planted its wrong format in such a receipt, so in a run with an upgrade it was missed. | It picks a later receipt. |
 
 ## Still weaker
 
 The simulator excuses an early receipt when a busy guard's slot is rolled back and the guard is then frozen: 151 effects in those 3,200 seeds. The manual stated that
 limit before, the deadline is still checked, and `OldSlotTest` shows that each condition of the excuse is needed. All 27 planted bugs are still caught.
+The excuse is wider than the manual's limit: it takes a pause of any length, where the manual says the whole grace.
 
 ## As strict
 

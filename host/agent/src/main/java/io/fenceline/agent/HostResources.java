@@ -22,8 +22,8 @@ final class HostResources implements AutoCloseable {
   private final WatchdogStarter watchdog;
   private final Deque<Runnable> closers = new ArrayDeque<>();
 
-  HostResources(HostDirectory directory, FdRecovery recovery) throws IOException {
-    this.directory = directory;
+  HostResources(FdRecovery recovery) throws IOException {
+    directory = recovery.directory();
     Map<String, Descriptor> kept = Map.of();
     try {
       closers.push(lock()::close);

@@ -40,7 +40,7 @@ final class Incarnation implements Links.Listener, AutoCloseable {
     this.loop = loop;
     this.onFailure = onFailure;
     troubles = new TroubleLog(options.directory());
-    resources = new HostResources(recovery.directory(), recovery);
+    resources = new HostResources(recovery);
     links = new Links(options, credential, loop, this);
     core =
         new AgentCore(

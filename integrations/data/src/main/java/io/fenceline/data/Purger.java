@@ -2,6 +2,7 @@ package io.fenceline.data;
 
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.guard.Guard;
+import io.fenceline.guard.internal.linux.Daemons;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -39,8 +40,7 @@ public final class Purger implements AutoCloseable {
   private Purger(Guard guard, Sweep sweep) {
     this.guard = guard;
     this.sweep = sweep;
-    thread = new Thread(this::follow, "fenceline-purger");
-    thread.setDaemon(true);
+    thread = Daemons.named("fenceline-purger").newThread(this::follow);
   }
 
   /**

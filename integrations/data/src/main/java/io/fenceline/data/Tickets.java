@@ -3,11 +3,13 @@ package io.fenceline.data;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.guard.Permit;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Lists of tickets, and their text in Kafka and HTTP headers: tickets joined by commas. */
 public final class Tickets {
@@ -38,6 +40,14 @@ public final class Tickets {
 
   public static String format(List<Ticket> tickets) {
     return tickets.stream().map(Ticket::toString).collect(Collectors.joining(","));
+  }
+
+  /** The tickets, and those of the permit that this thread runs under. */
+  public static List<Ticket> withCurrent(List<Ticket> own) {
+    Permit current = Permit.current();
+    return current == null
+        ? own
+        : Stream.concat(own.stream(), current.tickets().stream()).distinct().toList();
   }
 
   /** Every ticket that any of the items carries, once. */

@@ -4,14 +4,12 @@ import io.fenceline.base.Ticket;
 import io.fenceline.data.Batches;
 import io.fenceline.data.Ticketed;
 import io.fenceline.guard.Guard;
-import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * A stream of bytes that leave in guarded chunks. One thread writes to it. A write inside {@code
@@ -107,14 +105,6 @@ public abstract sealed class Export permits FileExport, HttpExport {
     ByteBuffer chunk = ByteBuffer.allocate(length);
     records.forEach(record -> chunk.put(record.uncheckedValue()));
     return chunk.flip();
-  }
-
-  /** The tickets, and those of the permit that this thread runs under. */
-  static List<Ticket> withCurrent(List<Ticket> own) {
-    Permit current = Permit.current();
-    return current == null
-        ? own
-        : Stream.concat(own.stream(), current.tickets().stream()).distinct().toList();
   }
 
   private Ticket firstRevoked(Ticketed<?> data) {

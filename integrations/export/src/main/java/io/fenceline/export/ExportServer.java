@@ -95,7 +95,7 @@ public final class ExportServer implements AutoCloseable {
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(EpollChannelOption.TCP_KEEPIDLE, PROBE_SECONDS)
             .childOption(EpollChannelOption.TCP_KEEPINTVL, PROBE_SECONDS)
-            .childHandler(new Acceptor(guard, tls, handler))
+            .childHandler(acceptor(guard, tls, handler))
             .bind(address)
             .awaitUninterruptibly();
     var server = new ExportServer(loops, bound.channel());
@@ -107,33 +107,27 @@ public final class ExportServer implements AutoCloseable {
     return server;
   }
 
-  private static final class Acceptor extends ChannelInitializer<EpollSocketChannel> {
-    private final Semaphore room = new Semaphore(MAX_CONNECTIONS);
-    private final Guard guard;
-    private final @Nullable SslContext tls;
-    private final Handler handler;
+  private static ChannelInitializer<EpollSocketChannel> acceptor(
+      Guard guard, @Nullable SslContext tls, Handler handler) {
+    Semaphore room = new Semaphore(MAX_CONNECTIONS);
+    return new ChannelInitializer<>() {
 
-    Acceptor(Guard guard, @Nullable SslContext tls, Handler handler) {
-      this.guard = guard;
-      this.tls = tls;
-      this.handler = handler;
-    }
-
-    @Override
-    protected void initChannel(EpollSocketChannel channel) throws IOException {
-      if (!room.tryAcquire()) {
-        var unused = channel.close();
-        return;
+      @Override
+      protected void initChannel(EpollSocketChannel channel) throws IOException {
+        if (!room.tryAcquire()) {
+          var unused = channel.close();
+          return;
+        }
+        channel.closeFuture().addListener(closed -> room.release());
+        if (tls != null) {
+          channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+        }
+        channel
+            .pipeline()
+            .addLast(new HttpServerCodec(), new HttpObjectAggregator(MAX_REQUEST_BYTES))
+            .addLast(new IdleStateHandler(0, 0, PATIENCE_SECONDS))
+            .addLast(new Exchanges(guard, new GuardedSocket(guard, channel), handler));
       }
-      channel.closeFuture().addListener(closed -> room.release());
-      if (tls != null) {
-        channel.pipeline().addLast(tls.newHandler(channel.alloc()));
-      }
-      channel
-          .pipeline()
-          .addLast(new HttpServerCodec(), new HttpObjectAggregator(MAX_REQUEST_BYTES))
-          .addLast(new IdleStateHandler(0, 0, PATIENCE_SECONDS))
-          .addLast(new Exchanges(guard, new GuardedSocket(guard, channel), handler));
-    }
+    };
   }
 }

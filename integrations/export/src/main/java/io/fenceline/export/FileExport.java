@@ -103,7 +103,7 @@ public final class FileExport extends Export implements AutoCloseable {
   /** Bytes past {@link #length}, from a write that failed, are overwritten or cut off later. */
   private void append(List<Ticket> tickets, ByteBuffer bytes) throws Refused, IOException {
     requireUsable();
-    List<Ticket> all = withCurrent(tickets);
+    List<Ticket> all = Tickets.withCurrent(tickets);
     int done = 0;
     do {
       int part = Math.min(CHUNK_BYTES, bytes.remaining() - done);

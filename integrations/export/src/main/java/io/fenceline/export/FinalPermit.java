@@ -38,9 +38,9 @@ final class FinalPermit implements AutoCloseable {
   /** Opens the permit for the parts that are not revoked, and returns the indexes of the others. */
   BitSet begin(List<? extends Ticketed<?>> parts) throws Refused {
     while (true) {
-      guard.check(Export.withCurrent(List.of()));
+      guard.check(Tickets.withCurrent(List.of()));
       BitSet revoked = Batches.findRevoked(guard, parts);
-      List<Ticket> tickets = Export.withCurrent(Tickets.of(Batches.without(parts, revoked)));
+      List<Ticket> tickets = Tickets.withCurrent(Tickets.of(Batches.without(parts, revoked)));
       if (tickets.size() > MAX_TICKETS) {
         return beginForAll(parts);
       }
@@ -56,7 +56,7 @@ final class FinalPermit implements AutoCloseable {
   private BitSet beginForAll(List<? extends Ticketed<?>> parts) throws Refused {
     keep(guard.beginForAll(options));
     while (true) {
-      guard.check(Export.withCurrent(List.of()));
+      guard.check(Tickets.withCurrent(List.of()));
       BitSet revoked = Batches.findRevoked(guard, parts);
       try {
         guard.check(Tickets.of(Batches.without(parts, revoked)));

@@ -173,7 +173,7 @@ public final class HttpExport extends Export {
     if (!started && !chunked) {
       socket.resetUnlessClosed();
     }
-    socket.send(withCurrent(tickets), () -> messages(chunk));
+    socket.send(Tickets.withCurrent(tickets), () -> messages(chunk));
   }
 
   private List<Object> messages(ByteBuffer chunk) {

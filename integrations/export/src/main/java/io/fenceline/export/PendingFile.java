@@ -27,7 +27,7 @@ final class PendingFile implements AutoCloseable {
   private final RandomAccessFile file;
 
   PendingFile(Path target) throws IOException {
-    this(target, UnnamedFile.in(target.toAbsolutePath().resolveSibling(".")));
+    this(target, UnnamedFile.in(directoryOf(target)));
   }
 
   PendingFile(Path target, @Nullable UnnamedFile unnamed) throws IOException {
@@ -102,7 +102,7 @@ final class PendingFile implements AutoCloseable {
   }
 
   void syncDirectory() throws IOException {
-    try (FileChannel directory = FileChannel.open(directory())) {
+    try (FileChannel directory = FileChannel.open(directoryOf(target))) {
       directory.force(true);
     }
   }
@@ -125,7 +125,7 @@ final class PendingFile implements AutoCloseable {
     }
   }
 
-  private Path directory() {
+  private static Path directoryOf(Path target) {
     return target.toAbsolutePath().resolveSibling(".");
   }
 

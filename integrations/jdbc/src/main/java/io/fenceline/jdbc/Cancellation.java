@@ -1,6 +1,7 @@
 package io.fenceline.jdbc;
 
 import io.fenceline.guard.Permit;
+import io.fenceline.guard.internal.linux.Daemons;
 import java.sql.SQLException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -43,8 +44,7 @@ final class Cancellation implements AutoCloseable {
 
   private void stop() {
     // A frozen server leaves a cancel unanswered too, so it gets a thread of its own.
-    Thread canceller = new Thread(this::cancelUntilAnswered, "fenceline-cancel");
-    canceller.setDaemon(true);
+    Thread canceller = Daemons.named("fenceline-cancel").newThread(this::cancelUntilAnswered);
     canceller.start();
     try {
       canceller.join(GRACE_MILLIS);

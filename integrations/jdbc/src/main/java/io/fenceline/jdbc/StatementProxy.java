@@ -42,16 +42,11 @@ final class StatementProxy extends Forwarder {
 
   StatementProxy(Session session, Connection connection, Statement pooled, String sql)
       throws SQLException {
-    this(session, connection, pooled, pooled.unwrap(BaseStatement.class), sql);
-  }
-
-  private StatementProxy(
-      Session session, Connection connection, Statement pooled, Statement driver, String sql) {
-    super(driver);
+    super(pooled.unwrap(BaseStatement.class));
     this.session = session;
     this.connection = connection;
     this.pooled = pooled;
-    this.driver = driver;
+    driver = pooled.unwrap(BaseStatement.class);
     prepared = new SqlText(sql);
   }
 

@@ -1,10 +1,9 @@
 package io.fenceline.jdbc;
 
 import io.fenceline.base.Ticket;
-import io.fenceline.guard.Permit;
+import io.fenceline.data.Tickets;
 import io.fenceline.guard.Refused;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A framework's unit of work on the calling thread, such as a request or a listener's call. */
@@ -26,11 +25,7 @@ public interface TicketScope {
 
   /** The tickets of a value that the work stores, or null if they would have to be guessed. */
   default @Nullable List<Ticket> ofNewData() {
-    Permit effect = Permit.current();
-    return Stream.concat(
-            tickets().stream(), effect == null ? Stream.empty() : effect.tickets().stream())
-        .distinct()
-        .toList();
+    return Tickets.withCurrent(tickets().stream().distinct().toList());
   }
 
   /** Takes the tickets of a row that is about to be handed to the work. */

@@ -8,7 +8,6 @@ import io.fenceline.data.Batches;
 import io.fenceline.data.Ticketed;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
-import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.kafka.Encoder.Encoded;
 import java.util.BitSet;
@@ -17,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
@@ -89,7 +87,7 @@ public final class GuardedProducer<K, V> implements AutoCloseable {
   private static List<Ticket> ticketsOf(ProducerRecord<?, ?> record) {
     Header header = record.headers().lastHeader(Tickets.HEADER);
     return header == null || header.value() == null
-        ? withCurrent(List.of())
+        ? Tickets.withCurrent(List.of())
         : Tickets.parse(header.value());
   }
 
@@ -148,7 +146,7 @@ public final class GuardedProducer<K, V> implements AutoCloseable {
    * @param stored gives the tickets to store with a record, on the caller's thread
    */
   public Producer<K, V> asProducer(Function<ProducerRecord<K, V>, List<Ticket>> stored) {
-    return ProducerView.of(this, delivery, stored);
+    return new ProducerView<>(this, delivery, stored).asProducer();
   }
 
   @Override
@@ -167,7 +165,7 @@ public final class GuardedProducer<K, V> implements AutoCloseable {
 
   private List<RecordMetadata> store(List<Ticketed<ProducerRecord<K, V>>> jobs)
       throws Refused, ExecutionException, InterruptedException {
-    List<Ticket> tickets = withCurrent(Tickets.of(jobs));
+    List<Ticket> tickets = Tickets.withCurrent(Tickets.of(jobs));
     // Interceptors and serializers read the jobs. The check that holds the deadline comes later.
     guard.check(tickets);
     jobs.forEach(this::requireNoTimestamp);
@@ -186,11 +184,5 @@ public final class GuardedProducer<K, V> implements AutoCloseable {
       records.forEach(record -> encoder.acknowledge(null, failure));
       throw failure;
     }
-  }
-
-  private static List<Ticket> withCurrent(List<Ticket> own) {
-    Permit current = Permit.current();
-    List<Ticket> enclosing = current == null ? List.of() : current.tickets();
-    return Stream.concat(own.stream(), enclosing.stream()).distinct().toList();
   }
 }

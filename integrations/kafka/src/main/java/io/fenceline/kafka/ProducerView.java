@@ -28,7 +28,7 @@ final class ProducerView<K, V> implements InvocationHandler {
   private final Delivery delivery;
   private final Function<ProducerRecord<K, V>, List<Ticket>> stored;
 
-  private ProducerView(
+  ProducerView(
       GuardedProducer<K, V> producer,
       Delivery delivery,
       Function<ProducerRecord<K, V>, List<Ticket>> stored) {
@@ -38,15 +38,10 @@ final class ProducerView<K, V> implements InvocationHandler {
   }
 
   @SuppressWarnings("unchecked")
-  static <K, V> Producer<K, V> of(
-      GuardedProducer<K, V> producer,
-      Delivery delivery,
-      Function<ProducerRecord<K, V>, List<Ticket>> stored) {
+  Producer<K, V> asProducer() {
     return (Producer<K, V>)
         Proxy.newProxyInstance(
-            Producer.class.getClassLoader(),
-            new Class<?>[] {Producer.class},
-            new ProducerView<>(producer, delivery, stored));
+            Producer.class.getClassLoader(), new Class<?>[] {Producer.class}, this);
   }
 
   @Override

@@ -1,6 +1,8 @@
 package io.fenceline.spring;
 
+import io.fenceline.data.Tickets;
 import io.fenceline.guard.Permit;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.springframework.web.context.request.NativeWebRequest;
@@ -37,12 +39,10 @@ final class AsyncWork
       NativeWebRequest request, DeferredResult<T> deferred, @Nullable Object result) {
     Exchange exchange = exchange(request);
     Work setter = Work.orNull();
-    Permit permit = Permit.current();
-    if (exchange != null && setter != null) {
-      exchange.work().mayHaveSeen(setter.tickets());
-    }
-    if (exchange != null && permit != null) {
-      exchange.work().mayHaveSeen(permit.tickets());
+    if (exchange != null) {
+      exchange
+          .work()
+          .mayHaveSeen(Tickets.withCurrent(setter == null ? List.of() : setter.tickets()));
     }
   }
 

@@ -1,7 +1,7 @@
 package io.fenceline.spring;
 
 import io.fenceline.base.Ticket;
-import io.fenceline.guard.Permit;
+import io.fenceline.data.Tickets;
 import io.fenceline.guard.Refused;
 import java.util.List;
 import java.util.Map;
@@ -106,11 +106,11 @@ final class CheckedCache implements Cache {
       return;
     }
     Work work = Work.orNull();
-    Permit permit = Permit.current();
+
     List<Ticket> tickets =
         work != null && !work.isLoneTransaction()
             ? work.ticketsOfEntry(List.of(getName(), key))
-            : permit != null ? permit.tickets() : List.of();
+            : Tickets.withCurrent(List.of());
     if (tickets.isEmpty()) {
       cache.put(key, value);
       return;

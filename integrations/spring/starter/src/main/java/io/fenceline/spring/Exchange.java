@@ -9,6 +9,7 @@ import io.fenceline.guard.Refused;
 import io.fenceline.guard.sink.SocketSink;
 import io.fenceline.guard.sink.TcpSocket;
 import jakarta.servlet.http.HttpServletResponse;
+import java.io.Flushable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -58,10 +59,6 @@ final class Exchange {
     int seen;
   }
 
-  interface Flush {
-    void run() throws IOException;
-  }
-
   Exchange(Guard guard, Request request, Response response) {
     this.guard = guard;
     this.request = request;
@@ -105,14 +102,14 @@ final class Exchange {
     unflushed = true;
   }
 
-  void flush(Flush flush) throws IOException {
+  void flush(Flushable output) throws IOException {
     cover();
     if (request.isAsyncStarted() && !response.isCommitted()) {
       // A stream may send its headers before it reads its first row.
       forbidStoring();
     }
     unflushed = false;
-    flush.run();
+    output.flush();
   }
 
   /**

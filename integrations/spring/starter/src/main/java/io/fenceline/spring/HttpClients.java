@@ -3,9 +3,9 @@ package io.fenceline.spring;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.data.Tickets;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
-import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import java.io.IOException;
 import java.lang.reflect.Method;
@@ -57,10 +57,10 @@ final class HttpClients implements BeanPostProcessor, ClientHttpRequestIntercept
   public ClientHttpResponse intercept(
       HttpRequest request, byte[] body, ClientHttpRequestExecution call) throws IOException {
     Work work = Work.orNull();
-    Permit permit = Permit.current();
+
     List<Ticket> tickets = work != null ? work.tickets() : List.of();
-    if (tickets.isEmpty() && permit != null) {
-      tickets = permit.tickets();
+    if (tickets.isEmpty()) {
+      tickets = Tickets.withCurrent(tickets);
     }
     if (tickets.isEmpty()) {
       return call.execute(request, body);

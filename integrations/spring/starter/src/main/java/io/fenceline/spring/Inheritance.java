@@ -1,9 +1,8 @@
 package io.fenceline.spring;
 
 import io.fenceline.base.Ticket;
-import io.fenceline.guard.Permit;
+import io.fenceline.data.Tickets;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the tickets for a row or a message that does not state its own. */
@@ -13,13 +12,7 @@ final class Inheritance {
   /** Returns null if they would have to be guessed. */
   static @Nullable List<Ticket> find(List<Ticket> has) {
     Work work = Work.orNull();
-    if (work != null) {
-      return work.inherited(has);
-    }
-    Permit permit = Permit.current();
-    return permit == null
-        ? has
-        : Stream.concat(has.stream(), permit.tickets().stream()).distinct().toList();
+    return work != null ? work.inherited(has) : Tickets.withCurrent(has);
   }
 
   /**

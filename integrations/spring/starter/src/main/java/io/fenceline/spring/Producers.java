@@ -67,7 +67,8 @@ final class Producers implements BeanPostProcessor {
 
     @Override
     public Producer<K, V> apply(Producer<K, V> plain) {
-      return Sends.around(plain, factory, guard.get(), properties.get().kafka().unguarded());
+      return new Sends<>(plain, factory, guard.get(), properties.get().kafka().unguarded())
+          .asProducer();
     }
   }
 }

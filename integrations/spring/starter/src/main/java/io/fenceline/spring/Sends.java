@@ -30,7 +30,7 @@ final class Sends<K, V> implements MethodInterceptor {
   private final Set<String> unguardedTopics;
   private @Nullable GuardedProducer<K, V> guarded;
 
-  private Sends(
+  Sends(
       Producer<K, V> plain,
       ProducerFactory<K, V> factory,
       Guard guard,
@@ -42,13 +42,8 @@ final class Sends<K, V> implements MethodInterceptor {
   }
 
   @SuppressWarnings("unchecked")
-  static <K, V> Producer<K, V> around(
-      Producer<K, V> plain,
-      ProducerFactory<K, V> factory,
-      Guard guard,
-      Set<String> unguardedTopics) {
-    var proxy =
-        new ProxyFactory(Producer.class, new Sends<>(plain, factory, guard, unguardedTopics));
+  Producer<K, V> asProducer() {
+    var proxy = new ProxyFactory(Producer.class, this);
     proxy.setTarget(plain);
     return (Producer<K, V>) proxy.getProxy(Producer.class.getClassLoader());
   }

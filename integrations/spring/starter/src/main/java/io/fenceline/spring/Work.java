@@ -1,6 +1,7 @@
 package io.fenceline.spring;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
@@ -278,8 +279,7 @@ public final class Work {
     for (Set<Ticket> source : candidates) {
       known = union(known, source);
     }
-    Permit permit = Permit.current();
-    return permit == null ? known : union(known, permit.tickets());
+    return Tickets.withCurrent(known);
   }
 
   /** What a copy that other readers may be given depends on: all but this reader's own grants. */

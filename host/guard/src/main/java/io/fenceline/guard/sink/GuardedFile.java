@@ -94,11 +94,6 @@ public final class GuardedFile extends OutputStream {
     }
   }
 
-  /** Writes bytes that come under no grant, such as a header, at once. */
-  public void writeUnprotected(byte[] bytes) throws IOException {
-    uninterrupted(() -> append(bytes, 0, bytes.length));
-  }
-
   /** Writes what the current effect has buffered. */
   @Override
   public void flush() throws IOException {

@@ -7,18 +7,17 @@ import org.jspecify.annotations.Nullable;
 final class AsynchronousChannels {
   private AsynchronousChannels() {}
 
-  static @Nullable Object publishing(@Nullable Object publisher, @Nullable Object unused) {
+  static void publishing(@Nullable Object publisher) {
     if (publisher != null && EffectIo.current() != null) {
       throw new UnsupportedOperationException(
           "an effect cannot publish to a SubmissionPublisher, as subscribers could act after a revoke."
               + " Nothing was published. Give a task to an executor, which the guard holds");
     }
-    return null;
   }
 
-  static @Nullable Object writing(@Nullable Object channel, @Nullable Object unused) {
+  static void writing(@Nullable Object channel) {
     if (channel == null || EffectIo.current() == null) {
-      return null;
+      return;
     }
     String safe = channel instanceof AsynchronousFileChannel ? "FileChannel" : "SocketChannel";
     throw new UnsupportedOperationException(

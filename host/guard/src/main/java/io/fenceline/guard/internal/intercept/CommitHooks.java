@@ -57,11 +57,11 @@ final class CommitHooks {
       PENDING.remove(connection);
     }
     if (OpenEffect.inProgress() != null && !connection.getAutoCommit()) {
-      var unused = filling(connection, null);
+      filling(connection);
     }
   }
 
-  static @Nullable Object filling(@Nullable Object holder, @Nullable Object unused) {
+  static void filling(@Nullable Object holder) {
     OpenEffect effect = OpenEffect.inProgress();
     if (holder != null && effect != null && effect.isDirect()) {
       PENDING
@@ -69,14 +69,12 @@ final class CommitHooks {
           .tickets()
           .addAll(effect.tickets());
     }
-    return null;
   }
 
-  static @Nullable Object clearing(@Nullable Object statement, @Nullable Object unused) {
+  static void clearing(@Nullable Object statement) {
     if (statement != null) {
       PENDING.remove(statement);
     }
-    return null;
   }
 
   static @Nullable Object committing(@Nullable Object subject, @Nullable Object unused)

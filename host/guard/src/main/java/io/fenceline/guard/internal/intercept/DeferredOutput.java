@@ -39,28 +39,25 @@ final class DeferredOutput {
     this.guard = guard;
   }
 
-  static @Nullable Object writing(@Nullable Object output, @Nullable Object unused) {
+  static void writing(@Nullable Object output) {
     remember(output, effect(), Integer.MAX_VALUE);
-    return null;
   }
 
   /** An entry's stream may have been opened before the effect. */
-  static @Nullable Object writingZipEntry(@Nullable Object entry, @Nullable Object unused) {
-    return entry == null || EffectIo.current() == null
-        ? null
-        : writing(Interception.read(Interception.field(entry.getClass(), "this$0"), entry), null);
+  static void writingZipEntry(@Nullable Object entry) {
+    if (entry != null && EffectIo.current() != null) {
+      writing(Interception.read(Interception.field(entry.getClass(), "this$0"), entry));
+    }
   }
 
   /** Each write also sends what the cipher kept of earlier ones. */
   @SuppressWarnings("ReferenceEquality")
-  static @Nullable Object encrypting(@Nullable Object stream, @Nullable Object unused)
-      throws IOException {
+  static void encrypting(@Nullable Object stream) throws IOException {
     // Once sending has begun, as in an outer overload, the permit has earlier writers' tickets too.
     Call outer = CALLS.get().peek();
     Permit writer = outer != null && outer.output() == stream ? null : effect();
-    var ignored = sending(stream, null);
+    sending(stream);
     remember(stream, writer, CIPHER_BYTES);
-    return null;
   }
 
   private static void remember(@Nullable Object output, @Nullable Permit writer, int most) {
@@ -77,24 +74,21 @@ final class DeferredOutput {
 
   static @Nullable Object posting(@Nullable Object client, @Nullable Object body)
       throws IOException {
-    var unused = sending(body, null);
+    sending(body);
     return body;
   }
 
-  static @Nullable Object sending(@Nullable Object output, @Nullable Object unused)
-      throws IOException {
+  static void sending(@Nullable Object output) throws IOException {
     DeferredOutput deferred = output == null ? null : ALL.get(output);
     Permit.Scope scope = deferred == null ? NOTHING : deferred.begin();
     CALLS.get().push(new Call(output, scope));
-    return null;
   }
 
-  static @Nullable Object sent(@Nullable Object result, @Nullable Object unused) {
+  static void sent(@Nullable Object result) {
     Call call = CALLS.get().poll();
     if (call != null) {
       call.scope().close();
     }
-    return null;
   }
 
   private synchronized void add(List<Ticket> tickets, int most) {

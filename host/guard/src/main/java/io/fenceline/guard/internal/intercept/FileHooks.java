@@ -23,24 +23,21 @@ final class FileHooks {
 
   private FileHooks() {}
 
-  static @Nullable Object buffering(@Nullable Object buffer, @Nullable Object unused)
-      throws IOException {
+  static void buffering(@Nullable Object buffer) throws IOException {
     EffectIo io = EffectIo.current();
     if (io != null && buffer instanceof Flushable flushable) {
       ChildInputs.check(buffer, io.effect);
       stopIfIgnoring(io.effect, io.effect.graceNanos());
       io.buffers.add(flushable);
     }
-    return null;
   }
 
-  static @Nullable Object compressing(@Nullable Object stream, @Nullable Object unused)
-      throws IOException {
-    return stream instanceof DeflaterOutputStream compressor
-            && EffectIo.current() != null
-            && Compressors.leadsOut(compressor)
-        ? buffering(compressor, null)
-        : null;
+  static void compressing(@Nullable Object stream) throws IOException {
+    if (stream instanceof DeflaterOutputStream compressor
+        && EffectIo.current() != null
+        && Compressors.leadsOut(compressor)) {
+      buffering(compressor);
+    }
   }
 
   static @Nullable Object wrotePrimitive(@Nullable Object stream, @Nullable Object unused)
@@ -66,37 +63,32 @@ final class FileHooks {
             && !(out instanceof ByteArrayOutputStream));
   }
 
-  static @Nullable Object flushing(@Nullable Object buffer, @Nullable Object unused) {
+  static void flushing(@Nullable Object buffer) {
     EffectIo io = EffectIo.existing();
     if (io != null && buffer instanceof Flushable flushable) {
       io.buffers.remove(flushable);
     }
-    return null;
   }
 
   /** Logs go through streams, so these are stopped only late. */
-  static @Nullable Object writingStream(@Nullable Object stream, @Nullable Object unused)
-      throws IOException {
+  static void writingStream(@Nullable Object stream) throws IOException {
     OpenEffect effect = OpenEffect.inProgress();
     if (effect != null) {
       stopIfIgnoring(effect, effect.graceNanos());
     }
-    return null;
   }
 
-  static @Nullable Object writingChannel(@Nullable Object channel, @Nullable Object unused)
-      throws IOException {
+  static void writingChannel(@Nullable Object channel) throws IOException {
     OpenEffect effect = OpenEffect.inProgress();
     if (effect != null) {
       stopIfIgnoring(effect, CHANNEL_GRACE_NANOS);
     }
-    return null;
   }
 
   /** The kernel would copy the file to a socket by itself, with no write for a hook to see. */
   static @Nullable Object transferring(@Nullable Object channel, @Nullable Object target)
       throws IOException {
-    var unused = writingChannel(channel, null);
+    writingChannel(channel);
     return target instanceof SocketChannel socket && EffectIo.current() != null
         ? new PlainChannel(socket)
         : target;
@@ -119,14 +111,12 @@ final class FileHooks {
     }
   }
 
-  static @Nullable Object blocking(@Nullable Object channel, @Nullable Object unused) {
+  static void blocking(@Nullable Object channel) {
     OpenEffect.deferInterrupts(true);
-    return null;
   }
 
-  static @Nullable Object unblocked(@Nullable Object result, @Nullable Object unused) {
+  static void unblocked(@Nullable Object result) {
     OpenEffect.deferInterrupts(false);
-    return null;
   }
 
   static boolean isClosed(IOException failure) {

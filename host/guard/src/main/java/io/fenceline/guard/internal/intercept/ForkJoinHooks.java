@@ -17,7 +17,7 @@ final class ForkJoinHooks {
 
   private ForkJoinHooks() {}
 
-  static @Nullable Object forking(@Nullable Object task, @Nullable Object unused) {
+  static void forking(@Nullable Object task) {
     if (task != null && TaskHooks.isHandedOff(task)) {
       if (!(task instanceof RecursiveAction
           || task instanceof RecursiveTask
@@ -27,7 +27,6 @@ final class ForkJoinHooks {
       }
       WAITING.put(task, new TaskWrapper());
     }
-    return null;
   }
 
   /** Runs the task's body as an effect. A refusal completes the task exceptionally. */

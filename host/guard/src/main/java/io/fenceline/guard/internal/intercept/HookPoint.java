@@ -18,8 +18,8 @@ record HookPoint(
     List<String> owners,
     List<String> methods,
     Operand operand,
-    @Nullable Hook enter,
-    @Nullable Hook exit) {
+    @Nullable BiFunction<?, ?, ?> enter,
+    @Nullable BiFunction<?, ?, ?> exit) {
 
   /** What the entry hook is given besides the receiver. */
   enum Operand {
@@ -59,6 +59,23 @@ record HookPoint(
     }
   }
 
+  /** A hook that takes no operand and gives no result. */
+  interface Observer {
+    void observe(@Nullable Object subject) throws Exception;
+
+    /** Not by way of {@link Hook}, which would add a virtual call to each of the JVM's writes. */
+    default BiFunction<@Nullable Object, @Nullable Object, @Nullable Object> asFunction() {
+      return (subject, unused) -> {
+        try {
+          observe(subject);
+          return null;
+        } catch (Exception e) {
+          throw Hook.<RuntimeException>unchecked(e);
+        }
+      };
+    }
+  }
+
   static final List<String> BUFFERS =
       List.of("java/io/BufferedWriter", "java/io/BufferedOutputStream", "sun/nio/cs/StreamEncoder");
 
@@ -71,33 +88,20 @@ record HookPoint(
   private static final String CHANNEL = "sun/nio/ch/FileChannelImpl";
   private static final String STATEMENT = "org/postgresql/jdbc/PgStatement";
   private static final String SOCKET = "sun/nio/ch/NioSocketImpl";
+  private static final String STREAM = "java/util/stream/";
   private static final String CONCURRENT = "java/util/concurrent/";
 
   static final List<HookPoint> ALL =
       List.of(
-          new HookPoint(
-              BUFFERS, List.of("write", "append"), Operand.NONE, FileHooks::buffering, null),
-          new HookPoint(
-              BUFFERS, List.of("flush", "close"), Operand.NONE, FileHooks::flushing, null),
-          new HookPoint(
-              List.of(COMPRESSOR), List.of("write"), Operand.NONE, FileHooks::compressing, null),
-          new HookPoint(
-              List.of(COMPRESSOR), List.of("close"), Operand.NONE, FileHooks::flushing, null),
-          new HookPoint(
-              List.of("java/io/FileOutputStream", "java/io/RandomAccessFile"),
-              List.of("write"),
-              Operand.NONE,
-              FileHooks::writingStream,
-              null),
-          new HookPoint(
-              List.of(CHANNEL),
-              List.of("write", "transferFrom"),
-              Operand.NONE,
-              FileHooks::writingChannel,
-              null),
-          new HookPoint(
-              List.of("java/io/ObjectOutputStream"),
-              List.of(
+          at(BUFFERS, "write", "append").onEnter(FileHooks::buffering),
+          at(BUFFERS, "flush", "close").onEnter(FileHooks::flushing),
+          at(COMPRESSOR, "write").onEnter(FileHooks::compressing),
+          at(COMPRESSOR, "close").onEnter(FileHooks::flushing),
+          at(List.of("java/io/FileOutputStream", "java/io/RandomAccessFile"), "write")
+              .onEnter(FileHooks::writingStream),
+          at(CHANNEL, "write", "transferFrom").onEnter(FileHooks::writingChannel),
+          at(
+                  "java/io/ObjectOutputStream",
                   "write",
                   "writeBoolean",
                   "writeByte",
@@ -109,78 +113,45 @@ record HookPoint(
                   "writeDouble",
                   "writeBytes",
                   "writeChars",
-                  "writeUTF"),
-              Operand.AFTERWARDS,
-              FileHooks::wrotePrimitive,
-              null),
-          new HookPoint(
-              List.of(
-                  "sun/nio/ch/AsynchronousSocketChannelImpl",
-                  "sun/nio/ch/AsynchronousFileChannelImpl"),
-              List.of("write"),
-              Operand.NONE,
-              AsynchronousChannels::writing,
-              null),
-          observing(
-              CONCURRENT + "SubmissionPublisher", AsynchronousChannels::publishing, "doOffer"),
-          observing(ZIP, DeferredOutput::writing, "checkWritable"),
-          observing(ZIP + "$EntryOutputStream", DeferredOutput::writingZipEntry, "write"),
-          observing(ZIP + "$DeflatingEntryOutputStream", DeferredOutput::writingZipEntry, "write"),
-          observing("sun/net/www/http/PosterOutputStream", DeferredOutput::writing, "write"),
-          new HookPoint(
-              List.of(CIPHER),
-              List.of("write"),
-              Operand.NONE,
-              DeferredOutput::encrypting,
-              DeferredOutput::sent),
-          new HookPoint(
-              List.of(ZIP, CIPHER),
-              List.of("close"),
-              Operand.NONE,
-              DeferredOutput::sending,
-              DeferredOutput::sent),
-          new HookPoint(
-              List.of("sun/net/www/http/HttpClient"),
-              List.of("writeRequests"),
-              Operand.ARGUMENT,
-              DeferredOutput::posting,
-              DeferredOutput::sent),
-          replacing(CHANNEL, FileHooks::transferring, "transferTo"),
-          new HookPoint(
-              List.of(CHANNEL), List.of("beginBlocking"), Operand.NONE, FileHooks::blocking, null),
-          new HookPoint(
-              List.of(CHANNEL), List.of("endBlocking"), Operand.NONE, null, FileHooks::unblocked),
-          new HookPoint(
-              List.of(SOCKET, "sun/nio/ch/SocketChannelImpl"),
-              List.of("write", "blockingWriteFully"),
-              Operand.DESCRIPTOR,
-              SocketHooks::writing,
-              SocketHooks::returned),
-          new HookPoint(
-              List.of(SOCKET),
-              List.of("implRead"),
-              Operand.DESCRIPTOR,
-              SocketHooks::reading,
-              SocketHooks::returned),
-          new HookPoint(
-              List.of(HTTP + "HttpClientImpl"),
-              List.of("send"),
-              Operand.NONE,
-              HttpClientHooks::waiting,
-              HttpClientHooks::answered),
-          replacing(HTTP + "HttpClientImpl", HttpClientHooks::sending, "sendAsync"),
-          new HookPoint(
-              List.of(HTTP + "Http1Exchange"),
-              List.of("sendHeadersAsync"),
-              Operand.NONE,
-              HttpClientHooks::exchanging,
-              null),
-          new HookPoint(
-              List.of("java/lang/ProcessImpl"),
-              List.of("start"),
-              Operand.COMMAND,
-              ProcessHooks::starting,
-              ProcessHooks::started),
+                  "writeUTF")
+              .onEnter(Operand.AFTERWARDS, FileHooks::wrotePrimitive),
+          at(
+                  List.of(
+                      "sun/nio/ch/AsynchronousSocketChannelImpl",
+                      "sun/nio/ch/AsynchronousFileChannelImpl"),
+                  "write")
+              .onEnter(AsynchronousChannels::writing),
+          at(CONCURRENT + "SubmissionPublisher", "doOffer")
+              .onEnter(AsynchronousChannels::publishing),
+          at(ZIP, "checkWritable").onEnter(DeferredOutput::writing),
+          at(List.of(ZIP + "$EntryOutputStream", ZIP + "$DeflatingEntryOutputStream"), "write")
+              .onEnter(DeferredOutput::writingZipEntry),
+          at("sun/net/www/http/PosterOutputStream", "write").onEnter(DeferredOutput::writing),
+          at(CIPHER, "write").onEnter(DeferredOutput::encrypting).onExit(DeferredOutput::sent),
+          at(List.of(ZIP, CIPHER), "close")
+              .onEnter(DeferredOutput::sending)
+              .onExit(DeferredOutput::sent),
+          at("sun/net/www/http/HttpClient", "writeRequests")
+              .onEnter(Operand.ARGUMENT, DeferredOutput::posting)
+              .onExit(DeferredOutput::sent),
+          at(CHANNEL, "transferTo").onEnter(Operand.ARGUMENT, FileHooks::transferring),
+          at(CHANNEL, "beginBlocking").onEnter(FileHooks::blocking),
+          at(CHANNEL, "endBlocking").onExit(FileHooks::unblocked),
+          at(List.of(SOCKET, "sun/nio/ch/SocketChannelImpl"), "write", "blockingWriteFully")
+              .onEnter(Operand.DESCRIPTOR, SocketHooks::writing)
+              .onExit(SocketHooks::returned),
+          at(SOCKET, "implRead")
+              .onEnter(Operand.DESCRIPTOR, SocketHooks::reading)
+              .onExit(SocketHooks::returned),
+          at(HTTP + "HttpClientImpl", "send")
+              .onEnter(HttpClientHooks::waiting)
+              .onExit(HttpClientHooks::answered),
+          at(HTTP + "HttpClientImpl", "sendAsync")
+              .onEnter(Operand.ARGUMENT, HttpClientHooks::sending),
+          at(HTTP + "Http1Exchange", "sendHeadersAsync").onEnter(HttpClientHooks::exchanging),
+          at("java/lang/ProcessImpl", "start")
+              .onEnter(Operand.COMMAND, ProcessHooks::starting)
+              .onExit(ProcessHooks::started),
           tasks("java/lang/Thread", "<init>"),
           tasks("java/lang/VirtualThread", "<init>"),
           tasks(CONCURRENT + "FutureTask", "<init>"),
@@ -199,20 +170,18 @@ record HookPoint(
               "orApplyStage",
               "orAcceptStage",
               "orRunStage"),
-          replacing(
-              FUTURE,
-              TaskHooks::handling,
-              "uniHandleStage",
-              "uniWhenCompleteStage",
-              "uniExceptionallyStage",
-              "uniComposeExceptionallyStage"),
-          replacing(
-              "java/util/stream/ReferencePipeline",
-              TaskHooks::streaming,
-              "forEach",
-              "forEachOrdered"),
-          replacing(
-              "java/util/stream/IntPipeline", TaskHooks::streaming, "forEach", "forEachOrdered"),
+          at(
+                  FUTURE,
+                  "uniHandleStage",
+                  "uniWhenCompleteStage",
+                  "uniExceptionallyStage",
+                  "uniComposeExceptionallyStage")
+              .onEnter(Operand.ARGUMENT, TaskHooks::handling),
+          at(
+                  List.of(STREAM + "ReferencePipeline", STREAM + "IntPipeline"),
+                  "forEach",
+                  "forEachOrdered")
+              .onEnter(Operand.ARGUMENT, TaskHooks::streaming),
           tasks(
               CONCURRENT + "ForkJoinPool",
               "execute",
@@ -223,52 +192,53 @@ record HookPoint(
               "schedule",
               "scheduleAtFixedRate",
               "scheduleWithFixedDelay"),
-          observing(CONCURRENT + "ForkJoinTask", ForkJoinHooks::forking, "fork"),
+          at(CONCURRENT + "ForkJoinTask", "fork").onEnter(ForkJoinHooks::forking),
           tasks(CONCURRENT + "ForkJoinTask", "adapt", "adaptInterruptible"),
-          instead(CONCURRENT + "RecursiveAction", ForkJoinHooks::executing, "exec"),
-          instead(CONCURRENT + "RecursiveTask", ForkJoinHooks::executing, "exec"),
-          instead(CONCURRENT + "CountedCompleter", ForkJoinHooks::executing, "exec"),
+          at(CONCURRENT + "RecursiveAction", "exec")
+              .onEnter(Operand.INSTEAD, ForkJoinHooks::executing),
+          at(CONCURRENT + "RecursiveTask", "exec")
+              .onEnter(Operand.INSTEAD, ForkJoinHooks::executing),
+          at(CONCURRENT + "CountedCompleter", "exec")
+              .onEnter(Operand.INSTEAD, ForkJoinHooks::executing),
           tasks(CONCURRENT + "ThreadPerTaskExecutor", "execute"),
-          replacing(CONCURRENT + "ThreadPoolExecutor", TaskHooks::queueing, "execute"),
-          replacing("java/util/Timer", TaskHooks::scheduling, "sched"),
-          new HookPoint(
-              List.of("java/lang/Thread"),
-              List.of("start"),
-              Operand.NONE,
-              TaskHooks::starting,
-              null),
-          new HookPoint(List.of(), List.of("run"), Operand.INSTEAD, NamedTasks::running, null),
-          instead("org/postgresql/jdbc/PgConnection", CommitHooks::committing, "commit"),
-          instead(STATEMENT, CommitHooks::sendingBatch, "executeBatch"),
-          instead(STATEMENT, CommitHooks::sendingLargeBatch, "executeLargeBatch"),
-          new HookPoint(
-              List.of(STATEMENT, "org/postgresql/jdbc/PgPreparedStatement"),
-              List.of("addBatch"),
-              Operand.NONE,
-              CommitHooks::filling,
-              null),
-          new HookPoint(
-              List.of(STATEMENT), List.of("clearBatch"), Operand.NONE, CommitHooks::clearing, null),
-          new HookPoint(
-              List.of(STATEMENT),
-              List.of("executeInternal", "internalExecuteBatch"),
-              Operand.NONE,
-              StatementHooks::executing,
-              StatementHooks::executed));
+          at(CONCURRENT + "ThreadPoolExecutor", "execute")
+              .onEnter(Operand.ARGUMENT, TaskHooks::queueing),
+          at("java/util/Timer", "sched").onEnter(Operand.ARGUMENT, TaskHooks::scheduling),
+          at("java/lang/Thread", "start").onEnter(TaskHooks::starting),
+          at(List.of(), "run").onEnter(Operand.INSTEAD, NamedTasks::running),
+          at("org/postgresql/jdbc/PgConnection", "commit")
+              .onEnter(Operand.INSTEAD, CommitHooks::committing),
+          at(STATEMENT, "executeBatch").onEnter(Operand.INSTEAD, CommitHooks::sendingBatch),
+          at(STATEMENT, "executeLargeBatch")
+              .onEnter(Operand.INSTEAD, CommitHooks::sendingLargeBatch),
+          at(List.of(STATEMENT, "org/postgresql/jdbc/PgPreparedStatement"), "addBatch")
+              .onEnter(CommitHooks::filling),
+          at(STATEMENT, "clearBatch").onEnter(CommitHooks::clearing),
+          at(STATEMENT, "executeInternal", "internalExecuteBatch")
+              .onEnter(StatementHooks::executing)
+              .onExit(StatementHooks::executed));
 
   private static HookPoint tasks(String owner, String... methods) {
-    return replacing(owner, TaskHooks::handingOff, methods);
+    return at(owner, methods).onEnter(Operand.ARGUMENT, TaskHooks::handingOff);
   }
 
-  private static HookPoint observing(String owner, Hook hook, String method) {
-    return new HookPoint(List.of(owner), List.of(method), Operand.NONE, hook, null);
+  private static HookPoint at(String owner, String... methods) {
+    return at(List.of(owner), methods);
   }
 
-  private static HookPoint instead(String owner, Hook hook, String method) {
-    return new HookPoint(List.of(owner), List.of(method), Operand.INSTEAD, hook, null);
+  private static HookPoint at(List<String> owners, String... methods) {
+    return new HookPoint(owners, List.of(methods), Operand.NONE, null, null);
   }
 
-  private static HookPoint replacing(String owner, Hook hook, String... methods) {
-    return new HookPoint(List.of(owner), List.of(methods), Operand.ARGUMENT, hook, null);
+  private HookPoint onEnter(Observer hook) {
+    return new HookPoint(owners, methods, Operand.NONE, hook.asFunction(), exit);
+  }
+
+  private HookPoint onEnter(Operand given, Hook hook) {
+    return new HookPoint(owners, methods, given, hook.asFunction(), exit);
+  }
+
+  private HookPoint onExit(Observer hook) {
+    return new HookPoint(owners, methods, operand, enter, hook.asFunction());
   }
 }

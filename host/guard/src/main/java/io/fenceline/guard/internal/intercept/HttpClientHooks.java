@@ -36,32 +36,28 @@ final class HttpClientHooks {
    * Puts off an abort's interrupt, as any sink's hook does. One that meets the answer can make the
    * client close a connection that it has already given to another request.
    */
-  static @Nullable Object waiting(@Nullable Object client, @Nullable Object unused) {
+  static void waiting(@Nullable Object client) {
     EffectIo io = EffectIo.current();
     if (io != null && io.request == null) {
       io.request = io.effect.onAbort(() -> {});
     }
-    return null;
   }
 
-  static @Nullable Object answered(@Nullable Object response, @Nullable Object unused) {
+  static void answered(@Nullable Object response) {
     EffectIo io = EffectIo.existing();
     if (io != null && io.request != null) {
       io.request.close();
       io.request = null;
     }
-    return null;
   }
 
   /** Runs before a request's first byte, on each connection that a retry or redirect uses. */
-  static @Nullable Object exchanging(@Nullable Object exchange, @Nullable Object unused)
-      throws ReflectiveOperationException {
+  static void exchanging(@Nullable Object exchange) throws ReflectiveOperationException {
     Object request = anySent && exchange != null ? Client.request(exchange) : null;
     // A proxy's CONNECT has none, and is on the connection of the request that it serves.
     if (exchange != null && request != null) {
       SocketHooks.serve(Client.channel(exchange), SENDERS.get(request));
     }
-    return null;
   }
 
   /** Loaded on first use, as a runtime may lack the client's module. */

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import javax.management.JMException;
 import org.jspecify.annotations.Nullable;
 
@@ -143,13 +144,13 @@ public final class Interception implements ClassFileTransformer {
     }
   }
 
-  private static void setHook(Class<?> bridge, String field, HookPoint.@Nullable Hook hook)
+  private static void setHook(Class<?> bridge, String field, @Nullable BiFunction<?, ?, ?> hook)
       throws ReflectiveOperationException {
     if (hook != null) {
-      var function = hook.asFunction();
+
       // Loads its classes now, as loading them later might run the hooked methods.
-      var unused = function.apply(null, null);
-      bridge.getField(field).set(null, function);
+      var unused = hook.apply(null, null);
+      bridge.getField(field).set(null, hook);
     }
   }
 

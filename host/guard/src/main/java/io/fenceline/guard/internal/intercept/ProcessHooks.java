@@ -28,13 +28,12 @@ final class ProcessHooks {
     }
   }
 
-  static @Nullable Object started(@Nullable Object result, @Nullable Object unused) {
+  static void started(@Nullable Object result) {
     EffectIo io = EffectIo.existing();
     if (io != null && io.process != null) {
       GuardedProcess process = io.process;
       io.process = null;
       process.started((Process) result);
     }
-    return null;
   }
 }

@@ -153,12 +153,12 @@ final class SocketHooks {
     }
   }
 
-  static @Nullable Object returned(@Nullable Object result, @Nullable Object unused) {
+  static void returned(@Nullable Object result) {
     Permit.Scope served = SERVED.get();
     if (served != null) {
       SERVED.remove();
       served.close();
-      return null;
+      return;
     }
     EffectIo io = EffectIo.existing();
     if (io != null && io.socketCall != null) {
@@ -166,7 +166,6 @@ final class SocketHooks {
       io.socketCall = null;
       call.close();
     }
-    return null;
   }
 
   /** No interrupt ends a read. Just before the kill, the connection is given up instead. */

@@ -17,7 +17,7 @@ final class StatementHooks {
 
   private StatementHooks() {}
 
-  static @Nullable Object executing(@Nullable Object statement, @Nullable Object unused)
+  static void executing(@Nullable Object statement)
       throws SQLException, ReflectiveOperationException {
     if (statement instanceof Statement any) {
       CommitHooks.executing(any);
@@ -37,16 +37,14 @@ final class StatementHooks {
             hook.close();
           };
     }
-    return null;
   }
 
-  static @Nullable Object executed(@Nullable Object result, @Nullable Object unused) {
+  static void executed(@Nullable Object result) {
     EffectIo io = EffectIo.existing();
     if (io != null && io.statement != null) {
       io.statement.close();
       io.statement = null;
     }
-    return null;
   }
 
   /** A silent server leaves the cancel unanswered too, and then the connection is given up. */

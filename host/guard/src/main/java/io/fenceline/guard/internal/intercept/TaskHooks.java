@@ -36,7 +36,7 @@ final class TaskHooks {
 
   static @Nullable Object handingOff(@Nullable Object unused, @Nullable Object task) {
     if (task instanceof ForkJoinTask) {
-      var ignored = ForkJoinHooks.forking(task, null);
+      ForkJoinHooks.forking(task);
       return task;
     }
     return task != null && isHandedOff(task) ? TaskWrapper.of(task) : task;
@@ -63,8 +63,8 @@ final class TaskHooks {
   }
 
   /** For a subclass of {@code Thread}, which is its own task. */
-  static @Nullable Object starting(@Nullable Object thread, @Nullable Object unused) {
-    return scheduling(null, thread);
+  static void starting(@Nullable Object thread) {
+    var unused = scheduling(null, thread);
   }
 
   static @Nullable Object streaming(@Nullable Object stream, @Nullable Object action) {

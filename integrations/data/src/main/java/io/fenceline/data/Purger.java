@@ -15,11 +15,11 @@ import java.util.concurrent.TimeUnit;
  */
 public final class Purger implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(Purger.class.getName());
-  private static final Duration LEAST_REST = Duration.ofSeconds(1);
+  private static final Duration MIN_PAUSE = Duration.ofSeconds(1);
   private static final Duration WAIT = Duration.ofMinutes(1);
 
   /** Sweeping takes at most a tenth of the time. */
-  private static final int REST_PER_WORK = 9;
+  private static final int PAUSE_PER_WORK = 9;
 
   /** A write that was permitted just before a revoke can land this long after it. */
   private static final long SETTLE_NANOS = LeaseTerms.DEFAULT.fenceWaitNanos();
@@ -77,7 +77,10 @@ public final class Purger implements AutoCloseable {
     }
   }
 
-  /** False once there is nothing to follow. Only a closed guard ends the wait with no news. */
+  /**
+   * False once there is nothing to follow. Only a closed guard ends the wait early without a
+   * revoke.
+   */
   private boolean awaitRevoke(long position) throws InterruptedException {
     while (!closed) {
       long startNanos = System.nanoTime();
@@ -99,7 +102,7 @@ public final class Purger implements AutoCloseable {
       long startNanos = System.nanoTime();
       settled = trySweep() && startNanos - seenNanos > SETTLE_NANOS;
       long workNanos = System.nanoTime() - startNanos;
-      TimeUnit.NANOSECONDS.sleep(closed ? 0 : LEAST_REST.toNanos() + workNanos * REST_PER_WORK);
+      TimeUnit.NANOSECONDS.sleep(closed ? 0 : MIN_PAUSE.toNanos() + workNanos * PAUSE_PER_WORK);
     } while (!closed && !settled && guard.position() == position);
   }
 

@@ -22,12 +22,14 @@ public final class ReceiverClock {
 
   private static final long LONGEST_LEASE_NANOS = LeaseTerms.MAX_LEASE_MILLIS * 1_000_000L;
 
-  /** A host that is in touch has a newer lease well within this, whatever the lease's length. */
-  private static final long PATIENCE_NANOS = 2_500_000_000L;
+  /**
+   * A host that can reach the log has a newer lease well within this, whatever the lease's length.
+   */
+  private static final long TIMEOUT_NANOS = 2_500_000_000L;
 
   private static final long LEAST_GAP_NANOS = 50_000_000;
 
-  /** While nothing is read, the clocks are taken to part by one in this many, at most. */
+  /** While nothing is read, the clocks are assumed to drift by one part in this many, at most. */
   private static final int DRIFT = 1_000;
 
   private record Reading(long receiverMillis, long answeredNanos) {}
@@ -56,7 +58,8 @@ public final class ReceiverClock {
   /**
    * Whether the lease lasts until the receiver's clock shows that time. Ask before the check of the
    * tickets. It is false at first and after a pause, until a lease comes that is newer than a
-   * reading: observe again after {@link #RETRY}, for as long as {@link #requirePatience} allows.
+   * reading: observe again after {@link #RETRY}, for as long as {@link #requireWithinTimeout}
+   * allows.
    */
   public boolean covers(long receiverMillis) {
     Lease lease = guard.lease();
@@ -71,8 +74,8 @@ public final class ReceiverClock {
   }
 
   /** Throws once a wait that began at that {@link System#nanoTime} has gone on for too long. */
-  public static void requirePatience(long sinceNanos) throws Refused {
-    if (System.nanoTime() - sinceNanos > PATIENCE_NANOS) {
+  public static void requireWithinTimeout(long sinceNanos) throws Refused {
+    if (System.nanoTime() - sinceNanos > TIMEOUT_NANOS) {
       throw Refused.leaseExpired("no lease is live by the receiver's clock");
     }
   }

@@ -31,13 +31,13 @@ public final class ExportServer implements AutoCloseable {
   private static final int MAX_REQUEST_BYTES = 1 << 20;
   private static final int EVENT_LOOPS = 2;
 
-  /** Nothing else asks a full reader for its window again, should its update have been lost. */
+  /** Keep-alive probes fetch a full reader's TCP window again if its update was lost. */
   private static final int PROBE_SECONDS = 3;
 
   /** A reader that takes nothing, or asks nothing, for this long is cut off. */
-  private static final int PATIENCE_SECONDS = 60;
+  private static final int IDLE_TIMEOUT_SECONDS = 60;
 
-  /** After the sockets have closed, handlers still have a word to say to the event loops. */
+  /** After the sockets have closed, handlers may still submit tasks to the event loops. */
   private static final int QUIET_MILLIS = 50;
 
   private final EventLoopGroup loops;
@@ -91,7 +91,7 @@ public final class ExportServer implements AutoCloseable {
         new ServerBootstrap()
             .group(loops)
             .channel(EpollServerSocketChannel.class)
-            .childOption(EpollChannelOption.TCP_USER_TIMEOUT, PATIENCE_SECONDS * 1_000)
+            .childOption(EpollChannelOption.TCP_USER_TIMEOUT, IDLE_TIMEOUT_SECONDS * 1_000)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(EpollChannelOption.TCP_KEEPIDLE, PROBE_SECONDS)
             .childOption(EpollChannelOption.TCP_KEEPINTVL, PROBE_SECONDS)
@@ -125,7 +125,7 @@ public final class ExportServer implements AutoCloseable {
         channel
             .pipeline()
             .addLast(new HttpServerCodec(), new HttpObjectAggregator(MAX_REQUEST_BYTES))
-            .addLast(new IdleStateHandler(0, 0, PATIENCE_SECONDS))
+            .addLast(new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS))
             .addLast(new Exchanges(guard, new GuardedSocket(guard, channel), handler));
       }
     };

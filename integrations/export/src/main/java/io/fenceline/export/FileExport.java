@@ -35,7 +35,7 @@ public final class FileExport extends Export implements AutoCloseable {
   }
 
   private final Path path;
-  private final PendingFile draft;
+  private final PendingFile pending;
   private List<Ticketed<Span>> spans = new ArrayList<>();
   private long length;
   private boolean usable = true;
@@ -48,7 +48,7 @@ public final class FileExport extends Export implements AutoCloseable {
       throw new FileAlreadyExistsException(path.toString());
     }
     this.path = path;
-    draft = new PendingFile(path);
+    pending = new PendingFile(path);
   }
 
   /**
@@ -62,11 +62,11 @@ public final class FileExport extends Export implements AutoCloseable {
     // Most of the rewriting and of the wait for the disk come before anything is held open.
     guard.requireLease();
     remove(Batches.findRevoked(guard, spans));
-    draft.sync();
+    pending.sync();
     for (int round = 0; round < MAX_ROUNDS; round++) {
       if (tryToFinish()) {
         usable = false;
-        draft.syncDirectory();
+        pending.syncDirectory();
         return;
       }
     }
@@ -79,7 +79,7 @@ public final class FileExport extends Export implements AutoCloseable {
   @Override
   public void close() throws IOException {
     usable = false;
-    draft.close();
+    pending.close();
   }
 
   @Override
@@ -108,7 +108,7 @@ public final class FileExport extends Export implements AutoCloseable {
     do {
       int part = Math.min(CHUNK_BYTES, bytes.remaining() - done);
       try (Permit writing = guard.begin(all, OPTIONS)) {
-        draft.write(length + done, bytes.slice(bytes.position() + done, part));
+        pending.write(length + done, bytes.slice(bytes.position() + done, part));
       }
       done += part;
     } while (done < bytes.remaining());
@@ -127,7 +127,7 @@ public final class FileExport extends Export implements AutoCloseable {
   private boolean tryToFinish() throws Refused, IOException {
     try (var check = new FinalPermit(guard)) {
       remove(check.begin(spans));
-      try (PendingFile.Naming naming = draft.prepare()) {
+      try (PendingFile.Naming naming = pending.prepare()) {
         return check.link(naming);
       }
     }
@@ -144,7 +144,7 @@ public final class FileExport extends Export implements AutoCloseable {
         kept += spans.get(i).uncheckedValue().bytes;
       }
       if (from != to) {
-        draft.move(from, to, kept);
+        pending.move(from, to, kept);
       }
       from += kept;
       to += kept;
@@ -153,7 +153,7 @@ public final class FileExport extends Export implements AutoCloseable {
         leftOut += spans.get(i).uncheckedValue().records;
       }
     }
-    draft.truncate(to);
+    pending.truncate(to);
     length = to;
     spans = Batches.without(spans, revoked);
     usable = true;

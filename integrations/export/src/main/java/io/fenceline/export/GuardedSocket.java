@@ -29,7 +29,7 @@ final class GuardedSocket {
   private static final long LAST_POLL_NANOS = 5_000_000;
 
   /** After this long, a reader's window is taken to have shrunk for good. */
-  private static final long WINDOW_PATIENCE_NANOS = 20_000_000_000L;
+  private static final long WINDOW_TIMEOUT_NANOS = 20_000_000_000L;
 
   private final Guard guard;
   private final EpollSocketChannel channel;
@@ -85,7 +85,7 @@ final class GuardedSocket {
         return Long.MAX_VALUE;
       } else if (room >= Math.max(bytes, Math.min(LEAST_ROOM_BYTES, widestWindow / 4))) {
         return room;
-      } else if (queued == 0 && System.nanoTime() - sinceNanos > WINDOW_PATIENCE_NANOS) {
+      } else if (queued == 0 && System.nanoTime() - sinceNanos > WINDOW_TIMEOUT_NANOS) {
         widestWindow = Math.max(window, 1);
         return bytes;
       } else if (queued == 0 && bytes + OVERHEAD_BYTES > widestWindow / 4) {
@@ -123,7 +123,7 @@ final class GuardedSocket {
     return !broken && channel.isOpen();
   }
 
-  /** Discards the send queue and ends the connection at once, without TLS's goodbye. */
+  /** Discards the send queue and ends the connection at once, without a TLS close_notify. */
   void reset() {
     broken = true;
     var first = channel.pipeline().firstContext();

@@ -38,11 +38,11 @@ final class PendingFile implements AutoCloseable {
 
   /** Where files need a name to be created, as on overlayfs before Linux 6.10. */
   private RandomAccessFile unlinked() throws IOException {
-    Path brief = createHidden();
+    Path temporary = createHidden();
     try {
-      return new RandomAccessFile(brief.toFile(), "rw");
+      return new RandomAccessFile(temporary.toFile(), "rw");
     } finally {
-      Files.delete(brief);
+      Files.delete(temporary);
     }
   }
 
@@ -64,7 +64,7 @@ final class PendingFile implements AutoCloseable {
     file.getFD().sync();
   }
 
-  /** What is left to do once the draft is on disk. It takes one system call. */
+  /** What is left to do once the contents are on disk. It takes one system call. */
   interface Naming extends AutoCloseable {
     void link() throws IOException;
 

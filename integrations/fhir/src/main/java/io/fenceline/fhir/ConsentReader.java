@@ -27,8 +27,8 @@ public final class ConsentReader {
   /** Records write "for ever" as the year 9999. */
   private static final Instant NEVER = Instant.parse("9999-01-01T00:00:00Z");
 
-  /** Of the pairs of an app and a type that one Consent names. */
-  private static final int MOST_PAIRS = 1_000;
+  /** The most pairs of an app and a type that one Consent may name. */
+  private static final int MAX_PAIRS = 1_000;
 
   private final Clock clock;
 
@@ -136,7 +136,7 @@ public final class ConsentReader {
         rules.stream()
             .mapToLong(rule -> (long) orAll(rule.apps()).size() * orAll(rule.types()).size())
             .sum();
-    provision.require(pairs <= MOST_PAIRS, "names over " + MOST_PAIRS + " grants, the limit");
+    provision.require(pairs <= MAX_PAIRS, "names over " + MAX_PAIRS + " grants, the limit");
     for (Rule rule : rules) {
       // The specification's examples use a rule without a type to permit, and also to withhold.
       rule.source()

@@ -31,10 +31,10 @@ public final class Plan {
   /** Something that a Consent asks for and will not get. The reason quotes no identifier. */
   public record Unmet(Consent consent, Target target, String why) {}
 
-  private record Wanted(Consent consent, Consent.Permit permit) {}
+  private record Request(Consent consent, Consent.Permit permit) {}
 
   private final FencelineClient client;
-  private final Map<Target, List<Wanted>> wanted = new LinkedHashMap<>();
+  private final Map<Target, List<Request>> wanted = new LinkedHashMap<>();
   private final Set<Target> revokes = new LinkedHashSet<>();
   private final List<Grant> earlierEnds = new ArrayList<>();
   private final List<Grant> grants = new ArrayList<>();
@@ -50,9 +50,9 @@ public final class Plan {
   public Plan(FencelineClient client, List<Consent> consents, boolean mayExtend) {
     this.client = client;
     for (Consent consent : consents) {
-      consent.permits().forEach(permit -> want(new Wanted(consent, permit), consents));
+      consent.permits().forEach(permit -> want(new Request(consent, permit), consents));
     }
-    wanted.forEach((target, askers) -> planGrant(target, askers, mayExtend));
+    wanted.forEach((target, requests) -> planGrant(target, requests, mayExtend));
     for (Consent consent : consents) {
       consent.withdrawn().forEach(target -> planWithdrawal(consent, target));
       consent.denials().forEach(denial -> planDenial(consent, denial));
@@ -87,29 +87,30 @@ public final class Plan {
     grants.forEach(grant -> await(client.grant(grant)));
   }
 
-  private void want(Wanted asker, List<Consent> all) {
-    Target target = asker.permit.target();
+  private void want(Request request, List<Consent> all) {
+    Target target = request.permit.target();
     for (Consent other : all) {
       if (other.patient().equals(target.patient())
           && other.denials().stream().anyMatch(denial -> denial.touches(target))
-          && !asker.consent.dated().first().isAfter(other.dated().last())) {
-        unmet.add(new Unmet(asker.consent, target, "another Consent that is not older denies it"));
+          && !request.consent.dated().first().isAfter(other.dated().last())) {
+        unmet.add(
+            new Unmet(request.consent, target, "another Consent that is not older denies it"));
         return;
       }
     }
-    wanted.computeIfAbsent(target, absent -> new ArrayList<>()).add(asker);
+    wanted.computeIfAbsent(target, absent -> new ArrayList<>()).add(request);
   }
 
-  private void planGrant(Target target, List<Wanted> askers, boolean mayExtend) {
+  private void planGrant(Target target, List<Request> requests, boolean mayExtend) {
     GrantState state = await(client.lookUp(target));
     // The epoch is read first, so a revoke that the search misses makes the grant fail.
-    askers.removeIf(asker -> state.epoch() > 0 && !isAfterEveryRevoke(asker, state));
-    if (askers.isEmpty()) {
+    requests.removeIf(request -> state.epoch() > 0 && !isAfterEveryRevoke(request, state));
+    if (requests.isEmpty()) {
       return;
     }
-    Wanted longest = askers.get(0);
-    for (Wanted asker : askers) {
-      longest = isEarlier(longest.permit.ends(), asker.permit.ends()) ? asker : longest;
+    Request longest = requests.get(0);
+    for (Request request : requests) {
+      longest = isEarlier(longest.permit.ends(), request.permit.ends()) ? request : longest;
     }
     Grant grant = new Grant(target, state.epoch()).until(longest.permit.ends());
     if (state.ticket() == null) {
@@ -124,9 +125,9 @@ public final class Plan {
     }
   }
 
-  private boolean isAfterEveryRevoke(Wanted asker, GrantState state) {
-    Instant dated = asker.consent.dated().first();
-    Target target = asker.permit.target();
+  private boolean isAfterEveryRevoke(Request request, GrantState state) {
+    Instant dated = request.consent.dated().first();
+    Target target = request.permit.target();
     if (dated.isBefore(Instant.now().plusSeconds(ConsentReader.CLOCK_SLACK_SECONDS))
         && !wasRevokedSince(target, dated)) {
       return true;
@@ -134,12 +135,12 @@ public final class Plan {
     if (state.ticket() == null) {
       String why =
           "Consent.dateTime must be past, and after the grant's last revoke, to give it again";
-      unmet.add(new Unmet(asker.consent, target, why));
+      unmet.add(new Unmet(request.consent, target, why));
     }
     return false;
   }
 
-  /** One that is not live is revoked too, once, so that an older copy of the Consent loses. */
+  /** One that is not live is revoked too, once, so that an older Consent cannot grant it. */
   private void planWithdrawal(Consent consent, Target target) {
     if (!isWanted(target)
         && (await(client.lookUp(target)).ticket() != null

@@ -116,7 +116,7 @@ final class GuardedCommit {
     long openedMillis = first.openedMillis;
     for (long since = System.nanoTime(); !isLeasedByServersClock(clock, openedMillis); ) {
       requirePossible(guard, tickets);
-      ReceiverClock.requirePatience(since);
+      ReceiverClock.requireWithinTimeout(since);
       LockSupport.parkNanos(ReceiverClock.RETRY.toNanos());
       openedMillis = openWindow().openedMillis;
     }

@@ -44,7 +44,7 @@ public final class RemoteCommit {
       return new Permitted(guard.begin(tickets, GuardedCommit.OPTIONS), sql);
     }
     GuardedCommit.requirePossible(guard, tickets);
-    ReceiverClock.requirePatience(System.nanoTime() - attempt * ReceiverClock.RETRY.toNanos());
+    ReceiverClock.requireWithinTimeout(System.nanoTime() - attempt * ReceiverClock.RETRY.toNanos());
     Thread.sleep(ReceiverClock.RETRY.toMillis());
     return null;
   }

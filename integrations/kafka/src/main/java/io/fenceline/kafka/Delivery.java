@@ -67,7 +67,7 @@ final class Delivery implements AutoCloseable {
   private final Admin admin;
   private final TopicRules rules;
   private final Map<Integer, BrokerClock> clocks = new ConcurrentHashMap<>();
-  private final long patienceNanos;
+  private final long timeoutNanos;
   private PinnedProducer current;
   private boolean closed;
 
@@ -76,13 +76,13 @@ final class Delivery implements AutoCloseable {
     this.encoder = encoder;
     settings = new HashMap<>(config);
     settings.keySet().removeAll(Encoder.SETTINGS);
-    long patienceMillis = millis(DELIVERY_TIMEOUT_MS_CONFIG);
-    patienceNanos = TimeUnit.MILLISECONDS.toNanos(patienceMillis);
+    long timeoutMillis = millis(DELIVERY_TIMEOUT_MS_CONFIG);
+    timeoutNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
     current = new PinnedProducer(settings);
     Map<String, Object> adminSettings = new HashMap<>(settings);
     adminSettings.put(REQUEST_TIMEOUT_MS_CONFIG, ADMIN_REQUEST_MILLIS);
     adminSettings.put(
-        DEFAULT_API_TIMEOUT_MS_CONFIG, (int) Math.max(patienceMillis, ADMIN_REQUEST_MILLIS));
+        DEFAULT_API_TIMEOUT_MS_CONFIG, (int) Math.max(timeoutMillis, ADMIN_REQUEST_MILLIS));
     admin = Admin.create(adminSettings);
     rules = new TopicRules(admin);
   }
@@ -103,7 +103,7 @@ final class Delivery implements AutoCloseable {
       if (failure == null) {
         return List.of(call.stored);
       }
-      if (!call.mayPass(failure) || System.nanoTime() - startNanos > patienceNanos) {
+      if (!call.mayPass(failure) || System.nanoTime() - startNanos > timeoutNanos) {
         throw failure instanceof ExecutionException same ? same : new ExecutionException(failure);
       }
       Thread.sleep(pauseMillis);
@@ -244,7 +244,7 @@ final class Delivery implements AutoCloseable {
         guard.check(tickets);
         // From the first answers, so that a broker that stalls does not use the time up.
         sinceNanos = round == 0 ? System.nanoTime() : sinceNanos;
-        ReceiverClock.requirePatience(sinceNanos);
+        ReceiverClock.requireWithinTimeout(sinceNanos);
         Thread.sleep(ReceiverClock.RETRY.toMillis());
       }
     }

@@ -12,8 +12,8 @@ import org.keycloak.models.ClientModel;
 import org.keycloak.models.ClientScopeModel;
 
 /**
- * The ticket for one scope of a consent. Once withdrawn, it is a revoke that Fenceline is still
- * owed, and its id is that revoke's idempotency key.
+ * The ticket for one scope of a consent. Once withdrawn, it is a revoke still to be sent to
+ * Fenceline, and its id is that revoke's idempotency key.
  */
 @Entity
 @Table(name = "FENCELINE_GRANT")

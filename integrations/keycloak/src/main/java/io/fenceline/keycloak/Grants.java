@@ -29,10 +29,10 @@ import org.keycloak.services.ErrorResponseException;
 /** The grants that stand for consents, within one of Keycloak's transactions. */
 final class Grants {
   /** Longer than the bound, so that a silent component does not outlast the wait for a receipt. */
-  private static final Duration PATIENCE = Duration.ofSeconds(6);
+  private static final Duration TIMEOUT = Duration.ofSeconds(6);
 
   /** A token is safe to issue without an answer, since a resource server checks its ticket. */
-  private static final Duration TOKEN_PATIENCE = Duration.ofSeconds(1);
+  private static final Duration TOKEN_TIMEOUT = Duration.ofSeconds(1);
 
   private static final Logger LOG = Logger.getLogger(Grants.class);
 
@@ -73,7 +73,7 @@ final class Grants {
     if (!grant.patient.equals(patient)) {
       return Optional.empty();
     }
-    GrantState state = answer(fenceline.lookUp(grant.target()), TOKEN_PATIENCE);
+    GrantState state = answer(fenceline.lookUp(grant.target()), TOKEN_TIMEOUT);
     return Optional.ofNullable(grant.ticket)
         .filter(ticket -> state == null || ticket.equals(state.ticket()));
   }
@@ -142,7 +142,7 @@ final class Grants {
             new AbstractKeycloakTransaction() {
               @Override
               protected void commitImpl() {
-                answer(fenceline.revoke(grant.target(), grant.id).complete(), PATIENCE);
+                answer(fenceline.revoke(grant.target(), grant.id).complete(), TIMEOUT);
               }
 
               @Override
@@ -167,9 +167,7 @@ final class Grants {
     return Optional.of(ticket);
   }
 
-  /**
-   * A revoke that is still owed goes first, or it would end the new grant and spare the old one.
-   */
+  /** A pending revoke goes first, or it would end the new grant and spare the old one. */
   private GrantState lookUpAfterWithdrawals(GrantEntity grant) {
     entities
         .createQuery(
@@ -178,7 +176,7 @@ final class Grants {
         .setParameter("patient", grant.patient)
         .setParameter("app", grant.app)
         .getResultList()
-        .forEach(owed -> await(fenceline.revoke(owed.target(), owed.id).accepted()));
+        .forEach(pending -> await(fenceline.revoke(pending.target(), pending.id).accepted()));
     return await(fenceline.lookUp(grant.target()));
   }
 
@@ -199,7 +197,7 @@ final class Grants {
   }
 
   private <T> T await(CompletableFuture<T> call) {
-    T answer = answer(call, PATIENCE);
+    T answer = answer(call, TIMEOUT);
     if (answer == null) {
       session.getTransactionManager().setRollbackOnly();
       throw new ErrorResponseException(
@@ -210,9 +208,9 @@ final class Grants {
     return answer;
   }
 
-  private static <T> @Nullable T answer(CompletableFuture<T> call, Duration patience) {
+  private static <T> @Nullable T answer(CompletableFuture<T> call, Duration timeout) {
     try {
-      return call.copy().orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS).join();
+      return call.copy().orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS).join();
     } catch (CompletionException failure) {
       LOG.warnf("a call to Fenceline failed: %s", failure.getCause());
       return null;

@@ -16,8 +16,8 @@ import org.keycloak.models.KeycloakSessionFactory;
 import org.keycloak.models.utils.KeycloakModelUtils;
 
 /**
- * Sends the revokes that are owed, until Fenceline has accepted each. Every Keycloak node does so,
- * and a revoke's key makes the repeats harmless.
+ * Sends the pending revokes, until Fenceline has accepted each. Every Keycloak node does so, and a
+ * revoke's key makes the repeats harmless.
  */
 final class Outbox implements AutoCloseable {
   private static final int BATCH = 500;
@@ -45,17 +45,17 @@ final class Outbox implements AutoCloseable {
   /** It pages by id, so that a revoke which Fenceline keeps refusing holds up no other. */
   private void drain() {
     try {
-      List<GrantEntity> owed = owedAfter("-");
-      while (!owed.isEmpty()) {
-        send(owed);
-        owed = owedAfter(owed.get(owed.size() - 1).id);
+      List<GrantEntity> pending = pendingAfter("-");
+      while (!pending.isEmpty()) {
+        send(pending);
+        pending = pendingAfter(pending.get(pending.size() - 1).id);
       }
     } catch (RuntimeException failure) {
       LOG.error("cannot work through the revokes that are owed", failure);
     }
   }
 
-  private List<GrantEntity> owedAfter(String id) {
+  private List<GrantEntity> pendingAfter(String id) {
     return KeycloakModelUtils.runJobInTransactionWithResult(
         sessions,
         session ->
@@ -68,8 +68,8 @@ final class Outbox implements AutoCloseable {
                 .getResultList());
   }
 
-  private void send(List<GrantEntity> owed) {
-    var calls = owed.stream().map(grant -> fenceline.revoke(grant.target(), grant.id)).toList();
+  private void send(List<GrantEntity> pending) {
+    var calls = pending.stream().map(grant -> fenceline.revoke(grant.target(), grant.id)).toList();
     List<String> accepted = new ArrayList<>();
     for (var call : calls) {
       try {

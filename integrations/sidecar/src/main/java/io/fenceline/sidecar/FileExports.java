@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** The files that the sidecar writes for other processes, so that a frozen caller holds nothing. */
 final class FileExports {
   private static final int MAX_OPEN = 256;
-  private static final Duration PATIENCE = Duration.ofMinutes(10);
+  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
 
   private static final class Open {
     final FileExport export;
@@ -111,7 +111,7 @@ final class FileExports {
   private void discardWhenIdle(String id) {
     Open file = open.get(id);
     if (file != null) {
-      long leftNanos = file.usedNanos + PATIENCE.toNanos() - System.nanoTime();
+      long leftNanos = file.usedNanos + IDLE_TIMEOUT.toNanos() - System.nanoTime();
       if (leftNanos > 0) {
         Daemons.schedule(() -> discardWhenIdle(id), leftNanos);
       } else {

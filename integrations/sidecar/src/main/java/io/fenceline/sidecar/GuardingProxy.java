@@ -36,7 +36,7 @@ final class GuardingProxy implements ExportServer.Handler, AutoCloseable {
   private static final String PER_LINE = "per-line";
 
   private static final int MAX_UNGUARDED_BYTES = 1 << 20;
-  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(60);
   private static final Set<String> READS = Set.of("GET", "HEAD", "OPTIONS", "QUERY");
   private static final Set<String> NOT_PASSED_ON =
       Set.of(
@@ -124,7 +124,7 @@ final class GuardingProxy implements ExportServer.Handler, AutoCloseable {
     var builder =
         HttpRequest.newBuilder(URI.create(origin + request.target()))
             .method(request.method(), HttpRequest.BodyPublishers.ofByteArray(request.bodyBytes()))
-            .timeout(PATIENCE);
+            .timeout(RESPONSE_TIMEOUT);
     for (var header : request.headers()) {
       if (isPassedOn(header.getKey())) {
         builder.header(header.getKey(), header.getValue());

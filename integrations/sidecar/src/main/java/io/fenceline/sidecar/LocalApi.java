@@ -42,17 +42,19 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
   private static final int MAX_LIMIT_MILLIS = 2_000;
 
   private final Guard guard;
-  private final LentPermits permits;
+  private final RemotePermits permits;
   private final FileExports files;
   private final Map<String, RemoteCommit> servers = new ConcurrentHashMap<>();
-  private final boolean takesWord;
+  private final boolean allowsSelfReported;
 
-  /** With {@code takesWord}, it also lends permits whose deadline it cannot hold itself. */
-  LocalApi(Guard guard, boolean takesWord, FileExports files) {
+  /**
+   * With {@code allowsSelfReported}, it also issues permits whose deadline it cannot hold itself.
+   */
+  LocalApi(Guard guard, boolean allowsSelfReported, FileExports files) {
     this.files = files;
-    this.takesWord = takesWord;
+    this.allowsSelfReported = allowsSelfReported;
     this.guard = guard;
-    permits = new LentPermits(guard);
+    permits = new RemotePermits(guard);
   }
 
   @Override
@@ -84,7 +86,7 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
       throws Refused, IOException, InterruptedException {
     String call = request.method() + " " + request.path();
     String check = "GET " + PERMITS + "/";
-    String giveBack = "DELETE " + PERMITS + "/";
+    String release = "DELETE " + PERMITS + "/";
     Matcher file = FILE_CALL.matcher(call);
     if (call.equals("GET /v1/ready")) {
       if (!guard.awaitLease(Duration.ZERO)) {
@@ -95,15 +97,15 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
       List<Ticket> tickets = tickets(JSON.readTree(request.body()));
       reply(response, Map.of("revoked", guard.findRevoked(tickets).stream().toArray()));
     } else if (call.equals("POST " + PERMITS)) {
-      reply(response.status(201), Map.of("permit", lend(request)));
+      reply(response.status(201), Map.of("permit", issue(request)));
     } else if (call.startsWith(check)) {
       if (permits.check(call.substring(check.length()))) {
         response.status(204);
       } else {
         response.fail(404, "not-found", "that permit is not open");
       }
-    } else if (call.startsWith(giveBack)) {
-      permits.takeBack(call.substring(giveBack.length()));
+    } else if (call.startsWith(release)) {
+      permits.release(call.substring(release.length()));
       response.status(204);
     } else if (call.equals("GET /v1/postgres")) {
       reply(response, Map.of("open_window", RemoteCommit.OPEN_WINDOW, "late", RemoteCommit.LATE));
@@ -143,7 +145,7 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
                 body.path("attempt").intValue());
     return commit == null
         ? Map.of("again", true)
-        : Map.of("permit", permits.lend(commit.permit()), "sql", commit.sql());
+        : Map.of("permit", permits.issue(commit.permit()), "sql", commit.sql());
   }
 
   private void useFile(String id, boolean finish, Request request, HttpExport response)
@@ -174,7 +176,7 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
     return body.path(name).textValue();
   }
 
-  private String lend(Request request) throws Refused, IOException {
+  private String issue(Request request) throws Refused, IOException {
     JsonNode body = JSON.readTree(request.body());
     List<Ticket> tickets = tickets(body);
     if (body.has("pid")) {
@@ -182,12 +184,12 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
         throw new IllegalArgumentException(
             "'pid' must be a number, and goes without '" + LIMIT + "'");
       }
-      return permits.lend(tickets, new Worker(body.path("pid").intValue(), request));
+      return permits.issue(tickets, new Worker(body.path("pid").intValue(), request));
     }
-    if (!takesWord) {
+    if (!allowsSelfReported) {
       throw new IllegalArgumentException("give 'pid': this sidecar runs with --pid-permits-only");
     }
-    return permits.lend(tickets, limit(body));
+    return permits.issue(tickets, limit(body));
   }
 
   private static List<Ticket> tickets(JsonNode body) {

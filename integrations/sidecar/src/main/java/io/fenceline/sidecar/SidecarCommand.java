@@ -141,12 +141,13 @@ public final class SidecarCommand implements Callable<Integer> {
           spec.commandLine(), "give --service-port and --port for the proxy, or --api-port");
     }
     // The sidecar cannot see whether a caller's receiver really has a time limit.
-    boolean takesWord = apiPort != null && !pidPermitsOnly;
-    Enforcement enforcement = takesWord ? Enforcement.SELF_REPORTED : Enforcement.KERNEL_TIMER;
+    boolean allowsSelfReported = apiPort != null && !pidPermitsOnly;
+    Enforcement enforcement =
+        allowsSelfReported ? Enforcement.SELF_REPORTED : Enforcement.KERNEL_TIMER;
     var options = GuardOptions.of(directory, name, kind, owner).withEnforcement(enforcement);
     var closed = new CountDownLatch(1);
     try (Guard guard = Guard.open(options);
-        var api = new LocalApi(guard, takesWord, new FileExports(guard, exportDirectory));
+        var api = new LocalApi(guard, allowsSelfReported, new FileExports(guard, exportDirectory));
         var relay =
             proxy == null ? null : new GuardingProxy(guard, proxy.servicePort, proxy.searches);
         var apiServer = apiPort == null ? null : ExportServer.onLoopback(guard, apiPort, api);

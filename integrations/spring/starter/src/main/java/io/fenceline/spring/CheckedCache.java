@@ -108,7 +108,7 @@ final class CheckedCache implements Cache {
     Work work = Work.orNull();
 
     List<Ticket> tickets =
-        work != null && !work.isLoneTransaction()
+        work != null && !work.isStandaloneTransaction()
             ? work.ticketsOfEntry(List.of(getName(), key))
             : Tickets.withCurrent(List.of());
     if (tickets.isEmpty()) {

@@ -52,7 +52,7 @@ final class Pause {
         }
         Thread.sleep(STEP.toMillis());
         if (consumer != null) {
-          pollForNothing(consumer, paused);
+          pollWhilePaused(consumer, paused);
         }
       } while (!hasLease(guard));
       if (consumer != null) {
@@ -67,7 +67,7 @@ final class Pause {
     }
   }
 
-  private static void pollForNothing(Consumer<?, ?> consumer, Set<TopicPartition> paused) {
+  private static void pollWhilePaused(Consumer<?, ?> consumer, Set<TopicPartition> paused) {
     Set<TopicPartition> running = new HashSet<>(consumer.assignment());
     running.removeAll(consumer.paused());
     consumer.pause(running);

@@ -27,7 +27,7 @@ final class Reads {
     } else if (!isStartingThread() && !Work.isInEffect()) {
       throw Work.unknownThread();
     }
-    if (work == null || work.isLoneTransaction()) {
+    if (work == null || work.isStandaloneTransaction()) {
       unrecorded.set(true);
     }
   }
@@ -46,7 +46,7 @@ final class Reads {
   /** Whether the thread may hold guarded data whose tickets are not known. */
   boolean hasLostTrack() {
     Work work = Work.orNull();
-    return (work == null || work.isLoneTransaction()) && unrecorded.get();
+    return (work == null || work.isStandaloneTransaction()) && unrecorded.get();
   }
 
   boolean isStartingThread() {

@@ -305,8 +305,8 @@ public final class Work {
   }
 
   /** Whether it is a transaction that is part of no other work, and so ends before its caller. */
-  boolean isLoneTransaction() {
-    return unit == null && (outer == null || outer.isLoneTransaction());
+  boolean isStandaloneTransaction() {
+    return unit == null && (outer == null || outer.isStandaloneTransaction());
   }
 
   @Nullable Work outer() {

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class DraftTest {
+class PendingFileTest {
   @TempDir Path directory;
 
   @ParameterizedTest(name = "O_TMPFILE: {0}")

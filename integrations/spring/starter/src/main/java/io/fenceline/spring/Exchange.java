@@ -9,7 +9,6 @@ import io.fenceline.guard.Refused;
 import io.fenceline.guard.sink.SocketSink;
 import io.fenceline.guard.sink.TcpSocket;
 import jakarta.servlet.http.HttpServletResponse;
-import java.io.Flushable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -59,6 +58,10 @@ final class Exchange {
     int seen;
   }
 
+  interface Flush {
+    void run() throws IOException;
+  }
+
   Exchange(Guard guard, Request request, Response response) {
     this.guard = guard;
     this.request = request;
@@ -102,14 +105,14 @@ final class Exchange {
     unflushed = true;
   }
 
-  void flush(Flushable output) throws IOException {
+  void flush(Flush flush) throws IOException {
     cover();
     if (request.isAsyncStarted() && !response.isCommitted()) {
       // A stream may send its headers before it reads its first row.
       forbidStoring();
     }
     unflushed = false;
-    output.flush();
+    flush.run();
   }
 
   /**

@@ -9,7 +9,10 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 
-/** Writes request bodies. */
+/**
+ * Writes request bodies field by field. An object mapper is as fast once warm, but would delay a
+ * process's first revoke while it inspects the types.
+ */
 final class Bodies {
   private static final JsonFactory JSON = new JsonFactory();
 

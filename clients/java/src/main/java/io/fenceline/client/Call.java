@@ -9,9 +9,9 @@ interface Call {
   /**
    * One try. Tries may overlap, and answer in any order.
    *
-   * @param reader takes the successful reply, or each line of it
+   * @param reader takes the JSON of the successful reply, or of each line of it
    */
-  record Attempt(Exchange exchange, Consumer<Document> reader) {}
+  record Attempt(Exchange exchange, Consumer<byte[]> reader) {}
 
   /** What to send now. It is asked again after a reply that left the call unfinished. */
   Attempt next();

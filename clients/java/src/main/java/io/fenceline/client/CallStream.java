@@ -22,20 +22,18 @@ import org.jspecify.annotations.Nullable;
  * costs both ends a fraction of what a request does, and a backlog of them shares one frame.
  */
 final class CallStream {
-  static final Exchange OPENING =
-      new Exchange(
-          HttpMethod.POST, "/v1/calls?" + Exchange.WAIT, Map.of(), Buffer.buffer(0), 1, null);
+  static final Exchange OPENING = Exchange.of(HttpMethod.POST, "/v1/calls?" + Exchange.WAIT);
 
   private static final int MAX_LINE_BYTES = 1 << 20;
 
   private static final class Waiting {
     final Promise<Void> ended = Promise.promise();
     final Runnable answered;
-    final Consumer<Document> reader;
+    final Consumer<byte[]> reader;
     boolean begun;
     boolean accepted;
 
-    Waiting(Runnable answered, Consumer<Document> reader) {
+    Waiting(Runnable answered, Consumer<byte[]> reader) {
       this.answered = answered;
       this.reader = reader;
     }
@@ -74,7 +72,7 @@ final class CallStream {
   }
 
   /** Runs {@code answered} once, at the first reply or the failure. Fails if it is refused. */
-  Future<Void> send(Exchange exchange, Runnable answered, Consumer<Document> reader) {
+  Future<Void> send(Exchange exchange, Runnable answered, Consumer<byte[]> reader) {
     if (failure != null) {
       answered.run();
       return Future.failedFuture(failure);
@@ -126,13 +124,13 @@ final class CallStream {
     call.begin();
     switch (line.word()) {
       case ApiProtocol.LINE_ACCEPTED, ApiProtocol.LINE_RECEIPTS -> {
-        Document part = new Document(line.rest());
+        byte[] part = line.rest();
         inTurn(call, () -> call.reader.accept(part));
         call.accepted = true;
       }
       case ApiProtocol.LINE_DONE -> {
         waiting.remove(number);
-        Document reply = new Document(line.rest());
+        byte[] reply = line.rest();
         inTurn(
             call,
             () -> {

@@ -125,7 +125,8 @@ public final class FencelineClient implements AutoCloseable {
             Revocation.open(idempotencyKey),
             accepted -> rangeWait(accepted.first(), accepted.last()),
             (accepted, reply) ->
-                Optional.of(accepted).filter(unused -> reply.as(Completion.class).complete()));
+                Optional.of(accepted)
+                    .filter(unused -> ApiProtocol.decode(reply, Completion.class).complete()));
     transport.bulk.submit(call, Route.HEALTHY);
     return call.revocation();
   }

@@ -95,7 +95,7 @@ final class HttpNodeConnection implements NodeConnection {
   }
 
   @Override
-  public Future<Void> send(Exchange exchange, Runnable begun, Consumer<Document> reader) {
+  public Future<Void> send(Exchange exchange, Runnable begun, Consumer<byte[]> reader) {
     if (exchange.line() != null) {
       return openStream().send(exchange, begun, reader);
     }

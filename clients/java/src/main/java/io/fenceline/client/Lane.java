@@ -328,7 +328,7 @@ final class Lane {
     }
   }
 
-  private void deliver(Open entry, Call.Attempt attempt, Document document) {
+  private void deliver(Open entry, Call.Attempt attempt, byte[] document) {
     progressNanos = loop.nanoTime();
     try {
       attempt.reader().accept(document);

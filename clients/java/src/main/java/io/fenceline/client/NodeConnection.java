@@ -34,7 +34,7 @@ interface NodeConnection {
    *
    * @param begun runs when the reply begins or the exchange fails
    */
-  Future<Void> send(Exchange exchange, Runnable begun, Consumer<Document> reader);
+  Future<Void> send(Exchange exchange, Runnable begun, Consumer<byte[]> reader);
 
   void close();
 }

@@ -144,7 +144,7 @@ final class NodeLink implements NodeConnection.Listener {
    *
    * @param answered runs when the reply begins or the exchange fails
    */
-  Future<Void> send(Exchange exchange, Runnable answered, Consumer<Document> reader) {
+  Future<Void> send(Exchange exchange, Runnable answered, Consumer<byte[]> reader) {
     int weight = exchange.weight();
     unanswered += weight;
     return requireNonNull(connection)

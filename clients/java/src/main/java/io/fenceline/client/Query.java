@@ -19,7 +19,7 @@ record Query<T>(
 
   @Override
   public Attempt next() {
-    return new Attempt(exchange, document -> received(document.json()));
+    return new Attempt(exchange, this::received);
   }
 
   private void received(byte[] document) {

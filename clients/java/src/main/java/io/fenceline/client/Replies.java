@@ -19,11 +19,11 @@ final class Replies {
   private Replies() {}
 
   /** Completes at the reply's end, and fails if it is a refusal. */
-  static Future<Void> read(HttpClientResponse response, Consumer<Document> reader) {
+  static Future<Void> read(HttpClientResponse response, Consumer<byte[]> reader) {
     if (response.statusCode() >= 300) {
       return body(response).compose(body -> Future.failedFuture(refusal(body.getBytes())));
     }
-    Consumer<Buffer> documents = json -> reader.accept(new Document(json.getBytes()));
+    Consumer<Buffer> documents = json -> reader.accept(json.getBytes());
     if (ApiProtocol.JSON_LINES.equals(response.getHeader("content-type"))) {
       return feed(response, RecordParser.newDelimited("\n", documents::accept));
     }

@@ -14,7 +14,7 @@ record RevokeCall<T>(
     Exchange request,
     Revocation<T> revocation,
     Function<Accepted, Exchange> waitFor,
-    BiFunction<Accepted, Document, Optional<T>> ifComplete)
+    BiFunction<Accepted, byte[], Optional<T>> ifComplete)
     implements Call {
 
   @Override
@@ -26,13 +26,13 @@ record RevokeCall<T>(
   }
 
   /** Reads one streamed reply: the acceptance, and then how far it has come. */
-  private final class TwoLines implements Consumer<Document> {
+  private final class TwoLines implements Consumer<byte[]> {
     private @Nullable Accepted first;
 
     @Override
-    public void accept(Document line) {
+    public void accept(byte[] line) {
       if (first == null) {
-        first = line.as(Accepted.class);
+        first = ApiProtocol.decode(line, Accepted.class);
         revocation.accepted().complete(first);
       } else {
         progressed(first, line);
@@ -40,7 +40,7 @@ record RevokeCall<T>(
     }
   }
 
-  private void progressed(Accepted range, Document document) {
+  private void progressed(Accepted range, byte[] document) {
     ifComplete.apply(range, document).ifPresent(revocation.complete()::complete);
   }
 

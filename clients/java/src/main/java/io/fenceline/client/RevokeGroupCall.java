@@ -64,7 +64,7 @@ final class RevokeGroupCall implements Call {
   }
 
   /** Reads one attempt's lines: every revoke's outcome, and then receipts as they complete. */
-  private static final class Reader implements Consumer<Document> {
+  private static final class Reader implements Consumer<byte[]> {
     private final List<SingleRevoke> sent;
 
     /** A key that is used twice gives two revokes one receipt. */
@@ -77,13 +77,14 @@ final class RevokeGroupCall implements Call {
     }
 
     @Override
-    public void accept(Document line) {
+    public void accept(byte[] line) {
       if (answered) {
-        line.as(GroupReplies.Receipts.class).forEach(this::completed);
+        ApiProtocol.decode(line, GroupReplies.Receipts.class).forEach(this::completed);
         return;
       }
       answered = true;
-      List<GroupReplies.Outcome> outcomes = line.as(GroupReplies.Outcomes.class).revokes();
+      List<GroupReplies.Outcome> outcomes =
+          ApiProtocol.decode(line, GroupReplies.Outcomes.class).revokes();
       if (outcomes.size() != sent.size()) {
         throw new IllegalArgumentException("the node answered another number of revokes");
       }

@@ -5,7 +5,7 @@ sealed interface Route {
   Route HEALTHY = new Healthy();
   Route ANY = new Any();
 
-  /** The leader if possible, else a node in touch with it. */
+  /** The leader if possible, else a node that has a leader. */
   record Healthy() implements Route {}
 
   /** The same, or failing that any node that answers. */

@@ -28,6 +28,7 @@ record SingleRevoke(Target target, Revocation<Receipt> revocation) {
         Exchange.revoke("/v1/revokes?" + Exchange.WAIT, Bodies.of(target), key()),
         revocation,
         accepted -> Exchange.receiptWait(accepted.first()),
-        (accepted, reply) -> Optional.of(reply.as(Receipt.class)).filter(Receipt::isComplete));
+        (accepted, reply) ->
+            Optional.of(ApiProtocol.decode(reply, Receipt.class)).filter(Receipt::isComplete));
   }
 }

@@ -91,11 +91,11 @@ final class FakeNode {
     final long millis = time.millis();
     private final Connection on;
     private final Runnable begun;
-    private final Consumer<Document> reader;
+    private final Consumer<byte[]> reader;
     private final Promise<Void> ended = Promise.promise();
     private boolean hasBegun;
 
-    private Request(Connection on, Exchange exchange, Runnable begun, Consumer<Document> reader) {
+    private Request(Connection on, Exchange exchange, Runnable begun, Consumer<byte[]> reader) {
       this.on = on;
       this.exchange = exchange;
       this.begun = begun;
@@ -104,7 +104,7 @@ final class FakeNode {
 
     /** Sends one line, and leaves the reply open. */
     void line(Object json) {
-      reply(() -> reader.accept(new Document(ApiProtocol.encode(json))));
+      reply(() -> reader.accept(ApiProtocol.encode(json)));
     }
 
     void answer(Object json) {
@@ -174,7 +174,7 @@ final class FakeNode {
     }
 
     @Override
-    public Future<Void> send(Exchange exchange, Runnable begun, Consumer<Document> reader) {
+    public Future<Void> send(Exchange exchange, Runnable begun, Consumer<byte[]> reader) {
       Request request = new Request(this, exchange, begun, reader);
       if (healthy) {
         requests.add(request);

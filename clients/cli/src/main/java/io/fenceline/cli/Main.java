@@ -49,7 +49,6 @@ import picocli.CommandLine.TypeConversionException;
     name = "fenceline",
     description = "Makes withdrawn access stop everywhere by a deadline, and proves it.",
     mixinStandardHelpOptions = true,
-    versionProvider = Main.Version.class,
     sortOptions = false,
     sortSynopsis = false,
     usageHelpWidth = 100,
@@ -126,6 +125,10 @@ public final class Main {
 
   static int run(PrintWriter out, PrintWriter err, String... args) {
     CommandLine command = new CommandLine(new Main());
+    // Set first, so that the subcommands inherit it.
+    command
+        .getCommandSpec()
+        .version("fenceline " + Main.class.getPackage().getImplementationVersion());
     commandsFor(args).forEach(command::addSubcommand);
     command.getCommandSpec().usageMessage().footer(FOOTER.lines().toArray(String[]::new));
     return command
@@ -139,7 +142,7 @@ public final class Main {
         .execute(args);
   }
 
-  /** The command that is named, or else all. Reading every one's options doubles the start. */
+  /** The named command, or else all: reading every command's options doubles the start-up time. */
   private static List<Class<?>> commandsFor(String[] args) {
     List<Class<?>> named =
         COMMANDS.stream()
@@ -155,13 +158,6 @@ public final class Main {
     } catch (DateTimeParseException _) {
       throw new TypeConversionException(
           "'" + text + "' is not a time with a zone, such as 2027-01-31T09:00:00Z");
-    }
-  }
-
-  static final class Version implements CommandLine.IVersionProvider {
-    @Override
-    public String[] getVersion() {
-      return new String[] {"fenceline " + Main.class.getPackage().getImplementationVersion()};
     }
   }
 }

@@ -20,11 +20,7 @@ final class BatchPipeline {
     void finish(List<Row> rows, T result) throws IOException;
   }
 
-  private record UnderWay<T>(List<Row> rows, CompletableFuture<T> result) {
-    void finish(Finish<T> finish) throws IOException {
-      finish.finish(rows, FencelineClient.await(result));
-    }
-  }
+  private record UnderWay<T>(List<Row> rows, CompletableFuture<T> result) {}
 
   private BatchPipeline() {}
 
@@ -35,11 +31,12 @@ final class BatchPipeline {
       underWay.add(new UnderWay<>(rows, start.start(batch, rows)));
       while (!underWay.isEmpty()
           && (underWay.size() >= window || underWay.element().result().isDone())) {
-        underWay.remove().finish(finish);
+        UnderWay<T> oldest = underWay.remove();
+        finish.finish(oldest.rows(), FencelineClient.await(oldest.result()));
       }
     });
-    while (!underWay.isEmpty()) {
-      underWay.remove().finish(finish);
+    for (UnderWay<T> batch : underWay) {
+      finish.finish(batch.rows(), FencelineClient.await(batch.result()));
     }
   }
 }

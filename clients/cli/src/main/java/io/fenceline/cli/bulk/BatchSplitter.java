@@ -10,7 +10,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** Sends in halves what the log refuses as too large. It weighs a batch by more than its rows. */
+/** Halves a batch that the log refuses as too large, which its row count alone cannot predict. */
 public final class BatchSplitter {
   private BatchSplitter() {}
 

@@ -15,7 +15,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -117,7 +116,7 @@ public final class BulkFile {
 
   /** Returns how many rows are bad. */
   private long read(Consumer<Finding> findings, Batches batches) throws IOException {
-    Batcher batcher = new Batcher(source.rules(), findings, batches);
+    RowBatcher batcher = new RowBatcher(source.rules(), findings, batches);
     try (BufferedReader text = Files.newBufferedReader(source.path(), source.encoding())) {
       text.skip(peek(text, 1).equals("\ufeff") ? 1 : 0);
       long line = 1;
@@ -149,51 +148,5 @@ public final class BulkFile {
     }
     text.reset();
     return start.flip().toString();
-  }
-
-  private static final class Batcher implements Records {
-    private final RowRules rules;
-    private final Consumer<Finding> findings;
-    private final Batches batches;
-    private List<Row> batch = new ArrayList<>();
-    private int index;
-    private long bad;
-
-    Batcher(RowRules rules, Consumer<Finding> findings, Batches batches) {
-      this.rules = rules;
-      this.findings = findings;
-      this.batches = batches;
-    }
-
-    @Override
-    public void found(long line, Map<Column, String> cells, List<String> unknown)
-        throws IOException {
-      try {
-        batch.add(rules.read(line, cells, unknown));
-      } catch (IllegalArgumentException e) {
-        bad(line, String.valueOf(e.getMessage()));
-      }
-      if (batch.size() == BATCH_ROWS) {
-        flush();
-      }
-    }
-
-    @Override
-    public void bad(long line, String why) {
-      bad++;
-      findings.accept(new Finding(line, why));
-    }
-
-    @Override
-    public void passedOver(long line, String why) {
-      findings.accept(new Finding(line, why));
-    }
-
-    void flush() throws IOException {
-      if (!batch.isEmpty()) {
-        batches.take(index++, batch);
-        batch = new ArrayList<>();
-      }
-    }
   }
 }

@@ -214,7 +214,8 @@ public final class BulkRevoke {
   private CompletableFuture<List<Uncovered>> findOtherSpellings(List<Row> rows) {
     List<Row> others = new ArrayList<>();
     for (Row row : rows) {
-      OtherSpelling.of(row.target()).ifPresent(other -> others.add(new Row(row.line(), other, 0)));
+      OtherSpelling.of(row.target())
+          .ifPresent(other -> others.add(new Row(row.line(), other, 0, null)));
     }
     return Coverage.of(client, targets(others))
         .thenApply(now ->

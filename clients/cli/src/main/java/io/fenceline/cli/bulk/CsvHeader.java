@@ -13,7 +13,7 @@ import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 
 /**
- * A table's header row, which names its columns and so gives its delimiter away too.
+ * A table's header row, from which its columns and its delimiter are both detected.
  *
  * @param index the place of its first line among those that were searched
  * @param cells as they are written

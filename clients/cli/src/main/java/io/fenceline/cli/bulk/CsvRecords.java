@@ -14,28 +14,16 @@ import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 
 /** Reads a table with a header row, and accounts for every line of it. */
-final class CsvRecords {
+record CsvRecords(
+    CsvHeader header, List<Integer> unknownPlaces, StrayRows strays, RowBatcher batcher) {
   /** The header is looked for in this much of the file. */
   private static final int HEAD_CHARS = 1 << 16;
 
   private static final int HEAD_LINES = CsvHeader.MAX_LINES_ABOVE + 30;
   private static final CharMatcher LINE_BREAK = CharMatcher.anyOf("\r\n");
 
-  private final CsvHeader header;
-  private final List<Integer> unknownPlaces;
-  private final StrayRows strays;
-  private final Records records;
-
-  private CsvRecords(
-      CsvHeader header, List<Integer> unknownPlaces, StrayRows strays, Records records) {
-    this.header = header;
-    this.unknownPlaces = unknownPlaces;
-    this.strays = strays;
-    this.records = records;
-  }
-
   /** Reads the rest of the text, which starts at that line of its file. */
-  static void read(BufferedReader text, long firstLine, RowRules rules, Records records)
+  static void read(BufferedReader text, long firstLine, RowRules rules, RowBatcher batcher)
       throws IOException {
     List<String> head = BulkFile.peek(text, HEAD_CHARS).lines().limit(HEAD_LINES).toList();
     CsvHeader header =
@@ -47,20 +35,20 @@ final class CsvRecords {
     for (long line = firstLine; line < headerLine; line++) {
       String content = text.readLine();
       if (strays.isRow(content)) {
-        records.bad(
+        batcher.bad(
             line,
             ("it looks like a row, but the header is below it, on line %d. Move the header to the"
                     + " top; or if this is a title, give --skip-lines %d")
                 .formatted(headerLine, line));
       } else if (content.chars().anyMatch(Character::isLetterOrDigit)) {
-        records.passedOver(line, "above the header, so not read as a row");
+        batcher.passedOver(line, "above the header, so not read as a row");
       }
     }
     List<String> unread = header.names(unknownPlaces);
     if (!unread.isEmpty()) {
-      records.passedOver(headerLine, "columns that are not read: " + Headings.quote(unread));
+      batcher.passedOver(headerLine, "columns that are not read: " + Headings.quote(unread));
     }
-    new CsvRecords(header, unknownPlaces, strays, records).readTable(text, headerLine);
+    new CsvRecords(header, unknownPlaces, strays, batcher).readTable(text, headerLine);
   }
 
   private static IllegalArgumentException noHeader(List<String> head, long firstLine) {
@@ -115,7 +103,7 @@ final class CsvRecords {
       if (!(e.getCause() instanceof CSVException)) {
         throw e.getCause();
       }
-      records.bad(line, "a quote is out of place, so nothing from here on can be read");
+      batcher.bad(line, "a quote is out of place, so nothing from here on can be read");
     }
   }
 
@@ -125,7 +113,7 @@ final class CsvRecords {
     }
     List<Integer> rows = strays.rowsWithin(values);
     for (int offset : rows) {
-      records.bad(
+      batcher.bad(
           line + offset,
           offset == 0
               ? "a quote opens here and closes on a later line, with rows in between; remove both"
@@ -141,12 +129,12 @@ final class CsvRecords {
     List<String> headless =
         filled.stream().filter(place -> !header.isNamed(place)).map(header::name).toList();
     if (values.size() > width && !Cells.allEmpty(values.subList(width, values.size()))) {
-      records.bad(
+      batcher.bad(
           line,
           "it has %d cells and the header has %d; quote any value that holds the delimiter"
               .formatted(values.size(), width));
     } else if (!headless.isEmpty()) {
-      records.bad(
+      batcher.bad(
           line,
           ("it has text under no heading, in %s. Give a second table a file of its own; or if"
                   + " this is a note, give its column a heading, or --ignore %s")
@@ -154,7 +142,7 @@ final class CsvRecords {
     } else if (!isAnotherHeader(line, values)) {
       Map<Column, String> cells = new EnumMap<>(Column.class);
       header.places().forEach((column, place) -> cells.put(column, Cells.at(values, place)));
-      records.found(line, cells, header.names(filled));
+      batcher.found(line, cells, header.names(filled));
     }
   }
 
@@ -171,9 +159,9 @@ final class CsvRecords {
       return false;
     }
     if (inPlace == header.places().size()) {
-      records.passedOver(line, "repeats the header");
+      batcher.passedOver(line, "repeats the header");
     } else {
-      records.bad(line, "it is a header with other columns; give its rows a file of their own");
+      batcher.bad(line, "it is a header with other columns; give its rows a file of their own");
     }
     return true;
   }

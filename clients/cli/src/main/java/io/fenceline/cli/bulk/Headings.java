@@ -15,13 +15,11 @@ import java.util.Set;
 
 /** What a file's headings, or keys, mean: the usual names, and those that the user has mapped. */
 public final class Headings {
-  public static final Headings USUAL = new Headings(List.of(), List.of());
-
   private final Map<String, Column> mapped = new HashMap<>();
   private final Set<String> ignored = new HashSet<>();
 
   /**
-   * Takes the user's word on some headings.
+   * Applies the user's {@code --column} and {@code --ignore} options.
    *
    * @param mappings each as in {@code patient=Patient MRN}
    * @param ignoredHeadings those that say nothing about what is to be revoked

@@ -15,8 +15,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Reads JSON Lines: one object a line, so that a bad line hides none of the others. */
-final class JsonRecords {
+/**
+ * Reads JSON Lines: one object a line, so that a bad line hides none of the others.
+ *
+ * @param named the unread keys that have been pointed out already
+ */
+record JsonRecords(RowRules rules, RowBatcher batcher, Set<String> named) {
   private static final ObjectMapper JSON =
       JsonMapper.builder()
           .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
@@ -24,19 +28,10 @@ final class JsonRecords {
           .build();
   private static final int KEYS_NAMED = 50;
 
-  private final RowRules rules;
-  private final Records records;
-  private final Set<String> named = new HashSet<>();
-
-  private JsonRecords(RowRules rules, Records records) {
-    this.rules = rules;
-    this.records = records;
-  }
-
   /** Reads the rest of the text, which starts at that line of its file. */
-  static void read(BufferedReader text, long firstLine, RowRules rules, Records records)
+  static void read(BufferedReader text, long firstLine, RowRules rules, RowBatcher batcher)
       throws IOException {
-    JsonRecords reader = new JsonRecords(rules, records);
+    JsonRecords reader = new JsonRecords(rules, batcher, new HashSet<>());
     long line = firstLine;
     for (String content = text.readLine(); content != null; content = text.readLine(), line++) {
       try {
@@ -45,14 +40,14 @@ final class JsonRecords {
         }
       } catch (JsonProcessingException e) {
         String cause = e.getOriginalMessage().replaceFirst("(: | \\(start marker).*", "");
-        records.bad(line, "expected one JSON object on the line (" + cause + ")");
+        batcher.bad(line, "expected one JSON object on the line (" + cause + ")");
       }
     }
   }
 
   private void take(long line, JsonNode object) throws IOException {
     if (!object.isObject()) {
-      records.bad(line, "expected one JSON object on the line");
+      batcher.bad(line, "expected one JSON object on the line");
       return;
     }
     Map<Column, String> cells = new EnumMap<>(Column.class);
@@ -68,19 +63,19 @@ final class JsonRecords {
       }
       boolean exact = column == Column.EPOCH ? value.isNumber() : value.isIntegralNumber();
       if (!value.isTextual() && !exact && !value.isNull()) {
-        records.bad(line, "the " + column + " must be text or a whole number");
+        batcher.bad(line, "the " + column + " must be text or a whole number");
         return;
       }
       if (cells.put(column, value.asText("")) != null) {
-        records.bad(line, "two keys could be the " + column + "; choose with --column");
+        batcher.bad(line, "two keys could be the " + column + "; choose with --column");
         return;
       }
     }
     for (String key : unknown) {
       if (rules.reach() == TargetKind.GRANTS && named.size() < KEYS_NAMED && named.add(key)) {
-        records.passedOver(line, "a key that is not read: " + Headings.quote(key));
+        batcher.passedOver(line, "a key that is not read: " + Headings.quote(key));
       }
     }
-    records.found(line, cells, unknown);
+    batcher.found(line, cells, unknown);
   }
 }

@@ -11,8 +11,4 @@ import org.jspecify.annotations.Nullable;
  * @param epoch the epoch that a grant expects; 0 if the row names none
  * @param ends when a grant is to be revoked, if ever
  */
-record Row(long line, Target target, int epoch, @Nullable Instant ends) {
-  Row(long line, Target target, int epoch) {
-    this(line, target, epoch, null);
-  }
-}
+record Row(long line, Target target, int epoch, @Nullable Instant ends) {}

@@ -59,7 +59,7 @@ public final class RowReport implements AutoCloseable {
       report.printRecord(
           row.line(), target.patient(), target.app(), target.scope(), status, detail);
     }
-    // Each kind has its own share of the screen, so that a common one hides no rare one.
+    // The limit is for each status, so that a common one does not hide a rare one.
     long seen = counts.getOrDefault(status, 0L);
     if (status.needsAttention && seen <= ROWS_NAMED) {
       notes.accept(new Finding(row.line(), status.explain(row, detail)));

@@ -6,8 +6,9 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * Knows a row in a place where CSV does not read one: above the header, where a sort has put it, or
- * inside a cell, between two stray quotes. A doubt counts as a row, since that only stops the run.
+ * Detects a row in a place where CSV does not read one: above the header, where a sort has put it,
+ * or inside a cell, between two stray quotes. An unclear line counts as a row, since that only
+ * stops the run.
  */
 final class StrayRows {
   private final CsvHeader header;

@@ -22,19 +22,16 @@ public final class BackupCommand extends ClientCommand {
 
   @Override
   protected Exit run() throws IOException {
-    try (FencelineClient client = connect()) {
-      Backup backup = FencelineClient.await(client.takeBackup(node));
-      List<String> archived = Objects.requireNonNullElse(backup.archiveFiles(), List.of());
-      print(
-          Map.of("node", node, "directory", backup.directory(), "archive_files", archived),
-          () ->
-              "The backup is in %s on %s. Copy it somewhere else."
-                      .formatted(backup.directory(), node)
-                  + (archived.isEmpty()
-                      ? ""
-                      : "\nOlder receipts are only in the archive. Copy that too: the backup needs %d of its files, which %s/ARCHIVE lists."
-                          .formatted(archived.size(), backup.directory())));
-      return Exit.DONE;
-    }
+    Backup backup = FencelineClient.await(client().takeBackup(node));
+    List<String> archived = Objects.requireNonNullElse(backup.archiveFiles(), List.of());
+    print(
+        Map.of("node", node, "directory", backup.directory(), "archive_files", archived),
+        () ->
+            "The backup is in %s on %s. Copy it somewhere else.".formatted(backup.directory(), node)
+                + (archived.isEmpty()
+                    ? ""
+                    : "\nOlder receipts are only in the archive. Copy that too: the backup needs %d of its files, which %s/ARCHIVE lists."
+                        .formatted(archived.size(), backup.directory())));
+    return Exit.DONE;
   }
 }

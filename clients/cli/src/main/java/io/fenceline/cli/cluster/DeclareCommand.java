@@ -6,7 +6,6 @@ import io.fenceline.cli.common.ClientCommand;
 import io.fenceline.cli.common.Exit;
 import io.fenceline.cli.common.TextTable;
 import io.fenceline.client.ConfigFile;
-import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Registry;
 import io.fenceline.receipt.Absent;
 import io.fenceline.receipt.Declaration;
@@ -38,15 +37,13 @@ public final class DeclareCommand extends ClientCommand {
   @Override
   protected Exit run() throws IOException {
     List<Declaration> declared = file == null ? null : read(file);
-    try (FencelineClient client = connect()) {
-      if (declared != null) {
-        await(client.declare(declared));
-      }
-      Registry registry = await(client.registry());
-      Result result = new Result(registry.version(), registry.declared(), registry.absent());
-      print(result, () -> describe(result));
-      return result.absent() == null ? Exit.DONE : Exit.LOOK_AGAIN;
+    if (declared != null) {
+      await(client().declare(declared));
     }
+    Registry registry = await(client().registry());
+    Result result = new Result(registry.version(), registry.declared(), registry.absent());
+    print(result, () -> describe(result));
+    return result.absent() == null ? Exit.DONE : Exit.LOOK_AGAIN;
   }
 
   private static List<Declaration> read(Path file) throws IOException {

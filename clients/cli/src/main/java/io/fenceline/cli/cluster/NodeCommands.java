@@ -94,11 +94,9 @@ public final class NodeCommands {
 
     @Override
     protected final Exit run() throws IOException {
-      try (FencelineClient client = connect()) {
-        FencelineClient.await(request(client));
-        print(Map.of(done, name), () -> name + " has been " + done + ".");
-        return Exit.DONE;
-      }
+      FencelineClient.await(request(client()));
+      print(Map.of(done, name), () -> name + " has been " + done + ".");
+      return Exit.DONE;
     }
   }
 

@@ -20,19 +20,17 @@ import picocli.CommandLine.Command;
 public final class StatusCommand extends ClientCommand {
   @Override
   protected Exit run() throws IOException {
-    try (FencelineClient client = connect()) {
-      Status status = FencelineClient.await(client.status());
-      print(
-          status,
-          () ->
-              heading(status)
-                  + "\n"
-                  + nodes(status)
-                  + "\n"
-                  + hosts(status)
-                  + credentials(status.credentials()));
-      return status.leader() == null ? Exit.REFUSED : Exit.DONE;
-    }
+    Status status = FencelineClient.await(client().status());
+    print(
+        status,
+        () ->
+            heading(status)
+                + "\n"
+                + nodes(status)
+                + "\n"
+                + hosts(status)
+                + credentials(status.credentials()));
+    return status.leader() == null ? Exit.REFUSED : Exit.DONE;
   }
 
   private static String heading(Status status) {

@@ -21,7 +21,7 @@ public abstract class BaseCommand implements Callable<Integer> {
   protected abstract Exit run() throws Exception;
 
   @Override
-  public final Integer call() throws Exception {
+  public Integer call() throws Exception {
     return run().status;
   }
 

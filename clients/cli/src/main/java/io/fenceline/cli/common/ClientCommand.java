@@ -28,8 +28,27 @@ public abstract class ClientCommand extends BaseCommand {
       description = "How long each request keeps trying. Default: ${DEFAULT-VALUE}.")
   protected int timeoutSeconds = 15;
 
-  protected final FencelineClient connect() throws IOException {
-    return FencelineClient.open(profile());
+  private @Nullable FencelineClient client;
+
+  @Override
+  public final Integer call() throws Exception {
+    try {
+      return super.call();
+    } finally {
+      if (client != null) {
+        client.close();
+      }
+    }
+  }
+
+  /**
+   * Connects on first use, so that bad input is refused first. It is closed when the command ends.
+   */
+  protected final FencelineClient client() throws IOException {
+    if (client == null) {
+      client = FencelineClient.open(profile());
+    }
+    return client;
   }
 
   protected final Profile profile() throws IOException {

@@ -21,25 +21,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** The demo's story. What it tells is what happened, and anything unexpected ends it. */
-public final class Demo {
+/** The demo's steps. It prints only what it observed, and fails on any unexpected result. */
+record Demo(DemoCluster fleet, FencelineClient client, Consumer<String> output) {
   /** The two receipts, in full, and the first one's roll call. All have been verified. */
-  public record Result(Receipt pausedWorker, Receipt cutOffHost, RollCall rollCall) {}
+  record Result(Receipt pausedWorker, Receipt cutOffHost, RollCall rollCall) {}
 
   private static final String REVOKED = WorkerMain.refusal(Refused.Reason.REVOKED);
   private static final String LEASE_EXPIRED = WorkerMain.refusal(Refused.Reason.LEASE_EXPIRED);
 
-  private final DemoCluster fleet;
-  private final FencelineClient client;
-  private final Consumer<String> output;
-
-  private Demo(DemoCluster fleet, FencelineClient client, Consumer<String> output) {
-    this.fleet = fleet;
-    this.client = client;
-    this.output = output;
-  }
-
-  public static Result run(Consumer<String> output)
+  static Result run(Consumer<String> output)
       throws IOException, InterruptedException, VerificationException {
     output.accept("Starting 3 log nodes, and 2 hosts with an agent and 3 workers each.");
     try (DemoCluster fleet = new DemoCluster()) {
@@ -68,7 +58,7 @@ public final class Demo {
   private Receipt revokeWithPausedWorker(String ticket) throws IOException, InterruptedException {
     Worker paused = fleet.workersOn(DemoCluster.NEAR_HOST).getLast();
     heading("2. Ada revokes while " + paused.name() + " is frozen, with a job of hers waiting");
-    // Its answer also shows that its last effect is over.
+    // The reply also shows that its last job has ended, so it is not paused inside one.
     paused.awaitLease();
     paused.process().signal("STOP");
     paused.process().tell(ticket);

@@ -21,14 +21,12 @@ public final class ArchiveCommand extends ClientCommand {
 
   @Override
   protected Exit run() throws IOException {
-    try (FencelineClient client = connect()) {
-      if (!directories.isEmpty()) {
-        FencelineClient.await(client.setArchive(directories));
-      }
-      Archive archive = FencelineClient.await(client.archive());
-      print(archive, () -> describe(archive));
-      return archive.trouble().isEmpty() ? Exit.DONE : Exit.REFUSED;
+    if (!directories.isEmpty()) {
+      FencelineClient.await(client().setArchive(directories));
     }
+    Archive archive = FencelineClient.await(client().archive());
+    print(archive, () -> describe(archive));
+    return archive.trouble().isEmpty() ? Exit.DONE : Exit.REFUSED;
   }
 
   private static String describe(Archive archive) {

@@ -146,7 +146,7 @@ final class BundleCheck {
 
   private static String name(Target target) {
     return Stream.of(target.patient(), target.app(), target.scope())
-        .map(part -> part.isEmpty() ? "(all)" : part)
+        .map(ReceiptCommands::orAll)
         .collect(Collectors.joining(", "));
   }
 }

@@ -63,17 +63,15 @@ public final class BundleCommand extends ClientCommand {
     if (Files.exists(file)) {
       throw new FileAlreadyExistsException(file.toString());
     }
-    try (FencelineClient client = connect()) {
-      Bundle bundle = WitnessOption.fresh(() -> fetch(client, selection, kept));
-      byte[] bytes = BundleFile.write(bundle);
-      Files.write(file, bytes, CREATE_NEW);
-      print(
-          new Saved(file.toString(), bytes.length, bundle.summary()),
-          () ->
-              BundleText.render(bundle)
-                  + "\nSaved %s, of %,d bytes.".formatted(file, bytes.length));
-      return Exit.DONE;
-    }
+    FencelineClient client = client();
+    Bundle bundle = WitnessOption.fresh(() -> fetch(client, selection, kept));
+    byte[] bytes = BundleFile.write(bundle);
+    Files.write(file, bytes, CREATE_NEW);
+    print(
+        new Saved(file.toString(), bytes.length, bundle.summary()),
+        () ->
+            BundleText.render(bundle) + "\nSaved %s, of %,d bytes.".formatted(file, bytes.length));
+    return Exit.DONE;
   }
 
   private Bundle fetch(

@@ -40,21 +40,20 @@ public final class CheckpointCommand extends ClientCommand {
   @Override
   protected Exit run() throws IOException, VerificationException {
     Verifier verifier = key.verifier(directory);
-    try (FencelineClient client = connect()) {
-      Checkpoint.Signed signed =
-          WitnessOption.fresh(() -> witnesses.cosign(client, await(client.checkpoint())));
-      Checkpoint now = verifier.verify(signed);
-      Long keptSize = Files.exists(file) ? checkGrowth(client, verifier, signed, now.size()) : null;
-      keep(signed);
-      print(
-          new Result(keptSize, now.size(), now.root()),
-          () ->
-              keptSize == null
-                  ? "Kept a first checkpoint, of %,d entries, in %s.".formatted(now.size(), file)
-                  : "History has grown from %,d to %,d entries, and none was rewritten."
-                      .formatted(keptSize, now.size()));
-      return Exit.DONE;
-    }
+    FencelineClient client = client();
+    Checkpoint.Signed signed =
+        WitnessOption.fresh(() -> witnesses.cosign(client, await(client.checkpoint())));
+    Checkpoint now = verifier.verify(signed);
+    Long keptSize = Files.exists(file) ? checkGrowth(client, verifier, signed, now.size()) : null;
+    keep(signed);
+    print(
+        new Result(keptSize, now.size(), now.root()),
+        () ->
+            keptSize == null
+                ? "Kept a first checkpoint, of %,d entries, in %s.".formatted(now.size(), file)
+                : "History has grown from %,d to %,d entries, and none was rewritten."
+                    .formatted(keptSize, now.size()));
+    return Exit.DONE;
   }
 
   private long checkGrowth(

@@ -26,8 +26,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -50,27 +48,19 @@ public final class ReceiptCommands {
     @Parameters(paramLabel = "ID", description = "The receipt's id.")
     long id;
 
-    abstract void run(FencelineClient client) throws IOException;
-
-    @Override
-    protected final Exit run() throws IOException {
-      try (FencelineClient client = connect()) {
-        run(client);
-        return Exit.DONE;
-      }
-    }
-
-    final void show(FencelineClient client, Receipt receipt) {
-      print(receipt, () -> ReceiptText.render(receipt, rollCall(receipt, client::rollCall)));
+    final Exit show(Receipt receipt) throws IOException {
+      FencelineClient client = client();
+      print(receipt, () -> ReceiptText.render(receipt, rollCall(client, receipt)));
+      return Exit.DONE;
     }
 
     /** The receipt stands without its roll call, so a failure to fetch that is only noted. */
-    final <T> @Nullable T rollCall(Receipt receipt, LongFunction<CompletableFuture<T>> fetch) {
+    final @Nullable RollCall rollCall(FencelineClient client, Receipt receipt) {
       if (!receipt.hasRollCall()) {
         return null;
       }
       try {
-        return await(fetch.apply(receipt.id()));
+        return await(client.rollCall(receipt.id()));
       } catch (FencelineException e) {
         note("The roll call is left out: " + e.getMessage());
         return null;
@@ -84,16 +74,16 @@ public final class ReceiptCommands {
     boolean full;
 
     @Override
-    void run(FencelineClient client) {
-      show(client, await(full ? client.fullReceipt(id) : client.receipt(id)));
+    protected Exit run() throws IOException {
+      return show(await(full ? client().fullReceipt(id) : client().receipt(id)));
     }
   }
 
   @Command(name = "wait", description = "Waits until a receipt is complete, and shows it.")
   static final class Wait extends OfOne {
     @Override
-    void run(FencelineClient client) {
-      show(client, await(client.completeReceipt(id)));
+    protected Exit run() throws IOException {
+      return show(await(client().completeReceipt(id)));
     }
   }
 
@@ -123,14 +113,15 @@ public final class ReceiptCommands {
     }
 
     private byte @Nullable [] cosignedRollCall(FencelineClient client, Receipt receipt) {
-      RollCall call = rollCall(receipt, client::rollCall);
+      RollCall call = rollCall(client, receipt);
       return call == null
           ? null
           : ReceiptJson.write(call.with(witnesses.cosign(client, call.proof().signed())));
     }
 
     @Override
-    void run(FencelineClient client) throws IOException {
+    protected Exit run() throws IOException {
+      FencelineClient client = client();
       if (html && !witnesses.urls.isEmpty()) {
         throw new IllegalArgumentException("a page holds no proof for a witness to cosign");
       }
@@ -138,7 +129,7 @@ public final class ReceiptCommands {
       Path file = out == null ? Path.of("receipt-" + id + (html ? ".html" : ".json")) : out;
       Map<String, String> saved = new LinkedHashMap<>(Map.of("file", file.toString()));
       if (html) {
-        RollCall call = rollCall(receipt, client::rollCall);
+        RollCall call = rollCall(client, receipt);
         Files.writeString(
             file, ReceiptHtml.render(await(client.fullReceipt(id)), call), CREATE_NEW);
       } else {
@@ -149,6 +140,7 @@ public final class ReceiptCommands {
         }
       }
       print(saved, () -> "Saved " + String.join(" and ", saved.values()));
+      return Exit.DONE;
     }
   }
 
@@ -186,14 +178,12 @@ public final class ReceiptCommands {
       Search search = new Search(named, from, until, after, limit, caseReference);
       List<Receipt> found = new ArrayList<>();
       Long next = after;
-      try (FencelineClient client = connect()) {
-        do {
-          int wanted = Math.min(PAGE, limit - found.size());
-          Search.Page page = await(client.search(search.withAfter(next).withLimit(wanted)));
-          found.addAll(page.receipts());
-          next = page.next();
-        } while (next != null && found.size() < limit);
-      }
+      do {
+        int wanted = Math.min(PAGE, limit - found.size());
+        Search.Page page = await(client().search(search.withAfter(next).withLimit(wanted)));
+        found.addAll(page.receipts());
+        next = page.next();
+      } while (next != null && found.size() < limit);
       print(new Search.Page(found, next), () -> found.isEmpty() ? "None found." : table(found));
       if (named.patient().isEmpty() != named.app().isEmpty() && !json) {
         note(
@@ -223,9 +213,10 @@ public final class ReceiptCommands {
       }
       return table.toString();
     }
+  }
 
-    private static String orAll(String part) {
-      return part.isEmpty() ? "(all)" : part;
-    }
+  /** An empty part of a target stands for every value. */
+  static String orAll(String part) {
+    return part.isEmpty() ? "(all)" : part;
   }
 }

@@ -71,7 +71,7 @@ public final class VerifyCommand extends BaseCommand {
       print(report.verdict(), report::text);
       return report.verdict().verified();
     } catch (VerificationException e) {
-      return report(refusal(file, e));
+      return refuse(file, e);
     }
   }
 
@@ -80,19 +80,6 @@ public final class VerifyCommand extends BaseCommand {
       throw new IllegalArgumentException(
           "--rows and --checkpoint are for bundles, and " + file + " is none");
     }
-    return report(judge(verifier, file, bytes));
-  }
-
-  private boolean report(Verdict verdict) {
-    print(verdict, () -> describe(verdict));
-    return verdict.verified();
-  }
-
-  private static Verdict refusal(Path file, VerificationException cause) {
-    return new Verdict(file.toString(), false, cause.getMessage(), null, null, null);
-  }
-
-  private static Verdict judge(Verifier verifier, Path file, byte[] bytes) throws IOException {
     Path reading = file;
     try {
       Receipt receipt = verifier.verify(bytes);
@@ -100,10 +87,20 @@ public final class VerifyCommand extends BaseCommand {
       RollCall call =
           Files.exists(reading) ? verifier.verifyRollCall(read(reading), receipt) : null;
       String signedBy = verifier.signatures(requireNonNull(receipt.proof()).signed()).describe();
-      return new Verdict(file.toString(), true, null, receipt.with(null, null), call, signedBy);
+      Receipt compact = receipt.with(null, null);
+      Verdict verdict = new Verdict(file.toString(), true, null, compact, call, signedBy);
+      print(verdict, () -> describe(verdict, compact));
+      return true;
     } catch (VerificationException e) {
-      return refusal(reading, e);
+      return refuse(reading, e);
     }
+  }
+
+  private boolean refuse(Path file, VerificationException cause) {
+    print(
+        new Verdict(file.toString(), false, cause.getMessage(), null, null, null),
+        () -> Printable.of("NOT VERIFIED " + file + ": " + cause.getMessage()));
+    return false;
   }
 
   private static byte[] read(Path file) throws IOException {
@@ -112,11 +109,7 @@ public final class VerifyCommand extends BaseCommand {
     }
   }
 
-  private String describe(Verdict verdict) {
-    Receipt receipt = verdict.receipt();
-    if (receipt == null) {
-      return Printable.of("NOT VERIFIED " + verdict.file() + ": " + verdict.reason());
-    }
+  private String describe(Verdict verdict, Receipt receipt) {
     String line =
         "VERIFIED %s: receipt %d, with the outcome of each of its %,d components, is signed by the cluster.%s Signers: %s."
             .formatted(

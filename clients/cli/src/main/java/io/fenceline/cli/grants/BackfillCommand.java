@@ -109,8 +109,8 @@ public final class BackfillCommand extends ClientCommand {
       throw new IllegalArgumentException(
           "--database takes a URL such as jdbc:postgresql://HOST/NAME?user=OWNER");
     }
-    try (FencelineClient client = connect();
-        Connection connection = DriverManager.getConnection(url)) {
+    FencelineClient client = client();
+    try (Connection connection = DriverManager.getConnection(url)) {
       Backfill backfill = new Backfill(connection, table);
       Backfill.Progress done = backfill.fill(columns, keys -> tickets(client, keys), this::show);
       Result result = new Result(done.ticketed(), done.left(), finish && done.left() == 0);

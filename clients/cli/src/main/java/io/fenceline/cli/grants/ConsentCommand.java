@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -78,8 +79,8 @@ public final class ConsentCommand extends ClientCommand {
   @Override
   protected Exit run() throws IOException {
     Collection<List<Consent>> patients = read();
-    try (FencelineClient client = connect();
-        var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+    FencelineClient client = client();
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
       Queue<List<Consent>> queue = new ConcurrentLinkedQueue<>(patients);
       Runnable work = () -> applyAll(client, queue, patients.size());
       Stream.generate(() -> CompletableFuture.runAsync(work, threads))
@@ -105,14 +106,13 @@ public final class ConsentCommand extends ClientCommand {
   /** Each patient's Consents, which are weighed together wherever they stand in the files. */
   private Collection<List<Consent>> read() throws IOException {
     Map<String, List<Consent>> byPatient = new LinkedHashMap<>();
+    BiConsumer<String, Consent> found =
+        (place, consent) -> {
+          places.put(consent, place);
+          byPatient.computeIfAbsent(consent.patient(), _ -> new ArrayList<>()).add(consent);
+        };
     for (Path file : files) {
-      new ConsentFile(file, new ConsentReader(Clock.system(zone)))
-          .read(
-              (place, consent) -> {
-                places.put(consent, place);
-                byPatient.computeIfAbsent(consent.patient(), _ -> new ArrayList<>()).add(consent);
-              },
-              this::refuse);
+      new ConsentFile(file, new ConsentReader(Clock.system(zone)), found, this::refuse).read();
     }
     if (byPatient.isEmpty() && notApplied.get() == 0) {
       throw new IllegalArgumentException("the files hold no resource");

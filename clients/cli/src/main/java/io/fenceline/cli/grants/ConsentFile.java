@@ -15,19 +15,26 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.BiConsumer;
 
-/** A file of JSON resources: one, one on each line, or Bundles of them. */
-record ConsentFile(Path path, ConsentReader reader) {
+/**
+ * A file of JSON resources: one, one on each line, or Bundles of them.
+ *
+ * @param found takes each Consent's place in the file, and the Consent
+ * @param refused takes the place of each one that is refused, and why
+ */
+record ConsentFile(
+    Path path,
+    ConsentReader reader,
+    BiConsumer<String, Consent> found,
+    BiConsumer<String, String> refused) {
   private static final ObjectMapper JSON =
       JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
 
-  /** Passes on each Consent, or why it is refused, with where it stands. */
-  void read(BiConsumer<String, Consent> found, BiConsumer<String, String> refused)
-      throws IOException {
+  void read() throws IOException {
     try (JsonParser parser = JSON.createParser(Files.newInputStream(path))) {
       try {
         while (parser.nextToken() != null) {
           String place = path + ", line " + parser.currentTokenLocation().getLineNr();
-          take(place, JSON.readTree(parser), found, refused);
+          take(place, JSON.readTree(parser));
         }
       } catch (JsonProcessingException | CharConversionException _) {
         // The parser's own message quotes the text.
@@ -38,15 +45,11 @@ record ConsentFile(Path path, ConsentReader reader) {
     }
   }
 
-  private void take(
-      String place,
-      JsonNode resource,
-      BiConsumer<String, Consent> found,
-      BiConsumer<String, String> refused) {
+  private void take(String place, JsonNode resource) {
     if (resource.path("resourceType").asText().equals("Bundle")) {
       int number = 0;
       for (JsonNode entry : resource.path("entry")) {
-        take(place + ", entry " + ++number, entry.path("resource"), found, refused);
+        take(place + ", entry " + ++number, entry.path("resource"));
       }
       return;
     }

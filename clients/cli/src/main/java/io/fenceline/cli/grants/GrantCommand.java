@@ -49,15 +49,13 @@ public final class GrantCommand extends TargetCommand {
       throw new IllegalArgumentException("--dry-run needs --file");
     }
     Grant grant = new Grant(targetOptions.target(), epoch, ends, extended);
-    try (FencelineClient client = connect()) {
-      GrantState state = FencelineClient.await(client.grantState(grant));
-      print(state, () -> String.valueOf(state.ticket()));
-      if (state.ends() != null && (ends == null || state.ends().plusMillis(1).isBefore(ends))) {
-        note("It still ends at %s. To change that, add --extends %<s".formatted(state.ends()));
-        return Exit.LOOK_AGAIN;
-      }
-      return Exit.DONE;
+    GrantState state = FencelineClient.await(client().grantState(grant));
+    print(state, () -> String.valueOf(state.ticket()));
+    if (state.ends() != null && (ends == null || state.ends().plusMillis(1).isBefore(ends))) {
+      note("It still ends at %s. To change that, add --extends %<s".formatted(state.ends()));
+      return Exit.LOOK_AGAIN;
     }
+    return Exit.DONE;
   }
 
   @Override
@@ -66,8 +64,8 @@ public final class GrantCommand extends TargetCommand {
       throw new IllegalArgumentException("a file gives its ends in the column 'ends'");
     }
     BulkFile rows = check(path, true, TargetKind.GRANTS);
-    try (FencelineClient client = connect();
-        RowReport rowReport = rowReport(path, rows)) {
+    FencelineClient client = client();
+    try (RowReport rowReport = rowReport(path, rows)) {
       BulkGrant grants = new BulkGrant(client, rows, rowReport);
       return finish(file.dryRun ? grants.dryRun() : grants.send());
     }

@@ -34,18 +34,17 @@ public final class GrantsCommand extends ClientCommand {
   protected Exit run() throws IOException {
     Target target =
         new Target(TargetOptions.part("--patient", patient), TargetOptions.part("--app", app), "");
-    try (FencelineClient client = connect()) {
-      List<ListedGrant> grants = await(client.grantsOf(target));
-      print(Map.of("grants", grants), () -> grants.isEmpty() ? "None found." : table(grants));
-      OtherSpelling.of(target)
-          .ifPresent(other -> {
-            long live = await(client.grantsOf(other)).stream().filter(ListedGrant::live).count();
-            if (live > 0) {
-              note("Note: " + OtherSpelling.warning(other, live) + ".");
-            }
-          });
-      return Exit.DONE;
-    }
+    FencelineClient client = client();
+    List<ListedGrant> grants = await(client.grantsOf(target));
+    print(Map.of("grants", grants), () -> grants.isEmpty() ? "None found." : table(grants));
+    OtherSpelling.of(target)
+        .ifPresent(other -> {
+          long live = await(client.grantsOf(other)).stream().filter(ListedGrant::live).count();
+          if (live > 0) {
+            note("Note: " + OtherSpelling.warning(other, live) + ".");
+          }
+        });
+    return Exit.DONE;
   }
 
   private static String table(List<ListedGrant> grants) {

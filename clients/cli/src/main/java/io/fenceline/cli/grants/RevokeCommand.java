@@ -78,11 +78,9 @@ public final class RevokeCommand extends TargetCommand {
   @Override
   Exit runOne() throws IOException {
     Target target = targetOptions.target();
-    try (FencelineClient client = connect()) {
-      boolean inOrder = file.dryRun ? dryRun(client, target) : revoke(client, target);
-      boolean alone = hasNoOtherSpelling(client, target);
-      return inOrder && alone ? Exit.DONE : Exit.LOOK_AGAIN;
-    }
+    boolean inOrder = file.dryRun ? dryRun(client(), target) : revoke(client(), target);
+    boolean alone = hasNoOtherSpelling(client(), target);
+    return inOrder && alone ? Exit.DONE : Exit.LOOK_AGAIN;
   }
 
   private boolean dryRun(FencelineClient client, Target target) {
@@ -145,8 +143,8 @@ public final class RevokeCommand extends TargetCommand {
   Exit runFile(Path path) throws IOException {
     BulkFile rows = check(path, false, whole == null ? TargetKind.GRANTS : TargetKind.whole(whole));
     Path notes = progressFile == null ? Path.of(path + ".progress") : progressFile;
-    try (FencelineClient client = connect();
-        RowReport rowReport = rowReport(path, rows)) {
+    FencelineClient client = client();
+    try (RowReport rowReport = rowReport(path, rows)) {
       BulkRevoke revokes = new BulkRevoke(client, rows, rowReport, caseReference);
       if (file.dryRun) {
         return finish(revokes.dryRun());

@@ -142,12 +142,11 @@ public final class LocalCluster {
 
   /** Stops the agents and then the log nodes, and returns the names of those that were running. */
   public List<String> stop() throws IOException, InterruptedException {
-    List<String> stopped = new ArrayList<>(stop(agents()));
-    stopped.addAll(stop(nodes()));
-    return stopped;
+    return Stream.concat(stop(agents()), stop(nodes())).toList();
   }
 
-  private static List<String> stop(List<Daemon> daemons) throws IOException, InterruptedException {
+  private static Stream<String> stop(List<Daemon> daemons)
+      throws IOException, InterruptedException {
     Map<Daemon, ProcessHandle> running = new LinkedHashMap<>();
     for (Daemon daemon : daemons) {
       daemon.process().ifPresent(process -> running.put(daemon, process));
@@ -162,7 +161,7 @@ public final class LocalCluster {
         Thread.sleep(20);
       }
     }
-    return running.keySet().stream().map(Daemon::name).toList();
+    return running.keySet().stream().map(Daemon::name);
   }
 
   /** Removes a stopped cluster: its keys, its history and its hosts' tables. */

@@ -60,23 +60,21 @@ final class EnrolCommands {
     @Override
     protected Exit run() throws IOException {
       Profile profile = profile();
-      try (FencelineClient client = FencelineClient.open(profile)) {
-        IssuedToken token = await(client.inviteHost(host, lifetime));
-        Path file =
-            Files.createFile(
-                Objects.requireNonNullElse(out, Path.of(host + ".join")),
-                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        String authority = Files.readString(profile.authority());
-        Files.write(
-            file,
-            ApiProtocol.encode(new JoinFile(FORMAT, profile.nodes(), authority, token.token())));
-        print(
-            Map.of("id", token.id(), "file", file.toString(), "ends", token.ends()),
-            () ->
-                "Copy %s to the host before %s, and there: fenceline credential join %s --out DIR"
-                    .formatted(file, token.ends(), file.getFileName()));
-        return Exit.DONE;
-      }
+      IssuedToken token = await(client().inviteHost(host, lifetime));
+      Path file =
+          Files.createFile(
+              Objects.requireNonNullElse(out, Path.of(host + ".join")),
+              PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+      String authority = Files.readString(profile.authority());
+      Files.write(
+          file,
+          ApiProtocol.encode(new JoinFile(FORMAT, profile.nodes(), authority, token.token())));
+      print(
+          Map.of("id", token.id(), "file", file.toString(), "ends", token.ends()),
+          () ->
+              "Copy %s to the host before %s, and there: fenceline credential join %s --out DIR"
+                  .formatted(file, token.ends(), file.getFileName()));
+      return Exit.DONE;
     }
   }
 

@@ -61,14 +61,14 @@ abstract class ListIssuedCommand extends ClientCommand {
   /** Adds the hosts that only the log knows, and returns the withdrawn ids. */
   private Optional<Set<String>> askCluster(Map<String, IssueRecord.Entry> entries)
       throws IOException {
-    try (FencelineClient client = connect()) {
-      for (KnownHost host : FencelineClient.await(client.knownHosts())) {
+    try {
+      for (KnownHost host : FencelineClient.await(client().knownHosts())) {
         entries.putIfAbsent(
             host.id(),
             new IssueRecord.Entry(
                 0, host.id(), IssueRecord.HOST, host.name(), List.of(), "elsewhere"));
       }
-      return Optional.of(Set.copyOf(FencelineClient.await(client.withdrawals())));
+      return Optional.of(Set.copyOf(FencelineClient.await(client().withdrawals())));
     } catch (FencelineException e) {
       note("The cluster did not say which are withdrawn: " + e.getMessage());
       return Optional.empty();

@@ -9,7 +9,6 @@ import io.fenceline.cli.common.ClientCommand;
 import io.fenceline.cli.common.DirectoryOption;
 import io.fenceline.cli.common.Exit;
 import io.fenceline.client.ConfigFile;
-import io.fenceline.client.FencelineClient;
 import io.fenceline.client.IssuedToken;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -44,13 +43,11 @@ public final class TokenCommands {
   static final class Renew extends ClientCommand {
     @Override
     protected Exit run() throws IOException {
-      try (FencelineClient client = connect()) {
-        IssuedToken token = client.renewToken();
-        print(
-            Map.of("id", token.id(), "ends", token.ends()),
-            () -> "The " + token + " ends at " + token.ends());
-        return Exit.DONE;
-      }
+      IssuedToken token = client().renewToken();
+      print(
+          Map.of("id", token.id(), "ends", token.ends()),
+          () -> "The " + token + " ends at " + token.ends());
+      return Exit.DONE;
     }
   }
 

@@ -22,11 +22,10 @@ final class WithdrawCommand extends ClientCommand {
     ClusterFiles files =
         profileFile == null ? directory.layout() : new ClusterFiles(profileFile.resolveSibling(""));
     IssueRecord record = files.issued();
-    Optional<String> entry;
-    try (FencelineClient client = connect()) {
-      FencelineClient.await(client.withdraw(id));
-      entry = record.find(id).map(e -> e.kind() + " " + e.name()).or(() -> enrolled(client));
-    }
+    FencelineClient client = client();
+    FencelineClient.await(client.withdraw(id));
+    Optional<String> entry =
+        record.find(id).map(e -> e.kind() + " " + e.name()).or(() -> enrolled(client));
     print(
         Map.of("withdrawn", id, "known", entry.isPresent()),
         () -> "Withdrew " + id + entry.map(" (%s)"::formatted).orElse(""));

@@ -20,7 +20,7 @@ import java.util.function.LongFunction;
 public record WitnessClient(URI prefix) {
   private static final Duration PATIENCE = Duration.ofSeconds(15);
 
-  /** Others may move the witness on between a question and the next. */
+  /** Other callers may advance the witness between two of our requests. */
   private static final int ATTEMPTS = 10;
 
   /** The witness has cosigned a longer history. A newer checkpoint may do. */

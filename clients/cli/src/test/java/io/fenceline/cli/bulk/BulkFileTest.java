@@ -20,8 +20,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class BulkFileTest {
   private static final String PLAIN = "patient,app,scope\n007,sleep,labs\nzoë,steps,all\n";
-  private static final RowRules GRANTS = new RowRules(true, TargetKind.GRANTS, Headings.USUAL);
-  private static final RowRules REVOKES = new RowRules(false, TargetKind.GRANTS, Headings.USUAL);
+  private static final Headings USUAL = new Headings(List.of(), List.of());
+  private static final RowRules GRANTS = new RowRules(true, TargetKind.GRANTS, USUAL);
+  private static final RowRules REVOKES = new RowRules(false, TargetKind.GRANTS, USUAL);
 
   @TempDir Path directory;
   private final List<Finding> findings = new ArrayList<>();
@@ -225,7 +226,7 @@ class BulkFileTest {
     assertThat(refusal("Active Me\napp\nsteps\n", whole("apps"))).contains("--skip-lines 1");
     var skipping = new BulkFile.Source(directory.resolve("rows"), UTF_8, 1, whole("apps"));
     assertThat(rows(BulkFile.check(skipping, findings::add)))
-        .containsExactly(new Row(3, new Target("", "steps", ""), 0));
+        .containsExactly(new Row(3, new Target("", "steps", ""), 0, null));
   }
 
   @Test
@@ -258,7 +259,7 @@ class BulkFileTest {
   }
 
   static RowRules whole(String kind) {
-    return new RowRules(false, TargetKind.whole(kind), Headings.USUAL);
+    return new RowRules(false, TargetKind.whole(kind), USUAL);
   }
 
   /** All that the user is told of a file that must be refused. */

@@ -1,8 +1,8 @@
 package io.fenceline.cli.service;
 
-import com.sun.net.httpserver.Headers;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.sun.net.httpserver.HttpHandler;
-import com.sun.net.httpserver.HttpHandlers;
 import com.sun.net.httpserver.HttpServer;
 import io.fenceline.agent.relay.Relay;
 import io.fenceline.base.Addresses;
@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -66,12 +67,22 @@ public final class RelayCommand extends BaseCommand {
         .register(meters);
     FunctionCounter.builder("fenceline.relay.chunks.fetched", relay, r -> r.counts().fetched())
         .register(meters);
-    HttpHandler scrape =
-        exchange ->
-            HttpHandlers.of(200, Headers.of("Content-Type", "text/plain"), meters.scrape())
-                .handle(exchange);
-    HttpServer server = HttpServer.create(Addresses.resolve(address), 0, "/metrics", scrape);
+    HttpServer server =
+        HttpServer.create(Addresses.resolve(address), 0, "/metrics", page(meters::scrape));
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server.start();
+  }
+
+  /** {@code HttpHandlers.of} would first read a request's whole body into memory, however large. */
+  static HttpHandler page(Supplier<String> text) {
+    return exchange -> {
+      try (exchange) {
+        byte[] body = text.get().getBytes(UTF_8);
+        exchange.getResponseHeaders().set("Content-Type", "text/plain");
+        exchange.sendResponseHeaders(200, body.length);
+        exchange.getResponseBody().write(body);
+        exchange.getResponseBody().flush();
+      }
+    };
   }
 }

@@ -41,21 +41,15 @@ public final class Leaves {
   /** The leaf hash of a seal. */
   public static byte[] seal(Seal seal) {
     Leaves leaf = start(seal.format(), 'S').u64(seal.first()).u64(seal.last()).moment(seal.at());
-    leaf.u32(seal.fenced().size());
-    seal.fenced().forEach(f -> leaf.u32(f.component()).u64(f.after()).u8(f.cause().code()));
-    leaf.u32(seal.expiredTables().size());
-    seal.expiredTables().forEach(leaf::u32);
+    leaf.exceptions(seal.fenced(), seal.expiredTables());
     return (seal.format() == 1 ? leaf : leaf.u8(seal.flags())).leafHash();
   }
 
   /** The leaf hash of a roll call. */
   public static byte[] rollCall(RollCall.Statement call) {
     Leaves leaf = start(RollCall.FORMAT, 'C');
-    leaf.u64(call.first()).u64(call.last()).moment(call.at()).u32(call.silent().size());
-    call.silent().forEach(f -> leaf.u32(f.component()).u64(f.after()).u8(f.cause().code()));
-    leaf.u32(call.silentTables().size());
-    call.silentTables().forEach(leaf::u32);
-    return leaf.leafHash();
+    leaf.u64(call.first()).u64(call.last()).moment(call.at());
+    return leaf.exceptions(call.silent(), call.silentTables()).leafHash();
   }
 
   /** The leaf hash of a registry version. */
@@ -129,6 +123,14 @@ public final class Leaves {
 
   private Leaves raw(byte[] bytes) {
     room(bytes.length).put(bytes);
+    return this;
+  }
+
+  private Leaves exceptions(List<Seal.Fence> fences, List<Integer> tables) {
+    u32(fences.size());
+    fences.forEach(f -> u32(f.component()).u64(f.after()).u8(f.cause().code()));
+    u32(tables.size());
+    tables.forEach(this::u32);
     return this;
   }
 

@@ -34,23 +34,20 @@ public final class ReceiptJson {
     return bytes(rollCall);
   }
 
-  static RollCall readRollCall(JsonNode tree) {
+  /** Reads a value, and starts the message of any failure with {@code prefix}. */
+  static <T> T read(JsonNode tree, Class<T> type, String prefix) {
     try {
-      return MAPPER.treeToValue(tree, RollCall.class);
+      return MAPPER.treeToValue(tree, type);
     } catch (JsonProcessingException e) {
-      throw new IllegalArgumentException("not a roll call: " + explain(e), e);
+      throw new IllegalArgumentException(prefix + explain(e), e);
     }
   }
 
   /** Reads a value, and refuses JSON that says more or less than the value does. */
   static <T> T readExactly(JsonNode tree, Class<T> type) {
-    try {
-      T value = MAPPER.treeToValue(tree, type);
-      Checks.requireSame("", tree, treeOf(value));
-      return value;
-    } catch (JsonProcessingException e) {
-      throw new IllegalArgumentException(explain(e), e);
-    }
+    T value = read(tree, type, "");
+    Checks.requireSame("", tree, treeOf(value));
+    return value;
   }
 
   /** As it would be read back, since a tree tells an int from a long. */
@@ -80,11 +77,7 @@ public final class ReceiptJson {
       throw new IllegalArgumentException("not a receipt: it has no format number");
     }
     Receipt.requireFormat(tree.get("format").intValue());
-    try {
-      return MAPPER.treeToValue(tree, Receipt.class);
-    } catch (JsonProcessingException e) {
-      throw new IllegalArgumentException("not a receipt: " + explain(e), e);
-    }
+    return read(tree, Receipt.class, "not a receipt: ");
   }
 
   static JsonNode tree(byte[] json) {

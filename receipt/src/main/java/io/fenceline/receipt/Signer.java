@@ -1,5 +1,7 @@
 package io.fenceline.receipt;
 
+import static io.fenceline.receipt.Checks.require;
+
 /** What a log node signs checkpoints with: a key, and the cluster key's endorsement of it. */
 public final class Signer {
   private final SigningKey key;
@@ -18,14 +20,11 @@ public final class Signer {
     if (parts.length != 2) {
       throw new IllegalArgumentException("not a signing key: it has no endorsement");
     }
-    SigningKey key = SigningKey.parse(parts[0]);
-    if (!Endorsement.read(Note.parse(parts[1]))
-        .key()
-        .toString()
-        .equals(key.publicKey().toString())) {
-      throw new IllegalArgumentException("the signing key comes with another key's endorsement");
-    }
-    return new Signer(key, parts[1]);
+    Signer signer = new Signer(SigningKey.parse(parts[0]), parts[1]);
+    require(
+        signer.terms.key().toString().equals(signer.publicKey().toString()),
+        "the signing key comes with another key's endorsement");
+    return signer;
   }
 
   /** The key and its endorsement. Keep it secret. */

@@ -1,5 +1,7 @@
 package io.fenceline.receipt;
 
+import static io.fenceline.receipt.Checks.require;
+
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -85,11 +87,5 @@ record Trust(VerifierKey clusterKey, Set<String> withdrawn, List<VerifierKey> wi
         "the signing key %s has been withdrawn: fetch the receipt again"
             .formatted(endorsement.key().id()));
     return endorsement;
-  }
-
-  private static void require(boolean holds, String reason) {
-    if (!holds) {
-      throw new IllegalArgumentException(reason);
-    }
   }
 }

@@ -60,7 +60,7 @@ public final class Verifier {
     return checked(() -> {
       JsonNode given = ReceiptJson.tree(json);
       Receipt proven = prove(ReceiptJson.read(given));
-      requireSame("", given, ReceiptJson.tree(ReceiptJson.write(proven)));
+      requireSame("", given, ReceiptJson.treeOf(proven));
       return proven;
     });
   }
@@ -74,7 +74,7 @@ public final class Verifier {
     return checked(() -> {
       JsonNode given = ReceiptJson.tree(json);
       require(given.isObject(), "not a roll call: it is no JSON object");
-      RollCall claimed = ReceiptJson.readRollCall(given);
+      RollCall claimed = ReceiptJson.read(given, RollCall.class, "not a roll call: ");
       RollCall.Statement call = claimed.statement();
       RollCall.Proof proof = claimed.proof();
       Checkpoint log = openExactly(proof.signed());
@@ -86,7 +86,7 @@ public final class Verifier {
           "the roll call is for another receipt");
       Roster roster = roster(requireNonNull(receipt.components(), "the receipt is not in full"));
       RollCall proven = RollCall.of(receipt.cluster(), receipt.id(), roster, call, proof);
-      requireSame("", given, ReceiptJson.tree(ReceiptJson.write(proven)));
+      requireSame("", given, ReceiptJson.treeOf(proven));
       return proven;
     });
   }

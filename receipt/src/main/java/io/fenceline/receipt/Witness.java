@@ -57,7 +57,7 @@ public final class Witness {
       Store store,
       InstantSource clock) {
     this.key = key;
-    this.trust = new Trust(cluster.trust().clusterKey(), cluster.trust().withdrawn(), List.of());
+    this.trust = cluster.withoutWitnesses().trust();
     this.plainKeys = List.copyOf(plainKeys);
     this.store = store;
     this.clock = clock;

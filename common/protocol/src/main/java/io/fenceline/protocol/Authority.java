@@ -6,12 +6,10 @@ import java.math.BigInteger;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
-import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
-import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
@@ -55,7 +53,7 @@ public final class Authority {
 
   public static Authority create() {
     try {
-      KeyPair keys = newKeys();
+      KeyPair keys = HostCertificates.newKeys();
       X500Name name = new X500Name("CN=Fenceline authority " + Long.toHexString(RANDOM.nextLong()));
       X509v3CertificateBuilder draft =
           draft(name, name, newSerial(), keys.getPublic(), NOT_BEFORE, CertificateTerms.NO_END)
@@ -92,12 +90,8 @@ public final class Authority {
   }
 
   public Credential issueNode(String name, Collection<String> hosts, Instant ends) {
-    return issue(
-        newIdentity(Credential.Role.NODE, name),
-        HostCertificates.newKeys(),
-        hosts,
-        NOT_BEFORE,
-        ends);
+    Identity node = newIdentity(Credential.Role.NODE, name);
+    return issue(node, HostCertificates.newKeys(), hosts, NOT_BEFORE, ends);
   }
 
   /** A certificate with a later end for the same key and id, which a running node can take up. */
@@ -114,12 +108,8 @@ public final class Authority {
 
   /** Each renewal lasts as long as this one does. */
   public Credential issueHost(String name, Instant starts, Instant ends) {
-    return issue(
-        newIdentity(Credential.Role.HOST, name),
-        HostCertificates.newKeys(),
-        List.of(),
-        starts,
-        ends);
+    Identity host = newIdentity(Credential.Role.HOST, name);
+    return issue(host, HostCertificates.newKeys(), List.of(), starts, ends);
   }
 
   private Credential issue(
@@ -196,11 +186,5 @@ public final class Authority {
       throws GeneralSecurityException, OperatorCreationException {
     return new JcaX509CertificateConverter()
         .getCertificate(draft.build(new JcaContentSignerBuilder(Pem.SIGNATURE).build(key)));
-  }
-
-  static KeyPair newKeys() throws GeneralSecurityException {
-    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
-    generator.initialize(new ECGenParameterSpec("secp256r1"));
-    return generator.generateKeyPair();
   }
 }

@@ -2,20 +2,14 @@ package io.fenceline.protocol;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.StringWriter;
-import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
@@ -105,7 +99,7 @@ final class Pem {
   /** Only the owner can read a file with a key. */
   static void write(Path file, List<X509Certificate> certificates, @Nullable PrivateKey key)
       throws IOException {
-    String permissions = key == null ? "rw-r--r--" : "rw-------";
+    String permissions = key == null ? "rw-r--r--" : DurableFiles.OWNER_ONLY;
     StringWriter text = new StringWriter();
     try (PemWriter writer = new PemWriter(text)) {
       for (X509Certificate certificate : certificates) {
@@ -117,13 +111,6 @@ final class Pem {
     } catch (CertificateEncodingException e) {
       throw new IOException("cannot encode " + file, e);
     }
-    Path directory = Files.createDirectories(file.toAbsolutePath().resolve("..").normalize());
-    Path partial = Files.createTempFile(directory, "pem", ".tmp");
-    Files.writeString(partial, text.toString(), US_ASCII, WRITE, SYNC);
-    Files.setPosixFilePermissions(partial, PosixFilePermissions.fromString(permissions));
-    Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
-    try (FileChannel channel = FileChannel.open(directory, READ)) {
-      channel.force(true);
-    }
+    DurableFiles.write(file, text.toString().getBytes(US_ASCII), permissions);
   }
 }

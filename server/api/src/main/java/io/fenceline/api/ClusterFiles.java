@@ -1,9 +1,7 @@
 package io.fenceline.api;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.fenceline.base.Addresses;
 import io.fenceline.base.LeaseTerms;
@@ -12,6 +10,7 @@ import io.fenceline.client.ConfigFile;
 import io.fenceline.client.Profile;
 import io.fenceline.protocol.Authority;
 import io.fenceline.protocol.Credential;
+import io.fenceline.protocol.DurableFiles;
 import io.fenceline.protocol.Identity;
 import io.fenceline.receipt.SigningKey;
 import io.fenceline.receipt.VerifierKey;
@@ -325,10 +324,7 @@ public record ClusterFiles(Path directory) {
     ConfigFile.write(profileFile(), values);
   }
 
-  /** A temporary file starts out readable by its owner only. */
   private static void writeSecret(Path file, String text) throws IOException {
-    Path partial = Files.createTempFile(file.resolveSibling("."), "key", ".tmp");
-    Files.writeString(partial, text, WRITE, SYNC);
-    Files.move(partial, file, ATOMIC_MOVE);
+    DurableFiles.write(file, text.getBytes(UTF_8), DurableFiles.OWNER_ONLY);
   }
 }

@@ -75,7 +75,7 @@ final class HttpApi implements AutoCloseable {
   private final ScheduledExecutorService certificateTimer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("api-certificate").daemon().factory());
-  private final List<Endpoint> endpoints;
+
   private final Dispatcher dispatcher;
 
   private HttpApi(
@@ -116,7 +116,7 @@ final class HttpApi implements AutoCloseable {
     Access access = new Access(keys.tokens(), service, credentials);
     Endpoint groups = new RevokeGroupEndpoint(log, receipts, access, meters).endpoint();
     Endpoint calls = new StreamEndpoint(plain, groups, access, meters).endpoint();
-    endpoints = Stream.concat(Stream.of(calls), plain.stream()).toList();
+    List<Endpoint> endpoints = Stream.concat(Stream.of(calls), plain.stream()).toList();
     dispatcher = new Dispatcher(endpoints, access, admission, meters);
   }
 
@@ -152,7 +152,7 @@ final class HttpApi implements AutoCloseable {
   }
 
   List<Endpoint> endpoints() {
-    return endpoints;
+    return dispatcher.endpoints();
   }
 
   @Override

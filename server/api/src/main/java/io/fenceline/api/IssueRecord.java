@@ -1,14 +1,11 @@
 package io.fenceline.api;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Comparator.comparing;
 
 import io.fenceline.client.ApiProtocol;
+import io.fenceline.protocol.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,16 +39,8 @@ public record IssueRecord(Path directory) {
   void add(String id, String kind, String name, Set<Role> roles) throws IOException {
     String now = Instant.now().truncatedTo(ChronoUnit.SECONDS).toString();
     List<String> roleNames = roles.stream().sorted().map(Role::toString).toList();
-    Path partial = Files.createTempFile(Files.createDirectories(directory), id, ".tmp");
-    Files.write(
-        partial,
-        ApiProtocol.encode(new Entry(FORMAT, id, kind, name, roleNames, now)),
-        WRITE,
-        SYNC);
-    Files.move(partial, directory.resolve(id + ".json"), ATOMIC_MOVE);
-    try (FileChannel names = FileChannel.open(directory)) {
-      names.force(true);
-    }
+    byte[] json = ApiProtocol.encode(new Entry(FORMAT, id, kind, name, roleNames, now));
+    DurableFiles.write(directory.resolve(id + ".json"), json, DurableFiles.OWNER_ONLY);
   }
 
   /** Oldest first. */

@@ -10,12 +10,12 @@ import io.fenceline.receipt.Checkpoint;
 import io.fenceline.receipt.ConsistencyProof;
 import io.fenceline.receipt.Evidence;
 import io.fenceline.receipt.Manifest;
-import io.fenceline.receipt.Member;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.RollCall;
 import io.fenceline.receipt.Roster;
 import io.fenceline.receipt.Signer;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -90,6 +90,20 @@ public final class History implements AutoCloseable {
             ARCHIVE_PERIOD.toSeconds(),
             TimeUnit.SECONDS);
     return history;
+  }
+
+  /** Copies a RocksDB checkpoint. Table files never change, so those are hard links. */
+  public static void copyDatabase(Path from, Path to) throws IOException {
+    try (var files = Files.newDirectoryStream(from)) {
+      for (Path file : files) {
+        Path copy = to.resolve(file.getFileName());
+        if (file.toString().endsWith(".sst")) {
+          Files.createLink(copy, file);
+        } else {
+          Files.copy(file, copy);
+        }
+      }
+    }
   }
 
   /** Queues events, in order, and blocks while the queue is full. It skips those that it holds. */
@@ -263,11 +277,6 @@ public final class History implements AutoCloseable {
       }
       return Optional.of((version == newest.version() ? newest : view.registry(version)).roster());
     });
-  }
-
-  /** The members of a registry version, in order of number. */
-  public Optional<List<Member>> registry(long version) {
-    return roster(version).map(Roster::members);
   }
 
   /** Signs the log as this node has it now. */

@@ -58,7 +58,7 @@ final class HistoryStore {
     Path directory = Files.createTempDirectory(parent, PREFIX);
     RocksDB db = null;
     try {
-      linkOrCopy(snapshot.resolve(SNAPSHOT), directory);
+      History.copyDatabase(snapshot.resolve(SNAPSHOT), directory);
       db = StoreOptions.openStore(directory);
       byte[] saved = db.get(Key.SAVED_STATE.bytes());
       if (saved == null) {
@@ -144,20 +144,6 @@ final class HistoryStore {
       batch.put(key.bytes(), value);
     } catch (RocksDBException e) {
       throw new HistoryException("cannot write the history", e);
-    }
-  }
-
-  /** RocksDB never changes a table file, but does change the others. */
-  private static void linkOrCopy(Path from, Path to) throws IOException {
-    try (var files = Files.newDirectoryStream(from)) {
-      for (Path file : files) {
-        Path copy = to.resolve(file.getFileName());
-        if (file.toString().endsWith(".sst")) {
-          Files.createLink(copy, file);
-        } else {
-          Files.copy(file, copy);
-        }
-      }
     }
   }
 

@@ -41,6 +41,7 @@ final class HistoryWriter {
   final Waiters forEvents = new Waiters();
   final Waiters forSeals = new Waiters();
   final Waiters forRollCalls = new Waiters();
+  private final List<Waiters> waiters = List.of(forEvents, forSeals, forRollCalls);
 
   private final Path directory;
   private final Consumer<Throwable> fatal;
@@ -119,9 +120,7 @@ final class HistoryWriter {
       HistoryStore old = store;
       store = HistoryStore.restore(directory, snapshot);
       old.release();
-      forEvents.wake(1, Long.MAX_VALUE);
-      forSeals.wake(1, Long.MAX_VALUE);
-      forRollCalls.wake(1, Long.MAX_VALUE);
+      waiters.forEach(each -> each.wake(1, Long.MAX_VALUE));
     });
   }
 
@@ -224,9 +223,7 @@ final class HistoryWriter {
 
   private void stop(HistoryException cause) {
     stopped = cause;
-    forEvents.fail(cause);
-    forSeals.fail(cause);
-    forRollCalls.fail(cause);
+    waiters.forEach(each -> each.fail(cause));
   }
 
   private static long weight(List<Event> events) {

@@ -3,12 +3,12 @@ package io.fenceline.history;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
-import io.fenceline.receipt.Revoke;
+import com.google.common.primitives.Ints;
 import io.fenceline.receipt.Target;
 import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -85,7 +85,7 @@ final class Postings {
 
   static Postings unpack(Unpacker in) {
     Postings postings = new Postings();
-    unpack(in, (term, position) -> postings.add(term, position));
+    unpack(in, postings::add);
     return postings;
   }
 
@@ -111,20 +111,13 @@ final class Postings {
 
   /** Each of a chunk's terms once. */
   static int[] termsOf(Chunk chunk) {
-    Set<Integer> seen = HashSet.newHashSet(2 * chunk.revokes().size());
-    IntStream.Builder terms = IntStream.builder();
-    for (Revoke revoke : chunk.revokes()) {
-      for (int term : termsOf(revoke.target())) {
-        if (seen.add(term)) {
-          terms.accept(term);
-        }
-      }
-    }
+    Set<Integer> terms = LinkedHashSet.newLinkedHashSet(2 * chunk.revokes().size());
+    chunk.revokes().forEach(revoke -> terms.addAll(Ints.asList(termsOf(revoke.target()))));
     String caseReference = chunk.revokes().getFirst().caseReference();
-    if (caseReference != null && seen.add(ofCase(caseReference))) {
-      terms.accept(ofCase(caseReference));
+    if (caseReference != null) {
+      terms.add(ofCase(caseReference));
     }
-    return terms.build().toArray();
+    return Ints.toArray(terms);
   }
 
   boolean isFull() {

@@ -24,15 +24,9 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Derives receipts and proofs from a revoke, its seal and its registry version. */
-final class ReceiptBuilder {
+record ReceiptBuilder(HistoryView view) {
   /** The summary for the revokes of one seal and version that as many partial fences cover. */
   record Memo(long sealLeaf, long version, long partialFences, Outcomes.Summary summary) {}
-
-  private final HistoryView view;
-
-  ReceiptBuilder(HistoryView view) {
-    this.view = view;
-  }
 
   Optional<Receipt> compact(long position) {
     return view.chunk(position).map(chunk -> compact(chunk.revoke(position)));

@@ -1,8 +1,8 @@
 package io.fenceline.history;
 
 import com.google.protobuf.ByteString;
+import io.fenceline.protocol.DurableFiles;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -60,11 +60,11 @@ final class Segment {
       writer.open(draft.toString());
       source.scan(era.number(), writer::put);
       writer.finish();
-      sync(draft);
+      DurableFiles.sync(draft);
       check(draft, era, digest);
       setAsideUnlessSound(file, era, digest);
       Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-      sync(file.resolveSibling("."));
+      DurableFiles.sync(file.resolveSibling("."));
     } finally {
       Files.deleteIfExists(draft);
     }
@@ -85,12 +85,6 @@ final class Segment {
     if (Files.exists(file) && !isSound(file, era, digest)) {
       Files.move(
           file, file.resolveSibling(file.getFileName() + "." + UUID.randomUUID() + ".damaged"));
-    }
-  }
-
-  private static void sync(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
     }
   }
 }

@@ -57,9 +57,9 @@ record StoredSeal(
         new Packer().number(last - first).number(leaf - last).moment(at, 0).number(leaf - setLeaf);
     out.list(
         partial, f -> out.number(f.component()).number(f.after() - first).number(f.cause().code()));
-    int flags = blockedAtHost ? BLOCKED_AT_HOST : 0;
+
     // A seal of version 1 has no flags, and replaying it must write the same record.
-    return (flags == 0 ? out : out.number(flags)).finish();
+    return (blockedAtHost ? out.number(BLOCKED_AT_HOST) : out).finish();
   }
 
   Seal seal() {

@@ -15,6 +15,7 @@ import io.fenceline.receipt.ExpiredHost;
 import io.fenceline.receipt.Moment;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.ReceiptJson;
+import io.fenceline.receipt.Roster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -40,9 +41,9 @@ class HistoryTest extends Nodes {
     second.load(temp.resolve("snapshot"));
     busy.assertHeldBy(second, 19);
     for (int version = 0; version < busy.versions.size(); version++) {
-      assertThat(second.registry(version)).contains(busy.versions.get(version));
+      assertThat(second.roster(version).map(Roster::members)).contains(busy.versions.get(version));
     }
-    assertThat(second.registry(busy.versions.size())).isEmpty();
+    assertThat(second.roster(busy.versions.size())).isEmpty();
     assertThat(fatal).isEmpty();
   }
 

@@ -2,9 +2,9 @@ package io.fenceline.log;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
+import io.fenceline.protocol.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -47,7 +47,7 @@ public final class Backups {
     checkSums(copy, Files.readAllLines(backup.resolve(SUMS)));
     sync(staged);
     Files.move(staged, directory);
-    syncOne(parent(directory));
+    DurableFiles.sync(parent(directory));
   }
 
   /** Writes the checksums last, so that an unfinished backup has none. */
@@ -96,14 +96,8 @@ public final class Backups {
   private static void sync(Path directory) throws IOException {
     try (Stream<Path> all = Files.walk(directory)) {
       for (Path path : all.toList()) {
-        syncOne(path);
+        DurableFiles.sync(path);
       }
-    }
-  }
-
-  private static void syncOne(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The {@link CredentialRecord}s among the replicated settings. Any thread may call. */
 public final class CredentialRecords {
@@ -59,15 +60,20 @@ public final class CredentialRecords {
     return service.settings().containsKey(LogNode.WITHDRAWN + id);
   }
 
+  /** The ids of all withdrawn tokens and certificates. */
+  public static Stream<String> withdrawnIds(Service service) {
+    return service.settings().keySet().stream()
+        .filter(key -> key.startsWith(LogNode.WITHDRAWN))
+        .map(key -> key.substring(LogNode.WITHDRAWN.length()));
+  }
+
   /** The ids of the log nodes' certificates that have been withdrawn. */
   public Set<String> withdrawnNodes() {
     int size = service.settings().size();
     Withdrawn known = withdrawn;
     if (known.settings() != size) {
       Set<String> ids =
-          service.settings().keySet().stream()
-              .filter(key -> key.startsWith(LogNode.WITHDRAWN))
-              .map(key -> key.substring(LogNode.WITHDRAWN.length()))
+          withdrawnIds(service)
               .filter(
                   id -> find(id).filter(r -> r.kind().equals(CredentialRecord.NODE)).isPresent())
               .collect(Collectors.toUnmodifiableSet());

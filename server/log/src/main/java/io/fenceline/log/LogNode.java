@@ -52,13 +52,13 @@ public final class LogNode implements Service, AutoCloseable {
   private static final long CHORES_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final String name;
-  private final MeterRegistry meters;
+
   private final Clock clock;
   private final HostClockSamples hostClocks = new HostClockSamples();
   private final WorkingState state;
   private final CoreHost host;
   private final ReplicatedLog log;
-  private final AgentServer agents;
+
   private final PeerSignatures signatures;
   private final Closer parts;
   private final Gauges gauges = new Gauges();
@@ -92,7 +92,7 @@ public final class LogNode implements Service, AutoCloseable {
         };
     RaftOptions raft = options.raft().withdrawn(this::withdrawn).onFatal(onFatal).build();
     name = raft.name();
-    meters = options.meters();
+    MeterRegistry meters = options.meters();
     clock = raft.clock();
     state = new WorkingState(options.directory(), name, onFatal);
     parts.register(state::close);
@@ -104,7 +104,7 @@ public final class LogNode implements Service, AutoCloseable {
     parts.register(log::close);
     signatures = new PeerSignatures(name, log, state.history(), options.signer());
     parts.register(signatures::close);
-    agents =
+    AgentServer agents =
         new AgentServer(
             options.agentAddress(),
             raft.credential(),
@@ -132,10 +132,6 @@ public final class LogNode implements Service, AutoCloseable {
 
   public History history() {
     return state.history();
-  }
-
-  public MeterRegistry meters() {
-    return meters;
   }
 
   @Override
@@ -243,7 +239,7 @@ public final class LogNode implements Service, AutoCloseable {
   }
 
   private static CompletableFuture<Answer> refused(Rejection.Kind kind, String reason) {
-    Rejection.Builder rejection = Rejection.newBuilder().setKind(kind).setReason(reason);
+    Rejection rejection = Requests.rejection(kind, reason);
     return CompletableFuture.completedFuture(Answer.newBuilder().setRejection(rejection).build());
   }
 
@@ -255,14 +251,10 @@ public final class LogNode implements Service, AutoCloseable {
     Call call = builder.build();
     CompletableFuture<Reply> reply = new CompletableFuture<>();
     if (!host.offer(core -> core.call(call, reply::complete))) {
-      Rejection.Builder rejection =
+      Rejection rejection =
           stopped.get()
-              ? Rejection.newBuilder()
-                  .setKind(Rejection.Kind.KIND_UNAVAILABLE)
-                  .setReason("this node has stopped")
-              : Rejection.newBuilder()
-                  .setKind(Rejection.Kind.KIND_OVERLOADED)
-                  .setReason("too many requests are waiting");
+              ? Requests.rejection(Rejection.Kind.KIND_UNAVAILABLE, "this node has stopped")
+              : Requests.rejection(Rejection.Kind.KIND_OVERLOADED, "too many requests are waiting");
       reply.complete(Reply.newBuilder().setRejection(rejection).build());
     }
     return reply;

@@ -9,7 +9,6 @@ import io.fenceline.protocol.pb.Event;
 import io.fenceline.protocol.pb.LogEntry;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -170,16 +169,7 @@ final class WorkingState implements AutoCloseable {
     writes.close();
     store.close();
     emptyLedgerDirectory();
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(snapshot.resolve(LEDGER))) {
-      for (Path file : files) {
-        Path copy = ledgerDirectory.resolve(file.getFileName());
-        if (file.toString().endsWith(".sst")) {
-          Files.createLink(copy, file);
-        } else {
-          Files.copy(file, copy);
-        }
-      }
-    }
+    History.copyDatabase(snapshot.resolve(LEDGER), ledgerDirectory);
     store = new RocksStore(ledgerDirectory);
     writes = new WriteBehind(store);
     history.load(snapshot.resolve(HISTORY));

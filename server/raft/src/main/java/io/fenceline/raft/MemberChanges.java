@@ -1,5 +1,6 @@
 package io.fenceline.raft;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
@@ -35,11 +36,12 @@ record MemberChanges(JRaftNode jraft, Peers peers, PeerProbes probes) {
         return CompletableFuture.completedFuture(null);
       }
       for (Member other : members) {
-        require(
+        checkArgument(
             !other.name().equals(name) && !other.address().equals(address),
-            other + " is a member; remove it first");
+            "%s is a member; remove it first",
+            other);
       }
-      require(members.size() > 1, NOT_ONE);
+      checkArgument(members.size() > 1, NOT_ONE);
       return whenReady(member, READY_TRIES)
           .thenComposeAsync(ready ->
               JRaftNode.await(
@@ -53,12 +55,13 @@ record MemberChanges(JRaftNode jraft, Peers peers, PeerProbes probes) {
       Optional<Member> found = members.stream().filter(m -> m.name().equals(name)).findAny();
       Member member =
           found.orElseThrow(() -> new IllegalArgumentException(name + " is not a member"));
-      require(members.size() > 2, NOT_ONE);
+      checkArgument(members.size() > 2, NOT_ONE);
       long reachable =
           members.stream().filter(m -> !m.equals(member) && probes.view(m).reachable()).count();
-      require(
+      checkArgument(
           reachable > (members.size() - 1) / 2,
-          "without " + name + ", too few of the members could be reached to make a majority");
+          "without %s, too few of the members could be reached to make a majority",
+          name);
       return JRaftNode.await(
           "remove " + member, done -> jraft.node().removePeer(member.peerId(), done));
     });
@@ -68,7 +71,7 @@ record MemberChanges(JRaftNode jraft, Peers peers, PeerProbes probes) {
   private CompletableFuture<Void> whenReady(Member member, int tries) {
     CompletableFuture<String> obstacle = new CompletableFuture<>();
     ReplyHandler reply =
-        ReplyHandler.of(
+        new ReplyHandler(
             body -> {
               ProbeReply probe = ProbeReply.parseFrom(body);
               boolean linked = peers.link(member, Peers.Lane.ENTRIES).connection() != null;
@@ -119,11 +122,5 @@ record MemberChanges(JRaftNode jraft, Peers peers, PeerProbes probes) {
     return CompletableFuture.completedFuture(step)
         .thenComposeAsync(
             Supplier::get, CompletableFuture.delayedExecutor(READY_PAUSE_MILLIS, MILLISECONDS));
-  }
-
-  private static void require(boolean condition, String otherwise) {
-    if (!condition) {
-      throw new IllegalArgumentException(otherwise);
-    }
   }
 }

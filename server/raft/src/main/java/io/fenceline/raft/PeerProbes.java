@@ -10,7 +10,6 @@ import io.fenceline.raft.election.Election;
 import io.fenceline.raft.group.LocalNode;
 import io.fenceline.raft.group.LogEnd;
 import io.fenceline.raft.group.Member;
-import io.fenceline.raft.group.Membership;
 import io.fenceline.raft.jraft.JRaftNode;
 import io.fenceline.raft.startup.StartGate;
 import io.fenceline.raft.storage.DiskMonitor;
@@ -113,36 +112,28 @@ final class PeerProbes {
 
   /** One thread calls this every period. */
   void askNext() {
-    Membership membership = jraft.recentMembership();
-    Set<Member> members = membership.all();
+    Set<Member> members = jraft.recentMembership().all();
     heard.keySet().retainAll(members);
-    List<Member> others =
-        members.stream()
-            .filter(member -> !member.equals(self.member()) && peers.isConnected(member))
-            .toList();
+    List<Member> others = connected(members);
     if (!others.isEmpty()) {
       turn = (turn + 1) % others.size();
       ask(others.get(turn));
     }
-    ownRate =
-        ClockRate.judge(
-            heard.values().stream()
-                .filter(this::isRecent)
-                .map(h -> ClockRate.of(h.rate().faultyRatio()))
-                .toList(),
-            members.size());
-    timeout.adjust(
-        heard.values().stream().filter(this::isRecent).map(LastReply::roundTrip).toList(),
-        members.size());
+    List<LastReply> recent = heard.values().stream().filter(this::isRecent).toList();
+    List<ClockRate> rates = recent.stream().map(h -> ClockRate.of(h.rate().faultyRatio())).toList();
+    ownRate = ClockRate.judge(rates, members.size());
+    timeout.adjust(recent.stream().map(LastReply::roundTrip).toList(), members.size());
   }
 
   /** Asks every connected member now, out of turn. */
   void askAll() {
-    for (Member member : jraft.recentMembership().all()) {
-      if (!member.equals(self.member()) && peers.isConnected(member)) {
-        ask(member);
-      }
-    }
+    connected(jraft.recentMembership().all()).forEach(this::ask);
+  }
+
+  private List<Member> connected(Set<Member> members) {
+    return members.stream()
+        .filter(member -> !member.equals(self.member()) && peers.isConnected(member))
+        .toList();
   }
 
   /** How long ago each other member last answered. One that has hung up counts as silent. */
@@ -182,7 +173,7 @@ final class PeerProbes {
     Consumer<Long> lineage = mark.expectLineage(member.name());
     long askedNanos = clock.bootNanos();
     ReplyHandler reply =
-        ReplyHandler.of(
+        new ReplyHandler(
             body -> {
               long answeredNanos = clock.bootNanos();
               ProbeReply probe = ProbeReply.parseFrom(body);

@@ -74,7 +74,7 @@ record RecoveryNode(
             Kind.KIND_PEER_STATE,
             request.toByteString(),
             timeoutMillis,
-            ReplyHandler.of(
+            new ReplyHandler(
                 body -> reply.accept(Optional.of(PeerState.of(PeerStateReply.parseFrom(body)))),
                 failure -> reply.accept(Optional.empty())));
   }

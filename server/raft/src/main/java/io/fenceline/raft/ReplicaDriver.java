@@ -34,10 +34,6 @@ final class ReplicaDriver extends StateMachineAdapter {
 
   private static final int MAX_BATCH_ENTRIES = 4_096;
 
-  private interface Step {
-    void run() throws Exception;
-  }
-
   private final Member self;
   private final Replica replica;
   private final SnapshotFiles snapshots;
@@ -104,7 +100,7 @@ final class ReplicaDriver extends StateMachineAdapter {
   @Override
   public void onSnapshotSave(SnapshotWriter writer, Closure done) {
     unsavedBytes.set(0);
-    Step begin =
+    FatalErrors.Job begin =
         () -> {
           Path state = Files.createDirectories(SnapshotFiles.state(Path.of(writer.getPath())));
           CompletableFuture<Void> saving = replica.save(state);
@@ -171,16 +167,16 @@ final class ReplicaDriver extends StateMachineAdapter {
     fatalErrors.fail(new IllegalStateException(error.getStatus().getErrorMsg(), error));
   }
 
-  private Status outcome(Step step) {
+  private Status outcome(FatalErrors.Job step) {
     return attempt(step) ? Status.OK() : new Status(RaftError.ESHUTDOWN, "the node has stopped");
   }
 
   /** After one failure the replica's state is unknown, so it is given nothing more. */
-  private boolean attempt(Step step) {
+  private boolean attempt(FatalErrors.Job step) {
     return fatalErrors.cause() == null && run(step);
   }
 
-  private boolean run(Step step) {
+  private boolean run(FatalErrors.Job step) {
     try {
       step.run();
       return true;

@@ -1,5 +1,6 @@
 package io.fenceline.api.endpoint;
 
+import static io.fenceline.api.http.Problems.valid;
 import static io.fenceline.client.Problem.Kind.INVALID;
 import static io.fenceline.client.Problem.Kind.NOT_DONE;
 
@@ -16,6 +17,7 @@ import io.fenceline.client.Archive;
 import io.fenceline.client.Backup;
 import io.fenceline.history.ArchivedFile;
 import io.fenceline.log.ArchiveList;
+import io.fenceline.log.CredentialRecords;
 import io.fenceline.log.LogNode;
 import io.fenceline.protocol.Identity;
 import io.fenceline.protocol.pb.Request;
@@ -87,15 +89,10 @@ public record AdminEndpoints(LogClient log, HistoryReader receipts) {
   }
 
   private Future<Reply> withdrawals(ApiCall call) {
-    return receipts.upToDate(call).map(_ -> Reply.json(Map.of("withdrawn", withdrawnIds())));
-  }
-
-  private List<String> withdrawnIds() {
-    return log.service().settings().keySet().stream()
-        .filter(key -> key.startsWith(LogNode.WITHDRAWN))
-        .map(key -> key.substring(LogNode.WITHDRAWN.length()))
-        .sorted()
-        .toList();
+    return receipts
+        .upToDate(call)
+        .map(_ -> CredentialRecords.withdrawnIds(log.service()).sorted().toList())
+        .map(ids -> Reply.json(Map.of("withdrawn", ids)));
   }
 
   private Future<Reply> addNode(ApiCall call) {
@@ -157,18 +154,10 @@ public record AdminEndpoints(LogClient log, HistoryReader receipts) {
   }
 
   private static String nodeName(ApiCall call) {
-    try {
-      return Identity.checkName(call.variable());
-    } catch (IllegalArgumentException e) {
-      throw INVALID.because(String.valueOf(e.getMessage()));
-    }
+    return valid(() -> Identity.checkName(call.variable()));
   }
 
   private static String peerAddress(RequestFields fields) {
-    try {
-      return Addresses.format(Addresses.parse(fields.requiredText("address")));
-    } catch (IllegalArgumentException e) {
-      throw INVALID.because(String.valueOf(e.getMessage()));
-    }
+    return valid(() -> Addresses.format(Addresses.parse(fields.requiredText("address"))));
   }
 }

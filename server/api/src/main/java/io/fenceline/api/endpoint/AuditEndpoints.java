@@ -1,6 +1,6 @@
 package io.fenceline.api.endpoint;
 
-import static io.fenceline.client.Problem.Kind.INVALID;
+import static io.fenceline.api.http.Problems.valid;
 import static io.fenceline.client.Problem.Kind.NOT_FOUND;
 
 import io.fenceline.api.NodeKeys;
@@ -46,20 +46,17 @@ public record AuditEndpoints(
   }
 
   public static Query query(RequestFields fields) {
-    try {
-      return new Query(
-          new Target(
-              fields.text("patient").orElse(""),
-              fields.text("app").orElse(""),
-              fields.text("scope").orElse("")),
-          fields.caseReference().orElse(null),
-          fields.time("from").orElse(null),
-          fields.time("until").orElse(null),
-          fields.number("after", 0, Long.MAX_VALUE, 0),
-          (int) fields.number("limit", 1, Query.MAX_LIMIT, 100));
-    } catch (IllegalArgumentException e) {
-      throw INVALID.because(String.valueOf(e.getMessage()));
-    }
+    return valid(() ->
+        new Query(
+            new Target(
+                fields.text("patient").orElse(""),
+                fields.text("app").orElse(""),
+                fields.text("scope").orElse("")),
+            fields.caseReference().orElse(null),
+            fields.time("from").orElse(null),
+            fields.time("until").orElse(null),
+            fields.number("after", 0, Long.MAX_VALUE, 0),
+            (int) fields.number("limit", 1, Query.MAX_LIMIT, 100)));
   }
 
   private Future<Reply> registry(ApiCall call) {
@@ -87,15 +84,7 @@ public record AuditEndpoints(
   private Future<Reply> consistency(ApiCall call) {
     long from = call.parameters().number("from", 0, Long.MAX_VALUE);
     long to = call.parameters().number("to", from, Long.MAX_VALUE);
-    return read(
-        call,
-        history -> {
-          try {
-            return history.consistency(from, to);
-          } catch (IllegalArgumentException e) {
-            throw INVALID.because(String.valueOf(e.getMessage()));
-          }
-        });
+    return read(call, history -> valid(() -> history.consistency(from, to)));
   }
 
   private Future<Reply> read(ApiCall call, Function<History, Object> reader) {

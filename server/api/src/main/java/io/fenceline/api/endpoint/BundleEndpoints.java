@@ -1,6 +1,6 @@
 package io.fenceline.api.endpoint;
 
-import static io.fenceline.client.Problem.Kind.INVALID;
+import static io.fenceline.api.http.Problems.valid;
 import static io.fenceline.client.Problem.Kind.NOT_FOUND;
 import static io.fenceline.client.Problem.Kind.TOO_LARGE;
 import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
@@ -125,14 +125,11 @@ public record BundleEndpoints(HistoryReader receipts, Cosigning cosigning, Execu
   }
 
   private static Selection selection(RequestFields fields) {
-    try {
-      return new Selection(
-          fields.caseReference().orElse(null),
-          micros(fields, "from").orElse(null),
-          micros(fields, "until").orElse(null));
-    } catch (IllegalArgumentException e) {
-      throw INVALID.because(String.valueOf(e.getMessage()));
-    }
+    return valid(() ->
+        new Selection(
+            fields.caseReference().orElse(null),
+            micros(fields, "from").orElse(null),
+            micros(fields, "until").orElse(null)));
   }
 
   /** The manifest holds microseconds, and must say what was searched for. */

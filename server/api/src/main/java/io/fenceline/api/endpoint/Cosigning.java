@@ -1,9 +1,8 @@
 package io.fenceline.api.endpoint;
 
-import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
+import static io.fenceline.api.http.Problems.unavailable;
 
 import io.fenceline.api.NodeKeys;
-import io.fenceline.api.http.Access;
 import io.fenceline.api.http.ApiCall;
 import io.fenceline.log.Service;
 import io.fenceline.receipt.Checkpoint;
@@ -12,7 +11,6 @@ import io.fenceline.receipt.Signer;
 import io.fenceline.receipt.VerificationException;
 import io.fenceline.receipt.Verifier;
 import io.vertx.core.Future;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,13 +36,9 @@ public final class Cosigning {
 
   /** Adds the others' signatures to this node's. A key from 0.1.0 makes a proof by itself. */
   Future<Checkpoint.Signed> byMajority(ApiCall call, Checkpoint.Signed own) {
-    return signer.isFromBeforeQuorums() ? Future.succeededFuture(own) : call.await(gather(own));
-  }
-
-  private CompletableFuture<Checkpoint.Signed> gather(Checkpoint.Signed own) {
-    Round round = new Round(own);
-    round.start(service.askPeersToSign(own.unverified()));
-    return round.result;
+    return signer.isFromBeforeQuorums()
+        ? Future.succeededFuture(own)
+        : call.await(new Round(own).start());
   }
 
   private final class Round {
@@ -59,13 +53,15 @@ public final class Cosigning {
       this.gathered = own;
     }
 
-    synchronized void start(List<CompletableFuture<Checkpoint.Signed>> answers) {
+    synchronized CompletableFuture<Checkpoint.Signed> start() {
+      var answers = service.askPeersToSign(gathered.unverified());
       members = answers.size() + 1;
       unanswered = answers.size();
       settle();
       for (CompletableFuture<Checkpoint.Signed> answer : answers) {
         var _ = answer.whenComplete((theirs, _) -> answered(theirs));
       }
+      return result;
     }
 
     private synchronized void answered(Checkpoint.@Nullable Signed theirs) {
@@ -91,8 +87,7 @@ public final class Cosigning {
       } else if (unanswered == 0) {
         String advice = quorum > members ? "run 'fenceline key rotate'" : "try again";
         result.completeExceptionally(
-            UNAVAILABLE.retryAfter(
-                Access.UNAVAILABLE_RETRY_MILLIS,
+            unavailable(
                 "a proof needs the signatures of %d log nodes, and %d of %d gave theirs; %s"
                     .formatted(needed, signed, members, advice)));
       }

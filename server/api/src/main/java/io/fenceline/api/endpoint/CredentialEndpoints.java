@@ -1,7 +1,8 @@
 package io.fenceline.api.endpoint;
 
+import static io.fenceline.api.http.Problems.unavailable;
+import static io.fenceline.api.http.Problems.valid;
 import static io.fenceline.client.Problem.Kind.FORBIDDEN;
-import static io.fenceline.client.Problem.Kind.INVALID;
 import static io.fenceline.client.Problem.Kind.NOT_DONE;
 import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
 import static java.util.Comparator.comparing;
@@ -9,7 +10,6 @@ import static java.util.Comparator.comparing;
 import io.fenceline.api.NodeKeys;
 import io.fenceline.api.Role;
 import io.fenceline.api.Token;
-import io.fenceline.api.http.Access;
 import io.fenceline.api.http.ApiCall;
 import io.fenceline.api.http.Endpoint;
 import io.fenceline.api.http.Reply;
@@ -162,28 +162,15 @@ public record CredentialEndpoints(
   private Instant now() {
     return log.service()
         .agreedTime()
-        .orElseThrow(() ->
-            UNAVAILABLE.retryAfter(
-                Access.UNAVAILABLE_RETRY_MILLIS, "no majority says what time it is"));
+        .orElseThrow(() -> unavailable("no majority says what time it is"));
   }
 
   private Future<Void> catchUp(ApiCall call) {
     return call.await(log.service().catchUp())
-        .recover(_ ->
-            Future.failedFuture(
-                UNAVAILABLE.retryAfter(
-                    Access.UNAVAILABLE_RETRY_MILLIS, "this node lags; try another")));
+        .recover(_ -> Future.failedFuture(unavailable("this node lags; try another")));
   }
 
   private static Reply describe(Token token) {
     return Reply.json(new IssuedToken(token.id(), token.text(), token.ends().toString()));
-  }
-
-  private static <T> T valid(Supplier<T> reader) {
-    try {
-      return reader.get();
-    } catch (IllegalArgumentException e) {
-      throw INVALID.because(String.valueOf(e.getMessage()));
-    }
   }
 }

@@ -1,10 +1,9 @@
 package io.fenceline.api.endpoint;
 
+import static io.fenceline.api.http.Problems.unavailable;
 import static io.fenceline.client.Problem.Kind.NOT_FOUND;
-import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.fenceline.api.http.Access;
 import io.fenceline.api.http.ApiCall;
 import io.fenceline.history.History;
 import io.fenceline.protocol.pb.Progress;
@@ -32,7 +31,7 @@ public record HistoryReader(LogClient log, History history, Executor workers) {
 
   Future<Void> held(ApiCall call, long event) {
     return call.await(history.held(event).orTimeout(CATCH_UP_MILLIS, MILLISECONDS))
-        .recover(_ -> unavailable("this node's history lags; try another"));
+        .recover(_ -> Future.failedFuture(unavailable("this node's history lags; try another")));
   }
 
   /** Completes once the history holds a receipt, and fails if the cluster has no such receipt. */
@@ -59,7 +58,7 @@ public record HistoryReader(LogClient log, History history, Executor workers) {
   Future<Boolean> complete(ApiCall call, long first, long last, int waitMillis) {
     CompletableFuture<Void> completion = history.completion(first, last);
     if (completion.isCompletedExceptionally()) {
-      return unavailable("this node can take no more waits");
+      return Future.failedFuture(unavailable("this node can take no more waits"));
     }
     return within(call, waitMillis, completion).andThen(_ -> completion.cancel(false));
   }
@@ -91,7 +90,8 @@ public record HistoryReader(LogClient log, History history, Executor workers) {
   /** A receipt that is pending here, as the leader sees it: complete, or with every component. */
   Future<Receipt> current(ApiCall call, long id) {
     return call.await(log.service().progress(id))
-        .recover(_ -> unavailable("no leader says how far the receipt has come"))
+        .recover(
+            _ -> Future.failedFuture(unavailable("no leader says how far the receipt has come")))
         .compose(progress -> withProgress(call, id, progress));
   }
 
@@ -99,9 +99,5 @@ public record HistoryReader(LogClient log, History history, Executor workers) {
     return progress.getSealed()
         ? held(call, progress.getEvent()).compose(_ -> compact(call, id))
         : call.offload(workers, () -> history.pending(id, progress).orElseThrow());
-  }
-
-  private static <T> Future<T> unavailable(String why) {
-    return Future.failedFuture(UNAVAILABLE.retryAfter(Access.UNAVAILABLE_RETRY_MILLIS, why));
   }
 }

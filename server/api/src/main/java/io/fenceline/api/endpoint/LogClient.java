@@ -1,13 +1,12 @@
 package io.fenceline.api.endpoint;
 
+import static io.fenceline.api.http.Problems.unavailable;
 import static io.fenceline.client.Problem.Kind.INVALID;
 import static io.fenceline.client.Problem.Kind.KEY_REUSED;
 import static io.fenceline.client.Problem.Kind.OVERLOADED;
 import static io.fenceline.client.Problem.Kind.TOO_LARGE;
 import static io.fenceline.client.Problem.Kind.UNAUTHENTICATED;
-import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
 
-import io.fenceline.api.http.Access;
 import io.fenceline.api.http.ApiCall;
 import io.fenceline.client.FencelineException;
 import io.fenceline.log.Service;
@@ -57,8 +56,7 @@ public record LogClient(Service service) {
       case KIND_TOO_LARGE -> TOO_LARGE.because(reason);
       case KIND_KEY_REUSED -> KEY_REUSED.because(reason);
       case KIND_OVERLOADED -> OVERLOADED.retryAfter(OVERLOADED_RETRY_MILLIS, reason);
-      case KIND_UNAVAILABLE, KIND_UNSPECIFIED, UNRECOGNIZED ->
-          UNAVAILABLE.retryAfter(Access.UNAVAILABLE_RETRY_MILLIS, reason);
+      case KIND_UNAVAILABLE, KIND_UNSPECIFIED, UNRECOGNIZED -> unavailable(reason);
     };
   }
 }

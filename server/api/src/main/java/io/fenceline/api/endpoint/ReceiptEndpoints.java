@@ -7,7 +7,6 @@ import io.fenceline.api.Token;
 import io.fenceline.api.http.ApiCall;
 import io.fenceline.api.http.Endpoint;
 import io.fenceline.api.http.Reply;
-import io.fenceline.api.http.RequestFields;
 import io.fenceline.api.http.RequestKind;
 import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.Completion;
@@ -23,7 +22,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -45,9 +43,7 @@ public record ReceiptEndpoints(HistoryReader receipts, Cosigning cosigning, Exec
   }
 
   private Future<Reply> receipt(ApiCall call) {
-    long id =
-        new RequestFields(Map.of("id", call.variable()), "receipt's")
-            .number("id", 1, Long.MAX_VALUE);
+    long id = call.receiptId();
     int waitMillis = call.parameters().waitMillis();
     String format = call.parameters().choice("format", "compact", "full", "text", "html");
     boolean isPage = format.equals("text") || format.equals("html");

@@ -102,21 +102,12 @@ public final class RequestReader {
    * reads.
    */
   static List<RequestFields> objects(byte[] body, String list, List<String> names) {
-    return whole(
-        body,
-        reader ->
-            reader.list(
-                list,
-                _ -> {
-                  reader.expect(
-                      reader.parser.currentToken(), START_OBJECT, "an item must be an object");
-                  return new RequestFields(reader.flat(names), "field");
-                }));
+    return whole(body, reader -> reader.list(list, _ -> reader.flat(names)));
   }
 
   /** Reads a flat object of texts and whole numbers, all optional, as texts. */
   public static RequestFields fields(byte[] body, List<String> names) {
-    return new RequestFields(whole(body, reader -> reader.flat(names)), "field");
+    return whole(body, reader -> reader.flat(names));
   }
 
   /** A field's name if it looks like one. Anything else might be an identifier, or be huge. */
@@ -235,7 +226,8 @@ public final class RequestReader {
     }
   }
 
-  private Map<String, String> flat(List<String> names) throws IOException {
+  private RequestFields flat(List<String> names) throws IOException {
+    expect(parser.currentToken(), START_OBJECT, "an item must be an object");
     Map<String, String> values = new HashMap<>();
     for (String name; (name = parser.nextFieldName()) != null; ) {
       if (!names.contains(name)) {
@@ -246,7 +238,7 @@ public final class RequestReader {
         throw twice(name);
       }
     }
-    return values;
+    return new RequestFields(values, "field");
   }
 
   private String text(String name) throws IOException {
@@ -259,22 +251,13 @@ public final class RequestReader {
       throw invalid("'" + name + "' must be text, and not empty");
     }
     String text = parser.getText();
-    if (!isWellFormed(text)) {
+    try {
+      // In UTF-8 a lone surrogate would become '?', and two identifiers would be one.
+      var _ = Utf8.encodedLength(text);
+    } catch (IllegalArgumentException _) {
       throw invalid("'" + name + "' holds half of a surrogate pair");
     }
     return text;
-  }
-
-  /** In UTF-8 a lone surrogate would become '?', and two identifiers would be one. */
-  private static boolean isWellFormed(String text) {
-    for (int i = 0; i < text.length(); ) {
-      int point = text.codePointAt(i);
-      if (point >= Character.MIN_SURROGATE && point <= Character.MAX_SURROGATE) {
-        return false;
-      }
-      i += Character.charCount(point);
-    }
-    return true;
   }
 
   private long micros(String name) throws IOException {

@@ -1,13 +1,12 @@
 package io.fenceline.api.endpoint;
 
 import static io.fenceline.api.endpoint.RequestReader.Shape.TARGET;
+import static io.fenceline.api.http.Problems.unavailable;
 import static io.fenceline.client.Problem.Kind.INVALID;
-import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.google.common.collect.Lists;
 import io.fenceline.api.Role;
-import io.fenceline.api.http.Access;
 import io.fenceline.api.http.ApiCall;
 import io.fenceline.api.http.ApiMeters;
 import io.fenceline.api.http.Endpoint;
@@ -28,7 +27,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
 
 /**
  * Revoking. A single revoke stays on its connection's event loop from the request to the receipt.
@@ -86,11 +84,9 @@ public record RevokeEndpoints(
     int waitMillis = call.parameters().waitMillis();
     RevokeRequest.Builder request = request(call);
     return call.body()
-        .compose(body -> {
-          Supplier<Request.Builder> parse =
-              () -> naming(request, RequestReader.batch(body, "targets", TARGET));
-          return log.submit(call, workers, parse);
-        })
+        .compose(body ->
+            log.submit(
+                call, workers, () -> naming(request, RequestReader.batch(body, "targets", TARGET))))
         .compose(answer -> {
           Accepted accepted = RevokeReplies.accepted(answer, request.getTargetsList());
           request.clear();
@@ -101,10 +97,9 @@ public record RevokeEndpoints(
   }
 
   private Future<Reply> inTwoLines(ApiCall call, Answer answer, Accepted accepted, int waitMillis) {
-    long first = accepted.first();
-    long last = accepted.last();
+
     return announce(call, answer, accepted, waitMillis, false)
-        .map(complete -> Reply.json(new Completion(first, last, complete)));
+        .map(complete -> Reply.json(new Completion(accepted.first(), accepted.last(), complete)));
   }
 
   private Future<Reply> inOneReply(ApiCall call, Answer answer, Accepted accepted, int waitMillis) {
@@ -159,7 +154,7 @@ public record RevokeEndpoints(
   private Future<Boolean> announce(
       ApiCall call, Answer answer, Accepted accepted, int waitMillis, boolean keepPermit) {
     long first = accepted.first();
-    call.setReplyHeader("idempotent-replayed", Boolean.toString(accepted.repeated()));
+    call.transport().setReplyHeader("idempotent-replayed", Boolean.toString(accepted.repeated()));
     call.transport().sendAhead(ApiProtocol.LINE_ACCEPTED, accepted);
     CompletableFuture<Void> completion = receipts.history().completion(first, accepted.last());
     if (!accepted.repeated()) {
@@ -182,8 +177,7 @@ public record RevokeEndpoints(
     String lag = "the revoke was accepted, but this node lags; ask for receipt " + id;
     return receipts
         .held(call, answer.getEvent())
-        .recover(
-            _ -> Future.failedFuture(UNAVAILABLE.retryAfter(Access.UNAVAILABLE_RETRY_MILLIS, lag)))
+        .recover(_ -> Future.failedFuture(unavailable(lag)))
         .compose(_ -> receipts.compact(call, id));
   }
 }

@@ -1,21 +1,18 @@
 package io.fenceline.api.endpoint;
 
+import static io.fenceline.api.http.Problems.unavailable;
 import static io.fenceline.client.Problem.Kind.NOT_FOUND;
-import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
 
 import io.fenceline.api.Role;
 import io.fenceline.api.Token;
-import io.fenceline.api.http.Access;
 import io.fenceline.api.http.ApiCall;
 import io.fenceline.api.http.Endpoint;
 import io.fenceline.api.http.Reply;
-import io.fenceline.api.http.RequestFields;
 import io.fenceline.api.http.RequestKind;
 import io.fenceline.receipt.ReceiptJson;
 import io.fenceline.receipt.RollCall;
 import io.vertx.core.Future;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -31,9 +28,7 @@ public record RollCallEndpoints(HistoryReader receipts, Cosigning cosigning, Exe
   }
 
   private Future<Reply> rollCall(ApiCall call) {
-    long id =
-        new RequestFields(Map.of("id", call.variable()), "receipt's")
-            .number("id", 1, Long.MAX_VALUE);
+    long id = call.receiptId();
     return receipts
         .exists(call, id)
         .compose(_ -> {
@@ -42,8 +37,7 @@ public record RollCallEndpoints(HistoryReader receipts, Cosigning cosigning, Exe
         })
         .compose(called -> {
           if (!called) {
-            throw UNAVAILABLE.retryAfter(
-                Access.UNAVAILABLE_RETRY_MILLIS, "receipt " + id + " has had no roll call yet");
+            throw unavailable("receipt " + id + " has had no roll call yet");
           }
           call.become(RequestKind.QUERY);
           return call.offload(workers, () -> read(call.token(), id));

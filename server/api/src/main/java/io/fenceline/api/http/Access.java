@@ -1,8 +1,8 @@
 package io.fenceline.api.http;
 
+import static io.fenceline.api.http.Problems.unavailable;
 import static io.fenceline.client.Problem.Kind.FORBIDDEN;
 import static io.fenceline.client.Problem.Kind.UNAUTHENTICATED;
-import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Throwables;
@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 /** Decides who may use an endpoint. */
 public record Access(Tokens tokens, Service service, CredentialReport report) {
 
-  public static final int UNAVAILABLE_RETRY_MILLIS = 20;
   private static final String BEARER = "Bearer ";
 
   /** How long after a withdrawal a call that was already open may still be answered. */
@@ -52,8 +51,7 @@ public record Access(Tokens tokens, Service service, CredentialReport report) {
     }
     // A node that is out of touch may have missed a withdrawal, so it shows nothing of any patient.
     if (endpoint.kind() != RequestKind.MONITOR && !service.inTouch()) {
-      throw UNAVAILABLE.retryAfter(
-          UNAVAILABLE_RETRY_MILLIS, "this node is not in touch with a leader; try another");
+      throw unavailable("this node is not in touch with a leader; try another");
     }
   }
 
@@ -77,8 +75,7 @@ public record Access(Tokens tokens, Service service, CredentialReport report) {
         .transform(caughtUp -> {
           refuseIfEnded(call.token());
           if (caughtUp.failed()) {
-            throw UNAVAILABLE.retryAfter(
-                UNAVAILABLE_RETRY_MILLIS,
+            throw unavailable(
                 "no majority confirms that the token is good: "
                     + Throwables.getRootCause(caughtUp.cause()).getMessage());
           }

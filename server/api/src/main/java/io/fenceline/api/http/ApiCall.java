@@ -9,6 +9,7 @@ import io.fenceline.client.FencelineException;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -119,12 +120,12 @@ public final class ApiCall {
     return transport.path().substring(transport.path().lastIndexOf('/') + 1);
   }
 
-  public Optional<String> header(String name) {
-    return transport.header(name);
+  public long receiptId() {
+    return new RequestFields(Map.of("id", variable()), "receipt's").number("id", 1, Long.MAX_VALUE);
   }
 
-  public void setReplyHeader(String name, String value) {
-    transport.setReplyHeader(name, value);
+  public Optional<String> header(String name) {
+    return transport.header(name);
   }
 
   public long elapsedNanos() {

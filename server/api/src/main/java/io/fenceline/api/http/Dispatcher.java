@@ -19,7 +19,8 @@ import io.vertx.core.http.HttpServerResponse;
 import java.util.List;
 
 /** Takes a request through routing, access and admission to its endpoint, and sends the reply. */
-public final class Dispatcher {
+public record Dispatcher(
+    List<Endpoint> endpoints, Access access, Admission admission, ApiMeters meters) {
   private static final String NO_ENDPOINT = "none";
   public static final long SEND_MILLIS = 10_000;
   private static final long DRAIN_MILLIS = 1_000;
@@ -29,19 +30,6 @@ public final class Dispatcher {
   private static final String PAGE_POLICY =
       "default-src 'self'; style-src 'self' 'unsafe-inline'; base-uri 'none'; form-action 'none';"
           + " frame-ancestors 'none'";
-
-  private final List<Endpoint> endpoints;
-  private final Access access;
-  private final Admission admission;
-  private final ApiMeters meters;
-
-  public Dispatcher(
-      List<Endpoint> endpoints, Access access, Admission admission, ApiMeters meters) {
-    this.endpoints = List.copyOf(endpoints);
-    this.access = access;
-    this.admission = admission;
-    this.meters = meters;
-  }
 
   void dispatch(HttpTransport http) {
     HttpServerRequest request = http.request();

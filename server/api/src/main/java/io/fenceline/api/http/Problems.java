@@ -1,6 +1,8 @@
 package io.fenceline.api.http;
 
 import static io.fenceline.client.Problem.Kind.INTERNAL;
+import static io.fenceline.client.Problem.Kind.INVALID;
+import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
 
 import com.google.common.base.Throwables;
 import io.fenceline.client.FencelineException;
@@ -8,6 +10,7 @@ import io.fenceline.client.Problem;
 import io.fenceline.history.HistoryException;
 import java.util.Arrays;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,7 +18,23 @@ import org.slf4j.LoggerFactory;
 public final class Problems {
   private static final Logger LOG = LoggerFactory.getLogger(Problems.class);
 
+  private static final int UNAVAILABLE_RETRY_MILLIS = 20;
+
   private Problems() {}
+
+  /** A refusal that another node, or this one a moment later, may not give. */
+  public static FencelineException unavailable(String why) {
+    return UNAVAILABLE.retryAfter(UNAVAILABLE_RETRY_MILLIS, why);
+  }
+
+  /** Reads a caller's input, and refuses the call as invalid if the reader rejects it. */
+  public static <T> T valid(Supplier<T> reader) {
+    try {
+      return reader.get();
+    } catch (IllegalArgumentException e) {
+      throw INVALID.because(String.valueOf(e.getMessage()));
+    }
+  }
 
   /** The label names the endpoint, for the log. */
   public static Problem of(String label, Throwable failure) {

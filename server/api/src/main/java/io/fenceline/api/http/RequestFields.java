@@ -1,5 +1,6 @@
 package io.fenceline.api.http;
 
+import static io.fenceline.api.http.Problems.valid;
 import static io.fenceline.client.Problem.Kind.INVALID;
 
 import io.fenceline.api.endpoint.RequestReader;
@@ -89,13 +90,11 @@ public record RequestFields(Map<String, String> values, String noun) {
 
   /** The {@code case}, in its canonical form. */
   public Optional<String> caseReference() {
-    Optional<String> reference = text("case").map(Texts::canonical);
-    try {
+    return valid(() -> {
+      Optional<String> reference = text("case").map(Texts::canonical);
       reference.ifPresent(text -> Texts.checkName("the case", text));
-    } catch (IllegalArgumentException e) {
-      throw INVALID.because(String.valueOf(e.getMessage()));
-    }
-    return reference;
+      return reference;
+    });
   }
 
   /** The {@code wait} parameter, which is 0 if it is absent. */

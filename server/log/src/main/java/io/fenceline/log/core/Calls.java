@@ -1,5 +1,6 @@
 package io.fenceline.log.core;
 
+import io.fenceline.log.ledger.Requests;
 import io.fenceline.protocol.pb.Call;
 import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Reply;
@@ -39,9 +40,7 @@ final class Calls {
   }
 
   static Reply rejected(Rejection.Kind kind, String reason) {
-    return Reply.newBuilder()
-        .setRejection(Rejection.newBuilder().setKind(kind).setReason(reason))
-        .build();
+    return Reply.newBuilder().setRejection(Requests.rejection(kind, reason)).build();
   }
 
   static Reply unavailable(String reason) {

@@ -467,25 +467,21 @@ public final class Core {
 
   private void announce(boolean changed, long nowNanos) {
     if (ledger.founded()) {
-      NodeState state =
+      NodeState.Builder state =
           NodeState.newBuilder()
               .setNode(setting.node())
               .setCluster(ledger.cluster())
               .setLeaseMillis(ledger.terms().leaseMillis())
               .setPosition(ledger.position())
               .setInTouch(hasLeaderOfThisRelease())
-              .setTerm(knownTerm)
-              .build();
+              .setTerm(knownTerm);
+      ledger.ticketKey().ifPresent(state::setTicketKey);
       // In a cold start the agents are connected long before they are in the registry.
       int size = Math.max(hosts.all().size(), agents.links().size());
       followers = Placement.liveFollowers(knownLeader, log.nodes());
       var preferred = Placement.on(setting.node(), knownLeader, followers, size);
-      agents.announce(withTicketKey(state), changed, preferred, nowNanos);
+      agents.announce(state.build(), changed, preferred, nowNanos);
     }
-  }
-
-  private NodeState withTicketKey(NodeState state) {
-    return ledger.ticketKey().map(key -> state.toBuilder().setTicketKey(key).build()).orElse(state);
   }
 
   private void toPeers(PeerMessage.Builder message) {

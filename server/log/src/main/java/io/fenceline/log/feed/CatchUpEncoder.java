@@ -148,12 +148,8 @@ final class CatchUpEncoder {
   }
 
   private byte[] frame(Subscriber subscriber, Record key, Supplier<ToAgent> encode) {
-    CatchUpMessage encoded = encoded(key, encode);
+    CatchUpMessage encoded =
+        kept.computeIfAbsent(key, _ -> new CatchUpMessage(encode.get(), stepRevokes(ledger) / 2));
     return subscriber.usesRelay(ledger) ? encoded.brief(chunks) : encoded.whole();
-  }
-
-  private CatchUpMessage encoded(Record key, Supplier<ToAgent> encode) {
-    return kept.computeIfAbsent(
-        key, _ -> new CatchUpMessage(encode.get(), stepRevokes(ledger) / 2));
   }
 }

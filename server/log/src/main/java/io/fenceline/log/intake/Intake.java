@@ -20,10 +20,7 @@ import java.util.function.Consumer;
  */
 public final class Intake {
   public static final Rejection AT_CAPACITY =
-      Rejection.newBuilder()
-          .setKind(Rejection.Kind.KIND_OVERLOADED)
-          .setReason("the log is at its capacity")
-          .build();
+      Requests.rejection(Rejection.Kind.KIND_OVERLOADED, "the log is at its capacity");
 
   private static final int LARGE_ABOVE = 500;
 

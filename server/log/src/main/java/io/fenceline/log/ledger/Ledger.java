@@ -119,7 +119,7 @@ public final class Ledger {
     epochs = new Epochs(head, apps, cells, new EarlyRevokes(rows), stamps);
     ends = new EndDates(rows, epochs);
     grants = new Grants(rows, epochs, costs, ends);
-    revokes = new Revokes(rows, epochs, recent);
+    revokes = new Revokes(rows, epochs, apps, epochs.early(), recent);
     version1 = new Version1Requests(rows, epochs, recent);
     keys = new IdempotencyKeys(rows, head, retention.idempotencyKeys());
     revokeRequests = new RevokeRequests(keys, revokes, recent, this::revoked);
@@ -132,10 +132,6 @@ public final class Ledger {
   }
 
   /** Refuses data of another release. */
-  public static void checkVersion(String what, int version) {
-    checkVersion(what, version, FORMAT_VERSION);
-  }
-
   public static void checkVersion(String what, int version, int expected) {
     if (version != expected) {
       throw new IllegalStateException(
@@ -173,7 +169,7 @@ public final class Ledger {
     // The seals that complete a backup are in no log, and have index 0.
     checkState(index == 0 || !holds(index), "entry %s would be applied twice", index);
     if (entry.getVersion() != 1 || (isUpgraded() && entry.hasRequest())) {
-      checkVersion("a log entry", entry.getVersion());
+      checkVersion("a log entry", entry.getVersion(), FORMAT_VERSION);
       upgrade();
     }
     Answer.Builder answer = Answer.newBuilder();

@@ -8,7 +8,7 @@ final class Rejected extends Exception {
 
   Rejected(Rejection.Kind kind, String reason) {
     super(reason, null, false, false);
-    rejection = Rejection.newBuilder().setKind(kind).setReason(reason).build();
+    rejection = Requests.rejection(kind, reason);
   }
 
   Rejection rejection() {

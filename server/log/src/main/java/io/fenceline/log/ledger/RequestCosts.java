@@ -78,13 +78,11 @@ public final class RequestCosts {
     if (load <= Limits.REQUEST_LOAD) {
       return null;
     }
-    return Rejection.newBuilder()
-        .setKind(Rejection.Kind.KIND_TOO_LARGE)
-        .setReason(
-            ("the request would go through %d grants of patients who have many, and the limit is"
-                    + " %d; name each patient once, or split it")
-                .formatted(load, Limits.REQUEST_LOAD))
-        .build();
+    return Requests.rejection(
+        Rejection.Kind.KIND_TOO_LARGE,
+        ("the request would go through %d grants of patients who have many, and the limit is"
+                + " %d; name each patient once, or split it")
+            .formatted(load, Limits.REQUEST_LOAD));
   }
 
   /** Any thread may call. It is true before the store holds a large row. */

@@ -3,14 +3,19 @@ package io.fenceline.log.ledger;
 import com.google.common.collect.Lists;
 import io.fenceline.base.Texts;
 import io.fenceline.protocol.pb.GrantItem;
+import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.protocol.pb.Target;
 import java.util.List;
 
-/** The targets of a request of any kind. */
+/** What requests of every kind have in common. */
 public final class Requests {
   private Requests() {}
+
+  public static Rejection rejection(Rejection.Kind kind, String reason) {
+    return Rejection.newBuilder().setKind(kind).setReason(reason).build();
+  }
 
   public static boolean revokes(Request request) {
     return request.hasRevoke() || request.hasGroup();

@@ -20,27 +20,18 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Applies requests to revoke, each at most once for its idempotency key. */
-final class RevokeRequests {
+/**
+ * Applies requests to revoke, each at most once for its idempotency key.
+ *
+ * @param revoked is told of the new revokes of each request that has any
+ */
+record RevokeRequests(
+    IdempotencyKeys keys,
+    Revokes revokes,
+    RecentRevokes recent,
+    Consumer<Revoked.Builder> revoked) {
   /** Who revokes a grant at its end. No token can have this name. */
   private static final String END_DATE = "(end date)";
-
-  private final IdempotencyKeys keys;
-  private final Revokes revokes;
-  private final RecentRevokes recent;
-  private final Consumer<Revoked.Builder> revoked;
-
-  /** Tells {@code revoked} of the new revokes of each request that has any. */
-  RevokeRequests(
-      IdempotencyKeys keys,
-      Revokes revokes,
-      RecentRevokes recent,
-      Consumer<Revoked.Builder> revoked) {
-    this.keys = keys;
-    this.revokes = revokes;
-    this.recent = recent;
-    this.revoked = revoked;
-  }
 
   /**
    * A single revoke or a batch, with one key for the whole.

@@ -19,20 +19,7 @@ import java.util.Set;
  * <p>A revoke raises the cell of every grant that it covers, live or not. An effect under an older
  * ticket may still be open, and the changed cell is what makes this receipt wait for it too.
  */
-final class Revokes {
-  private final Rows rows;
-  private final Epochs epochs;
-  private final Apps apps;
-  private final EarlyRevokes early;
-  private final RecentRevokes recent;
-
-  Revokes(Rows rows, Epochs epochs, RecentRevokes recent) {
-    this.rows = rows;
-    this.epochs = epochs;
-    this.apps = epochs.apps();
-    this.early = epochs.early();
-    this.recent = recent;
-  }
+record Revokes(Rows rows, Epochs epochs, Apps apps, EarlyRevokes early, RecentRevokes recent) {
 
   /** Gives each target the next position. */
   List<RevokedItem> revoke(List<Target> targets, ReadAhead ahead, long acceptedMicros) {

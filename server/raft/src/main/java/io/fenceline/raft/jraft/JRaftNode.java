@@ -61,23 +61,19 @@ public final class JRaftNode {
   /** Turns one of the library's calls into a future, which fails with the library's reason. */
   public static CompletableFuture<Void> await(String action, Consumer<Closure> call) {
     CompletableFuture<Void> done = new CompletableFuture<>();
-    Consumer<String> fail =
-        reason ->
-            done.completeExceptionally(
-                new IllegalStateException("cannot " + action + ": " + reason));
+    String cannot = "cannot " + action + ": ";
     try {
       call.accept(status -> {
         if (status.isOk()) {
           done.complete(null);
         } else if (status.getRaftError() == RaftError.EBUSY) {
-          done.completeExceptionally(
-              new BusyException("cannot " + action + ": " + status.getErrorMsg()));
+          done.completeExceptionally(new BusyException(cannot + status.getErrorMsg()));
         } else {
-          fail.accept(status.getErrorMsg());
+          done.completeExceptionally(new IllegalStateException(cannot + status.getErrorMsg()));
         }
       });
     } catch (IllegalArgumentException | IllegalStateException e) {
-      fail.accept(String.valueOf(e.getMessage()));
+      done.completeExceptionally(new IllegalStateException(cannot + e.getMessage()));
     }
     return done;
   }

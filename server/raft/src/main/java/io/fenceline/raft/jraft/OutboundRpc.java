@@ -117,7 +117,7 @@ public final class OutboundRpc {
             return;
           }
           // An answer on the same connection comes from the same run of the voter.
-          ReplyHandler counted = ReplyHandler.of(probe -> done.complete(vote, null), done::fail);
+          ReplyHandler counted = new ReplyHandler(probe -> done.complete(vote, null), done::fail);
           Runnable confirm =
               () -> voter.call(Kind.KIND_PROBE, ByteString.EMPTY, timeoutMillis, counted);
           votes.granted(request.getTerm(), to, membership.get(), confirm).forEach(Runnable::run);
@@ -126,12 +126,12 @@ public final class OutboundRpc {
         Kind.KIND_VOTE,
         request.toByteString(),
         timeoutMillis,
-        ReplyHandler.of(answered, done::fail));
+        new ReplyHandler(answered, done::fail));
   }
 
   private record Done(InvokeCallback callback, Executor executor) {
     ReplyHandler with(Parser<?> parser) {
-      return ReplyHandler.of(body -> complete(parser.parseFrom(body), null), this::fail);
+      return new ReplyHandler(body -> complete(parser.parseFrom(body), null), this::fail);
     }
 
     void fail(String reason) {

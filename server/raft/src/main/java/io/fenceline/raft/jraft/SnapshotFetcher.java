@@ -43,7 +43,7 @@ final class SnapshotFetcher {
         Kind.KIND_GET_FILE,
         request.toByteString(),
         timeoutMillis,
-        ReplyHandler.of(
+        new ReplyHandler(
             body -> answer.complete(GetFileResponse.parseFrom(body)),
             reason -> answer.completeExceptionally(new IOException(reason))));
     return new Chunk(request, answer);

@@ -40,7 +40,7 @@ public final class SnapshotSender {
     long reader = Long.parseLong(request.getUri().substring(request.getUri().lastIndexOf('/') + 1));
     String name = Snapshot.JRAFT_SNAPSHOT_PREFIX + request.getMeta().getLastIncludedIndex();
     transfers.put(reader, new Transfer(snapshots.resolve(name)));
-    return ReplyHandler.of(
+    return new ReplyHandler(
         body -> {
           transfers.remove(reader);
           reply.answer(body);

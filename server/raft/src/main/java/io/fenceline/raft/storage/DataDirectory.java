@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.fenceline.protocol.DurableFiles;
 import io.fenceline.raft.startup.TrustRequest;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

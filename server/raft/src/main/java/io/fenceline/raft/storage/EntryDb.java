@@ -144,7 +144,7 @@ final class EntryDb implements AutoCloseable {
       try (WriteBatch batch = new WriteBatch()) {
         for (LogEntry entry : entries) {
           batch.put(
-              key(entry.getId().getIndex()), DurableFiles.seal(V2Encoder.INSTANCE.encode(entry)));
+              key(entry.getId().getIndex()), Checksums.seal(V2Encoder.INSTANCE.encode(entry)));
         }
         syncedSequence.write(db.getLatestSequenceNumber());
         db.write(synced, batch);
@@ -204,7 +204,7 @@ final class EntryDb implements AutoCloseable {
   }
 
   private LogEntry decode(long index, byte[] stored) throws CorruptionException {
-    LogEntry entry = V2Decoder.INSTANCE.decode(DurableFiles.unseal(stored, "a log entry"));
+    LogEntry entry = V2Decoder.INSTANCE.decode(Checksums.unseal(stored, "a log entry"));
     if (entry == null || entry.getId().getIndex() != index) {
       throw new CorruptionException(
           "entry " + index + " of the log in " + directory + " is damaged");

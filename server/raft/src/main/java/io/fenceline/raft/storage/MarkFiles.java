@@ -4,6 +4,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.fenceline.protocol.DurableFiles;
 import io.fenceline.raft.storage.pb.Mark;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -68,7 +69,7 @@ public final class MarkFiles implements AutoCloseable {
   }
 
   private static byte[] encode(Mark mark) {
-    byte[] sealed = DurableFiles.seal(mark.toByteArray());
+    byte[] sealed = Checksums.seal(mark.toByteArray());
     return ByteBuffer.allocate(Integer.BYTES + sealed.length)
         .putInt(sealed.length)
         .put(sealed)
@@ -86,7 +87,7 @@ public final class MarkFiles implements AutoCloseable {
     }
     try {
       byte[] sealed = Arrays.copyOfRange(bytes, Integer.BYTES, Integer.BYTES + length);
-      Mark mark = Mark.parseFrom(DurableFiles.unseal(sealed, file));
+      Mark mark = Mark.parseFrom(Checksums.unseal(sealed, file));
       return mark.getVersion() == RestartMark.VERSION ? mark : null;
     } catch (CorruptionException | InvalidProtocolBufferException e) {
       return null;

@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
+import io.fenceline.protocol.DurableFiles;
 import io.fenceline.raft.group.LocalNode;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;

@@ -24,7 +24,7 @@ final class SyncedSequence implements AutoCloseable {
     Path path = directory.resolve(NAME);
     try {
       byte[] bytes = Files.exists(path) ? Files.readAllBytes(path) : new byte[0];
-      byte[] number = DurableFiles.unseal(bytes, path);
+      byte[] number = Checksums.unseal(bytes, path);
       return number.length == Long.BYTES ? ByteBuffer.wrap(number).getLong() : 0;
     } catch (CorruptionException e) {
       return 0;
@@ -33,7 +33,7 @@ final class SyncedSequence implements AutoCloseable {
 
   void write(long sequence) throws IOException {
     file.seek(0);
-    file.write(DurableFiles.seal(ByteBuffer.allocate(Long.BYTES).putLong(sequence).array()));
+    file.write(Checksums.seal(ByteBuffer.allocate(Long.BYTES).putLong(sequence).array()));
   }
 
   @Override

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import io.fenceline.protocol.DurableFiles;
 import io.fenceline.raft.group.Member;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,7 +31,7 @@ public final class VoteStore implements RaftMetaStorage {
     this.file = file;
     this.disk = disk;
     if (Files.exists(file)) {
-      String line = new String(DurableFiles.unseal(Files.readAllBytes(file), file), UTF_8);
+      String line = new String(Checksums.unseal(Files.readAllBytes(file), file), UTF_8);
       int space = line.indexOf(' ');
       if (space < 0) {
         throw new CorruptionException(file + " holds no term and vote");
@@ -49,7 +50,7 @@ public final class VoteStore implements RaftMetaStorage {
     byte[] line = (newTerm + " " + candidate + "\n").getBytes(UTF_8);
     return disk.sync(() -> {
       verify(newTerm >= oldTerm, "the term never falls");
-      DurableFiles.replace(file, DurableFiles.seal(line));
+      DurableFiles.replace(file, Checksums.seal(line));
       mark.synced(newTerm);
     });
   }

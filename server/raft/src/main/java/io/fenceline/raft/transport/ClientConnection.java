@@ -67,7 +67,7 @@ public final class ClientConnection extends Connection {
         Kind.KIND_HELLO,
         Hello.newBuilder().setVersion(VERSION).setTo(to.toString()).build().toByteString(),
         PeerTimings.LONGEST_HANDSHAKE,
-        ReplyHandler.of(welcome -> ready = true, reason -> close()));
+        new ReplyHandler(welcome -> ready = true, reason -> close()));
   }
 
   @Override

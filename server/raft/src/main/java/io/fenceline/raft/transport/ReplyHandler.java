@@ -10,10 +10,6 @@ public record ReplyHandler(Answered answered, Consumer<String> failed) {
     void accept(ByteString body) throws InvalidProtocolBufferException;
   }
 
-  public static ReplyHandler of(Answered answered, Consumer<String> failed) {
-    return new ReplyHandler(answered, failed);
-  }
-
   public void answer(ByteString body) {
     try {
       answered.accept(body);

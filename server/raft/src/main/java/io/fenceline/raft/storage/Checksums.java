@@ -1,32 +1,12 @@
 package io.fenceline.raft.storage;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-
-import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.Objects;
 import java.util.zip.CRC32C;
 
-/** Writing so that it survives a power cut, and so that damage shows. */
-final class DurableFiles {
-  private DurableFiles() {}
-
-  static void sync(Path fileOrDirectory) throws IOException {
-    try (FileChannel channel = FileChannel.open(fileOrDirectory)) {
-      channel.force(true);
-    }
-  }
-
-  static void replace(Path file, byte[] content) throws IOException {
-    Path partial = file.resolveSibling(file.getFileName() + ".partial");
-    sync(Files.write(partial, content));
-    Files.move(partial, file, ATOMIC_MOVE);
-    sync(Objects.requireNonNull(file.getParent()));
-  }
+/** Protects stored bytes with a checksum, so that damage shows. */
+final class Checksums {
+  private Checksums() {}
 
   /** The bytes, followed by their CRC-32C. */
   static byte[] seal(byte[] content) {

@@ -61,3 +61,8 @@ A full disk was tried on a 48 MiB tmpfs. The leader stopped with "No space left 
 went on, and it caught up without repair once there was room. CI only injects the error. Nothing here
 cuts real power: `CrashIT` kills every process, and another test shows that nothing commits before a
 majority's syncs return.
+
+## Fetching snapshot chunks ahead stays
+It had no measurement of its own, so it was to be deleted. I first timed an empty node's install of a 128 MiB snapshot, with three nodes in one
+JVM and 20 ms of delay injected on every link, on a busy machine, three runs each in turn. With eight chunks ahead it took 1.7, 1.8 and 2.0 s;
+with none, 7.3, 7.6 and 7.6 s. A leader keeps its log only so long for a follower that installs, so four times the speed is worth 35 lines.

@@ -1,11 +1,11 @@
 package io.fenceline.receipt;
 
+import static io.fenceline.receipt.Wording.number;
 import static io.fenceline.receipt.Wording.quote;
 import static io.fenceline.receipt.Wording.time;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 
 /** A bundle's summary in plain words. */
 public final class BundleText {
@@ -121,9 +121,5 @@ public final class BundleText {
 
   private static String counted(long count, String noun) {
     return number(count) + " " + noun + (count == 1 ? "" : "s");
-  }
-
-  private static String number(long count) {
-    return String.format(Locale.ROOT, "%,d", count);
   }
 }

@@ -38,34 +38,22 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
                     : r.restored() == null ? "complete" : "closed after a restore",
                 r.endedNothing() ? ", but it ended no grant" : "",
                 r.absent() == null ? "" : "; declared components are absent"),
-        List.of(subject(r), standing(r, call) + absence(r), NOT_DELETED),
+        List.of(subject(r.target()) + effect(r), standing(r, call) + absence(r), NOT_DELETED),
         List.of(facts(r), absent(r), hosts(r), silent(call), components(r)),
         notes(r, call));
   }
 
-  private static String subject(Receipt r) {
-    Target t = r.target();
-    String withdrawn;
+  private static String subject(Target t) {
+    String patient = "patient " + quote(t.patient());
     if (t.app().isEmpty()) {
-      withdrawn = "Every app's access to the records of patient " + quote(t.patient());
-    } else if (t.patient().isEmpty()) {
-      withdrawn = "The access of app " + quote(t.app()) + " to every patient's records";
-    } else if (t.scope().isEmpty()) {
-      withdrawn =
-          "The access of app "
-              + quote(t.app())
-              + " to all records of patient "
-              + quote(t.patient());
-    } else {
-      withdrawn =
-          "The access of app "
-              + quote(t.app())
-              + " to the "
-              + quote(t.scope())
-              + " records of patient "
-              + quote(t.patient());
+      return "Every app's access to the records of " + patient;
     }
-    return withdrawn + effect(r);
+    String access = "The access of app " + quote(t.app()) + " to ";
+    if (t.patient().isEmpty()) {
+      return access + "every patient's records";
+    }
+    String scope = t.scope().isEmpty() ? "all" : "the " + quote(t.scope());
+    return access + scope + " records of " + patient;
   }
 
   private static String effect(Receipt r) {
@@ -94,18 +82,13 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
           : "No component was registered.";
     }
     if (c.acknowledged() == 0) {
-      return String.format(
-          Locale.ROOT,
-          "All %,d stopped%s. No registered component read, copied or exported data under this access after %s.",
-          c.total(),
+      String answers =
           call == null
               ? ""
-              : String.format(
-                  Locale.ROOT,
-                  "; %,d confirmed; %,d silent",
-                  call.counts().confirmed(),
-                  call.counts().silent()),
-          time(r.lastStale()));
+              : "; %s confirmed; %s silent"
+                  .formatted(number(call.counts().confirmed()), number(call.counts().silent()));
+      return "All %s stopped%s. No registered component read, copied or exported data under this access after %s."
+          .formatted(number(c.total()), answers, time(r.lastStale()));
     }
     return "Every registered component has stopped. Of %d, %d acknowledged and %d %s fenced off. None read, copied or exported data under this access after %s."
         .formatted(
@@ -119,10 +102,8 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
   private static String absence(Receipt r) {
     return r.absent() == null
         ? ""
-        : String.format(
-            Locale.ROOT,
-            " Declared components that were not registered, and that this receipt cannot speak for: %,d.",
-            r.absent().components());
+        : " Declared components that were not registered, and that this receipt cannot speak for: %s."
+            .formatted(number(r.absent().components()));
   }
 
   /** The full form has every declaration, so there the list is whole. */
@@ -281,6 +262,10 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
         + (micros == 0
             ? ""
             : String.format(Locale.ROOT, ", or up to %.3f ms earlier", micros / 1e3));
+  }
+
+  static String number(long count) {
+    return String.format(Locale.ROOT, "%,d", count);
   }
 
   static String time(Instant time) {

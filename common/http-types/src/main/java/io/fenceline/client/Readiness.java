@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * One node's word on itself.
+ * One node's report of its own health.
  *
  * @param state {@link #HEALTHY} or {@link #CANNOT_CONFIRM}
  * @param withdrawnNodes the ids of log nodes' certificates that have been withdrawn

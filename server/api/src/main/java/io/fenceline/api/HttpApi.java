@@ -59,8 +59,9 @@ final class HttpApi implements AutoCloseable {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
   /**
-   * More close the connection. Some callers reset each upload that is refused, and under overload
-   * the library's 7 a second would cost them the answers to those that were accepted.
+   * A caller that resets more streams than this is disconnected. Some callers reset each upload
+   * that is refused, and under overload the library's 7 a second would cost them the answers to
+   * those that were accepted.
    */
   private static final int MAX_RESETS_PER_SECOND = 500;
 
@@ -142,7 +143,7 @@ final class HttpApi implements AutoCloseable {
           .join();
       var _ =
           api.certificateTimer.scheduleWithFixedDelay(
-              certificate::tend, 0, 500, TimeUnit.MILLISECONDS);
+              certificate::refresh, 0, 500, TimeUnit.MILLISECONDS);
       return api;
     } catch (CompletionException e) {
       api.close();

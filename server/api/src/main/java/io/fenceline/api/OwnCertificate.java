@@ -43,8 +43,8 @@ final class OwnCertificate {
     return forTls;
   }
 
-  /** Reads the disk. One thread calls it, again and again. */
-  void tend() {
+  /** Reads the disk. One thread calls it periodically. */
+  void refresh() {
     try {
       byte[] now = Files.readAllBytes(file());
       if (!Arrays.equals(now, lastRead)) {

@@ -59,7 +59,7 @@ final class HostAdmission {
     if (isWithdrawn(host)) {
       return Verdict.WITHDRAWN;
     }
-    // Its thief could sign anything, so only a key that the log already knows is believed.
+    // A stolen issuer could sign anything, so only a key that the log already knows is trusted.
     boolean orphaned = records.isWithdrawn(host.issuer());
     if (orphaned && record.filter(known -> isOf(known, host)).isEmpty()) {
       return Verdict.ISSUER_WITHDRAWN;

@@ -26,7 +26,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class LateSeals {
   /** A receipt completes within seconds while there is a leader. */
-  static final int PATIENCE_SECONDS = 30;
+  static final int TIMEOUT_SECONDS = 30;
 
   private static final String FILE = "seals";
 
@@ -34,7 +34,7 @@ final class LateSeals {
   private final long through;
   private final List<LogEntry> entries = new ArrayList<>();
   private final CompletableFuture<Void> gathered =
-      new CompletableFuture<Void>().orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS);
+      new CompletableFuture<Void>().orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS);
 
   /** For what the ledger has open now. */
   LateSeals(Ledger ledger) {

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  */
 final class PeerSignatures implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PeerSignatures.class);
-  private static final long PATIENCE_MILLIS = 2_000;
+  private static final long TIMEOUT_MILLIS = 2_000;
   private static final long POLL_MILLIS = 2;
 
   /** Each node has at most 64 requests for proofs open. More are dropped, and asked again. */
@@ -76,7 +76,7 @@ final class PeerSignatures implements AutoCloseable {
     open.put(question, answer);
     send(node, PeerMessage.newBuilder().setSignRequest(request));
     return answer
-        .orTimeout(PATIENCE_MILLIS, MILLISECONDS)
+        .orTimeout(TIMEOUT_MILLIS, MILLISECONDS)
         .whenComplete((_, _) -> open.remove(question));
   }
 
@@ -86,7 +86,7 @@ final class PeerSignatures implements AutoCloseable {
       return;
     }
     if (message.hasSignRequest()) {
-      long deadline = System.nanoTime() + MILLISECONDS.toNanos(PATIENCE_MILLIS);
+      long deadline = System.nanoTime() + MILLISECONDS.toNanos(TIMEOUT_MILLIS);
       after(0, () -> sign(node, message.getSignRequest(), deadline));
     } else {
       after(0, () -> answered(node, message.getSignReply()));

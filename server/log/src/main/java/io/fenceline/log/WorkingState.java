@@ -141,7 +141,7 @@ final class WorkingState implements AutoCloseable {
       if (failure != null) {
         throw seals.gathered().isCompletedExceptionally()
             ? new IOException(
-                "its receipts did not complete within " + LateSeals.PATIENCE_SECONDS + " s")
+                "its receipts did not complete within " + LateSeals.TIMEOUT_SECONDS + " s")
             : new IOException(failure);
       }
       seals.writeTo(backup);

@@ -84,7 +84,7 @@ final class ReplicaDriver extends StateMachineAdapter {
       Object proposal = entries.done() instanceof Proposals.Open open ? open.committed() : null;
       verify(entries.getIndex() > appliedIndex, "entries are applied once, in order");
       appliedIndex = entries.getIndex();
-      batch.add(new Replica.Entry(entries.getIndex(), data, proposal));
+      batch.add(new Replica.Entry(appliedIndex, data, proposal));
       urgent |= proposal != null && replica.isUrgent(proposal);
       bytes += data.remaining();
       term = entries.getTerm();

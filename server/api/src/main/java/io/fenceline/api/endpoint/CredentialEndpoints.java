@@ -114,26 +114,20 @@ public record CredentialEndpoints(
     return log.submit(call, records.claim(record))
         .compose(_ -> catchUp(call))
         .compose(_ -> call.await(log.service().status()))
-        .compose(status ->
-            call.offload(
-                workers,
-                () -> {
-                  if (records
-                      .find(host.id())
-                      .filter(first -> first.detail().equals(digest))
-                      .isEmpty()) {
-                    throw FORBIDDEN.because(
-                        "this join token has been used. If not by you, withdraw the credential "
-                            + host.id());
-                  }
-                  byte[] chain =
-                      HostCertificates.issue(
-                              keys.credential(), host, 0, key, now, Authority.HOST_LIFETIME)
-                          .toByteArray();
-                  LOG.info("Enrolled the host {} with the credential {}", host.name(), host.id());
-                  return Reply.json(
-                      new Enrolment(Base64.getEncoder().encodeToString(chain), logs(status)));
-                }));
+        .compose(status -> call.offload(workers, () -> certify(host, key, now, status)));
+  }
+
+  private Reply certify(Identity host, PublicKey key, Instant now, ClusterStatus status) {
+    String digest = CertificateTerms.digest(key);
+    if (records.find(host.id()).filter(first -> first.detail().equals(digest)).isEmpty()) {
+      throw FORBIDDEN.because(
+          "this join token has been used. If not by you, withdraw the credential " + host.id());
+    }
+    var chain =
+        HostCertificates.issue(keys.credential(), host, 0, key, now, Authority.HOST_LIFETIME);
+    LOG.info("Enrolled the host {} with the credential {}", host.name(), host.id());
+    return Reply.json(
+        new Enrolment(Base64.getEncoder().encodeToString(chain.toByteArray()), logs(status)));
   }
 
   /** Where agents reach the members. Each records its own address once it has started. */

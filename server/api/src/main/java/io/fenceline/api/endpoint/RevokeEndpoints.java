@@ -171,7 +171,7 @@ public record RevokeEndpoints(
   private Future<Receipt> receipt(ApiCall call, Answer answer, boolean complete) {
     long id = answer.getFirstPosition();
     if (complete && !answer.getRepeated()) {
-      // So recent a receipt is in memory.
+      // A receipt that has just completed is still in memory.
       return Future.succeededFuture(receipts.history().compact(id).orElseThrow());
     }
     String lag = "the revoke was accepted, but this node lags; ask for receipt " + id;

@@ -21,7 +21,7 @@ final class Calls {
   private static final int LIMIT = 20_000;
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /** Nothing is lost on the way then, and a caller that asked again would add to the backlog. */
+  /** On the leader no call can be lost in transit, and a retry would only add to the backlog. */
   private static final long AT_LEADER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** A new node has to copy a snapshot before it is added. */

@@ -184,7 +184,7 @@ public final class Core {
     election = null;
   }
 
-  /** If so, it has applied all that earlier leaders committed. */
+  /** A node that leads has applied all that earlier leaders committed. */
   public boolean leads() {
     return leader != null;
   }

@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class PeerVersions {
   /** An older node that has not taken the lead by then is unfit for it, or is stopping. */
-  private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long HANDOVER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final String self;
   private final ReplicatedLog log;
@@ -53,7 +53,7 @@ final class PeerVersions {
     List<NodeView> others = nodes.stream().filter(node -> !isNew(node.name())).toList();
     boolean majority = others.size() <= (nodes.size() - 1) / 2;
     if (majority
-        && (sinceElectedNanos >= PATIENCE_NANOS
+        && (sinceElectedNanos >= HANDOVER_TIMEOUT_NANOS
             || others.stream().noneMatch(NodeView::reachable))) {
       return true;
     }

@@ -54,7 +54,7 @@ public final class EndDates {
     return due;
   }
 
-  /** Has this entry, and all later ones, taken again. */
+  /** Rewinds, so that {@link #take} returns this entry and all later ones again. */
   public void giveBack(Ending ending) {
     byte[] key = key(ending);
     if (Arrays.compareUnsigned(key, next) < 0) {

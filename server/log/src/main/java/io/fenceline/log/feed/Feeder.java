@@ -1,5 +1,7 @@
 package io.fenceline.log.feed;
 
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import static com.google.common.base.Verify.verify;
 
 import com.google.protobuf.ByteString;
@@ -24,10 +26,10 @@ import java.util.function.BiConsumer;
  */
 public final class Feeder {
   /** What a feed and its report cost the node and the network. It sets the length of a cycle. */
-  static final long NANOS_PER_FEED = 30_000;
+  private static final long NANOS_PER_FEED = 30_000;
 
   /** A burst of a thousand packets would be partly dropped by the network. */
-  private static final int FEEDS_PER_ROUND = 64;
+  static final int FEEDS_PER_ROUND = 64;
 
   /** A large batch goes out over several rounds, and leaves the network room for Raft. */
   private static final int BYTES_PER_ROUND = 2 << 20;
@@ -41,6 +43,15 @@ public final class Feeder {
    */
   private static final long UNANSWERED_NANOS = 4_000_000;
 
+  /**
+   * With so many hosts yet to answer, the next round waits. The rate then falls to what the network
+   * carries, and no queue builds up there in front of Raft's packets.
+   */
+  private static final int WINDOW = 128;
+
+  /** A host that is dead or slow holds its place in the window for no longer than this. */
+  private static final long WINDOW_NANOS = 30_000_000;
+
   private final Ledger ledger;
   private final BiConsumer<AgentConnection, String> otherHistory;
   private final TokenBucket rate;
@@ -49,6 +60,9 @@ public final class Feeder {
   private final Set<Subscriber> unchecked = new LinkedHashSet<>();
   private final SequencedSet<Subscriber> live = new LinkedHashSet<>();
   private final Transfers transfers;
+
+  /** When each subscriber that has yet to answer was last fed, oldest first. */
+  private final SequencedMap<Subscriber, Long> unanswered = new LinkedHashMap<>();
 
   /** How many subscribers have not been visited since the ledger last changed. */
   private int unvisited;
@@ -92,6 +106,7 @@ public final class Feeder {
 
   void reported(Subscriber subscriber, long through) {
     subscriber.reported(through);
+    unanswered.remove(subscriber);
     if (retrying && subscriber.position() < ledger.position()) {
       ledgerChanged();
     }
@@ -117,7 +132,17 @@ public final class Feeder {
   public long nanosUntilDue(long nowNanos) {
     long untilWanted = unvisited > 0 ? 0 : retrying ? retryNanos - nowNanos : Long.MAX_VALUE;
     return Math.min(
-        Math.max(untilWanted, rate.nanosUntilReady(nowNanos)), transfers.nanosUntilDue(nowNanos));
+        Math.max(untilWanted, nanosUntilAllowed(nowNanos)), transfers.nanosUntilDue(nowNanos));
+  }
+
+  private long nanosUntilAllowed(long nowNanos) {
+    while (!unanswered.isEmpty() && nowNanos - unanswered.firstEntry().getValue() >= WINDOW_NANOS) {
+      unanswered.pollFirstEntry();
+    }
+    boolean full = unanswered.size() > WINDOW - FEEDS_PER_ROUND;
+    return Math.max(
+        rate.nanosUntilReady(nowNanos),
+        full ? unanswered.firstEntry().getValue() + WINDOW_NANOS - nowNanos : 0);
   }
 
   public void step(long nowNanos) {
@@ -131,7 +156,7 @@ public final class Feeder {
       retrying = false;
       ledgerChanged();
     }
-    if (unvisited > 0 && rate.isReady(nowNanos)) {
+    if (unvisited > 0 && nanosUntilAllowed(nowNanos) <= 0) {
       rate.spend(Math.min(round(nowNanos), BURST_NANOS), nowNanos);
     }
     transfers.round(nowNanos);
@@ -194,6 +219,9 @@ public final class Feeder {
         encoded.computeIfAbsent(subscriber.position(), after -> new FeedBatch(ledger, after));
     batch.sendTo(subscriber);
     subscriber.fed(nowNanos);
+    if (!subscriber.isHedge()) {
+      unanswered.putLast(subscriber, nowNanos);
+    }
     if (!subscriber.has(whole)) {
       ledgerChanged();
     }

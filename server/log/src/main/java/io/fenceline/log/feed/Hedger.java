@@ -22,8 +22,8 @@ public final class Hedger {
   /** A host that is further behind is catching up, or gone. */
   private static final long GIVE_UP_NANOS = MILLISECONDS.toNanos(1_000);
 
-  /** Many times the real cost, so that scans take a few percent of the core's thread at most. */
-  private static final long SCAN_NANOS_PER_HOST = 2_000;
+  /** Ten times the real cost, so that scans take a tenth of the core's thread at most. */
+  private static final long SCAN_NANOS_PER_HOST = 10_000;
 
   private record Hedge(Subscriber subscriber, long untilNanos) {}
 
@@ -46,17 +46,19 @@ public final class Hedger {
 
   /** On the leader, before the feeder's step. The fleet is shared among so many followers. */
   public void step(int followers, long nowNanos) {
-    // A healthy host waits up to a cycle for its feed, and some followers have more than others.
-    long cycleNanos = hosts.all().size() * Feeder.NANOS_PER_FEED / Math.max(1, followers);
-    long lateNanos = LATE_NANOS + cycleNanos * 5 / 4;
-    due.advance(ledger.position(), lateNanos, nowNanos);
+    // The leader could not take over a share that needs several rounds.
+    if (hosts.all().size() > followers * Feeder.FEEDS_PER_ROUND) {
+      stop();
+      return;
+    }
+    due.advance(ledger.position(), LATE_NANOS, nowNanos);
     givenUp.advance(ledger.position(), GIVE_UP_NANOS, nowNanos);
     if ((ledger.position() > scannedPosition || due.get() > scannedDue)
         && scans.isReady(nowNanos)) {
       scannedPosition = ledger.position();
       scannedDue = due.get();
       scans.spend(agents.links().size() * SCAN_NANOS_PER_HOST, nowNanos);
-      scan(lateNanos, nowNanos);
+      scan(nowNanos);
     }
   }
 
@@ -66,7 +68,7 @@ public final class Hedger {
     hedges.clear();
   }
 
-  private void scan(long lateNanos, long nowNanos) {
+  private void scan(long nowNanos) {
     Map<AgentConnection, Hedge> kept = new LinkedHashMap<>();
     Map<AgentConnection, Long> late = new LinkedHashMap<>();
     agents.forEachFedElsewhere((link, key) -> {
@@ -88,12 +90,8 @@ public final class Hedger {
     });
     stop();
     hedges = kept;
-    // With more, the leader's cycle would be no faster, and only add to the load of a busy fleet.
-    if (late.size() * Feeder.NANOS_PER_FEED <= lateNanos) {
-      // A stall lasts, and the revokes that follow should not each have to be late first.
-      long untilNanos = nowNanos + lateNanos * AgentLinkTimings.HEDGE_NANOS / LATE_NANOS;
-      late.forEach((link, reported) -> hedge(link, reported, untilNanos));
-    }
+    // A stall lasts, and the revokes that follow should not each have to be late first.
+    late.forEach((link, reported) -> hedge(link, reported, nowNanos + AgentLinkTimings.HEDGE_NANOS));
   }
 
   private void hedge(AgentConnection link, long reported, long untilNanos) {

@@ -92,24 +92,20 @@ class HedgeTest extends OnOneNode {
     assertThat(feeds()).hasSize(sent);
   }
 
-  /** One follower's share is hedged. If most hosts are late, the leader would be no faster. */
   @ParameterizedTest
-  @CsvSource({"1000, 1", "3000, 0"})
-  void inALargeFleetAHostIsLateOnlyAfterItsFollowersCycle(int lateHosts, int hedgedFeeds) {
+  @CsvSource({"256, 1", "257, 0"})
+  void onlyAFleetWhoseFollowersEachNeedOneRoundIsHedged(int hosts, int hedgedFeeds) {
     node.members =
         Stream.of("n1", "n2", "n3", "n4", "n5")
             .map(name -> new NodeView(name, name + ":1", true, null))
             .toList();
     node.peers = (_, _) -> {};
     var join = FromAgent.newBuilder().setJoin(Join.getDefaultInstance()).build();
-    var renew = FromAgent.newBuilder().setRenew(Renew.getDefaultInstance()).build();
-    var others =
-        IntStream.range(1, 4_000).mapToObj(i -> node.connectAtOnce("h" + i, i, 1)).toList();
-    others.forEach(other -> node.core.received(other, join));
+    IntStream.range(1, hosts)
+        .forEach(i -> node.core.received(node.connectAtOnce("h" + i, i, 1), join));
     node.pass(50);
-    others.subList(0, lateHosts - 1).forEach(other -> node.core.received(other, renew));
     revoke();
-    node.pass(45);
+    node.pass(8);
     assertThat(feeds()).isEmpty();
     node.pass(10);
     assertThat(feeds()).hasSize(hedgedFeeds);

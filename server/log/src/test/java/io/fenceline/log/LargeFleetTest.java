@@ -12,6 +12,7 @@ import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.Join;
 import io.fenceline.protocol.pb.NodeState;
 import io.fenceline.protocol.pb.Renew;
+import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.SettingRequest;
 import io.fenceline.protocol.pb.Subscribe;
@@ -219,6 +220,25 @@ class LargeFleetTest {
       node.pass(1);
     }
     assertThat(waited).isBetween(millis - 8, millis);
+  }
+
+  @Test
+  void feedsWaitForAnswersButNotForEver() {
+    List<OneNode.Agent> fleet = subscribe(1_000);
+    long first = revoke(1);
+    node.pass(200);
+    var report = FromAgent.newBuilder().setReport(Report.newBuilder().setThrough(first)).build();
+    fleet.forEach(agent -> node.core.received(agent, report));
+
+    long second = revoke(1);
+    node.pass(20);
+    var fed = fleet.stream().filter(agent -> through(agent) == second).toList();
+    assertThat(fed).hasSize(128);
+    fed.forEach(agent -> node.core.received(agent, report));
+    node.pass(5);
+    assertThat(fleet).filteredOn(agent -> through(agent) == second).hasSize(256);
+    node.pass(250);
+    assertThat(fleet).allMatch(agent -> through(agent) == second);
   }
 
   @Test

@@ -43,7 +43,6 @@ import org.jspecify.annotations.Nullable;
 public final class AgentCore {
   private static final long CHORES_NANOS = 50 * MILLIS;
   private static final long RESEND_NANOS = 500 * MILLIS;
-  private static final long ACKNOWLEDGEMENT_DELAY_NANOS = 100 * MILLIS;
   private static final long REFUSED_NANOS = 2_000 * MILLIS;
 
   /** The whole table is checked once in this many rounds of chores: 100 s. */
@@ -64,7 +63,6 @@ public final class AgentCore {
 
   private Roster roster = Roster.getDefaultInstance();
   private Report reported = Report.getDefaultInstance();
-  private long reportedNanos = LONG_AGO;
   private long reportSequence;
   private boolean reportWanted;
 
@@ -376,14 +374,8 @@ public final class AgentCore {
 
   private void report(boolean evenIfUnchanged, long now) {
     Report report = guards.report(roster.getVersion());
-    // Only a roll call waits for acknowledgements, so they go with the next report if one is near.
-    Report urgent =
-        now - reportedNanos >= ACKNOWLEDGEMENT_DELAY_NANOS
-            ? report
-            : report.toBuilder().setAcknowledgedThrough(reported.getAcknowledgedThrough()).build();
-    if (evenIfUnchanged || reportWanted || !urgent.equals(reported)) {
+    if (evenIfUnchanged || reportWanted || !report.equals(reported)) {
       reported = report;
-      reportedNanos = now;
       reportWanted = false;
       FromAgent.Builder message =
           FromAgent.newBuilder().setReport(report.toBuilder().setSequence(++reportSequence));

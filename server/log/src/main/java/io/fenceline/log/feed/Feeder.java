@@ -1,7 +1,5 @@
 package io.fenceline.log.feed;
 
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
 import static com.google.common.base.Verify.verify;
 
 import com.google.protobuf.ByteString;
@@ -10,9 +8,11 @@ import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.pacing.TokenBucket;
 import io.fenceline.protocol.pb.ToAgent;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -219,7 +219,7 @@ public final class Feeder {
         encoded.computeIfAbsent(subscriber.position(), after -> new FeedBatch(ledger, after));
     batch.sendTo(subscriber);
     subscriber.fed(nowNanos);
-    if (!subscriber.isHedge()) {
+    if (!subscriber.isHedge() && subscriber.hasAnswered()) {
       unanswered.putLast(subscriber, nowNanos);
     }
     if (!subscriber.has(whole)) {

@@ -47,7 +47,7 @@ public final class Hedger {
   /** On the leader, before the feeder's step. The fleet is shared among so many followers. */
   public void step(int followers, long nowNanos) {
     // The leader could not take over a share that needs several rounds.
-    if (hosts.all().size() > followers * Feeder.FEEDS_PER_ROUND) {
+    if (hosts.all().size() > Math.max(1, followers) * Feeder.FEEDS_PER_ROUND) {
       stop();
       return;
     }
@@ -91,7 +91,8 @@ public final class Hedger {
     stop();
     hedges = kept;
     // A stall lasts, and the revokes that follow should not each have to be late first.
-    late.forEach((link, reported) -> hedge(link, reported, nowNanos + AgentLinkTimings.HEDGE_NANOS));
+    late.forEach(
+        (link, reported) -> hedge(link, reported, nowNanos + AgentLinkTimings.HEDGE_NANOS));
   }
 
   private void hedge(AgentConnection link, long reported, long untilNanos) {

@@ -59,6 +59,11 @@ final class Subscriber {
     return !request.getRelay().isEmpty() && !ledger.withdrawn(request.getRelay());
   }
 
+  /** Whether it has reported past where it subscribed. Until then it may be busy catching up. */
+  boolean hasAnswered() {
+    return reported > request().getPosition();
+  }
+
   boolean isHedge() {
     return hedge;
   }

@@ -2,6 +2,7 @@ package io.fenceline.testkit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fenceline.guard.Permit;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.JavaCommand;
 import java.io.BufferedReader;
@@ -34,9 +35,12 @@ final class ForkedCluster implements AutoCloseable {
     awaitDone();
   }
 
-  /** Has the other JVM do something to a host, and waits for it. */
+  /**
+   * Has the other JVM do something to a host, and waits for it. A test may call this in an effect,
+   * where the guard would refuse the write and close the pipe, which ends the cluster.
+   */
   synchronized void tell(String verb, String host) {
-    try {
+    try (Permit.Scope outside = Permit.outside()) {
       child.tell(verb + " " + host);
       awaitDone();
     } catch (IOException e) {

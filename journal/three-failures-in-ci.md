@@ -25,3 +25,14 @@ eight workers. `SpringStormIT` passed even then, since it restarts dead workers 
 ## The third
 `OneMachineIT`'s output was lost, and it passed every local run, one at a load of 130. Its cause is not known. It uses the same dials, and it ran beside two other drills. Drills now take turns,
 and a run ends with a short block for each failure.
+
+## Two more, in a later run
+`GuardedDataSourceIT` on Java 17 and `ConsoleOutageIT` failed on a busy machine. Neither was load, nor any of the suspects (the hooks on tasks, the abort's locks, ReadIndex).
+
+On Java 17 the servers run in a second JVM, which takes orders on its input. One test cuts off its host from inside an effect, and since 9925669d the guard refuses an effect's write to
+a process that was not started under its tickets, and closes the pipe. So the cluster ended, and five later tests each waited 30 s for it. The summary showed one of those five; the first
+failure in the log named the cause, and that test fails alone too. The guard was right. `ForkedCluster` now gives its orders in `Permit.outside()`, and the test is unchanged.
+
+The console's was a bug in the product. Once a receipt is complete, the dialog enables Save, fetches the roll call, and loads the page again. If the node died before that last load, the dialog
+took it for a failure of the receipt: it blanked the page and retried twice a second, each time writing over "Nothing was saved". Now a failure there leaves the receipt as it is.
+`ConsoleReceiptsIT` fails the requests at that very point, and failed before the change.

@@ -146,6 +146,33 @@ class ConsoleReceiptsIT {
   }
 
   @Test
+  void aCompleteReceiptStaysIfItsNodeDiesJustAfterTheRollCall() {
+    long id = grantAndRevoke(Targets.grant("hal", "late", "labs"));
+    soon(() -> assertThat(browser.text("#receipts button")).isEqualTo("" + id));
+    browser.driver.executeScript(
+        """
+        const real = fetch;
+        let dead = false;
+        window.fetch = async (path, request) => {
+          if (dead) {
+            window.lostPage ||= path.endsWith("format=html");
+            throw new TypeError("Failed to fetch");
+          }
+          const response = await real(path, request);
+          dead ||= path.includes("roll-calls");
+          return response;
+        };
+        """);
+    browser.find("#receipts button").click();
+    soon(() -> assertThat(browser.driver.executeScript("return window.lostPage")).isEqualTo(true));
+    assertThat(browser.find("#page").getDomProperty("srcdoc")).contains("hal");
+
+    browser.find("#save").click();
+    browser.driver.executeAsyncScript("setTimeout(arguments[0], 1200)");
+    assertThat(browser.text("#receipt-note")).contains("Nothing was saved", "does not answer");
+  }
+
+  @Test
   void aRevokeThatEndedNothingIsNotGreen() {
     Target target = Targets.grant("di", "once", "labs");
     grantAndRevoke(target);

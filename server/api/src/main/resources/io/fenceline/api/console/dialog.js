@@ -52,7 +52,8 @@ async function follow(id, mine) {
       const ended = endedState(receipt);
       say("warn", ended.tone === "warn" ? `This revoke ended ${ended.text}.` : "");
       save.disabled = false;
-      if (receipt.counts.blocked) await addRollCall(id, mine);
+      // The complete receipt stays on show, and can be saved, if this addition fails.
+      if (receipt.counts.blocked) await addRollCall(id, mine).catch(() => undefined);
       return;
     }
     say("warn", "Pending, so it has no proof to save yet.");

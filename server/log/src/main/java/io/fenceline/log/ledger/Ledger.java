@@ -176,15 +176,21 @@ public final class Ledger {
     switch (entry.getKindCase()) {
       case FOUND -> found(entry.getFound());
       case REQUEST -> request(entry.getRequest(), ahead, answer, answered);
-      case REGISTRY -> registry.apply(entry.getRegistry());
-      case EXPIRY ->
+      case REGISTRY -> {
+registry.apply(entry.getRegistry());
+stamps.beginTagsUnlessWaiting(registry.tables(), this::highestStamp);
+}
+      case EXPIRY -> {
+stamps.beginTagsIfDue(entry.getExpiry().getOrdered(), registry.tables(), this::highestStamp);
           revokeRequests.expire(entry.getExpiry(), ends.settle(entry.getExpiry().getEndingsList()));
+}
       case SEALS -> seal(entry.getSeals());
       case ROLL_CALL -> rollCall(entry.getRollCall());
       case EVICT_TABLE -> {
         TableRow table = registry.table(entry.getEvictTable());
         if (table != null) {
           registry.evict(table);
+stamps.beginTagsUnlessWaiting(registry.tables(), this::highestStamp);
         }
       }
       // A renewal's whole effect is its place in the order.
@@ -330,6 +336,10 @@ public final class Ledger {
     return POSITIONS_SKIPPED_BY_RESTORE + Math.floorMod(restoredAs, POSITIONS_SPREAD_BY_RESTORE);
   }
 
+  private int highestStamp() {
+    return Version2Rows.highestStamp(epochs);
+  }
+
   private void found(Founded founded) {
     if (founded()) {
       return;
@@ -355,7 +365,7 @@ public final class Ledger {
   private void request(
       OrderedRequest ordered, ReadAhead ahead, Answer.Builder answer, boolean answered) {
     stamps.beginTagsIfDue(
-        ordered.getOrdered(), registry.tables(), () -> Version2Rows.highestStamp(epochs));
+        ordered.getOrdered(), registry.tables(), this::highestStamp);
     Request request = ordered.getRequest();
     // The leader has weighed it, but an earlier leader's entries may have made its rows larger.
     Rejection excess = RequestCosts.excess(costs.of(request, Map.of()));

@@ -66,15 +66,27 @@ final class TicketMaker {
     return !head.hasTagsDueMicros();
   }
 
-  /** Call it before each request, with the highest stamp that any ticket can have. */
+  /** Call it before each request or expiry, with the highest stamp that any ticket can have. */
   void beginTagsIfDue(Moment now, Collection<TableRow> tables, IntSupplier highestStamp) {
     if (isTagging()) {
       return;
     }
     if (head.getTagsDueMicros() == WAIT_BEGINS) {
       head.setTagsDueMicros(now.getLatestMicros() + WAIT_MICROS);
-    } else if (now.getEarliestMicros() >= head.getTagsDueMicros()
-        && tables.stream().allMatch(TableRow::getReadsTags)) {
+    } else if (now.getEarliestMicros() >= head.getTagsDueMicros()) {
+      beginTagsIfAllRead(tables, highestStamp);
+    }
+  }
+
+  /** Call it after each change of the registry. That has no time, so it ends no wait. */
+  void beginTagsUnlessWaiting(Collection<TableRow> tables, IntSupplier highestStamp) {
+    if (!isTagging() && head.getTagsDueMicros() == 0) {
+      beginTagsIfAllRead(tables, highestStamp);
+    }
+  }
+
+  private void beginTagsIfAllRead(Collection<TableRow> tables, IntSupplier highestStamp) {
+    if (tables.stream().allMatch(TableRow::getReadsTags)) {
       head.setCellJump(highestStamp.getAsInt() + 1).setUntaggedThrough(head.getPosition());
       head.clearTagsDueMicros();
       tags = null;

@@ -5,6 +5,7 @@ import com.google.common.io.Closer;
 import io.fenceline.base.Clock;
 import io.fenceline.history.History;
 import io.fenceline.log.core.Core;
+import io.fenceline.log.core.MemberCalls;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.Requests;
 import io.fenceline.log.time.HostClockSamples;
@@ -220,12 +221,15 @@ public final class LogNode implements Service, AutoCloseable {
   @Override
   public CompletableFuture<Void> addNode(String node, String address) {
     NodeStatus.Builder added = NodeStatus.newBuilder().setName(node).setAddress(address);
-    return call(Call.newBuilder().setAddNode(added)).thenAccept(LogNode::succeeded);
+    return MemberCalls.add(() -> call(Call.newBuilder().setAddNode(added)))
+        .thenAccept(LogNode::succeeded);
   }
 
   @Override
   public CompletableFuture<Void> removeNode(String node) {
-    return call(Call.newBuilder().setRemoveNode(node)).thenAccept(LogNode::succeeded);
+    boolean member = log.nodes().stream().anyMatch(each -> each.name().equals(node));
+    return MemberCalls.remove(node, member, () -> call(Call.newBuilder().setRemoveNode(node)))
+        .thenAccept(LogNode::succeeded);
   }
 
   @Override

@@ -36,6 +36,7 @@ import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.SynchronousQueue;
@@ -81,6 +82,10 @@ public final class RaftLog implements ReplicatedLog {
   private final Compactor compactor;
   private final LeaderTransfer leaderTransfer;
   private final MemberChanges changes;
+
+  /** A node that asked for its own removal is no member by the time that it is answered. */
+  private final Map<String, Member> leaving = new ConcurrentHashMap<>();
+
   private final AtomicBoolean closing = new AtomicBoolean();
 
   /** Set when an orderly stop begins. */
@@ -231,9 +236,13 @@ public final class RaftLog implements ReplicatedLog {
     Optional<Member> to =
         leader != null && leader.name().equals(node)
             ? Optional.of(leader)
-            : jraft.recentMembership().all().stream().filter(m -> m.name().equals(node)).findAny();
+            : member(node).or(() -> Optional.ofNullable(leaving.get(node)));
     ByteString body = ByteString.copyFrom(message);
     to.ifPresent(member -> peers.link(member, Peers.Lane.MESSAGES).tell(Kind.KIND_MESSAGE, body));
+  }
+
+  private Optional<Member> member(String node) {
+    return jraft.recentMembership().all().stream().filter(m -> m.name().equals(node)).findAny();
   }
 
   @Override
@@ -272,6 +281,7 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public CompletableFuture<Void> removeNode(String node) {
+    member(node).ifPresent(member -> leaving.put(node, member));
     return changes.remove(node);
   }
 

@@ -16,6 +16,10 @@ import org.slf4j.LoggerFactory;
 
 /** Calls that this node's users are waiting on. Each gets exactly one reply. */
 final class Calls {
+  static final String NO_LEADER = "this node knows of no leader";
+  static final String LEADER_CHANGING = "the leader is changing";
+  static final String LEADER_CHANGED = "the leader changed";
+
   private static final Logger LOG = LoggerFactory.getLogger(Calls.class);
   private static final int ENVELOPE_BYTES = 64;
   private static final int LIMIT = 20_000;
@@ -27,7 +31,7 @@ final class Calls {
   /** A new node has to copy a snapshot before it is added. */
   private static final long MEMBERSHIP_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
 
-  private record Waiting(Consumer<Reply> reply, long deadlineNanos) {}
+  private record Waiting(Consumer<Reply> reply, long deadlineNanos, boolean outlastsLeader) {}
 
   private final Map<Long, Waiting> waiting = new LinkedHashMap<>();
   private long nextId;
@@ -73,7 +77,7 @@ final class Calls {
     boolean membership = call.hasAddNode() || call.hasRemoveNode();
     long usualNanos = atLeader ? AT_LEADER_TIMEOUT_NANOS : TIMEOUT_NANOS;
     long timeoutNanos = membership ? MEMBERSHIP_TIMEOUT_NANOS : usualNanos;
-    waiting.put(nextId, new Waiting(reply, nowNanos + timeoutNanos));
+    waiting.put(nextId, new Waiting(reply, nowNanos + timeoutNanos, membership && atLeader));
     return call.toBuilder().setId(nextId++).build();
   }
 
@@ -90,6 +94,18 @@ final class Calls {
         .map(Map.Entry::getKey)
         .toList()
         .forEach(id -> complete(id, unavailable("the leader did not answer in time")));
+  }
+
+  /**
+   * A change of members that this node serves itself keeps waiting: the log always ends it, and a
+   * leader that has removed itself has nobody left to ask.
+   */
+  void leaderChanged() {
+    waiting.entrySet().stream()
+        .filter(entry -> !entry.getValue().outlastsLeader())
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(id -> complete(id, unavailable(LEADER_CHANGED)));
   }
 
   void failAll(String reason) {

@@ -236,7 +236,7 @@ public final class Core {
     long nowNanos = clock.bootNanos();
     noticeLeader(nowNanos);
     if (knownLeader.isEmpty()) {
-      reply.accept(Calls.unavailable("this node knows of no leader"));
+      reply.accept(Calls.unavailable(Calls.NO_LEADER));
     } else if (calls.full()) {
       reply.accept(Calls.rejected(Rejection.Kind.KIND_OVERLOADED, "too many requests are waiting"));
     } else {
@@ -405,7 +405,7 @@ public final class Core {
 
   private void serve(Call call, Consumer<Reply> reply) {
     if (leader == null || !ledger.founded()) {
-      reply.accept(Calls.unavailable("the leader is changing"));
+      reply.accept(Calls.unavailable(Calls.LEADER_CHANGING));
       return;
     }
     if (ledger.withdrawn(call.getToken())) {
@@ -460,7 +460,7 @@ public final class Core {
     if (!current.equals(knownLeader) || term != knownTerm) {
       knownLeader = current;
       knownTerm = term;
-      calls.failAll("the leader changed");
+      calls.leaderChanged();
       announce(true, nowNanos);
     }
   }

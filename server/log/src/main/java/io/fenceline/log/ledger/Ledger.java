@@ -177,20 +177,21 @@ public final class Ledger {
       case FOUND -> found(entry.getFound());
       case REQUEST -> request(entry.getRequest(), ahead, answer, answered);
       case REGISTRY -> {
-registry.apply(entry.getRegistry());
-stamps.beginTagsUnlessWaiting(registry.tables(), this::highestStamp);
-}
+        registry.apply(entry.getRegistry());
+        stamps.beginTagsUnlessWaiting(registry.tables(), this::highestStamp);
+      }
       case EXPIRY -> {
-stamps.beginTagsIfDue(entry.getExpiry().getOrdered(), registry.tables(), this::highestStamp);
-          revokeRequests.expire(entry.getExpiry(), ends.settle(entry.getExpiry().getEndingsList()));
-}
+        stamps.beginTagsIfDue(
+            entry.getExpiry().getOrdered(), registry.tables(), this::highestStamp);
+        revokeRequests.expire(entry.getExpiry(), ends.settle(entry.getExpiry().getEndingsList()));
+      }
       case SEALS -> seal(entry.getSeals());
       case ROLL_CALL -> rollCall(entry.getRollCall());
       case EVICT_TABLE -> {
         TableRow table = registry.table(entry.getEvictTable());
         if (table != null) {
           registry.evict(table);
-stamps.beginTagsUnlessWaiting(registry.tables(), this::highestStamp);
+          stamps.beginTagsUnlessWaiting(registry.tables(), this::highestStamp);
         }
       }
       // A renewal's whole effect is its place in the order.
@@ -364,8 +365,7 @@ stamps.beginTagsUnlessWaiting(registry.tables(), this::highestStamp);
 
   private void request(
       OrderedRequest ordered, ReadAhead ahead, Answer.Builder answer, boolean answered) {
-    stamps.beginTagsIfDue(
-        ordered.getOrdered(), registry.tables(), this::highestStamp);
+    stamps.beginTagsIfDue(ordered.getOrdered(), registry.tables(), this::highestStamp);
     Request request = ordered.getRequest();
     // The leader has weighed it, but an earlier leader's entries may have made its rows larger.
     Rejection excess = RequestCosts.excess(costs.of(request, Map.of()));

@@ -59,6 +59,7 @@ changes, so their figures are of the commit that they name, and their class name
 
 - [large-fleet](large-fleet.md): Log nodes feed 4,000 agents directly, with no tier in between.
 - [one-pacing-rule](one-pacing-rule.md): Feeds, seals and hedges draw on token buckets at every fleet size, and relays stay.
+- [feed-window](feed-window.md): A window of unanswered feeds sets a large fleet's rate, after a fixed rate overran the network.
 - [mass-return](mass-return.md): A returning fleet queues for its catch-up, and makes one handshake an agent.
 - [shared-catch-up](shared-catch-up.md): Catch-ups are packed, and relays let nearby hosts share one.
 - [election-bursts](election-bursts.md): Agents stay with their node through an election.

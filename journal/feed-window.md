@@ -38,3 +38,14 @@ Hedging is again limited to 64 hosts a follower. That is a switch by size, which
 ## Why 60 ms is missed
 A feed and its report are two packets a host, and a follower's tunnel carries about 16,000 such pairs a second beside the renewals. A thousand hosts a follower therefore make a cycle of about 60 ms, and
 a receipt waits for up to one cycle before its feed leaves, and for two commits. A tree of relays would take those packets off the followers. It was not built, so that comparison is still open.
+
+## After
+| one run each | complete, p50 / p99 (ms) |
+| --- | --- |
+| 4,000 agents, with acknowledgements held back | 106 / 298 |
+| 4,000 agents, as it is now | 115 / 152 |
+| 1,008 agents | 40 / 54 |
+| 10,032 agents | No figure: the hosts had not all caught up within the 100 s before the start |
+| `full-uneven` on 40 hosts: before the restructuring (fdde6e0c); after it (d4835414); with the window (fc95cac8) | 18.9 / 60.1; 18.3 / 55.8; 17.6 / 62.8 |
+
+These machines were slower than those that gave 29 ms for `full-uneven`: acceptance alone took 7 ms at the median. A first run of fdde6e0c was lost, as I started the next one before it had ended.

@@ -211,3 +211,98 @@ again. `LateImportIT` does the same without the wait.
 | --- | --- | --- |
 | while a deletion marker exists | nothing readable | nothing readable |
 | after compaction, 30 minutes late | nothing readable | **the record and its derived mean are back** |
+
+## From the performance page
+The machines had 8 cores unless a row says otherwise. Figures are of commit 17b3e69; those marked ‡ are of f2e47c7 or
+shortly before, and those marked † of the first build.
+
+### Faults at full size
+One run each.
+
+| workload | result | target |
+| --- | --- | --- |
+| `full-cut-off`: the largest app revoked | complete 7 after its last open effect | 100 |
+| the same: log cut off for 60 s | 99% work after 258, all after 263; no election; nobody killed | 1,000 and 5,000 |
+| the same, over the whole run | renewals and resumes peak at 1.6 times normal | 2 times |
+| `full-leader-loss`, with 10 million grants: the leader's disk stalls; it is paused, cut off and killed; then three nodes against two, 40 ms apart | no valid job refused; accepts stall 649 at most; every receipt within 752; requests peak at 1.5 times normal | 1,000 |
+| `bench fenceline-overload`: 750,000 revokes a second offered; 4,000 guards in 16 processes; just before 4a31d75 | 195,000 a second done, each within 472; the rest refused, in 22 at the median and 190 at most; no single revoke refused and no lease lost | |
+| the same | 11% of the 200 grants and lookups a second were refused, and 74% of the batches | revokes first: true only of single ones |
+| `full-everything`‡ | every receipt within 4,492, every acceptance within 636; 120 workers killed at a deadline | 5,000 |
+| the same | 0.13% of healthy components shown as fenced | 0.1%: missed |
+
+![Working components and the log's load through a cut-off](cut-off.svg)
+
+Restarting an agent without a [standby](../docs/agent.md) holds receipts for 1 to 3 s.† [Overload](../docs/api.md) is on the API's page.
+
+### Many agents
+`fenceline bench fleet-hosts` and `fleet-revoker` ([how](../docs/outages.md)): 5 log nodes and 667 revokes a second, one run each. A machine's
+agents and guards share a process. This table has 16 host machines, 2 million grants and 20 s of revokes.
+
+| agents | guards | complete, p50 / p99 | cores of the busiest log process, and of all five |
+| --- | --- | --- | --- |
+| 16 | 4,000 | 15 / 41 | 1.6 and 4.1 |
+| 512 | 5,120 | 30 / 48 | 1.5 and 6.2 |
+| 4,000 | 40,000 | 98 / **176** (target 200); 102 / 144 in the 10 s after the cold start below | 1.7 and 7.3 |
+| 4,000, as if embedded | 4,000 | 114 / 277† | 2.4 and 10.2 |
+
+The next has 4,032 agents and 40,320 guards on 64 machines, and 10 million grants. "Relays" means [one](../docs/relays.md) on each machine. No cut had an
+election or a second expiry, requests peaked at 1.06 times normal, and revokes sent during a return were complete within 290.
+
+| cut-off | | 99% of guards work after (target 1 s) | all after (5 s) |
+| --- | --- | --- | --- |
+| 60 s | direct | 0.40 s | 0.48 s |
+| **10 minutes** | relays | **0.56 s** | 0.68 s |
+| 19 s, with 400,000 revokes in bulk | relays | 0.66 s | 0.74 s |
+| 13 s, with about 300,000 in bulk | direct | 1.06 s: **missed** | 1.10 s |
+
+![4,032 agents through a cut-off of ten minutes](fleet-cut-off.svg)
+
+**After a long outage, a fleet of this size needs relays to meet 1 s.** The benchmark also needs the cores: each agent spends tens of milliseconds on
+its catch-up, and here 63 share a machine. With 125 on each of 32 more heavily shared machines, and shortly before 17b3e69, 400,000 revokes took
+1.7 s with relays and 2.5 s without. Among 100 million grants they are 35% more bytes, and take one agent about 70 ms to apply.
+
+| other events, with 4,000 agents and 2 million grants | result |
+| --- | --- |
+| a cold start, each agent needing a table with 2.3 million revokes; 16 machines, direct | 99% work after 8.5 s and all after 8.8 s, no election; 2 guards stopped again briefly. The median agent took 3.1 s to start and connect, and 0.9 s more to get a lease |
+| three nodes against two, 40 ms apart, with the leader among the two; 16 machines | no guard stopped; slowest accept 968, slowest receipt 2,157 |
+| the leader killed; 32 machines, just before 4a31d75 | no guard stopped; slowest accept 726, slowest receipt 1,128 |
+| then, without that node, three cuts of 6 s, 3 s apart | 99% work after 1.14 (**missed**), 0.84 and 0.72 s; slowest receipt 4,794 |
+
+### Throughput and checks
+From here on, every figure that is not marked † is ‡.
+
+| what | command | result | target |
+| --- | --- | --- | --- |
+| batch revokes with complete receipts; 3 nodes and 100 guards on one 32-core EPYC, skewed keys | `bench fenceline-peak --grants 15000000 --revokes 4000000` | 313,000, 326,000 and 330,000 a second | 150,000 |
+| an app's 10 million grants; one machine | `bench fenceline-app` | 24, 37 and 55; other revokes not held up† | 100 |
+| a new host at 100 million grants, from the agent's start to a guard's lease | | 5.0, 5.7 and 6.7 s† | 10 s |
+| a 4,000-component receipt fetched over HTTPS and verified; 3 nodes on one 32-core machine, 100 receipts after 30 | | p50 62, p99 88; the first 787† | 100 |
+| loading 100 million grants, six runs | the drill's set-up | 105 to 117 s | |
+| the table | | 4 bytes a grant, and 4 MB | 4 bytes |
+
+Over a 30-minute storm of 1.2 million revokes (40 components, one machine), an agent's memory stayed near 290 MB and a
+component's at 64 MB, and the Raft directory went up and down between 43 and 193 MB.† A log node is **bounded, but not flat**
+in that time, because it keeps idempotency keys: after the fifth minute its 1.2 GB of memory grew by 19 to 31 MB, and its ledger
+from 16 to 57 MB. Over 60 million requests the keys level off at 1.2 to 1.6 GB of disk and 326 MB outside the heap.
+
+### Beside the peers
+[Peers](../docs/peers.md) has the method and what favours whom. etcd had 3 members, and no TLS. Rows with three runs alternate the two
+sides on the same machines.
+
+| job | peer | Fenceline |
+| --- | --- | --- |
+| receipt p99, 4,000 components each acknowledging; other machines of the same kind | etcd 3.4.16: 1,547 at best of three settings | 37 to 51, with 5 nodes |
+| batch revokes a second, 3 nodes on one machine | etcd 3.4.23: 225,000 to 232,000 puts | 313,000 to 330,000: **1.4 times, not 2** |
+| one check, p50, 3 runs† | Valkey 92 to 96 µs | 1.4 to 1.8 µs |
+| screening 2 million jobs, 3 runs† | Valkey 1,050 to 1,180 | 35 to 52, on one core |
+
+What limits the batch rate is not known.
+
+### On one machine
+| workload | machine | p99 to a complete receipt |
+| --- | --- | --- |
+| `small-storm` | 32 cores | 23, 28 and 33† |
+| `small-storm` | 8 busy cores | 133, 151 and 186 |
+| `box-storm` | 32 cores | 85, 92 and 96 |
+
+The last two leave the machine short of CPU. **Give log nodes cores of their own.**

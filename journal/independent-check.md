@@ -341,3 +341,31 @@ at 7% idle that it shared with a removed node's cold JVM, under the callers' ret
 
 Not in these runs: a relay, the archive and witnesses; a power cut of the stacks' hosts; a restore under running components, or from a backup by 0.1.0; 4,000 processes, a queue of 2 million jobs, and a late import.
 The recorder's machine is nearly saturated, so the callers' times say little about the product's.
+
+## Run 15
+Commit d1be28cd, seed `final-heron-7263`, with the machines, plans and faults of run 14. Its checker wrote neither the product nor the check, and changed neither. It was run once, and **did not pass**.
+
+| | `operations`, with the stacks | `upgrade` | then a restore |
+| --- | --- | --- | --- |
+| revokes | 383,697 | 164,622, of which 69,065 in 0.1.0's format | 112,772 receipts served by each node |
+| grants and lookups answered; the readers' calls answered | 148,157; 14,274 | 76,134; 7,278 | |
+| effects, besides the stacks'; those after their revoke's acceptance | 899,824; 85,040 | 247,007; 23,173 | 11,281 effects; 11,727 former tickets refused |
+| latest of those; latest landing on the stacks' 23 guarded routes | 3.79 s; 3.30 s | 3.46 s | |
+| forged tickets, of which none ran; grants revoked at their end | 8,709; 1,487 | 596; 263 | |
+| longest gaps in acceptance | 15.4 s and 14.6 s, at the two power cuts; then 5.3 s | 6.5 s, at the power cut | |
+| **violations** | **615 of *bystanders*** | **0** | **0** |
+
+**The violation, which is not fixed in this commit.** At second 33.0 the plan stopped a host in order, with its components, and each program started again 3 s after its own exit. The components exited
+at 33.1 with effects open, and the agent stayed. They were back at 36.7, and the stopping agent served them. One of their effects lasted until 38.2. The agent exited at 38.5 without giving its lease back,
+so receipts accepted from 38.3 waited until 42.6, for up to 4.2 s. No stale effect came of it. By reading, the agent first waited out the dead components' lease, and the new effect then spoiled its last try.
+[The manual](../docs/agent.md#stopping-in-order) says that it gives up after 5.4 s, but the list of promises says that such a host delays no receipt.
+
+Three changes to tests were read too.
+
+| change | reading |
+| --- | --- |
+| `ForkedCluster` gives its orders outside the permit (0cee9586) | As strict. Only the order leaves the permit, which is restored afterwards, and no assertion changed |
+| `HedgeTest` (fc95cac8) | As strict for the narrower promise: it tests 256 and 257 hosts, with tighter times. Hedging of a larger fleet is no longer promised. The limit is on the mean share, and no test has a fleet grow past it during a hedge |
+| Forging begins 6 s after `upgraded` | It matches the manual's "about 6 s". This was its first run on real machines |
+
+The planted faults were not run with this record.

@@ -369,3 +369,5 @@ Three changes to tests were read too.
 | Forging begins 6 s after `upgraded` | It matches the manual's "about 6 s". This was its first run on real machines |
 
 The planted faults were not run with this record.
+
+**The fix.** A new case of `LeavingTest` plays that sequence, and failed. A stopping agent now enrols no new component, so none can spoil its last try.

@@ -57,6 +57,17 @@ class LeavingTest {
   }
 
   @Test
+  void aComponentThatStartsMeanwhileWaitsForTheNextAgent() {
+    scene.attempt(scene.worker, scene.job, Effect.Kind.STUBBORN, 20 * SECONDS);
+    scene.worker.replaceAfter(3 * SECONDS);
+    agent.stopFor(FOR_GOOD);
+    assertThatNoReceiptWaitsFor(3_600 * MILLIS);
+    scene.attempt(scene.host.workers.getLast(), scene.job, Effect.Kind.STUBBORN, 3 * SECONDS);
+    assertThatNoReceiptWaitsFor(4 * SECONDS);
+    assertThatTheHostHasLeft();
+  }
+
+  @Test
   void itWaitsOutAnEffectOfUnknownOutcome() {
     scene.worker.program.run(() -> scene.worker.abandon(scene.job, 2 * SECONDS));
     agent.stopFor(FOR_GOOD);

@@ -388,7 +388,8 @@ public final class AgentCore {
 
   private void amend(long now) {
     // A component of a host that is not serving would only be listed as fenced.
-    boolean enrol = lease.leftNanos(now) > 0 && (shutdown == null || shutdown.enrols());
+    // And a newcomer's effect could keep a stopping agent from giving its lease back.
+    boolean enrol = lease.leftNanos(now) > 0 && shutdown == null;
     Amend amend =
         shutdown != null && shutdown.isLeaving()
             ? guards.lastAmendment(roster.getVersion())

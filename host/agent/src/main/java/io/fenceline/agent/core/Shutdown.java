@@ -91,11 +91,6 @@ final class Shutdown {
     };
   }
 
-  /** Whether the roster may still gain members. */
-  boolean enrols() {
-    return phase == Phase.SERVING;
-  }
-
   /** Whether the log should be asked to take the host out of the registry. */
   boolean isLeaving() {
     return phase == Phase.LEAVING && guards.areDrained();

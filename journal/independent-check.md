@@ -371,3 +371,9 @@ Three changes to tests were read too.
 The planted faults were not run with this record.
 
 **The fix.** A new case of `LeavingTest` plays that sequence, and failed. A stopping agent now enrols no new component, so none can spoil its last try.
+
+## Run 16
+Commit d22954bf, with that fix, and the seed of run 15. Only `operations` was run, once, by another checker: **no violation** in 383,684 revokes and 773,779 effects.
+The latest stale effect came after 3.76 s, and the longest of 24,483 bystanders' receipts was open for 270 ms. Acceptance stopped for 13.4 s and 7.5 s at the power cuts.
+
+Two things were not looked into. The slowest revoke that the recorder counts as calm took 5.1 s, which no rule flags. And acceptance stopped three times where earlier runs had no gap: for 2.3, 3.7 and 3.8 s.

@@ -58,7 +58,7 @@ changes, so their figures are of the commit that they name, and their class name
 ## Large fleets
 
 - [large-fleet](large-fleet.md): Log nodes feed 4,000 agents directly, with no tier in between.
-- [one-pacing-rule](one-pacing-rule.md): Feeds, seals and hedges draw on token buckets at every fleet size, and relays stay.
+- [one-pacing-rule](one-pacing-rule.md): Feeds and seals draw on token buckets, and relays stay. Its hedging of large fleets was later taken back.
 - [feed-window](feed-window.md): A window of unanswered feeds sets a large fleet's rate, after a fixed rate overran the network.
 - [mass-return](mass-return.md): A returning fleet queues for its catch-up, and makes one handshake an agent.
 - [shared-catch-up](shared-catch-up.md): Catch-ups are packed, and relays let nearby hosts share one.

@@ -16,7 +16,8 @@ import java.time.Duration;
  * @param abortLead how long before the lease ends a direct effect is aborted. If it is still open
  *     when that time is up, the kernel ends the process.
  * @param intercepts whether opening instruments the JDK, so that plain I/O in a direct effect is
- *     held as if it had used a sink
+ *     held as if it had used a sink, and the {@link Gate} sees every other write
+ * @param observes whether the gate only reports the writes that it would refuse
  */
 public record GuardOptions(
     Path directory,
@@ -26,7 +27,8 @@ public record GuardOptions(
     Enforcement enforcement,
     Duration abortLead,
     Clock clock,
-    boolean intercepts) {
+    boolean intercepts,
+    boolean observes) {
   public static final Duration DEFAULT_ABORT_LEAD = Duration.ofSeconds(1);
 
   public GuardOptions {
@@ -49,26 +51,40 @@ public record GuardOptions(
         Enforcement.KERNEL_TIMER,
         DEFAULT_ABORT_LEAD,
         Clock.system(),
-        true);
+        true,
+        false);
   }
 
   public GuardOptions withEnforcement(Enforcement value) {
-    return new GuardOptions(directory, name, kind, owner, value, abortLead, clock, intercepts);
+    return new GuardOptions(
+        directory, name, kind, owner, value, abortLead, clock, intercepts, observes);
   }
 
   public GuardOptions withAbortLead(Duration value) {
-    return new GuardOptions(directory, name, kind, owner, enforcement, value, clock, intercepts);
+    return new GuardOptions(
+        directory, name, kind, owner, enforcement, value, clock, intercepts, observes);
   }
 
   public GuardOptions withClock(Clock value) {
     return new GuardOptions(
-        directory, name, kind, owner, enforcement, abortLead, value, intercepts);
+        directory, name, kind, owner, enforcement, abortLead, value, intercepts, observes);
   }
 
   /** What receipts say held this component's deadlines. */
   public String claim() {
-    boolean sinksOnly = enforcement == Enforcement.KERNEL_TIMER && !intercepts;
-    return sinksOnly ? enforcement.label() + "-sinks-only" : enforcement.label();
+    if (enforcement != Enforcement.KERNEL_TIMER || (intercepts && !observes)) {
+      return enforcement.label();
+    }
+    return enforcement.label() + (intercepts ? "-observing" : "-sinks-only");
+  }
+
+  /**
+   * Has the {@link Gate} report each write that has no permit, and let it pass. Receipts say so.
+   * Another guard in this JVM may still make the gate refuse.
+   */
+  public GuardOptions observing() {
+    return new GuardOptions(
+        directory, name, kind, owner, enforcement, abortLead, clock, intercepts, true);
   }
 
   /**
@@ -76,6 +92,7 @@ public record GuardOptions(
    * return. Receipts say so. Another guard in this JVM may still instrument it.
    */
   public GuardOptions withoutInterception() {
-    return new GuardOptions(directory, name, kind, owner, enforcement, abortLead, clock, false);
+    return new GuardOptions(
+        directory, name, kind, owner, enforcement, abortLead, clock, false, observes);
   }
 }

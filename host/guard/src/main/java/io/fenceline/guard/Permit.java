@@ -35,11 +35,17 @@ public interface Permit extends AutoCloseable {
   }
 
   /**
-   * Leaves the thread with no current permit until the scope is closed. Use it inside an effect to
-   * start a thread or a process that serves everyone, and carries none of the effect's data.
+   * Leaves the thread with no current permit, and {@linkplain Gate#exempt exempt} from the gate,
+   * until the scope is closed. Use it inside an effect to start a thread or a process that serves
+   * everyone, and carries none of the effect's data.
    */
   static Scope outside() {
-    return NestedPermit.outside();
+    Scope noPermit = NestedPermit.outside();
+    Scope exempt = Gate.exempt();
+    return () -> {
+      exempt.close();
+      noPermit.close();
+    };
   }
 
   /** The guard that it came from. */

@@ -1,0 +1,65 @@
+package io.fenceline.guard.internal.gate;
+
+import io.fenceline.guard.Gate;
+import io.fenceline.guard.Permit;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+
+/** Counts and reports the writes that had no permit, since libraries swallow their exceptions. */
+public final class Refusals {
+  /** Temporary files have a new name each time. */
+  private static final int MAX_DESTINATIONS = 1_000;
+
+  private static final LongAdder COUNT = new LongAdder();
+  private static final Set<String> DESTINATIONS = new LinkedHashSet<>();
+  private static volatile Consumer<Gate.Report> log = Refusals::print;
+
+  private Refusals() {}
+
+  public static long count() {
+    return COUNT.sum();
+  }
+
+  public static synchronized List<String> destinations() {
+    return List.copyOf(DESTINATIONS);
+  }
+
+  public static void reportTo(Consumer<Gate.Report> value) {
+    log = value;
+  }
+
+  static void record(Destination destination, boolean refused) {
+    COUNT.increment();
+    String declaration = destination.declaration();
+    if (isNew(declaration)) {
+      try (Permit.Scope own = Permit.outside()) {
+        log.accept(new Gate.Report(declaration, refused, new Throwable("the write was made here")));
+      }
+    }
+  }
+
+  private static synchronized boolean isNew(String declaration) {
+    return DESTINATIONS.size() < MAX_DESTINATIONS && DESTINATIONS.add(declaration);
+  }
+
+  private static void print(Gate.Report report) {
+    StringWriter text = new StringWriter();
+    text.write(
+        """
+        fenceline: %s a write to %s, which had no permit. Write patient data inside guard.run. \
+        If this destination never gets any, add:
+          Gate.declare("%s");
+        """
+            .formatted(
+                report.refused() ? "refused" : "would refuse",
+                report.destination(),
+                report.destination().replace("\\", "\\\\").replace("\"", "\\\"")));
+    report.stack().printStackTrace(new PrintWriter(text));
+    System.err.print(text);
+  }
+}

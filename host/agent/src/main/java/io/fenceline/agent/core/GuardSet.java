@@ -217,7 +217,6 @@ final class GuardSet {
   private Limits limitsAt(long nowNanos) {
     return new Limits(
         nowNanos,
-        nowNanos - pace.grace().toNanos(),
         nowNanos - LinkTimings.ANSWER_TIMEOUT_NANOS,
         nowNanos - lease.terms().fenceWaitNanos(),
         pace.roundSpacing().toNanos());

@@ -146,12 +146,18 @@ final class GuardState {
     }
   }
 
-  /** A guard that is too busy to be cleared unasked is waited for, unless it cannot answer. */
+  /**
+   * A slot whose length is inexact may have lost an effect without a trace, so only the guard's
+   * answer or the end of its lease clears it.
+   */
   private void confirmScans(AgentSlot slot, long position, Limits limits)
       throws DamagedFileException {
-    boolean done =
-        slot.isComplete() || !isLive() || wakeups.silentSinceNanos() <= limits.graceNanos();
-    scannedThrough = done ? position : Math.max(scannedThrough, acknowledged);
+    boolean complete = slot.isComplete();
+    if (!complete && !isLive()) {
+      throw new DamagedFileException("the guard has gone, and left its count inexact");
+    }
+    scannedThrough =
+        complete || isLeaseOut(limits) ? position : Math.max(scannedThrough, acknowledged);
   }
 
   private void planWakeup(AgentSlot slot, long position, Limits limits) {
@@ -394,13 +400,11 @@ final class GuardState {
   /**
    * The present moment, and the cut-offs that follow from it.
    *
-   * @param graceNanos a guard that has been silent since then holds up no report
-   * @param silentNanos and since then, no roll call
+   * @param silentNanos a guard that has been silent since then holds up no roll call
    * @param lapsedNanos a lease that was asked for by then has run out on any permitted clock
    */
   record Limits(
       long nowNanos,
-      long graceNanos,
       long silentNanos,
       long lapsedNanos,
       long listenerSpacingNanos) {}

@@ -1,23 +1,24 @@
 /*
  * One revoke against a guard that is not asked, whose slot may be put back from an older copy.
  *
- * The guard runs two effects under the old epoch, one after the other, and may be busy, so that it
- * leaves the kernel's count inexact. At any moment all of the slot's memory, with its own count, may
- * be copied, and later overwritten with that copy. lease.pml covers what is waited out here.
+ * The guard runs two effects under the old epoch, one after the other, and may freeze anywhere. At
+ * any moment all of the slot's memory, with its own count, may be copied, and later overwritten with
+ * that copy. lease.pml covers what is waited out here.
  *
  * The claims: no effect lands after the agent has reported the guard as blocked, and a roll call
  * counts the guard as having acknowledged only if it has seen the revoke.
- * verification/models/check runs each line below. Each switch takes one rule out. TRUST_BUSY_GUARD is also the one
- * case that the agent lets pass: a guard that is busy, put back and frozen past the grace, all at once.
+ * verification/models/check runs each line below. Each switch takes one rule out, except INEXACT:
+ * that guard may stop telling the kernel of each effect, as a busy one of release 0.2.0 does.
  *
  * holds:
+ * holds: -DINEXACT
  * fails: -DCOUNT_IN_MEMORY_ONLY
  * fails: -DCOUNT_AFTER_CHECK
  * fails: -DNO_READ_BACK
  * fails: -DCOMPARE_BEFORE_SCAN
- * fails: -DTRUST_BUSY_GUARD
- * fails: -DACKNOWLEDGE_WITHOUT_COUNT
  * fails: -DREPORT_IS_ROLL_CALL
+ * fails: -DINEXACT -DTRUST_INEXACT_LENGTH
+ * fails: -DINEXACT -DACKNOWLEDGE_WITHOUT_COUNT
  */
 
 #define SPOILED 255
@@ -52,8 +53,10 @@ inline tell(exact) {
 inline publish() {
   if
   :: !busy -> tell(1)
+#ifdef INEXACT
   :: !busy -> busy = true; tell(0)
   :: busy
+#endif
   fi
 }
 
@@ -114,7 +117,7 @@ active proctype Agent() {
   if
   :: counted % 2 == 1
   :: answered
-#ifdef TRUST_BUSY_GUARD
+#ifdef TRUST_INEXACT_LENGTH
   :: true
 #endif
   fi;

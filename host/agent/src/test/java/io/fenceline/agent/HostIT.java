@@ -251,9 +251,7 @@ class HostIT extends OnLiveHost {
   void noEffectIsOpenAfterItsRevokeWasReportedAcrossProcesses() throws Exception {
     Path file = scratch.resolve("stress");
     MemorySegment shared = WorkerMain.map(file);
-    // Almost no grace, so that busy workers are often cleared without an answer.
-    try (LiveHost fast =
-        new LiveHost(scratch.resolve("fast"), 1, new Pace(Duration.ZERO, Duration.ofMillis(1)))) {
+    try (LiveHost fast = new LiveHost(scratch.resolve("fast"), 1, Pace.DEFAULT)) {
       List<Worker> workers = List.of(fast.worker("a"), fast.worker("b"), fast.worker("c"));
       for (Worker worker : workers) {
         worker.leased().tell("stress " + file);

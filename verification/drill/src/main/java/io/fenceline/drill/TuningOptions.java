@@ -26,12 +26,6 @@ final class TuningOptions {
       description = "The agents' least time between wake-ups of their guards.")
   private double roundSpacingMillis = Pace.DEFAULT.roundSpacing().toNanos() / 1e6;
 
-  @Option(
-      names = "--grace-ms",
-      paramLabel = "MS",
-      description = "How long the agents wait for a silent guard.")
-  private double graceMillis = Pace.DEFAULT.grace().toNanos() / 1e6;
-
   @Option(names = "--log-jvm", paramLabel = "OPTION", description = "For the log nodes' JVMs.")
   private List<String> logJvm = new ArrayList<>();
 
@@ -43,9 +37,7 @@ final class TuningOptions {
         warmUpS != null
             ? warmUpS
             : LEAST_WARM_UP_S + workload.fleet().size() / COMPONENTS_PER_WARM_UP_S,
-        new Pace(
-            Duration.ofNanos((long) (roundSpacingMillis * 1e6)),
-            Duration.ofNanos((long) (graceMillis * 1e6))),
+        new Pace(Duration.ofNanos((long) (roundSpacingMillis * 1e6))),
         logJvm,
         agentJvm);
   }
@@ -54,7 +46,6 @@ final class TuningOptions {
   List<String> asArguments() {
     List<String> arguments = new ArrayList<>();
     arguments.add("--round-spacing-ms=" + roundSpacingMillis);
-    arguments.add("--grace-ms=" + graceMillis);
     logJvm.forEach(option -> arguments.add("--log-jvm=" + option));
     agentJvm.forEach(option -> arguments.add("--agent-jvm=" + option));
     return arguments;

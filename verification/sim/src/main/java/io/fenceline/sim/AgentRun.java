@@ -202,7 +202,6 @@ final class AgentRun implements Slots, Outbox {
     @Override
     public AgentSlot slot() {
       program.mayBeHeldUp();
-      slotFile.rollbacks().agentRead(program);
       return slot;
     }
 

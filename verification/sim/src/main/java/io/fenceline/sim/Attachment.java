@@ -116,7 +116,6 @@ final class Attachment implements Program.Onlooker {
     long beganNanos = time.now();
     look();
     long sleepNanos = core.isRetired() ? core.sweep() : core.wake();
-    slot.rollbacks().guardWoke(beganNanos, time.now());
     if (core.isRetired()) {
       retiredNanos = Math.min(retiredNanos, beganNanos);
     } else if (!worker.host.slots.contains(slot) && !core.renewedWithin(SECONDS)) {
@@ -155,11 +154,6 @@ final class Attachment implements Program.Onlooker {
 
     private void expire() {
       worker.killAtDeadline(time.chance(0.5) ? 0 : KILL_NANOS);
-    }
-
-    @Override
-    public KillTimer another() {
-      return new Timer();
     }
   }
 }

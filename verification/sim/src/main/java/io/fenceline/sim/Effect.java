@@ -23,9 +23,6 @@ final class Effect {
   /** The table's position when the guard was asked. */
   final long position;
 
-  /** Its place among the effects of its slot. */
-  long number;
-
   long receiversLimitNanos;
 
   /** It was given up with its outcome unknown, so it may land whatever becomes of the worker. */

@@ -23,37 +23,21 @@ final class Host {
   }
 
   /** One guard's slot. The kernel holds a lock on it while its owner lives. */
-  record SlotFile(
-      long id,
-      Memory memory,
-      AtomicLong length,
-      Program owner,
-      Runnable futex,
-      Rollbacks rollbacks) {
+  record SlotFile(long id, Memory memory, AtomicLong length, Program owner, Runnable futex) {
     static SlotFile create(long id, Program owner, Runnable futex) {
       // A real slot grows when a guard has more tickets open than its first part holds.
       Memory memory = Memory.allocate(8 * SlotLayout.FIRST_BYTES);
-      return new SlotFile(id, memory, new AtomicLong(), owner, futex, new Rollbacks(memory, id));
+      return new SlotFile(id, memory, new AtomicLong(), owner, futex);
     }
 
     /** The kernel shortens it for nobody. */
     void lengthen(long bytes) {
       owner.mayBeHeldUp();
       length.accumulateAndGet(bytes, Math::max);
-      rollbacks.kernelTold();
-    }
-
-    void rolledBack(long begunAtCopy, long nowNanos) {
-      rollbacks.rolledBack(begunAtCopy, isBusy(), nowNanos);
     }
 
     AgentSlot open(long generation) throws IOException {
       return new AgentSlot(memory, length::get, id, generation);
-    }
-
-    /** Whether its guard starts so many effects that it has to be asked. */
-    boolean isBusy() {
-      return length.get() % 2 == 0;
     }
   }
 

@@ -27,8 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Holds what really happened against the promises. It uses none of the product's logic. */
 final class Judge {
-  static final String EXCUSED = "effects hidden by the rollback that is not covered";
-
   private static final long PROMISE_NANOS = 5 * SECONDS;
 
   /** What a grant's end date may add to the bound. */
@@ -165,13 +163,10 @@ final class Judge {
     Receipt receipt = receiptOf(revoke);
     if (receipt != null) {
       unless(landed <= receipt.acceptedNanos + bound, LATE_EFFECT, () -> what + " by its receipt");
-      if (landed > receipt.sealedNanos) {
-        unless(
-            effect.by.slot.rollbacks().excuses(effect, revoke.acceptedNanos(), receipt.sealedNanos),
-            EFFECT_AFTER_SEAL,
-            () -> what + ", was sealed at " + format(receipt.sealedNanos));
-        tally.add(EXCUSED);
-      }
+      unless(
+          landed <= receipt.sealedNanos,
+          EFFECT_AFTER_SEAL,
+          () -> what + ", was sealed at " + format(receipt.sealedNanos));
       unless(
           receipt.members.stream().anyMatch(member -> member.name().equals(effect.by.name)),
           FALSE_RECEIPT,

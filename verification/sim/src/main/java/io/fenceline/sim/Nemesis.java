@@ -225,7 +225,7 @@ final class Nemesis {
     }
   }
 
-  /** Half of the time it then freezes, so that its agent asks it in vain. */
+  /** Half of the time it then freezes. */
   private void keepBusy(Worker worker, long nanos) {
     if (!world.client.jobs.isEmpty() && worker.program.awake()) {
       worker.program.run(() -> worker.keepBusy(world.client.jobs.getLast()));
@@ -238,22 +238,22 @@ final class Nemesis {
    */
   private void loseEffect(Worker worker, long nanos) {
     Host.SlotFile slot = worker.slot();
-    if (slot != null && !slot.isBusy() && !world.client.jobs.isEmpty() && worker.program.awake()) {
+    if (slot != null && !world.client.jobs.isEmpty() && worker.program.awake()) {
       Client.Job job = world.client.jobs.getLast();
-      putBack(slot, time.chance(0.5) ? 0 : time.span(1, 20 * MILLIS));
+      putBack(slot.memory(), time.chance(0.5) ? 0 : time.span(1, 20 * MILLIS));
       worker.program.run(() -> worker.attempt(List.of(job), Effect.Kind.STUBBORN, nanos));
       worker.program.pause(nanos);
       world.client.revoke(List.of(job.grant()));
     }
   }
 
-  /** The same under a busy guard, which half of the time stays awake and so must notice. */
+  /** The same under a busy guard, which half of the time stays awake. */
   private void loseEffectWhileBusy(Worker worker, long nanos) {
     Host.SlotFile slot = worker.slot();
     if (slot != null && !world.client.jobs.isEmpty() && worker.program.awake()) {
       Client.Job job = world.client.jobs.getLast();
       worker.program.run(() -> worker.keepBusy(job));
-      putBack(slot, time.chance(0.5) ? 0 : time.span(1, 20 * MILLIS));
+      putBack(slot.memory(), time.chance(0.5) ? 0 : time.span(1, 20 * MILLIS));
       worker.program.run(() -> worker.attempt(List.of(job), Effect.Kind.STUBBORN, nanos));
       worker.program.pause(time.chance(0.5) ? nanos : 0);
       world.client.revoke(List.of(job.grant()));
@@ -295,14 +295,8 @@ final class Nemesis {
 
   private void putBackSlot(Host host, long ageNanos) {
     if (!host.slots.isEmpty()) {
-      putBack(time.pick(host.slots), ageNanos);
+      putBack(time.pick(host.slots).memory(), ageNanos);
     }
-  }
-
-  private void putBack(Host.SlotFile slot, long ageNanos) {
-    long begun = slot.rollbacks().effectsBegun();
-    putBack(slot.memory(), ageNanos);
-    time.after(ageNanos, () -> slot.rolledBack(begun, time.now()));
   }
 
   /** Copies a file now, and later overwrites it in place with that copy. */

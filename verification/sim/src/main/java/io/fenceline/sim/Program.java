@@ -26,14 +26,11 @@ final class Program implements Clock {
     void yields();
   }
 
-  private record Pause(long fromNanos, long untilNanos) {}
-
   final Machine machine;
   final List<Onlooker> onlookers = new ArrayList<>();
   private final String name;
   private final Timeline time;
   private final Deque<Runnable> waiting = new ArrayDeque<>();
-  private final List<Pause> pauses = new ArrayList<>();
   private boolean running;
   private boolean heldUp;
   private long pausedUntilNanos;
@@ -72,12 +69,6 @@ final class Program implements Clock {
     return !heldUp && pausedUntilNanos <= Math.max(0, nanos);
   }
 
-  boolean wasPausedBetween(long fromNanos, long untilNanos) {
-    return pauses.stream()
-        .anyMatch(pause ->
-            Math.max(pause.fromNanos(), fromNanos) < Math.min(pause.untilNanos(), untilNanos));
-  }
-
   long diedNanos() {
     return diedNanos;
   }
@@ -93,7 +84,6 @@ final class Program implements Clock {
   void pause(long nanos) {
     time.trace(() -> name + " pauses for " + Timeline.format(nanos));
     pausedUntilNanos = Math.max(pausedUntilNanos, time.now() + nanos);
-    pauses.add(new Pause(time.now(), time.now() + nanos));
     time.after(nanos, this::work);
   }
 

@@ -61,7 +61,7 @@ public final class Simulator {
       return Optional.empty();
     } catch (Violation violation) {
       return Optional.of("seed " + seed + ": " + violation.getMessage());
-    } catch (RuntimeException crash) {
+    } catch (RuntimeException | AssertionError crash) {
       List<StackTraceElement> frames = List.of(crash.getStackTrace());
       return Optional.of(
           "seed %d: CRASH: %s at %s"

@@ -81,7 +81,7 @@ final class Worker {
     }
   }
 
-  /** Starts and ends more effects than its guard tells the kernel of. Only on its own thread. */
+  /** Starts and ends thousands of effects at once. Only on its own thread. */
   void keepBusy(Job job) {
     Attachment attachment = current;
     EffectOptions options = EffectOptions.receiverEnforced(BUDGET);
@@ -180,7 +180,6 @@ final class Worker {
 
     void start(Permit granted, long lengthNanos) {
       permit = granted;
-      effect.number = effect.by.slot.rollbacks().effectBegan();
       hasWorked = true;
       running.add(this);
       world.judge.began(effect);

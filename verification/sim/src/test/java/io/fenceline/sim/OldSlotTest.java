@@ -26,7 +26,7 @@ class OldSlotTest {
   }
 
   @Test
-  void theGuardNoticesBeforeTheAgentHasLooked() {
+  void theAgentNoticesThoughItNeverSawTheEffect() {
     scene.attempt(scene.worker, scene.job, Effect.Kind.STUBBORN, 10 * SECONDS);
     assertThatTheReceiptWaits();
   }
@@ -40,81 +40,39 @@ class OldSlotTest {
   }
 
   @Test
-  void aGuardThatIsTooBusyToTellTheKernelIsAsked() {
-    scene.worker.program.run(() -> scene.worker.keepBusy(scene.job));
-    System.arraycopy(slot.toArray(), 0, copy, 0, copy.length);
-    scene.attempt(scene.worker, scene.job, Effect.Kind.STUBBORN, 10 * SECONDS);
-    assertThat(scene.worker.slot().isBusy()).isTrue();
+  void aBusyGuardsSlotHoldsTheReceipt() {
+    beginAnEffectWhileBusy(Effect.Kind.STUBBORN);
     assertThatTheReceiptWaits();
   }
 
-  /** The one case that is not covered. The judge excuses the receipt, and still holds the bound. */
   @Test
-  void aBusyGuardThatIsRolledBackAndFrozenIsStoppedOnlyByItsDeadline() {
-    hideAnEffectOfABusyGuard();
+  void aBusyGuardsSlotHoldsTheReceiptWhileItIsFrozen() {
+    beginAnEffectWhileBusy(Effect.Kind.STUBBORN);
     scene.worker.program.pause(10 * SECONDS);
-
-    Receipt receipt = scene.revoke(Scene.GRANT);
-    scene.time.pass(SECONDS);
-    assertThat(receipt.complete()).isTrue();
-    assertThat(scene.worker.program.alive()).isTrue();
-    scene.time.pass(Scene.BOUND - SECONDS);
-    assertThat(scene.worker.program.alive()).isFalse();
-    scene.world.judge.safety();
-    assertThat(scene.world.judge.tally.count(Judge.EXCUSED)).isEqualTo(1);
+    assertThatTheReceiptWaits();
   }
 
   @Test
-  void anEarlyReceiptIsNotExcusedIfTheGuardWasAwake() {
-    hideAnEffectOfABusyGuard();
-
-    assertThatAnEarlyReceiptIsAViolation();
-  }
-
-  @Test
-  void anEarlyReceiptIsNotExcusedIfTheGuardWokeBeforeItFroze() {
-    hideAnEffectOfABusyGuard();
-    scene.time.pass(500 * MILLIS);
-    scene.worker.program.pause(10 * SECONDS);
-
-    assertThatAnEarlyReceiptIsAViolation();
-  }
-
-  @Test
-  void anEarlyReceiptIsNotExcusedIfTheGuardWasNotBusy() {
-    scene.attempt(scene.worker, scene.job, Effect.Kind.STUBBORN, 10 * SECONDS);
-    slot.setBytes(0, copy);
-    scene.worker.slot().rolledBack(0, scene.time.now());
-    scene.worker.program.pause(10 * SECONDS);
-
-    assertThatAnEarlyReceiptIsAViolation();
-  }
-
-  @Test
-  void anEarlyReceiptIsNotExcusedWithoutARollback() {
-    scene.worker.program.run(() -> scene.worker.keepBusy(scene.job));
-    scene.attempt(scene.worker, scene.job, Effect.Kind.STUBBORN, 10 * SECONDS);
-    scene.worker.program.pause(10 * SECONDS);
-
-    assertThatAnEarlyReceiptIsAViolation();
-  }
-
-  private void hideAnEffectOfABusyGuard() {
-    scene.worker.program.run(() -> scene.worker.keepBusy(scene.job));
-    byte[] busyCopy = slot.toArray();
-    scene.attempt(scene.worker, scene.job, Effect.Kind.STUBBORN, 10 * SECONDS);
-    slot.setBytes(0, busyCopy);
-    scene.worker.slot().rolledBack(0, scene.time.now());
+  void aBusyGuardsSlotHoldsTheReceiptAfterItHasDiedWithARequestOnItsWay() {
+    beginAnEffectWhileBusy(Effect.Kind.REMOTE);
+    scene.worker.program.kill();
+    assertThatTheReceiptWaits();
   }
 
   /** The product rightly waits, so the seal's time is forged. */
-  private void assertThatAnEarlyReceiptIsAViolation() {
-    Receipt receipt = scene.revoke(Scene.GRANT);
-    scene.time.pass(5 * SECONDS);
-    scene.world.judge.safety();
+  @Test
+  void theJudgeExcusesNoEarlyReceipt() {
+    aBusyGuardsSlotHoldsTheReceiptWhileItIsFrozen();
 
+    Receipt receipt = scene.world.receipts.get(1);
     receipt.sealedNanos = receipt.acceptedNanos + 50 * MILLIS;
     assertThatThrownBy(scene.world.judge::safety).hasMessageStartingWith("EFFECT_AFTER_SEAL");
+  }
+
+  private void beginAnEffectWhileBusy(Effect.Kind kind) {
+    scene.worker.program.run(() -> scene.worker.keepBusy(scene.job));
+    System.arraycopy(slot.toArray(), 0, copy, 0, copy.length);
+    scene.attempt(scene.worker, scene.job, kind, 10 * SECONDS);
   }
 
   private void assertThatTheReceiptWaits() {

@@ -27,6 +27,7 @@ public record AgentConfig(
     Path directory, List<String> logs, Path credential, Pace pace, @Nullable String relay) {
   public static final String USUAL_DIRECTORY = "/run/fenceline";
 
+  /** The last has no effect, and is accepted so that files which have it still open. */
   private static final List<String> KEYS =
       List.of("directory", "logs", "credential", "relay", "round_spacing_millis", "grace_millis");
 
@@ -58,9 +59,7 @@ public record AgentConfig(
                 keys.has("directory") ? keys.path("directory") : Path.of(USUAL_DIRECTORY),
                 keys.texts("logs"),
                 keys.path("credential"),
-                new Pace(
-                    millis(keys, "round_spacing_millis", Pace.DEFAULT.roundSpacing()),
-                    millis(keys, "grace_millis", Pace.DEFAULT.grace())),
+                new Pace(millis(keys, "round_spacing_millis", Pace.DEFAULT.roundSpacing())),
                 keys.has("relay") ? keys.text("relay") : null));
   }
 
@@ -83,7 +82,6 @@ public record AgentConfig(
     }
     if (!pace.equals(Pace.DEFAULT)) {
       values.put("round_spacing_millis", pace.roundSpacing().toMillis());
-      values.put("grace_millis", pace.grace().toMillis());
     }
     ConfigFile.write(file, values);
   }

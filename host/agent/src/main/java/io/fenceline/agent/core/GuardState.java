@@ -327,7 +327,7 @@ final class GuardState {
   /** Call after the table says that leases are recalled. */
   void recalled(long nowNanos) {
     draining = true;
-    // It answers the roll call before it leaves, and a busy one makes its count exact.
+    // It answers the roll call before it leaves.
     wakeups.dueBy(nowNanos);
   }
 
@@ -403,9 +403,5 @@ final class GuardState {
    * @param silentNanos a guard that has been silent since then holds up no roll call
    * @param lapsedNanos a lease that was asked for by then has run out on any permitted clock
    */
-  record Limits(
-      long nowNanos,
-      long silentNanos,
-      long lapsedNanos,
-      long listenerSpacingNanos) {}
+  record Limits(long nowNanos, long silentNanos, long lapsedNanos, long listenerSpacingNanos) {}
 }

@@ -181,13 +181,26 @@ abstract class OnMemoryHost {
     private long killAtNanos = Long.MAX_VALUE;
     private long wakeAtNanos;
     private int wakeCountSeen;
+    private boolean inexact;
 
     Component() throws IOException {
       GuardOptions options = GuardOptions.of(Path.of(""), "c" + id, "test", "tests");
-      GuardSlot own = new GuardSlot(slotMemory, ANY_SIZE, length::set, id, 42, options);
+      GuardSlot own = new GuardSlot(slotMemory, ANY_SIZE, this::lengthen, id, 42, options);
       guard = new GuardCore(table.table(), own, this, clock, options.abortLead(), Runnable::run);
       slot = new AgentSlot(slotMemory, length::get, id, 42);
       components.add(this);
+    }
+
+    /** From now on the length is inexact, as that of a busy guard of release 0.2.0 is. */
+    void stopTellingTheKernel() {
+      inexact = true;
+      length.decrementAndGet();
+    }
+
+    private void lengthen(long bytes) {
+      if (!inexact) {
+        length.set(bytes);
+      }
     }
 
     Permit begin(int grant) throws Refused {
@@ -247,11 +260,6 @@ abstract class OnMemoryHost {
     @Override
     public void arm(long deadlineNanos) {
       killAtNanos = deadlineNanos;
-    }
-
-    @Override
-    public KillTimer another() {
-      return this;
     }
 
     @Override

@@ -108,7 +108,7 @@ class ReportsTest extends OnMemoryHost {
   }
 
   @Test
-  void busyGuardIsAskedAndOneThatIsFrozenCostsTheGraceOnce() throws Exception {
+  void busyGuardDelaysNoReceiptEvenWhenFrozen() throws Exception {
     Component busy = enrolled();
     for (boolean frozen : List.of(false, true)) {
       for (int i = 0; i < 5_000; i++) {
@@ -116,14 +116,37 @@ class ReportsTest extends OnMemoryHost {
       }
       busy.paused = frozen;
       long revoke = log.revoke(1);
-      run(frozen ? 29 : 1);
-      assertThat(busy.receipt(revoke)).isEqualTo(PENDING);
-      run(3);
+      run(1);
       assertThat(busy.receipt(revoke)).isEqualTo(BLOCKED_AT_HOST);
     }
-    long later = log.revoke(2);
-    run(1);
-    assertThat(busy.receipt(later)).isEqualTo(BLOCKED_AT_HOST);
+  }
+
+  @Test
+  void guardWithAnInexactCountIsClearedOnlyByItsAnswerOrItsLease() throws Exception {
+    Component component = enrolled();
+    component.stopTellingTheKernel();
+    long answered = log.revoke(1);
+    run(4);
+    assertThat(component.receipt(answered)).isEqualTo(BLOCKED_AT_HOST);
+
+    component.paused = true;
+    long unanswered = log.revoke(2);
+    run(4_000);
+    assertThat(component.receipt(unanswered)).isEqualTo(PENDING);
+    run(500);
+    assertThat(component.receipt(unanswered)).isNotEqualTo(PENDING);
+  }
+
+  @Test
+  void guardThatExitsWithAnInexactCountIsWaitedOut() throws Exception {
+    Component component = enrolled();
+    component.stopTellingTheKernel();
+    component.exited = true;
+    long revoke = log.revoke(1);
+    run(4_000);
+    assertThat(component.receipt(revoke)).isEqualTo(PENDING);
+    run(500);
+    assertThat(component.receipt(revoke)).isNotEqualTo(PENDING);
   }
 
   @Test

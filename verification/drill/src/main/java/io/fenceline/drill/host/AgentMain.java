@@ -19,8 +19,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * An agent on its host's clock: {@code HOST_DIRECTORY SKEW_FILE CREDENTIAL LOG,LOG,... SPACING
- * GRACE}.
+ * An agent on its host's clock: {@code HOST_DIRECTORY SKEW_FILE CREDENTIAL LOG,LOG,... SPACING}.
  */
 public final class AgentMain {
   private AgentMain() {}
@@ -32,7 +31,7 @@ public final class AgentMain {
         Stream.of(args[3].split(",")).map(Address::parse).map(Site::socket).toList();
     AgentOptions options =
         AgentOptions.of(Path.of(args[0]), logs, Credential.load(Path.of(args[2])))
-            .withPace(new Pace(Duration.parse(args[4]), Duration.parse(args[5])))
+            .withPace(new Pace(Duration.parse(args[4])))
             .withClock(SkewFile.clockAt(Path.of(args[1])));
     Optional<ProcessHandle> predecessor =
         Optional.ofNullable(System.getenv(Supervised.PREDECESSOR))

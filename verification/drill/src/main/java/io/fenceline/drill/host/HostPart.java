@@ -66,8 +66,7 @@ public final class HostPart implements Part {
                 files.skews(),
                 stage.site().secrets().hostKeys(host),
                 logs,
-                tuning.pace().roundSpacing(),
-                tuning.pace().grace());
+                tuning.pace().roundSpacing());
     command.environment().put("MALLOC_ARENA_MAX", "2");
     agent = new Supervised(stage, "the agent", () -> command, ending -> {});
   }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Two rules keep it safe. An effect's tickets are shown in the slot before they are checked. And
  * a deadline is taken from a lease only if the tickets were current after that lease was taken.
  *
- * <p>Its own monitor guards asking for a lease and taking one, and comes before any lane's.
+ * <p>Its own monitor guards asking for a lease and taking one, and comes before the lane's.
  */
 public final class GuardCore {
 
@@ -33,7 +33,7 @@ public final class GuardCore {
   private final Executor hooks;
   private final GuardLease lease;
   private final TableCheck check;
-  private final Lanes lanes;
+  private final Lane lane;
 
   private volatile @Nullable String retiredBecause;
 
@@ -53,7 +53,7 @@ public final class GuardCore {
     abortLeadNanos = abortLead.toNanos();
     lease = new GuardLease(slot, clock);
     check = new TableCheck(table, slot, lease);
-    lanes = new Lanes(slot, timer);
+    lane = new Lane(slot, timer);
   }
 
   /**
@@ -64,10 +64,6 @@ public final class GuardCore {
     // Before the lock, so that a busy worker cannot delay a receipt.
     slot.acknowledge(table.position());
     synchronized (this) {
-      synchronized (lanes.main) {
-        lanes.closeSides();
-        slot.makeExact();
-      }
       takeLease();
       // Remembered from here on, even if the table is put back.
       boolean unused = lease.isRecalled(table);
@@ -89,20 +85,15 @@ public final class GuardCore {
     // An effect may begin during the sleep, and nothing wakes the sleeper for its abort.
     long next =
         Math.min(now + LinkTimings.MAX_SLEEP_NANOS, lease.nextAbortNanos(abortLeadNanos, now));
-    synchronized (lanes.main) {
-      for (Lane lane : lanes.all()) {
-        synchronized (lane) {
-          next = Math.min(next, sweep(lane, now));
-          assert lane.invariantsHold(lease.endNanos());
-        }
-      }
-      lanes.dropEmptySides();
+    synchronized (lane) {
+      next = Math.min(next, sweep(now));
+      assert lane.invariantsHold(lease.endNanos());
     }
     return next - now;
   }
 
   /** Returns when the lane next needs it. */
-  private long sweep(Lane lane, long now) {
+  private long sweep(long now) {
     long next = Long.MAX_VALUE;
     for (int i = lane.size() - 1; i >= 0; i--) {
       OpenEffect effect = lane.get(i);
@@ -155,23 +146,9 @@ public final class GuardCore {
     requireUnretired();
     takeLease();
     slot.acknowledge(table.position());
-    boolean small = !tickets.isEmpty() && tickets.size() <= EntryRange.TICKETS && !options.sends();
-    Lane side = small ? lanes.side() : null;
-    if (side != null && !lease.isRecalled(table)) {
-      synchronized (side) {
-        if (side.hasRoomFor(tickets.size())) {
-          return begin(side, tickets, options);
-        }
-      }
-    }
-    synchronized (lanes.main) {
+    synchronized (lane) {
       requireUnretired();
-      if (!slot.hasRoomFor(Math.max(1, tickets.size()))) {
-        lanes.closeSides();
-      } else if (small && !lease.isRecalled(table)) {
-        lanes.openSide();
-      }
-      return begin(lanes.main, tickets, options);
+      return begin(tickets, options);
     }
   }
 
@@ -182,12 +159,11 @@ public final class GuardCore {
     }
   }
 
-  private @Nullable OpenEffect begin(Lane lane, List<Ticket> tickets, EffectOptions options)
-      throws Refused {
-    assert Thread.holdsLock(lane) && !lane.shut;
+  private @Nullable OpenEffect begin(List<Ticket> tickets, EffectOptions options) throws Refused {
+    assert Thread.holdsLock(lane);
     long endNanos = lease.endNanos();
     // This early check is only a shortcut: it keeps stale tickets out of the slot.
-    boolean ready = check.allCurrent(tickets) && !isRecalledFor(lane, null);
+    boolean ready = check.allCurrent(tickets) && !isRecalledFor(null);
     long now = clock.bootNanos();
     requireRoom(options, endNanos - now);
     if (!ready) {
@@ -221,7 +197,7 @@ public final class GuardCore {
    */
   private boolean confirm(OpenEffect effect, EffectOptions options, long endNanos, long now)
       throws Refused {
-    if (!check.stillCurrent(effect.tickets) || isRecalledFor(effect.lane, effect)) {
+    if (!check.stillCurrent(effect.tickets) || isRecalledFor(effect)) {
       return false;
     }
     requireRoom(options, endNanos - now);
@@ -243,32 +219,27 @@ public final class GuardCore {
 
   /** Whether such an effect would be started now under a current ticket. */
   public boolean hasRoom(EffectOptions options) {
-    return leaseCovers(options) && !isRecalledFor(lanes.main, null);
+    return leaseCovers(options) && !isRecalledFor(null);
   }
 
   /** Whether only a recall prevents such an effect, so that the next agent is worth waiting for. */
   public boolean awaitsNextAgent(EffectOptions options) {
-    return leaseCovers(options) && isRecalledFor(lanes.main, null);
+    return leaseCovers(options) && isRecalledFor(null);
   }
 
   /**
    * Whether a recall keeps this thread from starting an effect. One that is inside another effect
-   * may go on in the main lane: the agent is waiting for that other effect, and so will not see the
-   * slot empty in between.
+   * may go on: the agent is waiting for that other effect, and so will not see the slot empty in
+   * between.
    */
-  private boolean isRecalledFor(Lane lane, @Nullable OpenEffect starting) {
+  private boolean isRecalledFor(@Nullable OpenEffect starting) {
     if (!lease.isRecalled(table)) {
       return false;
     }
     long now = clock.bootNanos();
-    for (Lane other : lane.equals(lanes.main) ? lanes.all() : List.<Lane>of()) {
-      synchronized (other) {
-        if (other.holdsAny(effect -> !effect.equals(starting) && effect.isThisThreadsAt(now))) {
-          return false;
-        }
-      }
+    synchronized (lane) {
+      return !lane.holdsAny(effect -> !effect.equals(starting) && effect.isThisThreadsAt(now));
     }
-    return true;
   }
 
   private boolean leaseCovers(EffectOptions options) {
@@ -294,9 +265,6 @@ public final class GuardCore {
   public synchronized void retire(String why) {
     if (retiredBecause == null) {
       retiredBecause = why;
-      synchronized (lanes.main) {
-        lanes.closeSides();
-      }
       sweep();
       slot.release();
     }
@@ -308,8 +276,8 @@ public final class GuardCore {
 
   /** Whether it is retired and no effect can land, after which it needs neither slot nor timer. */
   public synchronized boolean isDrained() {
-    synchronized (lanes.main) {
-      return retiredBecause != null && lanes.main.size() == 0 && lanes.all().size() == 1;
+    synchronized (lane) {
+      return retiredBecause != null && lane.size() == 0;
     }
   }
 
@@ -331,15 +299,8 @@ public final class GuardCore {
   }
 
   void close(OpenEffect effect) {
-    boolean laneIsOver;
-    synchronized (effect.lane) {
+    synchronized (lane) {
       closeInLane(effect);
-      laneIsOver = effect.lane.shut && effect.lane.size() == 0;
-    }
-    if (laneIsOver) {
-      synchronized (lanes.main) {
-        lanes.dropEmptySides();
-      }
     }
   }
 
@@ -359,19 +320,19 @@ public final class GuardCore {
     }
   }
 
-  /** Takes any new lease. The caller must hold no lane's monitor. */
+  /** Takes any new lease. The caller must not hold the lane's monitor. */
   private void takeLease() {
     if (lease.hasAnswer()) {
       synchronized (this) {
         if (retiredBecause == null && lease.takeAnswer()) {
-          lanes.all().forEach(this::extend);
+          extend();
         }
       }
     }
   }
 
   /** Moves on the deadline of each direct effect that is still current. */
-  private void extend(Lane lane) {
+  private void extend() {
     synchronized (lane) {
       for (int i = 0; i < lane.size(); i++) {
         OpenEffect effect = lane.get(i);

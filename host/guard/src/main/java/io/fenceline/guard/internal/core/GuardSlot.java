@@ -12,18 +12,23 @@ import java.io.UncheckedIOException;
 import java.lang.invoke.VarHandle;
 import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
-/** The guard's side of its slot. Apart from {@link #acknowledge}, one thread at a time. */
-public final class GuardSlot implements Entries {
+/**
+ * The guard's side of its slot. Apart from {@link #acknowledge}, one thread at a time.
+ *
+ * <p>An older copy of the slot must not pass for the closing of an effect. So a count rises by one
+ * before an effect's entries are written and by one after, and is then copied to the length of the
+ * slot's file, which the kernel lets nobody shorten. That takes a system call for each effect, and
+ * lets the agent tell without asking that the slot has gone back.
+ */
+public final class GuardSlot {
   private final Memory memory;
   private final Storage storage;
   private final long id;
-  private final ShownCount shown;
+  private final LongConsumer lengthen;
   private final BitSet used = new BitSet();
-  private final List<EntryRange> ranges = new CopyOnWriteArrayList<>();
+  private long shown;
   private int usedCount;
   private long backedBytes = SlotLayout.FIRST_BYTES;
 
@@ -42,6 +47,7 @@ public final class GuardSlot implements Entries {
       throws IOException {
     this.memory = memory;
     this.storage = storage;
+    this.lengthen = lengthen;
     this.id = id;
     storage.allocate(0, backedBytes);
     SlotLayout.writeTexts(memory, List.of(who.name(), who.kind(), who.owner(), who.claim()));
@@ -53,7 +59,8 @@ public final class GuardSlot implements Entries {
     write(SlotLayout.ASKED, 0);
     write(SlotLayout.ENTRIES_USED, 0);
     write(SlotLayout.RELEASED, 0);
-    shown = new ShownCount(memory, id, lengthen);
+    write(SlotLayout.SHOWN, 0);
+    lengthen.accept(SlotLayout.fileLength(0));
     write(SlotLayout.SUSPECT, SlotLayout.NO_SUSPECT);
     SlotLayout.FORMAT.write(memory);
   }
@@ -65,83 +72,17 @@ public final class GuardSlot implements Entries {
 
   /** Records that this guard has seen the position. It leaves a damaged record as it is. */
   void acknowledge(long position) {
-    if (!shown.isIntact()) {
-      return;
-    }
     long offset = SlotLayout.ACKNOWLEDGED;
     while (true) {
       long stored = CheckedWords.get(memory, offset);
       long recorded = CheckedWords.decode(stored, offset, id, CheckedWords.MAX_VALUE);
-      if (recorded < 0
-          || recorded >= position
-          || !rangesAreIntact()
-          || !shown.beforeAcknowledging()) {
+      if (recorded < 0 || recorded >= position) {
         return;
       }
       if (memory.compareAndSetLong(offset, stored, CheckedWords.encode(position, offset, id))) {
         return;
       }
     }
-  }
-
-  private boolean rangesAreIntact() {
-    for (EntryRange range : ranges) {
-      if (!range.isIntact()) {
-        shown.invalidate();
-        return false;
-      }
-    }
-    return true;
-  }
-
-  /** Whether ranges may show effects from now until {@link #disableRanges}. */
-  boolean enableRanges() {
-    return shown.enableRanges();
-  }
-
-  /** Has the slot's own count stand for all that the ranges have shown. */
-  void disableRanges() {
-    // In this order: a copy that is put back after the check lacks the raised count.
-    shown.disableRanges();
-    boolean unused = rangesAreIntact();
-  }
-
-  /** Sets entries aside, unless so many are in use that the limit is near. */
-  @Nullable EntryRange reserve() {
-    int first = used.length();
-    if (first > SlotLayout.MAX_OPEN_TICKETS / 2) {
-      return null;
-    }
-    makeRoom(first + EntryRange.LENGTH);
-    shown.beforeEntries();
-    EntryRange range = new EntryRange(memory, id, first, shown::invalidate);
-    ranges.add(range);
-    used.set(first, first + EntryRange.LENGTH);
-    usedCount += EntryRange.LENGTH;
-    write(SlotLayout.ENTRIES_USED, used.length());
-    shown.afterEntries();
-    if (!countsAllUsed()) {
-      shown.invalidate();
-    }
-    return range;
-  }
-
-  /** The range must be empty. */
-  void unreserve(EntryRange range) {
-    range.release();
-    ranges.remove(range);
-    used.clear(range.first, range.first + EntryRange.LENGTH);
-    usedCount -= EntryRange.LENGTH;
-    write(SlotLayout.ENTRIES_USED, used.length());
-  }
-
-  boolean hasRoomFor(int tickets) {
-    return usedCount + tickets <= SlotLayout.MAX_OPEN_TICKETS;
-  }
-
-  /** Makes the count in the length of the file exact again, so that a scan alone suffices. */
-  void makeExact() {
-    shown.makeExact();
   }
 
   /** Asks for a lease. Each serial may be used once, after reading the clock. */
@@ -167,10 +108,10 @@ public final class GuardSlot implements Entries {
     return CheckedWords.read(memory, SlotLayout.ANSWER_POSITION, id, CheckedWords.MAX_VALUE);
   }
 
-  @Override
-  public int[] show(List<Ticket> tickets) {
+  /** Shows tickets as open, and returns their entries. The caller reads the table afterwards. */
+  int[] show(List<Ticket> tickets) {
     makeRoom(usedCount + tickets.size());
-    shown.beforeEntries();
+    raiseShown();
     int[] entries = new int[tickets.size()];
     for (int i = 0, free = 0; i < entries.length; i++) {
       free = used.nextClearBit(free);
@@ -180,18 +121,32 @@ public final class GuardSlot implements Entries {
     }
     usedCount += entries.length;
     write(SlotLayout.ENTRIES_USED, used.length());
+    raiseShown();
     try {
-      shown.afterEntries();
+      lengthen.accept(SlotLayout.fileLength(shown));
     } catch (UncheckedIOException e) {
       hide(entries);
       throw e;
     }
     if (!countsAllUsed() || !SlotLayout.allShow(memory, id, entries)) {
-      shown.invalidate();
+      invalidate();
     }
     // Pairs with the fence in TableWriter.advance: one side always sees the other's write.
     VarHandle.fullFence();
     return entries;
+  }
+
+  /** Later effects must not make up for one that the slot has lost. */
+  private void raiseShown() {
+    if (!CheckedWords.replace(memory, SlotLayout.SHOWN, id, shown, shown + 1)) {
+      invalidate();
+    }
+    shown++;
+  }
+
+  /** Has the agent take the slot for damaged. */
+  private void invalidate() {
+    CheckedWords.put(memory, SlotLayout.SHOWN, 0);
   }
 
   private boolean countsAllUsed() {
@@ -218,8 +173,7 @@ public final class GuardSlot implements Entries {
     }
   }
 
-  @Override
-  public void hide(int[] entries) {
+  void hide(int[] entries) {
     for (int entry : entries) {
       used.clear(entry);
       SlotLayout.clearEntry(memory, id, entry);

@@ -8,8 +8,6 @@ import io.fenceline.guard.internal.linux.NativeBuffer;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 
 /** A POSIX timer on CLOCK_BOOTTIME that sends SIGKILL. It is created when first armed. */
 public final class KernelTimer implements KillTimer, AutoCloseable {
@@ -20,9 +18,7 @@ public final class KernelTimer implements KillTimer, AutoCloseable {
   private static final int SIGEVENT_SIGNAL = 8;
   private static final int ITIMERSPEC_VALUE = 16;
   private static final int NONE = -1;
-
-  /** It needs 32. The rest keeps two timers off one cache line. */
-  private static final int SETTING_BYTES = 128;
+  private static final int SETTING_BYTES = 32;
 
   /** Twice what freeing a GiB of small pages was measured to take. */
   private static final double EXIT_NANOS_PER_BYTE = 100e6 / (1 << 30);
@@ -31,7 +27,6 @@ public final class KernelTimer implements KillTimer, AutoCloseable {
 
   private final Clock clock;
   private final NativeBuffer setting = new NativeBuffer(SETTING_BYTES);
-  private final List<KernelTimer> others = new CopyOnWriteArrayList<>();
   private int id = NONE;
   private long exitNanos;
   private long measuredNanos = System.nanoTime() - MEASURE_EVERY_NANOS;
@@ -78,13 +73,6 @@ public final class KernelTimer implements KillTimer, AutoCloseable {
   }
 
   @Override
-  public KillTimer another() {
-    KernelTimer other = new KernelTimer(clock);
-    others.add(other);
-    return other;
-  }
-
-  @Override
   public synchronized long exitNanos() {
     long now = System.nanoTime();
     if (now - measuredNanos >= MEASURE_EVERY_NANOS) {
@@ -113,7 +101,6 @@ public final class KernelTimer implements KillTimer, AutoCloseable {
 
   @Override
   public void close() {
-    others.forEach(KernelTimer::close);
     if (id != NONE) {
       Linux.TIMER_DELETE.call(id, 0, 0, 0);
       id = NONE;

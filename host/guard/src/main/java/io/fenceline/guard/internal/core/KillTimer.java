@@ -7,9 +7,6 @@ public interface KillTimer {
 
   void disarm();
 
-  /** A timer that is set independently of this one, and lasts as long. */
-  KillTimer another();
-
   /**
    * How long the process would take to close its sockets if it were killed now. Any thread may ask.
    */

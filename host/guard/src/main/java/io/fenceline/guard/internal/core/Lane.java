@@ -5,27 +5,24 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Some open effects, with their entries and a kill timer. Callers hold its monitor. */
+/** A guard's open effects, with their entries and the kill timer. Callers hold its monitor. */
 final class Lane {
   private static final long UNARMED = Long.MAX_VALUE;
 
-  private final Entries entries;
+  private final GuardSlot slot;
   private final KillTimer timer;
   private final List<OpenEffect> open = new ArrayList<>();
   private int timed;
   private long armedForNanos = UNARMED;
 
-  /** Whether no more effects may begin in it. Only side lanes are ever shut. */
-  boolean shut;
-
-  Lane(Entries entries, KillTimer timer) {
-    this.entries = entries;
+  Lane(GuardSlot slot, KillTimer timer) {
+    this.slot = slot;
     this.timer = timer;
   }
 
   /** Shows the tickets and arms the timer. Returns whether that took a call to the timer. */
   boolean add(OpenEffect effect, List<Ticket> shown) {
-    effect.entries = entries.show(shown);
+    effect.entries = slot.show(shown);
     effect.index = open.size();
     open.add(effect);
     if (!effect.direct) {
@@ -75,7 +72,7 @@ final class Lane {
       open.set(effect.index, last);
     }
     effect.index = -1;
-    entries.hide(effect.entries);
+    slot.hide(effect.entries);
   }
 
   /** For {@code assert}, after each wake-up of the guard. */
@@ -105,13 +102,5 @@ final class Lane {
 
   boolean holdsAny(Predicate<OpenEffect> test) {
     return open.stream().anyMatch(test);
-  }
-
-  boolean hasRoomFor(int tickets) {
-    return !shut && (!(entries instanceof EntryRange range) || range.hasRoomFor(tickets));
-  }
-
-  Entries entries() {
-    return entries;
   }
 }

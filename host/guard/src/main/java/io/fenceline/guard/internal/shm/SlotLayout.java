@@ -111,8 +111,8 @@ public final class SlotLayout {
   }
 
   /** The length of a slot's file that records that count of shown effects. */
-  public static long fileLength(long shown, boolean exact) {
-    return MAPPED_BYTES + 2 * shown + (exact ? 1 : 0);
+  public static long fileLength(long shown) {
+    return MAPPED_BYTES + 2 * shown + 1;
   }
 
   /** The least that a slot's own count must be, given its file's length. */
@@ -120,7 +120,10 @@ public final class SlotLayout {
     return (length - MAPPED_BYTES) / 2;
   }
 
-  /** Whether that length covers every effect that has passed its check. */
+  /**
+   * Whether that length covers every effect that has passed its check. The format lets a guard say
+   * that it does not, as a busy one of release 0.2.0 does.
+   */
   public static boolean isExact(long length) {
     return (length - MAPPED_BYTES) % 2 == 1;
   }

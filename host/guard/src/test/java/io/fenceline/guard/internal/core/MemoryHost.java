@@ -34,7 +34,6 @@ final class MemoryHost implements Clock, KillTimer {
   final Table table = writer.table();
   final GuardCore guard;
   final AgentSlot slot;
-  final List<AtomicLong> otherTimers = new ArrayList<>();
 
   long nowNanos = 1_000 * MILLIS;
   long killAtNanos = UNARMED;
@@ -116,29 +115,6 @@ final class MemoryHost implements Clock, KillTimer {
   @Override
   public long exitNanos() {
     return exitNanos;
-  }
-
-  @Override
-  public KillTimer another() {
-    AtomicLong killAt = new AtomicLong(UNARMED);
-    otherTimers.add(killAt);
-    return new KillTimer() {
-      @Override
-      public void arm(long deadlineNanos) {
-        killAt.set(deadlineNanos);
-        onArm.run();
-      }
-
-      @Override
-      public void disarm() {
-        killAt.set(UNARMED);
-      }
-
-      @Override
-      public KillTimer another() {
-        return MemoryHost.this.another();
-      }
-    };
   }
 
   @Override

@@ -130,8 +130,8 @@ final class EventRecorder {
           throw new IllegalArgumentException(
               "event " + next.getNumber() + " is of an unknown kind");
     }
-    if (next.getEntryVersion() > 1 && era().format() < Key.FORMAT) {
-      replace(era().inFormat(Key.FORMAT));
+    if (era().format() < next.getEntryVersion()) {
+      replace(era().inFormat(next.getEntryVersion()));
     }
     event++;
   }

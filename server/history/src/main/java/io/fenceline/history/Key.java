@@ -9,8 +9,8 @@ import java.util.Arrays;
  * @param group a tile's level or a bucket of the index; otherwise 0
  */
 record Key(int era, Kind kind, int group, long number) {
-  /** Format 2 only adds to what a record can say, so the same code reads both. */
-  static final int FORMAT = 2;
+  /** Each format only adds to what a record can say, so the same code reads them all. */
+  static final int FORMAT = 3;
 
   /** The one record outside the eras, which count from 1. */
   static final Key SAVED_STATE = of(0, Kind.HEADER, 0);

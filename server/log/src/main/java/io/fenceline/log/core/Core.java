@@ -141,7 +141,7 @@ public final class Core {
   }
 
   public void leading(long term) {
-    if (ledger.founded() && !ledger.isUpgraded()) {
+    if (ledger.founded() && ledger.entryVersion() < Ledger.FORMAT_VERSION) {
       election = new Election(term, clock.bootNanos());
     } else {
       lead(term);

@@ -39,14 +39,15 @@ import org.jspecify.annotations.Nullable;
 public final class Ledger {
   public static final String WITHDRAWN = "withdrawn/";
 
-  /** Of the log's entries and the messages between log nodes. Entries of version 1 still apply. */
-  public static final int FORMAT_VERSION = 2;
+  /** Of the log's entries and the messages between log nodes. Earlier entries still apply. */
+  public static final int FORMAT_VERSION = 3;
 
   /**
    * Of the stored rows. Version 1 becomes 2 as it is opened. Log entries of version 1 need rows of
-   * version 2, so these stay, even in an empty store, until the first later entry.
+   * version 2, so these stay, even in an empty store, until the first later entry. From then on the
+   * rows' version is one above that of the latest entries.
    */
-  private static final int ROWS_VERSION = 3;
+  private static final int ROWS_VERSION = FORMAT_VERSION + 1;
 
   /**
    * How much is remembered.
@@ -100,7 +101,7 @@ public final class Ledger {
     this.rows = new Rows(store);
     this.history = history;
     rows.scan(Rows.HEAD, HeadRow.parser(), head::mergeFrom);
-    if (head.getVersion() > 2) {
+    if (head.getVersion() > ROWS_VERSION) {
       checkVersion("the snapshot", head.getVersion(), ROWS_VERSION);
     }
     cells = new StoredCells(rows, head, stamps);
@@ -169,8 +170,14 @@ public final class Ledger {
     // The seals that complete a backup are in no log, and have index 0.
     checkState(index == 0 || !holds(index), "entry %s would be applied twice", index);
     if (entry.getVersion() != 1 || (isUpgraded() && entry.hasRequest())) {
-      checkVersion("a log entry", entry.getVersion(), FORMAT_VERSION);
-      upgrade();
+      if (entry.getVersion() != 2) {
+        checkVersion("a log entry", entry.getVersion(), FORMAT_VERSION);
+      }
+      upgradeFromVersion2();
+      if (entry.getVersion() > entryVersion()) {
+        head.setVersion(entry.getVersion() + 1);
+        commit(head.getAppliedIndex());
+      }
     }
     Answer.Builder answer = Answer.newBuilder();
     switch (entry.getKindCase()) {
@@ -310,13 +317,18 @@ public final class Ledger {
     return settings().containsKey(WITHDRAWN + credential);
   }
 
-  /** Whether an entry of this release's version has been applied. */
+  /** The highest version among the entries that have been applied. */
+  public int entryVersion() {
+    return head.getVersion() - 1;
+  }
+
+  /** Whether the rows have left the form that entries of version 1 need. */
   public boolean isUpgraded() {
-    return head.getVersion() == ROWS_VERSION;
+    return entryVersion() > 1;
   }
 
   /** Its rows are written by themselves, since the entry at hand may read them. */
-  private void upgrade() {
+  private void upgradeFromVersion2() {
     if (isUpgraded()) {
       return;
     }
@@ -329,7 +341,7 @@ public final class Ledger {
     int restores = head.getEpochFloor() / EPOCHS_SKIPPED_BY_RESTORE;
     long byLast = restores > 0 ? positionsSkipped(cluster()) : 0;
     long before = restores > 1 ? positionsSkipped(head.getFounded().getRestoredCluster()) : 0;
-    head.setVersion(ROWS_VERSION).setSkippedPositions(byLast + before);
+    head.setVersion(3).setSkippedPositions(byLast + before);
     commit(head.getAppliedIndex());
   }
 
@@ -447,7 +459,7 @@ public final class Ledger {
 
   private void emit(Event.Builder event) {
     head.setEvent(head.getEvent() + 1);
-    event.setNumber(head.getEvent()).setEntryVersion(isUpgraded() ? FORMAT_VERSION : 1);
+    event.setNumber(head.getEvent()).setEntryVersion(entryVersion());
     history.accept(event.build());
   }
 

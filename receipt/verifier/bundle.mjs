@@ -1,7 +1,7 @@
 // Verifies a bundle, as docs/receipt-format.md describes.
 import { createHash } from 'node:crypto';
 import { gunzipSync } from 'node:zlib';
-import { base64, check, micros, moment, only, parseStrictly, same, sha256, text, u64, u8 } from './encodings.mjs';
+import { base64, check, micros, moment, only, optionalTime, parseStrictly, same, sha256, text, u64 } from './encodings.mjs';
 import { declarationsHash, memberBytes, registryLeaf, revokeLeaf, sealLeaf, statementFields } from './leaves.mjs';
 import { checkConsistency, checkLeaf, checkLeaves, leafHash } from './merkle.mjs';
 import { summarize } from './summary.mjs';
@@ -27,7 +27,7 @@ function read(file) {
     const entries = Object.entries(parseStrictly(bytes.subarray(start, end)));
     check(entries.length === 1, 'a line has one key');
     const [[kind, value]] = entries;
-    if (start === 0) check(value.format === 1, `this is bundle format ${value.format}, and only format 1 is known`);
+    if (start === 0) check([1, 2].includes(value.format), `this is bundle format ${value.format}, and only formats 1 to 2 are known`);
     start = end + 1;
     const isStatement = kind === 'seal' || kind === 'roll_call';
     check(isStatement || !listsAreNew, 'a seal or a roll call must follow exceptions');
@@ -51,10 +51,8 @@ function manifestFields(manifest) {
   const { selection } = manifest;
   only(selection, '', 'case from until');
   check(selection.case !== '', 'the case is empty');
-  const optional = (/** @type {string | undefined} */ time) =>
-    time === undefined ? [u8(0)] : [u8(1), moment({ earliest: time, latest: time }).subarray(0, 8)];
   return [
-    text(selection.case ?? ''), ...optional(selection.from), ...optional(selection.until),
+    text(selection.case ?? ''), ...optionalTime(selection.from), ...optionalTime(selection.until),
     u64(manifest.through), text(manifest.requester), moment(manifest.at), base64(manifest.contents, 32),
   ];
 }
@@ -122,7 +120,7 @@ function addStatements(parts, add) {
   const listed = [...parts.seal, ...parts.roll_call].reduce((n, s) => n + s.lists.components.length + s.lists.tables.length, 0);
   check(listed <= MAX_EXCEPTIONS, 'its seals and roll calls list too many exceptions');
   for (const { line, lists } of parts.seal) {
-    only(line, 'leaf first last at', 'blocked_at_host restored');
+    only(line, 'leaf first last at', 'blocked_at_host restored open_work');
     const { leaf, ...seal } = line;
     add(leaf, leafHash(...sealLeaf({ ...seal, fenced: lists.components, expired_tables: lists.tables })));
   }
@@ -140,6 +138,7 @@ export function verifyBundle(file, trust, kept) {
   const parts = read(file);
   const [header] = parts.bundle;
   only(header, 'format manifest manifest_leaf checkpoint endorsement', 'consistency');
+  check(header.format === (parts.seal.some((seal) => 'open_work' in seal) ? 2 : 1), 'its format was changed');
   const { manifest } = header;
   const log = openLog(header, trust);
   checkLeaf(log, header.manifest_leaf, [1, 'M', manifestFields(manifest)], 'the manifest');

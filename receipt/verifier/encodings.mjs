@@ -39,13 +39,20 @@ export function micros(time) {
   return BigInt(Date.parse(millis)) * 1000n + BigInt(time.slice(23, 26));
 }
 
+/** @param {string} value */
+export function time(value) {
+  const bytes = Buffer.alloc(8);
+  bytes.writeBigInt64BE(micros(value));
+  return bytes;
+}
+
+/** @param {string | undefined} value */
+export const optionalTime = (value) => (value === undefined ? [u8(0)] : [u8(1), time(value)]);
+
 /** @param {{earliest: string, latest: string}} value */
 export function moment(value) {
   only(value, 'earliest latest');
-  const bytes = Buffer.alloc(16);
-  bytes.writeBigInt64BE(micros(value.earliest), 0);
-  bytes.writeBigInt64BE(micros(value.latest), 8);
-  return bytes;
+  return Buffer.concat([time(value.earliest), time(value.latest)]);
 }
 
 /** @param {object} value @param {string} keys @param {string} [optional] keys that it may have too */

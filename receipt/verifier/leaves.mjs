@@ -1,6 +1,6 @@
 // The fields of each kind of leaf that receipts and bundles share.
 import { createHash } from 'node:crypto';
-import { base64, check, moment, only, same, sha256, text, u32, u64, u8 } from './encodings.mjs';
+import { base64, check, moment, only, optionalTime, same, sha256, text, time, u32, u64, u8 } from './encodings.mjs';
 
 /** @import {Leaf} from './merkle.mjs' */
 
@@ -79,11 +79,21 @@ export function statementFields(range, fences, tables) {
   ];
 }
 
+/** @param {any} work */
+function workFields(work) {
+  only(work, 'component stopped_by', 'killed_by');
+  return [u32(work.component), time(work.stopped_by), ...optionalTime(work.killed_by)];
+}
+
 /** @param {any} seal @returns {Leaf} */
 export function sealLeaf(seal) {
   const set = SEAL_FLAGS.filter((flag) => seal[flag] === true);
-  only(seal, ['first last at fenced expired_tables', ...set].join(' '));
+  only(seal, ['first last at fenced expired_tables', ...set].join(' '), 'open_work');
   const fields = statementFields(seal, seal.fenced, seal.expired_tables);
   const flags = set.reduce((sum, flag) => sum + 2 ** SEAL_FLAGS.indexOf(flag), 0);
+  if ('open_work' in seal) {
+    check(seal.open_work.length > 0, 'open_work is empty');
+    return [3, 'S', [...fields, u8(flags), u32(seal.open_work.length), ...seal.open_work.flatMap(workFields)]];
+  }
   return flags === 0 ? [1, 'S', fields] : [2, 'S', [...fields, u8(flags)]];
 }

@@ -54,6 +54,16 @@ function checkOutcomes(r, seal) {
   same(r.expired_hosts, found.hosts, 'expired_hosts');
 }
 
+/** @param {any} r @param {any[]} work the seal's @returns {string} what it proves */
+function checkOpenWork(r, work) {
+  const members = new Map(r.components.map((/** @type {any} */ { number, name, kind, owner, host, table, enforcement }) =>
+    [number, { number, name, kind, owner, host, table, enforcement }]));
+  const named = work.filter((w) => members.has(w.component)).map((w) => ({ ...w, component: members.get(w.component) }));
+  same(r.open_work, named.length ? named.slice(0, LIST_LIMIT) : undefined, 'open_work');
+  const killed = named.filter((w) => w.killed_by).length;
+  return (named.length ? `; had work open: ${named.length}` : '') + (killed ? `; killed: ${killed}` : '');
+}
+
 /** @param {Buffer} bytes @param {any} r a verified receipt @param {Trust} trust @returns {string} */
 function verifyRollCall(bytes, r, trust) {
   const call = parseStrictly(bytes);
@@ -84,11 +94,11 @@ function checkAbsent(r, declared) {
 /** @param {string} file its name @param {Buffer} bytes @param {Trust} trust @returns {string} what was proven */
 export function verifyReceipt(file, bytes, trust) {
   const r = parseStrictly(bytes);
-  check([1, 2].includes(r.format), `this is receipt format ${r.format}, and only formats 1 to 2 are known`);
+  check([1, 2, 3].includes(r.format), `this is receipt format ${r.format}, and only formats 1 to 3 are known`);
   check(r.state === 'complete' && r.proof, 'only the full form of a complete receipt has a proof');
   only(r, 'format cluster id state target epoch known requester requested accepted bound_millis ' +
     'last_stale completed registry_version counts fenced expired_hosts components proof',
-    'ended case restored absent');
+    'ended case restored absent open_work');
   const { proof } = r;
   only(proof, 'salt seal revoke_leaf registry_leaf seal_leaf checkpoint endorsement', 'declared');
   check(!('declared' in proof) || proof.declared.length > 0, 'declared is empty');
@@ -102,6 +112,7 @@ export function verifyReceipt(file, bytes, trust) {
   check(r.format === Math.max(revoke[0], registry[0], seal[0]), 'format was changed');
   check(proof.seal.first <= r.id && r.id <= proof.seal.last, 'the seal is for other revokes');
   checkOutcomes(r, proof.seal);
+  const work = checkOpenWork(r, proof.seal.open_work ?? []);
   same(r.completed, proof.seal.at, 'completed');
   check(r.restored === proof.seal.restored, 'restored was changed');
   const sealed = micros(r.completed.latest);
@@ -113,5 +124,5 @@ export function verifyReceipt(file, bytes, trust) {
   const absent = lacking ? `; declared components absent: ${lacking}` : '';
   const beside = rollCallOf(file);
   const called = existsSync(beside) ? verifyRollCall(readFileSync(beside), r, trust) : '';
-  return `receipt ${r.id}: all ${r.counts.total} components stopped by ${r.last_stale}${called}${ended}${restored}${absent}; signed by ${log.signers}`;
+  return `receipt ${r.id}: all ${r.counts.total} components stopped by ${r.last_stale}${called}${work}${ended}${restored}${absent}; signed by ${log.signers}`;
 }

@@ -12,7 +12,14 @@ import org.jspecify.annotations.Nullable;
  * @param hashes the {@link MultiProof} of the evidence, in base64
  */
 public record Bundle(Header header, BundleSummary summary, Evidence evidence, List<String> hashes) {
-  public static final int FORMAT = 1;
+  /** The newest format. A bundle has the least one that can hold its evidence. */
+  public static final int FORMAT = 2;
+
+  public static int formatOf(Evidence evidence) {
+    return evidence.seals().stream().allMatch(seal -> seal.statement().openWork().isEmpty())
+        ? 1
+        : 2;
+  }
 
   /**
    * Ties the bundle to the cluster's key.
@@ -43,7 +50,7 @@ public record Bundle(Header header, BundleSummary summary, Evidence evidence, Li
   public Bundle with(Checkpoint.Signed signed, @Nullable ConsistencyProof consistency) {
     Header next =
         new Header(
-            FORMAT,
+            header.format(),
             header.manifest(),
             header.manifestLeaf(),
             signed.checkpoint(),

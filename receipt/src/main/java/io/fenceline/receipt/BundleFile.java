@@ -137,8 +137,12 @@ public final class BundleFile {
         JsonNode format = line == null ? null : line.at("/bundle/format");
         require(format != null && format.isInt(), "it has no format number");
         require(
-            line != null && line.at("/bundle/format").intValue() == Bundle.FORMAT,
-            "this is bundle format " + format + ", and only format " + Bundle.FORMAT + " is known");
+            format != null && format.intValue() >= 1 && format.intValue() <= Bundle.FORMAT,
+            "this is bundle format "
+                + format
+                + ", and only formats 1 to "
+                + Bundle.FORMAT
+                + " are known");
         Bundle.Header header = take("bundle", Bundle.Header.class);
         BundleSummary summary = take("summary", BundleSummary.class);
         Evidence evidence =
@@ -150,6 +154,7 @@ public final class BundleFile {
         List<String> hashes =
             all("hashes", String[].class).stream().flatMap(Arrays::stream).toList();
         require(line == null, "it is of an unknown kind, or out of order");
+        require(header.format() == Bundle.formatOf(evidence), "its format was changed");
         return new Bundle(header, summary, evidence, hashes);
       } catch (IllegalArgumentException e) {
         throw new IllegalArgumentException(

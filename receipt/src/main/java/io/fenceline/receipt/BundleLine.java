@@ -31,11 +31,18 @@ final class BundleLine {
       long last,
       Moment at,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean blockedAtHost,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean restored) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean restored,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Seal.Work> openWork) {
     static Sealed of(Evidence.Logged<Seal> logged) {
       Seal s = logged.statement();
       return new Sealed(
-          logged.leaf(), s.first(), s.last(), s.at(), s.blockedAtHost(), s.restored() != null);
+          logged.leaf(),
+          s.first(),
+          s.last(),
+          s.at(),
+          s.blockedAtHost(),
+          s.restored() != null,
+          s.openWork());
     }
 
     Sealed {
@@ -45,7 +52,15 @@ final class BundleLine {
     Evidence.Logged<Seal> with(Exceptions lists) {
       return new Evidence.Logged<>(
           leaf,
-          new Seal(first, last, at, lists.components(), lists.tables(), blockedAtHost, restored));
+          new Seal(
+              first,
+              last,
+              at,
+              lists.components(),
+              lists.tables(),
+              blockedAtHost,
+              restored,
+              openWork));
     }
   }
 

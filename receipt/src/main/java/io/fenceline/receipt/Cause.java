@@ -16,7 +16,7 @@ public enum Cause {
   /** Every lease that lacked the revoke has run out. */
   @JsonProperty("lease_expired")
   LEASE_EXPIRED(4),
-  /** Not asked: its host's table holds the new epoch, and it has nothing open on the grant. */
+  /** Not asked: its host's table holds the new epoch, and it has nothing left open on the grant. */
   @JsonProperty("blocked_at_host")
   BLOCKED_AT_HOST(5);
 

@@ -42,7 +42,16 @@ public final class Leaves {
   public static byte[] seal(Seal seal) {
     Leaves leaf = start(seal.format(), 'S').u64(seal.first()).u64(seal.last()).moment(seal.at());
     leaf.exceptions(seal.fenced(), seal.expiredTables());
-    return (seal.format() == 1 ? leaf : leaf.u8(seal.flags())).leafHash();
+    if (seal.format() >= 2) {
+      leaf.u8(seal.flags());
+    }
+    if (seal.format() >= 3) {
+      leaf.u32(seal.openWork().size());
+      for (Seal.Work work : seal.openWork()) {
+        leaf.u32(work.component()).u64(Moment.micros(work.stoppedBy())).optional(work.killedBy());
+      }
+    }
+    return leaf.leafHash();
   }
 
   /** The leaf hash of a roll call. */
@@ -61,7 +70,7 @@ public final class Leaves {
   /** The leaf hash of a bundle's manifest. */
   public static byte[] manifest(Manifest manifest) {
     Manifest.Selection of = manifest.selection();
-    return start(Bundle.FORMAT, 'M')
+    return start(1, 'M')
         .text(requireNonNullElse(of.caseReference(), ""))
         .optional(of.from())
         .optional(of.until())

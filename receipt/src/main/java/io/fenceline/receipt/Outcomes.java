@@ -25,13 +25,15 @@ public record Outcomes(
     Set<Integer> pending,
     Set<Integer> expiredTables,
     Set<Integer> pendingTables,
-    boolean othersBlocked) {
+    boolean othersBlocked,
+    List<Seal.Work> openWork) {
   /** What the compact form says about the components, and the least format that can say it. */
   public record Summary(
       int format,
       Counts counts,
       List<Component> fenced,
       List<ExpiredHost> expiredHosts,
+      List<OpenWork> openWork,
       @Nullable Absent absent) {
     /** Nothing is known yet about any of its components. */
     public static Summary allPending(Roster roster) {
@@ -41,13 +43,16 @@ public record Outcomes(
           new Counts(total, 0, 0, total, 0),
           List.of(),
           List.of(),
+          List.of(),
           roster.absent());
     }
   }
 
   /** What a seal says about one of its revokes. */
   public static Outcomes of(Roster roster, Seal seal, long id) {
-    return of(roster, seal.fenced(), seal.expiredTables(), seal.blockedAtHost(), id);
+    Outcomes o = of(roster, seal.fenced(), seal.expiredTables(), seal.blockedAtHost(), id);
+    return new Outcomes(
+        roster, o.fenced, Set.of(), o.expiredTables, Set.of(), o.othersBlocked, seal.openWork());
   }
 
   /** What a roll call says about one of its revokes. Those who confirmed it have acknowledged. */
@@ -63,7 +68,8 @@ public record Outcomes(
         fenced.put(fence.component(), fence.cause());
       }
     }
-    return new Outcomes(roster, fenced, Set.of(), new HashSet<>(tables), Set.of(), blocked);
+    return new Outcomes(
+        roster, fenced, Set.of(), new HashSet<>(tables), Set.of(), blocked, List.of());
   }
 
   /** Every component, in order of number. */
@@ -94,10 +100,11 @@ public record Outcomes(
     int others = roster.size() - stopped - awaited;
     int blocked = othersBlocked ? others : 0;
     return new Summary(
-        othersBlocked ? 2 : roster.format(),
+        !openWork.isEmpty() ? 3 : othersBlocked ? 2 : roster.format(),
         new Counts(roster.size(), others - blocked, stopped + blocked, awaited, blocked),
         limited(named, Receipt.LIST_LIMIT),
         limited(hosts, Receipt.HOST_LIMIT),
+        OpenWork.of(roster, openWork).limit(Receipt.LIST_LIMIT).toList(),
         roster.absent());
   }
 

@@ -1,7 +1,9 @@
 package io.fenceline.receipt;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
 import java.util.List;
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * @param fenced the components fenced one by one, and not blocked at their hosts, up to {@link
  *     #LIST_LIMIT}
  * @param expiredHosts the hosts fenced as a whole, up to {@link #HOST_LIMIT}
+ * @param openWork the components whose work the receipt waited for, up to {@link #LIST_LIMIT}. The
+ *     JSON leaves it out if it is empty. Receipts from before release 0.3.0 never have any.
  * @param absent the declared components that were not registered, if there were any
  * @param components every component of the registry version, in order of number
  */
@@ -51,10 +55,11 @@ public record Receipt(
     Counts counts,
     List<Component> fenced,
     List<ExpiredHost> expiredHosts,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<OpenWork> openWork,
     @Nullable Absent absent,
     @Nullable List<Component> components,
     @Nullable Proof proof) {
-  public static final int FORMAT = 2;
+  public static final int FORMAT = 3;
 
   /** Keeps the compact form small when thousands are fenced. The counts are always whole. */
   public static final int LIST_LIMIT = 256;
@@ -82,6 +87,7 @@ public record Receipt(
     requireNonNull(counts, "counts is missing");
     fenced = List.copyOf(requireNonNull(fenced, "fenced is missing"));
     expiredHosts = List.copyOf(requireNonNull(expiredHosts, "expired_hosts is missing"));
+    openWork = List.copyOf(requireNonNullElse(openWork, List.of()));
     components = components == null ? null : List.copyOf(components);
   }
 
@@ -109,7 +115,7 @@ public record Receipt(
       @Nullable Boolean restored,
       Outcomes.Summary summary) {
     return new Receipt(
-        restored == null ? Math.max(revoke.format(), summary.format()) : FORMAT,
+        Math.max(restored == null ? revoke.format() : 2, summary.format()),
         revoke.cluster(),
         revoke.id(),
         completed == null ? State.PENDING : State.COMPLETE,
@@ -129,6 +135,7 @@ public record Receipt(
         summary.counts(),
         summary.fenced(),
         summary.expiredHosts(),
+        summary.openWork(),
         summary.absent(),
         null,
         null);
@@ -177,6 +184,7 @@ public record Receipt(
         counts,
         fenced,
         expiredHosts,
+        openWork,
         absent,
         components,
         proof);

@@ -47,6 +47,11 @@ public final class Roster {
     this.size = size;
   }
 
+  /** The registry version that a full receipt lists. */
+  static Roster of(List<Component> components) {
+    return EMPTY.with(components.stream().map(Component::member).toList(), List.of());
+  }
+
   /** This roster with some members added, and then some removed. */
   public Roster with(Collection<Member> joined, Collection<Integer> left) {
     Map<Integer, Map<Integer, Member>> touched = new HashMap<>();

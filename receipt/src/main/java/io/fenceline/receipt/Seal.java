@@ -1,8 +1,10 @@
 package io.fenceline.receipt;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param blockedAtHost which of the two holds for the others. The JSON leaves it out if false.
  * @param restored true if a restored cluster made it for revokes that its backup had pending, and
  *     otherwise absent
+ * @param openWork the components that its revokes waited for, in order of number. The JSON leaves
+ *     it out if it is empty.
  */
 @Json
 public record Seal(
@@ -25,7 +29,16 @@ public record Seal(
     List<Fence> fenced,
     List<Integer> expiredTables,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean blockedAtHost,
-    @Nullable Boolean restored) {
+    @Nullable Boolean restored,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Work> openWork) {
+  /** An {@link OpenWork} with the component's number. */
+  @Json
+  public record Work(int component, @Time Instant stoppedBy, @Time @Nullable Instant killedBy) {
+    public Work {
+      requireNonNull(stoppedBy, "stopped_by is missing");
+    }
+  }
+
   /** The component is fenced for those of the seal's revokes whose id is above {@code after}. */
   @Json
   public record Fence(int component, long after, Cause cause) {
@@ -39,6 +52,7 @@ public record Seal(
     fenced = List.copyOf(requireNonNull(fenced, "fenced is missing"));
     expiredTables = List.copyOf(requireNonNull(expiredTables, "expired_tables is missing"));
     restored = Boolean.TRUE.equals(restored) ? true : null;
+    openWork = List.copyOf(requireNonNullElse(openWork, List.of()));
   }
 
   /** What version 2 of the leaf adds. A seal with none is of version 1. */
@@ -47,6 +61,6 @@ public record Seal(
   }
 
   int format() {
-    return flags() == 0 ? 1 : 2;
+    return !openWork.isEmpty() ? 3 : flags() == 0 ? 1 : 2;
   }
 }

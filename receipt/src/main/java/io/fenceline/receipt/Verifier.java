@@ -84,7 +84,7 @@ public final class Verifier {
               && call.first() <= receipt.id()
               && receipt.id() <= call.last(),
           "the roll call is for another receipt");
-      Roster roster = roster(requireNonNull(receipt.components(), "the receipt is not in full"));
+      Roster roster = Roster.of(requireNonNull(receipt.components(), "the receipt is not in full"));
       RollCall proven = RollCall.of(receipt.cluster(), receipt.id(), roster, call, proof);
       requireSame("", given, ReceiptJson.treeOf(proven));
       return proven;
@@ -125,7 +125,7 @@ public final class Verifier {
     Checkpoint log = openExactly(proof.signed());
     Revoke revoke = claimed.revoke();
     Roster roster =
-        roster(components).declaring(proof.declared() == null ? List.of() : proof.declared());
+        Roster.of(components).declaring(proof.declared() == null ? List.of() : proof.declared());
     Seal seal = proof.seal();
     byte[] salt = Encodings.fromBase64(proof.salt(), Leaves.SALT_BYTES, "the salt");
     requireLeaf(log, proof.revokeLeaf(), Leaves.revoke(revoke, salt), "the revoke as stated");
@@ -139,10 +139,6 @@ public final class Verifier {
         seal.first() <= revoke.id() && revoke.id() <= seal.last(), "the seal is for other revokes");
     Outcomes outcomes = Outcomes.of(roster, seal, revoke.id());
     return Receipt.sealed(revoke, seal, outcomes.summary()).with(outcomes.components(), proof);
-  }
-
-  private static Roster roster(List<Component> components) {
-    return Roster.EMPTY.with(components.stream().map(Component::member).toList(), List.of());
   }
 
   private Checkpoint open(Checkpoint.Signed signed) {

@@ -38,8 +38,11 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
                     : r.restored() == null ? "complete" : "closed after a restore",
                 r.endedNothing() ? ", but it ended no grant" : "",
                 r.absent() == null ? "" : "; declared components are absent"),
-        List.of(subject(r.target()) + effect(r), standing(r, call) + absence(r), NOT_DELETED),
-        List.of(facts(r), absent(r), hosts(r), silent(call), components(r)),
+        List.of(
+            subject(r.target()) + effect(r),
+            standing(r, call) + waited(r) + absence(r),
+            NOT_DELETED),
+        List.of(facts(r), absent(r), work(r), hosts(r), silent(call), components(r)),
         notes(r, call));
   }
 
@@ -99,6 +102,46 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
             time(r.lastStale()));
   }
 
+  private static String waited(Receipt r) {
+    List<OpenWork> work = openWork(r);
+    if (work.isEmpty()) {
+      return "";
+    }
+    boolean cut = r.proof() == null && work.size() == Receipt.LIST_LIMIT;
+    long killed = work.stream().filter(each -> each.killedBy() != null).count();
+    return " %s%s still had work open, which the receipt waited for%s."
+        .formatted(
+            cut ? "At least " : "",
+            number(work.size()),
+            killed == 0
+                ? ""
+                : "; %s %s killed".formatted(number(killed), killed == 1 ? "was" : "were"));
+  }
+
+  /** The full form has the seal, so there the list is whole. */
+  private static List<OpenWork> openWork(Receipt r) {
+    return r.components() == null || r.proof() == null
+        ? r.openWork()
+        : OpenWork.of(Roster.of(r.components()), r.proof().seal().openWork()).toList();
+  }
+
+  private static Table work(Receipt r) {
+    return new Table(
+        "Components that had work open",
+        List.of("name", "stopped by", "how", "owner", "host"),
+        openWork(r).stream()
+            .map(w ->
+                List.of(
+                    w.component().name(),
+                    time(w.stoppedBy()),
+                    w.killedBy() == null
+                        ? "its work ended"
+                        : "killed at its deadline, by " + time(w.killedBy()),
+                    w.component().owner(),
+                    w.component().host()))
+            .toList());
+  }
+
   private static String absence(Receipt r) {
     return r.absent() == null
         ? ""
@@ -113,8 +156,7 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
         && r.components() != null
         && r.proof() != null
         && r.proof().declared() != null) {
-      List<Member> members = r.components().stream().map(Component::member).toList();
-      absent = Roster.EMPTY.with(members, List.of()).declaring(r.proof().declared()).allAbsent();
+      absent = Roster.of(r.components()).declaring(r.proof().declared()).allAbsent();
     }
     List<List<String>> rows = new ArrayList<>();
     if (absent != null) {
@@ -198,7 +240,7 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
     }
     if (r.counts().acknowledged() > 0) {
       notes.add(
-          "Acknowledged: the component itself confirmed the revoke, and had no work open under it.");
+          "Acknowledged: the component itself confirmed the revoke, and by then had no work open under it.");
     }
     Stream.of(
             listed(r).map(Component::cause),
@@ -233,7 +275,7 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
       case BARRED ->
           "Barred: it did not answer in time, but it can start no work under this access.";
       case BLOCKED_AT_HOST ->
-          "Blocked at its host: it had no work open under this access, and its host lets it start none. This is the usual way to stop.";
+          "Blocked at its host: any work of it under this access had ended by the last stale moment, and its host lets it start no more. This is the usual way to stop.";
       case EXITED -> "Exited: its process had ended.";
       case RELEASED -> "Released: it had shut down its guard, and so can do no guarded work.";
       case LEASE_EXPIRED ->

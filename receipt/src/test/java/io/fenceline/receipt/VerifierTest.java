@@ -59,7 +59,7 @@ class VerifierTest {
     assertRefused(Example.edited(r -> r.put("note", 1)), "/note is no part of the format");
     assertRefused(Example.edited(r -> r.remove("requester")), "requester is missing");
     assertRefused(Example.edited(r -> r.remove("proof")), "only the full form");
-    assertRefused(Example.edited(r -> r.put("format", 3).put("new", 1)), "receipt format 3");
+    assertRefused(Example.edited(r -> r.put("format", 4).put("new", 1)), "receipt format 4");
     assertRefused(Example.edited(r -> r.put("format", 2)), "/format was changed");
     assertRefused(Example.edited(r -> r.put("format", 2).put("ended", 1)), "the revoke as stated");
     assertRefused(Example.edited(r -> r.put("\u001b[2J", 1)), "<U+001B>[2J");
@@ -111,7 +111,8 @@ class VerifierTest {
   private static byte[] signed(Signer signer, long sealed) {
     Revoke revoke = Example.receipt().revoke();
     byte[] salt = new byte[Leaves.SALT_BYTES];
-    Seal seal = new Seal(sealed, sealed, revoke.accepted(), List.of(), List.of(), false, null);
+    Seal seal =
+        new Seal(sealed, sealed, revoke.accepted(), List.of(), List.of(), false, null, List.of());
     Merkle.Subtrees tree =
         MerkleTest.treeOf(
             List.of(

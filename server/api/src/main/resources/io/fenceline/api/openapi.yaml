@@ -1002,7 +1002,7 @@ components:
         [format, cluster, id, state, target, epoch, known, requester, requested, accepted, bound_millis,
          last_stale, registry_version, counts, fenced, expired_hosts]
       properties:
-        format: { type: integer, enum: [1, 2] }
+        format: { type: integer, enum: [1, 2, 3] }
         cluster: { type: string }
         id: { $ref: "#/components/schemas/Id" }
         state: { type: string, enum: [pending, complete] }
@@ -1041,6 +1041,16 @@ components:
             type: object
             required: [host, table, components]
             properties: { host: { type: string }, table: { type: integer }, components: { type: integer } }
+        open_work:
+          description: The components whose open work the receipt waited for, up to 256. Absent if none.
+          type: array
+          items:
+            type: object
+            required: [component, stopped_by]
+            properties:
+              component: { type: object, description: A component without its outcome and cause. }
+              stopped_by: { type: string, format: date-time, description: "By then the work had ended, or its deadline had passed." }
+              killed_by: { type: string, format: date-time, description: Present if its process ended as the deadline came. }
         absent: { $ref: "#/components/schemas/Absent" }
         components: { type: array, items: { $ref: "#/components/schemas/Component" } }
         proof: { type: object, description: What `fenceline verify` checks. }

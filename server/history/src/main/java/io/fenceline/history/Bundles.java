@@ -34,7 +34,7 @@ record Bundles(HistoryView view) {
     }
     Bundle.Header header =
         new Bundle.Header(
-            Bundle.FORMAT,
+            Bundle.formatOf(evidence),
             manifest,
             receipts.inclusion(subtrees, leaf, Leaves.manifest(manifest)),
             signed.checkpoint(),

@@ -230,7 +230,8 @@ final class EventRecorder {
             exceptionsLeaf,
             exceptions,
             Events.partialFences(seal),
-            seal.getBlockedAtHost());
+            seal.getBlockedAtHost(),
+            Events.openWork(seal, at));
     addLeaf(Leaves.seal(stored.seal()), sink);
     sink.put(key(Key.Kind.SEAL, stored.last()), stored.pack());
     recent.seals.put(stored.last(), stored);

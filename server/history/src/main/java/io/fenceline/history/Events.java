@@ -117,6 +117,19 @@ final class Events {
         .toList();
   }
 
+  /** All of it had stopped by the seal's moment, whatever an earlier stamp allows for. */
+  static List<Seal.Work> openWork(io.fenceline.protocol.pb.Seal seal, Moment at) {
+    long latest = Moment.micros(at.latest());
+    return seal.getOpenWorkList().stream()
+        .map(w ->
+            new Seal.Work(
+                w.getComponent(),
+                Moment.instant(
+                    w.hasStoppedMicros() ? Math.min(w.getStoppedMicros(), latest) : latest),
+                w.hasKilledMicros() ? Moment.instant(Math.min(w.getKilledMicros(), latest)) : null))
+        .toList();
+  }
+
   static Outcomes outcomes(Roster roster, Progress progress) {
     NavigableMap<Integer, Cause> fenced = new TreeMap<>();
     Set<Integer> pending = new HashSet<>();
@@ -132,6 +145,6 @@ final class Events {
     Set<Integer> pendingTables = new HashSet<>(progress.getPendingTablesList());
     Set<Integer> expiredTables = new HashSet<>(progress.getExpiredTablesList());
     expiredTables.removeAll(pendingTables);
-    return new Outcomes(roster, fenced, pending, expiredTables, pendingTables, true);
+    return new Outcomes(roster, fenced, pending, expiredTables, pendingTables, true, List.of());
   }
 }

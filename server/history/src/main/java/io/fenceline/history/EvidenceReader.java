@@ -99,7 +99,7 @@ final class EvidenceReader {
   /** Thousands of seals in a row can list the same components, which are then kept once. */
   private Seal sharingLists(Seal seal) {
     Seal last = seals.isEmpty() ? null : seals.getLast().statement();
-    take(REVOKE_BYTES);
+    take(REVOKE_BYTES + (long) EXCEPTION_BYTES * seal.openWork().size());
     if (last == null
         || !last.fenced().equals(seal.fenced())
         || !last.expiredTables().equals(seal.expiredTables())) {
@@ -113,7 +113,8 @@ final class EvidenceReader {
         last.fenced(),
         last.expiredTables(),
         seal.blockedAtHost(),
-        seal.restored());
+        seal.restored(),
+        seal.openWork());
   }
 
   /** False if one is still to come. */

@@ -22,7 +22,8 @@ record StoredSeal(
     long setLeaf,
     ExceptionSet exceptions,
     List<Seal.Fence> partial,
-    boolean blockedAtHost) {
+    boolean blockedAtHost,
+    List<Seal.Work> openWork) {
   private static final int BLOCKED_AT_HOST = 1;
   private static final Comparator<Seal.Fence> ORDER =
       Comparator.comparingInt(Seal.Fence::component).thenComparingLong(Seal.Fence::after);
@@ -49,7 +50,24 @@ record StoredSeal(
         setLeaf,
         sets.apply(setLeaf),
         partial,
-        (flags & BLOCKED_AT_HOST) != 0);
+        (flags & BLOCKED_AT_HOST) != 0,
+        in.isAtEnd() ? List.of() : in.list(() -> unpackWork(in, Moment.micros(at.latest()))));
+  }
+
+  /** Its times are stored as distances from the seal's. */
+  private static Seal.Work unpackWork(Unpacker in, long atMicros) {
+    return new Seal.Work(
+        in.integer(),
+        Moment.instant(atMicros - in.number()),
+        in.flag() ? Moment.instant(atMicros - in.number()) : null);
+  }
+
+  private static void packWork(Seal.Work work, long atMicros, Packer out) {
+    out.number(work.component()).number(atMicros - Moment.micros(work.stoppedBy()));
+    out.flag(work.killedBy() != null);
+    if (work.killedBy() != null) {
+      out.number(atMicros - Moment.micros(work.killedBy()));
+    }
   }
 
   byte[] pack() {
@@ -58,8 +76,14 @@ record StoredSeal(
     out.list(
         partial, f -> out.number(f.component()).number(f.after() - first).number(f.cause().code()));
 
-    // A seal of version 1 has no flags, and replaying it must write the same record.
-    return (blockedAtHost ? out.number(BLOCKED_AT_HOST) : out).finish();
+    // Replaying a seal of an earlier version must write the same record as it did then.
+    if (blockedAtHost || !openWork.isEmpty()) {
+      out.number(blockedAtHost ? BLOCKED_AT_HOST : 0);
+    }
+    if (!openWork.isEmpty()) {
+      out.list(openWork, work -> packWork(work, Moment.micros(at.latest()), out));
+    }
+    return out.finish();
   }
 
   Seal seal() {
@@ -70,6 +94,7 @@ record StoredSeal(
         Stream.concat(exceptions.fences(), partial.stream()).sorted(ORDER).toList(),
         exceptions.expiredTables(),
         blockedAtHost,
-        exceptions.restored());
+        exceptions.restored(),
+        openWork);
   }
 }

@@ -1,5 +1,6 @@
 package io.fenceline.history;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -13,6 +14,7 @@ import io.fenceline.protocol.pb.Revoked;
 import io.fenceline.protocol.pb.RevokedItem;
 import io.fenceline.protocol.pb.Seal;
 import io.fenceline.protocol.pb.Sealed;
+import io.fenceline.protocol.pb.StoppedWork;
 import io.fenceline.receipt.Cause;
 import io.fenceline.receipt.Component;
 import io.fenceline.receipt.Member;
@@ -217,6 +219,12 @@ final class Script {
       assertThat(history.compact(fact.id())).contains(full.with(null, null));
       assertThat(full.isComplete()).isEqualTo(seals.containsKey(fact.id()));
       if (full.isComplete()) {
+        assertThat(full.openWork().stream().map(work -> work.component().number()))
+            .containsExactlyElementsOf(
+                requireNonNull(seals.get(fact.id())).getOpenWorkList().stream()
+                    .map(StoppedWork::getComponent)
+                    .filter(number -> fact.members().stream().anyMatch(m -> m.number() == number))
+                    .toList());
         assertThat(VERIFIER.verify(ReceiptJson.write(full))).isEqualTo(full);
       }
     }
@@ -251,6 +259,14 @@ final class Script {
             Math.max(1, components - random.nextInt(20)),
             Math.max(1, random.nextLong(seal.getFirst() - 1, seal.getLast() + 1)),
             Cause.EXITED));
+    if (seal.getLast() % 3 == 0) {
+      seal.addOpenWork(StoppedWork.newBuilder().setComponent(Math.max(1, components - 2)));
+      seal.addOpenWork(
+          StoppedWork.newBuilder()
+              .setComponent(components + 1)
+              .setStoppedMicros(nowMicros)
+              .setKilledMicros(nowMicros - 7));
+    }
     return random.nextInt(4) == 0 ? seal.addExpiredTables(1 + random.nextInt(5)) : seal;
   }
 

@@ -94,8 +94,8 @@ class SnapshotTest extends Nodes {
 
   @Test
   void anotherFormatIsRefusedByName() {
-    assertThatThrownBy(() -> EventRecorder.restore(new Packer().number(3).finish()))
-        .hasMessageContaining("history format 3");
+    assertThatThrownBy(() -> EventRecorder.restore(new Packer().number(4).finish()))
+        .hasMessageContaining("history format 4");
   }
 
   @Test

@@ -12,12 +12,14 @@ import io.fenceline.protocol.pb.Fenced;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.Join;
 import io.fenceline.protocol.pb.Laggard;
+import io.fenceline.protocol.pb.OpenWork;
 import io.fenceline.protocol.pb.Renew;
 import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.RollCall;
 import io.fenceline.protocol.pb.Roster;
 import io.fenceline.protocol.pb.SettingRequest;
+import io.fenceline.protocol.pb.StoppedWork;
 import io.fenceline.protocol.pb.Subscribe;
 import io.fenceline.protocol.pb.ToAgent;
 import java.util.List;
@@ -38,6 +40,28 @@ class SealsTest extends OnOneNode {
     report(b, 1);
     assertThat(node.sealOf(1).orElseThrow().getFencedList()).isEmpty();
     assertThat(node.sealOf(1).orElseThrow().getBlockedAtHost()).isTrue();
+  }
+
+  @Test
+  void aSealNamesOpenWorkForJustTheRevokesThatItHeld() {
+    var a = host("a", 1);
+    var b = host("b", 2);
+    node.revoke(LABS, NOTES, OTHER);
+    FromAgent.Builder message = report(3, roster(a).getVersion());
+    var work = OpenWork.newBuilder().setFirst(2).setLast(2);
+    message.getReportBuilder().addOpenWork(work.setComponent(1)).addOpenWork(work.setComponent(2));
+    long heardMicros = node.wallMicros();
+    a.say(message);
+    report(a, 3);
+    node.pass(1_000);
+    report(b, 3);
+
+    assertThat(node.sealOf(1).orElseThrow().getOpenWorkList()).isEmpty();
+    assertThat(node.sealOf(3).orElseThrow().getOpenWorkList()).isEmpty();
+    assertThat(node.sealOf(2).orElseThrow().getOpenWorkList())
+        .as("its own member only, and when that was first heard")
+        .containsExactly(
+            StoppedWork.newBuilder().setComponent(1).setStoppedMicros(heardMicros).build());
   }
 
   @Test

@@ -75,6 +75,7 @@ public final class AgentCore {
   private long choresAtNanos = LONG_AGO;
   private long subscribedNanos = LONG_AGO;
   private long catchUpTo;
+  private long sealedThrough;
   private int cellsToScrub;
   private String linkTrouble = "";
   private @Nullable Shutdown shutdown;
@@ -173,6 +174,7 @@ public final class AgentCore {
     } catch (IllegalArgumentException e) {
       throw new BadMessage(String.valueOf(e.getMessage()), false);
     }
+    sealedThrough = Math.max(sealedThrough, state.getSealedThrough());
     NodeState before = nodes.state(node);
     if (node == nodes.feeder() && (state.getTerm() != before.getTerm() || !before.getInTouch())) {
       askAgain();
@@ -373,7 +375,7 @@ public final class AgentCore {
   }
 
   private void report(boolean evenIfUnchanged, long now) {
-    Report report = guards.report(roster.getVersion());
+    Report report = guards.report(roster.getVersion(), sealedThrough);
     if (evenIfUnchanged || reportWanted || !report.equals(reported)) {
       reported = report;
       reportWanted = false;

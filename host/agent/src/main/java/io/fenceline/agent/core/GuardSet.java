@@ -16,20 +16,26 @@ import io.fenceline.protocol.pb.Enrolment;
 import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.Laggard;
 import io.fenceline.protocol.pb.Member;
+import io.fenceline.protocol.pb.OpenWork;
 import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.Roster;
 import io.fenceline.protocol.pb.Silence;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** All the guards of a host: it scans their slots, leases to them, and wakes those that it must. */
 final class GuardSet {
+  private static final Logger LOG = LoggerFactory.getLogger(GuardSet.class);
   private static final long MIN_POLL_NANOS = 100_000;
   private static final long MAX_POLL_NANOS = MILLIS;
   private static final long ASK_POLL_NANOS = 4 * MILLIS;
@@ -44,6 +50,9 @@ final class GuardSet {
 
   /** Keeps a report small, however many guards hold revokes back. */
   private static final int MAX_HELD_LISTED = 4_096;
+
+  /** More than a host can have guards, so that one revoke's work always fits. */
+  private static final int MAX_WORK_LISTED = 20_000;
 
   private final TableWriter table;
   private final Slots slots;
@@ -233,7 +242,10 @@ final class GuardSet {
         && guard.hasExited()
         && guard.hasEffectOlderThan(limits.nowNanos() - lease.terms().leaseNanos() * 4 / 5)) {
       deadlineKills++;
+      guard.work().killed(limits.nowNanos());
+      LOG.warn("The component {} was killed at the deadline of an open effect", guard.name());
     }
+    guard.recordStoppedWork(table.position(), limits);
   }
 
   private void plan(GuardState guard, long nowNanos) {
@@ -271,14 +283,23 @@ final class GuardSet {
   }
 
   /** The state of things at the last poll, without a sequence number. */
-  Report report(long rosterVersion) {
+  Report report(long rosterVersion, long sealedThrough) {
     long through = table.position();
     long acknowledged = through;
+    List<OpenWork> work = new ArrayList<>();
     for (GuardState guard : byId.values()) {
+      guard.work().addUnsealed(work, sealedThrough);
       through = Math.min(through, guard.reportableThrough());
       acknowledged = Math.min(acknowledged, guard.acknowledgedThrough(limits));
     }
+    if (work.size() > MAX_WORK_LISTED) {
+      // The report stops short of the work that it leaves out, until earlier receipts are complete.
+      work.sort(Comparator.comparingLong(OpenWork::getFirst));
+      through = Math.min(through, work.get(MAX_WORK_LISTED).getFirst() - 1);
+      work = work.subList(0, MAX_WORK_LISTED);
+    }
     Report.Builder report = Report.newBuilder().setThrough(through).setRosterVersion(rosterVersion);
+    report.addAllOpenWork(work);
     assert acknowledged <= table.position() && through <= table.position()
         : "reported beyond the table";
     int room = MAX_HELD_LISTED;

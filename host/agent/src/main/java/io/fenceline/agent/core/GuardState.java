@@ -4,6 +4,7 @@ import static io.fenceline.agent.core.Times.LONG_AGO;
 import static io.fenceline.agent.core.Times.MILLIS;
 import static io.fenceline.agent.core.Times.NEVER;
 
+import com.google.common.collect.RangeSet;
 import io.fenceline.agent.shm.AgentSlot;
 import io.fenceline.agent.shm.TableWriter;
 import io.fenceline.base.Clock;
@@ -27,6 +28,8 @@ final class GuardState {
   private static final long NOT_OFFERED = Long.MAX_VALUE;
 
   private final long id;
+  private final String name;
+  private final WorkRecord work = new WorkRecord();
   private final Holds holds = new Holds();
   private final OpenGrants openGrants = new OpenGrants();
   private final Wakeups wakeups = new Wakeups();
@@ -69,6 +72,7 @@ final class GuardState {
   GuardState(long id, Slots.@Nullable Found found, long agentStartNanos) {
     this.id = id;
     this.found = found;
+    name = found == null ? "" : found.slot().name();
     leaseAskedNanos = agentStartNanos;
   }
 
@@ -211,6 +215,22 @@ final class GuardState {
 
   boolean hasExited() {
     return gone == Cause.CAUSE_EXITED;
+  }
+
+  String name() {
+    return name;
+  }
+
+  WorkRecord work() {
+    return work;
+  }
+
+  /** Call after each poll. */
+  void recordStoppedWork(long position, Limits limits) {
+    RangeSet<Long> stopped = holds.takeStopped(position, limits.lapsedNanos());
+    if (stopped != null && member != null) {
+      work.stopped(member.getComponent(), stopped, limits.nowNanos());
+    }
   }
 
   /** Whether it has an effect open under a lease that was asked for by then. */
@@ -373,7 +393,10 @@ final class GuardState {
 
   /** Whether no request of this agent's can put it into a later roster than this one. */
   boolean canBeForgotten(long rosterVersion, Limits limits) {
-    return member == null && enrolledAtVersion < rosterVersion && isFinished(limits);
+    return member == null
+        && enrolledAtVersion < rosterVersion
+        && isFinished(limits)
+        && work.isEmpty();
   }
 
   void remove() {

@@ -1,5 +1,8 @@
 package io.fenceline.agent.core;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.fenceline.agent.shm.AgentSlot;
 import io.fenceline.guard.internal.shm.DamagedFileException;
 import io.fenceline.guard.internal.shm.SlotLayout;
@@ -101,6 +104,11 @@ final class Holds {
    */
   private int[] marks = {};
 
+  /** What {@link #takeStopped} has yet to see, and the lapse that it last allowed for. */
+  private final List<Hold> ended = new ArrayList<>();
+
+  private long takenLapsedNanos = Times.LONG_AGO;
+
   boolean isEmpty() {
     return holds.isEmpty();
   }
@@ -194,16 +202,35 @@ final class Holds {
       return;
     }
     List<Hold> open = new ArrayList<>(holds.size());
+    List<Hold> closed = new ArrayList<>();
     for (Hold hold : holds) {
-      if (hold.tickets.isOpen(slot, marks)) {
-        open.add(hold);
-      }
+      (hold.tickets.isOpen(slot, marks) ? open : closed).add(hold);
     }
     // Throws if the entries are free only because the slot has been put back.
     slot.shown();
+    ended.addAll(closed);
     holds.clear();
     holds.addAll(open);
     marks = holds.isEmpty() ? new int[0] : marks;
+  }
+
+  /** The revokes whose holds have ended or lapsed since the last call, or null if there is none. */
+  @Nullable RangeSet<Long> takeStopped(long position, long lapsedNanos) {
+    for (Hold hold : holds) {
+      if (hold.leaseAskedNanos <= lapsedNanos) {
+        ended.add(hold);
+      }
+    }
+    RangeSet<Long> stopped = null;
+    for (Hold hold : ended) {
+      if (hold.leaseAskedNanos > takenLapsedNanos) {
+        stopped = stopped == null ? TreeRangeSet.create() : stopped;
+        stopped.add(Range.closedOpen(hold.revoke, (hold.andLater ? position : hold.revoke) + 1));
+      }
+    }
+    ended.clear();
+    takenLapsedNanos = lapsedNanos;
+    return stopped;
   }
 
   /** The oldest lease that an open effect may depend on, given the guard's newest. */

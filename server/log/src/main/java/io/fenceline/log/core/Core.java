@@ -110,7 +110,7 @@ public final class Core {
     this.clock = setting.clock();
     this.ledger = ledger;
     long nowNanos = clock.bootNanos();
-    hosts = new HostStates(ledger, nowNanos);
+    hosts = new HostStates(ledger, setting.time(), nowNanos);
     clockId = setting.random().nextLong();
     clocks =
         new HostClockPoller(
@@ -326,6 +326,7 @@ public final class Core {
       }
     } else if (entry.hasSeals()) {
       stages.forgetBefore(ledger.firstOpen());
+      hosts.sealed();
     }
     return answer;
   }
@@ -395,7 +396,7 @@ public final class Core {
     FromAgent message = from.getMessage();
     HostState table = hosts.get(TableKey.of(from));
     if (message.hasReport() && table != null) {
-      table.reported(from.getIncarnation(), message.getReport());
+      hosts.reported(table, from.getIncarnation(), message.getReport());
     } else if (message.hasRenew() && table != null && leader != null) {
       leader.renew(table, from.getIncarnation(), message.getRenew());
     } else if ((message.hasJoin() || message.hasAmend()) && leader != null && ledger.founded()) {
@@ -473,6 +474,7 @@ public final class Core {
               .setCluster(ledger.cluster())
               .setLeaseMillis(ledger.terms().leaseMillis())
               .setPosition(ledger.position())
+              .setSealedThrough(ledger.firstOpen() - 1)
               .setInTouch(hasLeaderOfThisRelease())
               .setTerm(knownTerm);
       ledger.ticketKey().ifPresent(state::setTicketKey);

@@ -135,6 +135,10 @@ public final class Registry {
     announce(table, change);
   }
 
+  public boolean hasDeparted(int component) {
+    return departed.containsKey(component);
+  }
+
   /** Forgets departed components that no revoke from this position on lists. */
   void forgetDepartedBefore(long position) {
     for (var each = departed.entrySet().iterator(); each.hasNext(); ) {

@@ -156,14 +156,20 @@ public final class HostState {
    * Takes a report if it is the newest. One from a roster that this node has not applied yet is
    * dropped: it may be silent about a component that has departed without acknowledging.
    */
-  public void reported(int incarnation, Report next) {
+  boolean reported(int incarnation, Report next) {
     if (incarnation == row.getIncarnation()
         && next.getRosterVersion() <= row.getVersion()
         && (incarnation != reportIncarnation || next.getSequence() > report.getSequence())) {
       report = next;
       reportIncarnation = incarnation;
       derive();
+      return true;
     }
+    return false;
+  }
+
+  boolean hasMember(int component) {
+    return members.containsKey(component);
   }
 
   public long reportedThrough() {
@@ -221,6 +227,9 @@ public final class HostState {
     }
     for (Laggard laggard : laggards) {
       boolean held = laggard.getHeldList().contains(seal.getFirst());
+      if (held) {
+        seal.addOpenWorkBuilder().setComponent(laggard.getComponent());
+      }
       if (held || laggard.getBlockedThrough() < seal.getLast()) {
         seal.addFenced(
             Fenced.newBuilder()

@@ -4,6 +4,9 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.Registry.TableKey;
+import io.fenceline.protocol.pb.Moment;
+import io.fenceline.protocol.pb.OpenWork;
+import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.TableRow;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -11,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The state of each host in the registry. Every replica keeps it, so a new leader has it. */
@@ -33,8 +37,11 @@ public final class HostStates {
   /** A name has several generations after a reboot, or if it is misused. The newest is last. */
   private final ListMultimap<String, HostState> byName = ArrayListMultimap.create(0, 1);
 
-  public HostStates(Ledger ledger, long nowNanos) {
+  private final ReportedWork work;
+
+  public HostStates(Ledger ledger, Supplier<Moment> time, long nowNanos) {
     this.ledger = ledger;
+    work = new ReportedWork(time);
     ledger.registry().tables().forEach(host -> refresh(TableKey.of(host), nowNanos));
   }
 
@@ -49,6 +56,32 @@ public final class HostStates {
   /** The generations that have this one's host name, itself included. */
   public List<HostState> namesakes(HostState host) {
     return byName.get(host.row().getHost());
+  }
+
+  /**
+   * Takes an agent's report. It may name the open work of its members, also once they have left.
+   */
+  public void reported(HostState host, int incarnation, Report report) {
+    if (!host.reported(incarnation, report)) {
+      return;
+    }
+    for (OpenWork each : report.getOpenWorkList()) {
+      int component = each.getComponent();
+      if (each.getLast() >= ledger.firstOpen()
+          && each.getLast() < Long.MAX_VALUE
+          && (host.hasMember(component) || ledger.registry().hasDeparted(component))) {
+        work.add(each);
+      }
+    }
+  }
+
+  /** Follows a seal. */
+  public void sealed() {
+    work.forgetBefore(ledger.firstOpen());
+  }
+
+  ReportedWork work() {
+    return work;
   }
 
   /** Follows a change of the registry. */

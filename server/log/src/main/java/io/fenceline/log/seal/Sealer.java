@@ -58,6 +58,7 @@ public final class Sealer {
       }
     }
     candidates.remove(Range.atLeast(through + 1));
+    hosts.work().addCuts(Ledger.positions(first, through), cuts);
     return seals(candidates, cuts);
   }
 
@@ -88,7 +89,9 @@ public final class Sealer {
             Seal.newBuilder().setFirst(first).setLast(end - 1).setBlockedAtHost(true);
         hosts.all().forEach(host -> host.explain(seal));
         seal.addAllFenced(departures(ledger, first, end - 1));
-        exceptions += 1 + seal.getFencedCount() + seal.getExpiredTablesCount();
+        hosts.work().explain(seal);
+        exceptions +=
+            1 + seal.getFencedCount() + seal.getExpiredTablesCount() + seal.getOpenWorkCount();
         seals.add(seal.build());
         first = end;
       }

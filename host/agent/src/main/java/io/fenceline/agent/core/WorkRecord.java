@@ -1,0 +1,44 @@
+package io.fenceline.agent.core;
+
+import static io.fenceline.agent.core.Times.NEVER;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import io.fenceline.protocol.pb.OpenWork;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Which revokes one guard's effects have held, kept until their receipts are complete so that those
+ * can name the component. A hold may begin and end between two reports that reach the leader.
+ */
+final class WorkRecord {
+  private final List<OpenWork> entries = new ArrayList<>();
+  private long killedNanos = NEVER;
+
+  void killed(long nowNanos) {
+    killedNanos = nowNanos;
+  }
+
+  /** The effects that held these revokes have just ended, or run into their deadline. */
+  void stopped(int component, RangeSet<Long> revokes, long nowNanos) {
+    for (Range<Long> range : revokes.asRanges()) {
+      OpenWork.Builder work = OpenWork.newBuilder().setComponent(component);
+      if (killedNanos != NEVER) {
+        work.setKilledEarlierNanos(nowNanos - killedNanos);
+      }
+      entries.add(work.setFirst(range.lowerEndpoint()).setLast(range.upperEndpoint() - 1).build());
+    }
+  }
+
+  boolean isEmpty() {
+    return entries.isEmpty();
+  }
+
+  void addUnsealed(List<OpenWork> all, long sealedThrough) {
+    if (!entries.isEmpty()) {
+      entries.removeIf(entry -> entry.getLast() <= sealedThrough);
+      all.addAll(entries);
+    }
+  }
+}

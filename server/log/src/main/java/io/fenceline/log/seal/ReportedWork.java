@@ -1,0 +1,94 @@
+package io.fenceline.log.seal;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeMap;
+import com.google.common.collect.TreeRangeMap;
+import io.fenceline.base.LeaseTerms;
+import io.fenceline.log.ledger.Ledger;
+import io.fenceline.protocol.pb.Moment;
+import io.fenceline.protocol.pb.OpenWork;
+import io.fenceline.protocol.pb.Seal;
+import io.fenceline.protocol.pb.StoppedWork;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * The open work that agents have reported for unsealed revokes, and when this node heard that it
+ * had stopped. It outlives the reports, because a component or its host may leave before the seal.
+ */
+final class ReportedWork {
+  private record Key(long last, long first, int component) {}
+
+  private final Supplier<Moment> time;
+  private final NavigableSet<Key> known =
+      new TreeSet<>(
+          Comparator.comparingLong(Key::last)
+              .thenComparingLong(Key::first)
+              .thenComparingInt(Key::component));
+  private final RangeMap<Long, List<StoppedWork>> byPosition = TreeRangeMap.create();
+
+  ReportedWork(Supplier<Moment> time) {
+    this.time = time;
+  }
+
+  void add(OpenWork reported) {
+    long first = reported.getFirst();
+    long last = reported.getLast();
+    if (first > last || !known.add(new Key(last, first, reported.getComponent()))) {
+      return;
+    }
+    long nowMicros = time.get().getLatestMicros();
+    StoppedWork.Builder builder =
+        StoppedWork.newBuilder().setComponent(reported.getComponent()).setStoppedMicros(nowMicros);
+    if (reported.hasKilledEarlierNanos()) {
+      double leastNanos = reported.getKilledEarlierNanos() / LeaseTerms.FASTEST_RATE;
+      builder.setKilledMicros(nowMicros - (long) (leastNanos / 1_000));
+    }
+    StoppedWork work = builder.build();
+    byPosition.merge(
+        Ledger.positions(first, last),
+        List.of(work),
+        (earlier, _) -> ImmutableList.<StoppedWork>builder().addAll(earlier).add(work).build());
+  }
+
+  void forgetBefore(long position) {
+    byPosition.remove(Range.lessThan(position));
+    known.headSet(new Key(position, Long.MIN_VALUE, Integer.MIN_VALUE)).clear();
+  }
+
+  /** Adds the positions at which a new seal must start, so that its revokes share their work. */
+  void addCuts(Range<Long> within, Set<Long> cuts) {
+    for (Range<Long> range : byPosition.subRangeMap(within).asMapOfRanges().keySet()) {
+      cuts.add(range.lowerEndpoint());
+      cuts.add(range.upperEndpoint());
+    }
+  }
+
+  /** Adds to the seal's open work, and leaves each component there once, with its last stop. */
+  void explain(Seal.Builder seal) {
+    List<StoppedWork> found = byPosition.get(seal.getFirst());
+    if (found == null && seal.getOpenWorkCount() == 0) {
+      return;
+    }
+    Map<Integer, StoppedWork> byComponent = new TreeMap<>();
+    Stream.concat(Stream.ofNullable(found).flatMap(List::stream), seal.getOpenWorkList().stream())
+        .forEach(work -> byComponent.merge(work.getComponent(), work, ReportedWork::later));
+    seal.clearOpenWork().addAllOpenWork(byComponent.values());
+  }
+
+  private static StoppedWork later(StoppedWork one, StoppedWork other) {
+    return stopOf(one) >= stopOf(other) ? one : other;
+  }
+
+  private static long stopOf(StoppedWork work) {
+    return work.hasStoppedMicros() ? work.getStoppedMicros() : Long.MAX_VALUE;
+  }
+}

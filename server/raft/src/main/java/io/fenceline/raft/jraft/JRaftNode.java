@@ -15,6 +15,9 @@ import com.alipay.sofa.jraft.option.ReadOnlyOption;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.util.Utils;
+import com.alipay.sofa.jraft.util.concurrent.DefaultFixedThreadsExecutorGroupFactory;
+import com.alipay.sofa.jraft.util.concurrent.FixedThreadsExecutorGroup;
 import io.fenceline.raft.election.Election;
 import io.fenceline.raft.group.LocalNode;
 import io.fenceline.raft.group.LogEnd;
@@ -26,6 +29,7 @@ import io.fenceline.raft.transport.PeerTimings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** The Raft library's node: its settings, and what the rest of this module needs to know of it. */
@@ -35,6 +39,14 @@ public final class JRaftNode {
   public static final long MAX_UNAPPLIED_BYTES = 128L << 20;
 
   private static final String GROUP = "fenceline";
+
+  /**
+   * The library keeps the answers to a read's heartbeats in one field, and counts them in a second
+   * step. On several threads it would count one follower's consent in place of others' refusals.
+   */
+  private static final FixedThreadsExecutorGroup ONE_THREAD =
+      DefaultFixedThreadsExecutorGroupFactory.INSTANCE.newExecutorGroup(
+          1, "raft-heartbeat-answers", Utils.MAX_APPEND_ENTRIES_TASKS_PER_THREAD);
 
   /** The library is still at an earlier operation of the same kind. */
   public static final class BusyException extends IllegalStateException {
@@ -81,9 +93,9 @@ public final class JRaftNode {
   /** Loads the latest snapshot into the state machine, and starts the timers. */
   public void start(
       StateMachine machine,
-      OutboundRpc outbound,
+      Outbound outbound,
       Path snapshots,
-      Election election,
+      BooleanSupplier leaderless,
       AdaptiveTimeout timeout)
       throws IOException {
     NodeOptions options =
@@ -94,7 +106,9 @@ public final class JRaftNode {
           @Override
           public int getElectionTimeoutMs() {
             boolean following = node.getNodeState() == State.STATE_FOLLOWER;
-            return following && election.isLeaderless() && started ? 0 : getLeaderLeaseTimeoutMs();
+            return following && leaderless.getAsBoolean() && started
+                ? 0
+                : getLeaderLeaseTimeoutMs();
           }
 
           @Override
@@ -125,6 +139,7 @@ public final class JRaftNode {
     options.setRpcInstallSnapshotTimeout(3_600_000); // A broken link ends it sooner.
     options.setRpcProcessorThreadPoolSize(12);
     options.setTimerPoolSize(2);
+    options.setAppendEntriesExecutors(ONE_THREAD);
     var raft = options.getRaftOptions();
     raft.setSync(true);
     raft.setMaxByteCountPerRpc(SnapshotSender.CHUNK_BYTES);
@@ -248,9 +263,19 @@ public final class JRaftNode {
                 new ReadIndexClosure() {
                   @Override
                   public void run(Status status, long index, byte[] context) {
-                    done.run(status);
+                    done.run(status.isOk() ? requireMember() : status);
                   }
                 }));
+  }
+
+  /**
+   * The library counts a leader's own word towards the new members' majority even if it is not
+   * among them. It takes no lock, as the library may call it on any of its threads.
+   */
+  private Status requireMember() {
+    return storage.log().latestConfiguration().getConf().contains(node.getServerId())
+        ? Status.OK()
+        : new Status(RaftError.EPERM, "this node is being removed");
   }
 
   /** Completes once the library's threads have ended. */

@@ -31,7 +31,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Carries the Raft library's calls to other nodes, as far as the start gate allows. */
-public final class OutboundRpc {
+public final class OutboundRpc implements Outbound {
 
   private final Peers peers;
   private final StartGate gate;
@@ -58,10 +58,12 @@ public final class OutboundRpc {
     return !request.hasData() && request.getEntriesCount() == 0;
   }
 
+  @Override
   public boolean isConnected(Member member) {
     return peers.isConnected(member);
   }
 
+  @Override
   public void call(Member to, Object request, InvokeCallback callback, long timeoutMillis) {
     PeerLink control = peers.link(to, Lane.CONTROL);
     Done done = new Done(callback, callback.executor());

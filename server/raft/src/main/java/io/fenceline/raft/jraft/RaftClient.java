@@ -13,18 +13,18 @@ import io.fenceline.raft.group.Member;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The library's view of {@link OutboundRpc}. */
+/** The library's view of {@link Outbound}. */
 final class RaftClient implements RpcClient {
   /** The library makes its client itself, and the options are all that it passes on. */
   static class Options extends NodeOptions {
-    private final OutboundRpc outbound;
+    private final Outbound outbound;
 
-    Options(OutboundRpc outbound) {
+    Options(Outbound outbound) {
       this.outbound = outbound;
     }
   }
 
-  private @Nullable OutboundRpc outbound;
+  private @Nullable Outbound outbound;
 
   @Override
   public boolean init(RpcOptions options) {

@@ -123,6 +123,7 @@ public final class LogNode implements Service, AutoCloseable {
             clock,
             hostClocks,
             this::now,
+            () -> hostClocks.forEndDates(log::now),
             new SecureRandom(),
             options.terms(),
             meters,

@@ -4,6 +4,8 @@ import static io.fenceline.protocol.pb.LogEntry.KindCase.EXPIRY;
 import static io.fenceline.protocol.pb.LogEntry.KindCase.RENEWALS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.protocol.pb.ClockAnswer;
+import io.fenceline.protocol.pb.ClockSample;
 import io.fenceline.protocol.pb.Event;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.GrantItem;
@@ -16,12 +18,16 @@ import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.Revoked;
 import io.fenceline.protocol.pb.RevokedItem;
 import io.fenceline.protocol.pb.Target;
+import io.fenceline.protocol.pb.ToAgent;
 import io.fenceline.raft.Replica;
+import io.fenceline.raft.time.Interval;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Times are in milliseconds on the node's clock, which starts at 0. */
 class EndDatesTest extends OnOneNode {
@@ -40,6 +46,48 @@ class EndDatesTest extends OnOneNode {
     assertThat(revoked()).containsExactly(LABS);
     assertThat(node.sealOf(1)).isPresent();
     assertThat(node.grant(LABS, 0).getTicket()).as("a delayed copy of the grant").isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {80, 2_000, -80, -200})
+  void anEndIsLateOnlyByAsMuchAsTheHostsAreBehind(int hostErrorMillis) {
+    grant(item(LABS, 0, 5_000));
+    passUntil(4_900);
+    long micros = node.wallMicros() + hostErrorMillis * 1_000L;
+    var sample =
+        ClockSample.newBuilder().setHost("host").setTime(new Interval(micros, micros).toMoment());
+    node.hostClocks.add(List.of(sample.build()), node.bootNanos(), node.bootNanos());
+    assertThat(node.hostClocks.check(node::now).getEarliestMicros()).isLessThan(2_000_000);
+
+    passUntil(4_999 + Math.max(0, -hostErrorMillis));
+    assertThat(revoked()).isEmpty();
+    node.pass(50);
+    assertThat(revoked()).containsExactly(LABS);
+  }
+
+  @Test
+  void aHostThatReturnsGetsNoLeaseBeforeAnOverdueEndIsRevoked() {
+    grant(item(LABS, 0, 26_000));
+    OneNode.Agent agent = node.connect("host", 1, 1);
+    agent.say(FromAgent.newBuilder().setJoin(Join.getDefaultInstance()));
+    tellTheTime(agent);
+    passUntil(27_000);
+
+    agent.say(FromAgent.newBuilder().setRenew(Renew.newBuilder().setRequest(1)));
+    node.pass(50);
+    tellTheTime(agent);
+    node.pass(20);
+    assertThat(node.entries)
+        .map(entry -> LogEntry.parseFrom(entry.data().duplicate()).getKindCase())
+        .filteredOn(kind -> kind == EXPIRY || kind == RENEWALS)
+        .containsExactly(EXPIRY, RENEWALS);
+  }
+
+  private void tellTheTime(OneNode.Agent agent) {
+    node.pass(50);
+    var question = agent.heard(ToAgent::hasClockQuestion, ToAgent::getClockQuestion).getLast();
+    var answer = ClockAnswer.newBuilder().setQuestion(question).setWallMicros(node.wallMicros());
+    agent.say(FromAgent.newBuilder().setClockAnswer(answer));
   }
 
   @Test

@@ -2,13 +2,17 @@ package io.fenceline.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.log.ledger.Registry.TableKey;
+import io.fenceline.log.time.EndTime;
 import io.fenceline.log.time.HostClockSamples;
+import io.fenceline.protocol.pb.Amend;
 import io.fenceline.protocol.pb.ClockAnswer;
 import io.fenceline.protocol.pb.ClockQuestion;
 import io.fenceline.protocol.pb.ClockSample;
 import io.fenceline.protocol.pb.ClockSamples;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.Hello;
+import io.fenceline.protocol.pb.Join;
 import io.fenceline.protocol.pb.PeerMessage;
 import io.fenceline.protocol.pb.ToAgent;
 import io.fenceline.raft.time.ClusterTime;
@@ -28,7 +32,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The node here never has a leader: hosts are asked the time whatever its state. */
+/** The node here seldom has a leader: hosts are asked the time whatever its state. */
 class HostClockSamplesTest {
   private static final long START_MICROS = 1_800_000_000_000_000L;
   private static final long HOUR_MICROS = 3_600_000_000L;
@@ -60,6 +64,82 @@ class HostClockSamplesTest {
 
     node.pass(1_000);
     assertThat(printed(node.hostClocks, HOUR_MICROS).earliestMicros()).isGreaterThan(trueMicros());
+  }
+
+  @Test
+  void silentHostsWidenNoTimeThatAnotherHostConfirmsAndStillExposeWrongNodes() {
+    for (long scatter : List.of(0L, 30_000L)) {
+      HostClockSamples hostClocks = new HostClockSamples();
+      hear(hostClocks, 0, 0, 0);
+      node.pass(25_000);
+      hear(hostClocks, scatter);
+      Interval time = printed(hostClocks, 0);
+      assertThat(time.latestMicros() - time.earliestMicros()).isLessThan(scatter + 1_000);
+
+      hear(hostClocks, HOUR_MICROS);
+      assertThat(printed(hostClocks, HOUR_MICROS).earliestMicros()).isLessThan(trueMicros());
+      hear(hostClocks, 2_000_000);
+      assertThat(printed(hostClocks, 1_000_000).earliestMicros()).isLessThan(trueMicros());
+    }
+  }
+
+  @Test
+  void hostsThatHaveLeftTheRegistryWidenNoTime() {
+    node.elect();
+    List<OneNode.Agent> hosts = connect(3);
+    hosts.forEach(host -> host.say(FromAgent.newBuilder().setJoin(Join.getDefaultInstance())));
+    answer(hosts, 100);
+    hear(node.hostClocks, "host-0", -HOUR_MICROS);
+    for (OneNode.Agent host : hosts) {
+      long version = node.ledger.registry().roster(new TableKey(host.host, 0)).getVersion();
+      var leave = Amend.newBuilder().setRosterVersion(version).setLeave(true);
+      host.say(FromAgent.newBuilder().setAmend(leave));
+    }
+    node.pass(1_000);
+
+    Interval time = printed(node.hostClocks, 0);
+    assertThat(time.latestMicros() - time.earliestMicros()).isLessThan(1_000);
+    assertThat(node.hostClocks.samples(node.bootNanos())).isEmpty();
+  }
+
+  /** Each host is right, ahead, or up to 150 ms behind, and was last read up to 29 s ago. */
+  @Test
+  void withHealthyClocksAnEndIsNeverEarlyAndLeasesGoByTheTrueTime() {
+    Random random = new Random(1);
+    for (int trial = 0; trial < 10_000; trial++) {
+      HostClockSamples hostClocks = new HostClockSamples();
+      long error = random.nextLong(-150_000, trial % 2 == 0 ? 150_000 : 5_000_000);
+      for (int host = random.nextInt(8); host > 0; host--) {
+        long ageNanos = random.nextLong(random.nextBoolean() ? 50 : 29_000) * 1_000_000;
+        hearEarlier(hostClocks, "h" + host, random.nextInt(4) == 0 ? 0 : error, ageNanos);
+      }
+      printed(hostClocks, 0);
+
+      EndTime time = hostClocks.forEndDates(() -> stamp(0));
+      assertThat(time.passedMicros()).isLessThanOrEqualTo(trueMicros());
+      assertThat(time.likelyMicros()).as("trial %d", trial).isEqualTo(trueMicros());
+    }
+  }
+
+  @Test
+  void nodesThatRunAheadBringNoEndEarlyAndWithholdNoLeaseForIt() {
+    for (long error : List.of(10_000L, 1_000_000L, HOUR_MICROS)) {
+      hear(node.hostClocks, 0, 0, 0);
+      EndTime time = node.hostClocks.forEndDates(() -> stamp(error));
+      assertThat(time.passedMicros()).isLessThanOrEqualTo(trueMicros());
+      assertThat(time.likelyMicros()).isLessThanOrEqualTo(trueMicros() + 300_000);
+
+      node.pass(20_000);
+      time = node.hostClocks.forEndDates(() -> stamp(error));
+      assertThat(time.passedMicros()).isLessThanOrEqualTo(trueMicros());
+    }
+  }
+
+  private void hearEarlier(HostClockSamples hostClocks, String host, long error, long ageNanos) {
+    long thenNanos = node.bootNanos() - ageNanos;
+    var time = stamp(error - ageNanos / 1_000).time().toMoment();
+    var sample = ClockSample.newBuilder().setHost(host).setTime(time);
+    hostClocks.add(List.of(sample.build()), thenNanos, thenNanos);
   }
 
   @Test

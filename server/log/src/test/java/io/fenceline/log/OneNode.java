@@ -82,6 +82,7 @@ final class OneNode implements ReplicatedLog, Clock {
                 this,
                 hostClocks,
                 () -> now().time().toMoment(),
+                () -> hostClocks.forEndDates(this::now),
                 random,
                 LeaseTerms.DEFAULT,
                 meters,

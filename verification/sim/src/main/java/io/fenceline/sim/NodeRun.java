@@ -173,6 +173,7 @@ final class NodeRun implements ReplicatedLog {
                 program,
                 new HostClockSamples(),
                 () -> now().time().toMoment(),
+                () -> new HostClockSamples().forEndDates(this::now),
                 random,
                 world.terms,
                 meters,

@@ -15,6 +15,7 @@ import io.fenceline.log.ledger.Registry.TableKey;
 import io.fenceline.log.seal.HostState;
 import io.fenceline.log.seal.HostStates;
 import io.fenceline.log.seal.Sealer;
+import io.fenceline.log.time.EndTime;
 import io.fenceline.log.time.HostClockPoller;
 import io.fenceline.log.time.HostClockSamples;
 import io.fenceline.protocol.pb.AgentMessage;
@@ -73,6 +74,7 @@ public final class Core {
       Clock clock,
       HostClockSamples hostClocks,
       Supplier<Moment> time,
+      Supplier<EndTime> endTime,
       RandomGenerator random,
       LeaseTerms terms,
       MeterRegistry meters,
@@ -155,6 +157,7 @@ public final class Core {
             term,
             log,
             setting.time(),
+            setting.endTime(),
             setting.reader(),
             ledger,
             hosts,
@@ -271,6 +274,7 @@ public final class Core {
     clocks.step(agents.links(), nowNanos);
     if (nowNanos - lastChoresNanos >= CHORES_NANOS) {
       lastChoresNanos = nowNanos;
+      clocks.follow(ledger.registry());
       if (election != null && versions.mayRaise(nowNanos - election.nanos())) {
         lead(election.term());
       }

@@ -18,6 +18,7 @@ import io.fenceline.log.seal.HostState;
 import io.fenceline.log.seal.HostStates;
 import io.fenceline.log.seal.RollCaller;
 import io.fenceline.log.seal.Sealer;
+import io.fenceline.log.time.EndTime;
 import io.fenceline.protocol.pb.AgentMessage;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Founded;
@@ -102,6 +103,7 @@ final class Leader {
       long term,
       ReplicatedLog log,
       Supplier<Moment> time,
+      Supplier<EndTime> endTime,
       Function<LogEntry, CompletableFuture<ReadAhead>> reader,
       Ledger ledger,
       HostStates hosts,
@@ -116,7 +118,7 @@ final class Leader {
     this.hosts = hosts;
     this.sealer = new Sealer(ledger, hosts);
     this.rollCaller = new RollCaller(ledger, hosts, nowNanos);
-    this.expirer = new Expirer(ledger, time, this::propose);
+    this.expirer = new Expirer(ledger, time, endTime, this::propose);
     this.stages = stages;
     this.reads = reads;
     this.intake = new Intake(this::admit, this::refuse, hosts::keepsUp, nowNanos);

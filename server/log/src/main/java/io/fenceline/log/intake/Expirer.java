@@ -4,6 +4,7 @@ import io.fenceline.log.Limits;
 import io.fenceline.log.ledger.EndDates;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.RequestCosts;
+import io.fenceline.log.time.EndTime;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Ending;
 import io.fenceline.protocol.pb.Expiry;
@@ -32,16 +33,19 @@ public final class Expirer {
   private final EndDates ends;
   private final RequestCosts loads;
   private final Supplier<Moment> time;
+  private final Supplier<EndTime> endTime;
   private final BiConsumer<LogEntry.Builder, Consumer<@Nullable Answer>> propose;
   private @Nullable Ending firstProposed;
 
   public Expirer(
       Ledger ledger,
       Supplier<Moment> time,
+      Supplier<EndTime> endTime,
       BiConsumer<LogEntry.Builder, Consumer<@Nullable Answer>> propose) {
     this.ends = ledger.endDates();
     this.loads = ledger.loads();
     this.time = time;
+    this.endTime = endTime;
     this.propose = propose;
   }
 
@@ -50,19 +54,18 @@ public final class Expirer {
     if (firstProposed == null && ends.nextMicros() == Long.MAX_VALUE) {
       return true;
     }
-    Moment now = time.get();
-    long nowMicros = now.getEarliestMicros();
-    if (firstProposed == null && ends.nextMicros() <= nowMicros) {
+    EndTime now = endTime.get();
+    if (firstProposed == null && ends.nextMicros() <= now.passedMicros()) {
       proposeDue(now);
     }
     long proposed = firstProposed == null ? Long.MAX_VALUE : firstProposed.getEndsMicros();
-    return Math.min(proposed, ends.nextMicros()) > nowMicros - OVERDUE_MICROS;
+    return Math.min(proposed, ends.nextMicros()) > now.likelyMicros() - OVERDUE_MICROS;
   }
 
-  private void proposeDue(Moment now) {
-    boolean overdue = ends.nextMicros() <= now.getEarliestMicros() - OVERDUE_MICROS;
+  private void proposeDue(EndTime now) {
+    boolean overdue = ends.nextMicros() <= now.likelyMicros() - OVERDUE_MICROS;
     List<Ending> due =
-        ends.take(now.getEarliestMicros(), overdue ? Limits.BATCH_ITEMS : MOST_IN_AN_ENTRY);
+        ends.take(now.passedMicros(), overdue ? Limits.BATCH_ITEMS : MOST_IN_AN_ENTRY);
     if (due.isEmpty()) {
       return;
     }
@@ -73,7 +76,8 @@ public final class Expirer {
     Ending first = due.getFirst();
     firstProposed = first;
     propose.accept(
-        LogEntry.newBuilder().setExpiry(Expiry.newBuilder().addAllEndings(due).setOrdered(now)),
+        LogEntry.newBuilder()
+            .setExpiry(Expiry.newBuilder().addAllEndings(due).setOrdered(time.get())),
         answer -> {
           firstProposed = null;
           if (answer == null) {

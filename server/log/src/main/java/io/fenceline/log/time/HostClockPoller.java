@@ -1,11 +1,15 @@
 package io.fenceline.log.time;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.fenceline.log.feed.AgentConnection;
+import io.fenceline.log.ledger.Registry;
 import io.fenceline.protocol.pb.ClockAnswer;
 import io.fenceline.protocol.pb.ClockQuestion;
 import io.fenceline.protocol.pb.ClockSample;
 import io.fenceline.protocol.pb.ClockSamples;
 import io.fenceline.protocol.pb.PeerMessage;
+import io.fenceline.protocol.pb.TableRow;
 import io.fenceline.protocol.pb.ToAgent;
 import io.fenceline.raft.time.Interval;
 import java.util.ArrayList;
@@ -34,6 +38,7 @@ public final class HostClockPoller {
   private long turnNanos;
   private long roundNanos;
   private long peersNanos;
+  private long registryVersion = -1;
 
   public HostClockPoller(
       HostClockSamples hostClocks,
@@ -66,6 +71,14 @@ public final class HostClockPoller {
     if (nowNanos - peersNanos >= (hostClocks.isEmpty(nowNanos) ? ROUND_NANOS : PEERS_NANOS)) {
       peersNanos = nowNanos;
       toPeers.accept(PeerMessage.newBuilder().setClockQuestion(question));
+    }
+  }
+
+  /** Call this every so often, so that hosts that have left stop counting. */
+  public void follow(Registry registry) {
+    if (registry.version() != registryVersion) {
+      registryVersion = registry.version();
+      hostClocks.setRegistered(registry.tables().stream().map(TableRow::getHost).collect(toSet()));
     }
   }
 

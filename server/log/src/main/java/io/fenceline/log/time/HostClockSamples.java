@@ -1,6 +1,7 @@
 package io.fenceline.log.time;
 
 import static java.util.Comparator.comparingLong;
+import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import io.fenceline.protocol.pb.ClockSample;
 import io.fenceline.protocol.pb.Moment;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -39,6 +41,12 @@ public final class HostClockSamples {
   /** After a dispute no clock is trusted for this long, and each may have drifted for as long. */
   private static final long DISTRUST_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /**
+   * Leases go by the nodes' time while hosts are at most this far behind it. A larger figure would
+   * let nodes that run ahead withhold leases for ends that cannot be revoked yet.
+   */
+  private static final long TOLERATED_LAG_MICROS = TimeUnit.MILLISECONDS.toMicros(300);
+
   /** Linux keeps the time as signed nanoseconds since 1970. */
   private static final long LAST_MICROS = Long.MAX_VALUE / 1_000;
 
@@ -47,9 +55,20 @@ public final class HostClockSamples {
     boolean counts(long nowNanos) {
       return nowNanos - askedNanos < MAX_AGE_NANOS;
     }
+
+    boolean isRecent(long nowNanos) {
+      return nowNanos - askedNanos < RECENT_NANOS;
+    }
+
+    /** An old sample that allows the nodes' time would only add its width. */
+    boolean isInformative(Stamp nodes) {
+      return isRecent(nodes.bootNanos()) || !reading.at(nodes.bootNanos()).overlaps(nodes.time());
+    }
   }
 
   private volatile List<Sample> latest = List.of();
+  private volatile Set<String> departed = Set.of();
+  private Set<String> registered = Set.of();
   private final AtomicLong distrustEndsNanos = new AtomicLong(Long.MIN_VALUE);
 
   /**
@@ -62,12 +81,8 @@ public final class HostClockSamples {
     List<Sample> earlier = latest;
     Stamp nodes = nodesNow.get();
     long nowNanos = nodes.bootNanos();
-    List<Interval> hosts =
-        earlier.stream()
-            .filter(each -> each.counts(nowNanos))
-            .limit(NEWEST)
-            .map(each -> each.reading().at(nowNanos))
-            .toList();
+    List<Sample> newest = newest(earlier, nowNanos);
+    List<Interval> hosts = times(newest, _ -> true, nowNanos);
     if (ClusterTime.isDisputed(nodes.time(), hosts)
         && !isOutvoted(nodes, earlier)
         && distrustEndsNanos.getAndAccumulate(nowNanos + DISTRUST_NANOS, Math::max) < nowNanos) {
@@ -76,9 +91,60 @@ public final class HostClockSamples {
           nodes.time(),
           hosts);
     }
-    Interval time = ClusterTime.combine(nodes.time(), hosts);
+    List<Interval> recent = times(newest, each -> each.isRecent(nowNanos), nowNanos);
+    boolean confirmed = !recent.isEmpty() && !ClusterTime.isDisputed(nodes.time(), recent);
+    Interval time =
+        ClusterTime.combine(
+            nodes.time(),
+            confirmed ? times(newest, each -> each.isInformative(nodes), nowNanos) : hosts);
     boolean distrusted = nowNanos < distrustEndsNanos.get();
     return (distrusted ? ClusterTime.withDrift(time, DISTRUST_NANOS) : time).toMoment();
+  }
+
+  /**
+   * The time for end dates. A receipt's time may be widened at will and stay true, but each
+   * microsecond by which this is too early lets access go on. So it allows only for what some clock
+   * says, and old samples that agree with the nodes count only for want of recent ones.
+   */
+  public EndTime forEndDates(Supplier<Stamp> nodesNow) {
+    List<Sample> earlier = latest;
+    Stamp nodes = nodesNow.get();
+    long nowNanos = nodes.bootNanos();
+    List<Sample> newest = newest(earlier, nowNanos);
+    boolean anyRecent = newest.stream().anyMatch(each -> each.isRecent(nowNanos));
+    List<Interval> hosts = times(newest, each -> !anyRecent || each.isInformative(nodes), nowNanos);
+    long passed = ClusterTime.combine(nodes.time(), hosts).earliestMicros();
+    long byNodes = nodes.time().earliestMicros();
+    // A host that returns may ask for a lease just before its clock is read.
+    return new EndTime(
+        passed, anyRecent ? Math.min(byNodes, passed + TOLERATED_LAG_MICROS) : byNodes);
+  }
+
+  /** A host that is between two agents is still read, and so still counts. */
+  private List<Sample> newest(List<Sample> samples, long nowNanos) {
+    return samples.stream()
+        .filter(each -> each.counts(nowNanos))
+        .filter(each -> each.isRecent(nowNanos) || !departed.contains(each.host()))
+        .limit(NEWEST)
+        .toList();
+  }
+
+  private static List<Interval> times(List<Sample> samples, Predicate<Sample> used, long nowNanos) {
+    return samples.stream().filter(used).map(each -> each.reading().at(nowNanos)).toList();
+  }
+
+  /**
+   * Notes which hosts the registry has now. Only one that was seen to leave it counts as departed,
+   * since a node that is replaying its log has yet to learn of some.
+   */
+  public void setRegistered(Set<String> hosts) {
+    departed =
+        latest.stream()
+            .map(Sample::host)
+            .filter(host -> registered.contains(host) || departed.contains(host))
+            .filter(host -> !hosts.contains(host))
+            .collect(toUnmodifiableSet());
+    registered = hosts;
   }
 
   /**
@@ -88,7 +154,7 @@ public final class HostClockSamples {
   private static boolean isOutvoted(Stamp nodes, List<Sample> samples) {
     List<Interval> recent =
         samples.stream()
-            .filter(each -> nodes.bootNanos() - each.askedNanos() < RECENT_NANOS)
+            .filter(each -> each.isRecent(nodes.bootNanos()))
             .map(each -> each.reading().at(nodes.bootNanos()).midpoint())
             .toList();
     return recent.size() > NEWEST && !ClusterTime.isDisputed(nodes.time(), recent);
@@ -98,6 +164,7 @@ public final class HostClockSamples {
   public List<ClockSample> samples(long nowNanos) {
     return current(nowNanos)
         .filter(each -> each.reading().answeredNanos() <= nowNanos)
+        .filter(each -> !departed.contains(each.host()))
         .map(each ->
             ClockSample.newBuilder()
                 .setHost(each.host())

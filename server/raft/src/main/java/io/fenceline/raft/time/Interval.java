@@ -24,6 +24,10 @@ public record Interval(long earliestMicros, long latestMicros) {
     return new Interval(micros, micros);
   }
 
+  public boolean overlaps(Interval other) {
+    return gapMicros(other) <= 0;
+  }
+
   /** The narrowest interval that holds both. */
   Interval span(Interval other) {
     return new Interval(

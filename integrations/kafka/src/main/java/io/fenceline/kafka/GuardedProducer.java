@@ -15,7 +15,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
-import java.util.function.Function;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
@@ -81,18 +80,11 @@ public final class GuardedProducer<K, V> implements AutoCloseable {
    */
   public RecordMetadata send(ProducerRecord<K, V> record)
       throws Refused, ExecutionException, InterruptedException {
-    return send(record, ticketsOf(record));
-  }
-
-  private static List<Ticket> ticketsOf(ProducerRecord<?, ?> record) {
     Header header = record.headers().lastHeader(Tickets.HEADER);
-    return header == null || header.value() == null
-        ? Tickets.withCurrent(List.of())
-        : Tickets.parse(header.value());
-  }
-
-  RecordMetadata send(ProducerRecord<K, V> record, List<Ticket> tickets)
-      throws Refused, ExecutionException, InterruptedException {
+    List<Ticket> tickets =
+        header == null || header.value() == null
+            ? Tickets.withCurrent(List.of())
+            : Tickets.parse(header.value());
     if (!tickets.isEmpty()) {
       return send(Ticketed.of(tickets, record));
     }
@@ -133,20 +125,13 @@ public final class GuardedProducer<K, V> implements AutoCloseable {
     }
   }
 
-  /** {@link #asProducer(Function)}, with the tickets that {@link #send(ProducerRecord)} takes. */
-  public Producer<K, V> asProducer() {
-    return asProducer(GuardedProducer::ticketsOf);
-  }
-
   /**
    * This producer under Kafka's own interface, for frameworks. Each send waits, so it returns a
    * finished future; a refusal is that future's cause. It has no transactions, and closing it does
    * nothing.
-   *
-   * @param stored gives the tickets to store with a record, on the caller's thread
    */
-  public Producer<K, V> asProducer(Function<ProducerRecord<K, V>, List<Ticket>> stored) {
-    return new ProducerView<>(this, delivery, stored).asProducer();
+  public Producer<K, V> asProducer() {
+    return new ProducerView<>(this, delivery).asProducer();
   }
 
   @Override

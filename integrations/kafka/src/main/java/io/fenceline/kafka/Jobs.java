@@ -7,6 +7,7 @@ import io.fenceline.guard.Guard;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.Headers;
 
 /** Reads the tickets of consumed records, for a consumer other than {@link GuardedConsumer}. */
 public final class Jobs {
@@ -18,7 +19,12 @@ public final class Jobs {
    * @throws IllegalArgumentException if it has none, a damaged one or another cluster's
    */
   public static <K, V> Ticketed<ConsumerRecord<K, V>> of(Guard guard, ConsumerRecord<K, V> record) {
-    Header header = record.headers().lastHeader(Tickets.HEADER);
+    return Ticketed.of(ticketsIn(guard, record.headers()), record).checkedBy(guard);
+  }
+
+  /** The tickets in a record's headers, or the exception that {@link #of} throws. */
+  public static List<Ticket> ticketsIn(Guard guard, Headers headers) {
+    Header header = headers.lastHeader(Tickets.HEADER);
     if (header == null || header.value() == null) {
       throw new IllegalArgumentException("it has no " + Tickets.HEADER + " header");
     }
@@ -28,7 +34,7 @@ public final class Jobs {
         throw new IllegalArgumentException("its ticket is from another cluster");
       }
     }
-    return Ticketed.of(tickets, record).checkedBy(guard);
+    return tickets;
   }
 
   /** Whether it is a deletion marker: a record with neither value nor tickets. */

@@ -1,15 +1,12 @@
 package io.fenceline.kafka;
 
-import io.fenceline.base.Ticket;
 import io.fenceline.guard.Refused;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import java.util.function.Function;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -26,15 +23,10 @@ final class ProducerView<K, V> implements InvocationHandler {
 
   private final GuardedProducer<K, V> producer;
   private final Delivery delivery;
-  private final Function<ProducerRecord<K, V>, List<Ticket>> stored;
 
-  ProducerView(
-      GuardedProducer<K, V> producer,
-      Delivery delivery,
-      Function<ProducerRecord<K, V>, List<Ticket>> stored) {
+  ProducerView(GuardedProducer<K, V> producer, Delivery delivery) {
     this.producer = producer;
     this.delivery = delivery;
-    this.stored = stored;
   }
 
   @SuppressWarnings("unchecked")
@@ -77,7 +69,7 @@ final class ProducerView<K, V> implements InvocationHandler {
         new RecordMetadata(new TopicPartition(record.topic(), -1), -1, -1, -1, -1, -1);
     Exception failure = null;
     try {
-      metadata = producer.send(record, stored.apply(record));
+      metadata = producer.send(record);
     } catch (Refused refused) {
       failure = refused;
     } catch (ExecutionException failed) {

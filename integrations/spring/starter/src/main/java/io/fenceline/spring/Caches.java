@@ -1,9 +1,6 @@
 package io.fenceline.spring;
 
-import java.lang.reflect.Modifier;
 import java.util.function.Supplier;
-import org.aopalliance.intercept.MethodInterceptor;
-import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.cache.Cache;
 import org.springframework.cache.CacheManager;
@@ -23,17 +20,14 @@ final class Caches implements BeanPostProcessor {
     if (!(bean instanceof CacheManager)) {
       return bean;
     }
-    ProxyFactory proxy = new ProxyFactory(bean);
-    proxy.setProxyTargetClass(!Modifier.isFinal(bean.getClass().getModifiers()));
-    proxy.addAdvice(
-        (MethodInterceptor)
-            call -> {
-              Object result = call.proceed();
-              return result instanceof Cache cache && needsChecks(cache)
-                  ? new CheckedCache(cache, reads.get())
-                  : result;
-            });
-    return proxy.getProxy(bean.getClass().getClassLoader());
+    return Proxies.around(
+        bean,
+        call -> {
+          Object result = call.proceed();
+          return result instanceof Cache cache && needsChecks(cache)
+              ? new CheckedCache(cache, reads.get())
+              : result;
+        });
   }
 
   private boolean needsChecks(Cache cache) {

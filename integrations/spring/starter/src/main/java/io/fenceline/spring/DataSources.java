@@ -7,6 +7,7 @@ import io.fenceline.guard.Refused;
 import io.fenceline.jdbc.GuardedDataSource;
 import io.fenceline.jdbc.TablePurge;
 import io.fenceline.jdbc.TicketScope;
+import java.lang.reflect.Method;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -15,10 +16,13 @@ import java.util.Map;
 import java.util.function.Supplier;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
+import org.springframework.aop.ProxyMethodInvocation;
+import org.springframework.aop.support.AopUtils;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.core.Ordered;
 import org.springframework.jdbc.datasource.DelegatingDataSource;
 import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
+import org.springframework.util.ClassUtils;
 
 /** Puts a guarded data source around each pool, beneath Spring's own proxies. */
 final class DataSources implements BeanPostProcessor, Ordered, TicketScope {
@@ -54,7 +58,7 @@ final class DataSources implements BeanPostProcessor, Ordered, TicketScope {
   }
 
   private DataSource guarded(DataSource source, String name) {
-    if (names.containsKey(source) || unguarded.contains(source)) {
+    if (unguarded.contains(source)) {
       return source;
     }
     if (source instanceof DelegatingDataSource proxy && proxy.getTargetDataSource() != null) {
@@ -87,7 +91,30 @@ final class DataSources implements BeanPostProcessor, Ordered, TicketScope {
     }
     GuardedDataSource guarded = new GuardedDataSource(guard.get(), source, this);
     names.put(guarded, name);
-    return guarded;
+    return inPlaceOf(source, guarded);
+  }
+
+  /**
+   * The bean keeps the pool's class, since Boot copies its settings for Flyway's and Liquibase's
+   * own user. Every way to a connection leads through the guarded data source.
+   */
+  private static DataSource inPlaceOf(DataSource pool, GuardedDataSource guarded) {
+    return (DataSource)
+        Proxies.around(
+            pool,
+            call -> {
+              Method method = call.getMethod();
+              Object[] arguments = call.getArguments();
+              Method own =
+                  ClassUtils.getMethodIfAvailable(
+                      DataSource.class, method.getName(), method.getParameterTypes());
+              if (own == null) {
+                return call.proceed();
+              }
+              return own.getName().equals("unwrap") && ((Class<?>) arguments[0]).isInstance(pool)
+                  ? ((ProxyMethodInvocation) call).getProxy()
+                  : AopUtils.invokeJoinpointUsingReflection(guarded, own, arguments);
+            });
   }
 
   /** Call it once migrations have run. */
@@ -127,7 +154,7 @@ final class DataSources implements BeanPostProcessor, Ordered, TicketScope {
 
   @Override
   public @Nullable List<Ticket> ofNewData() {
-    return Inheritance.find(List.of());
+    return new Inheritance().ofChangedRow(List.of());
   }
 
   @Override

@@ -35,7 +35,7 @@ final class Exchange {
   static final String PROXY_BUFFERING = "X-Accel-Buffering";
 
   /** A quarter of what a guard can have open, so that one response leaves room for others. */
-  private static final int MAX_TICKETS = 4_096;
+  static final int MAX_TICKETS = 4_096;
 
   private static final Log LOG = LogFactory.getLog(Exchange.class);
 

@@ -17,9 +17,10 @@ import org.jspecify.annotations.Nullable;
  * An entity of a protected table, with its column {@code tickets text[]}. It dies with any one of
  * its tickets.
  *
- * <p>When it is written it gains the tickets of the job, the reader or the {@code guard.run} that
- * wrote it, and of the data that was read. Where that data had several sources, as in a batch, the
- * write fails unless {@link #carry} or {@link #deriveFrom} has said which apply.
+ * <p>When it is written it gains the tickets of the job or the {@code guard.run} that wrote it, and
+ * of the data that was read, but no reader's. A new one that can only hold what a request sent gets
+ * that request's. Where the data had several sources, as in a batch, the write fails unless {@link
+ * #carry} or {@link #deriveFrom} has said which apply.
  */
 @MappedSuperclass
 @Access(AccessType.FIELD)
@@ -58,7 +59,9 @@ public abstract class GuardedEntity {
   @PrePersist
   void inheritTicketsIfNew() {
     if (carried.isEmpty()) {
-      carried = Inheritance.require(carried, "a new " + getClass().getSimpleName(), REMEDY);
+      carried =
+          Inheritance.require(
+              new Inheritance().ofNewRow(), "a new " + getClass().getSimpleName(), REMEDY);
     }
     // An entity may change again before it is flushed.
     origin = Origin.MERGED;
@@ -67,11 +70,11 @@ public abstract class GuardedEntity {
 
   @PreUpdate
   void inheritTickets() {
-    if (origin == Origin.UNSAID) {
-      carried = Inheritance.require(carried, "a changed " + getClass().getSimpleName(), REMEDY);
-    } else if (origin == Origin.MERGED) {
-      List<Ticket> inherited = Inheritance.find(carried);
-      carried = inherited == null ? carried : inherited;
+    if (origin != Origin.SAID) {
+      List<Ticket> inherited = new Inheritance().ofChangedRow(carried);
+      if (inherited != null || origin == Origin.UNSAID) {
+        carried = Inheritance.require(inherited, "a changed " + getClass().getSimpleName(), REMEDY);
+      }
     }
     noteStored();
   }

@@ -1,11 +1,13 @@
 package io.fenceline.spring;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.data.Tickets;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.kafka.Jobs;
+import io.fenceline.spring.Principal.Kind;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -20,12 +22,14 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 import org.springframework.aop.ProxyMethodInvocation;
 import org.springframework.kafka.KafkaException;
 import org.springframework.kafka.listener.BatchListenerFailedException;
 import org.springframework.kafka.listener.MessageListenerContainer;
 import org.springframework.kafka.support.Acknowledgment;
+import org.springframework.kafka.support.converter.ConversionException;
 
 /**
  * Runs each call of a listener as an effect under its jobs' tickets. No refusal reaches the
@@ -38,7 +42,11 @@ final class ListenerAdvice implements MethodInterceptor {
   private final Set<String> unguardedTopics;
   private final MessageListenerContainer container;
 
-  private record Job(ConsumerRecord<?, ?> record, List<Ticket> tickets) {}
+  private record Job(ConsumerRecord<?, ?> record, Principal principal) {
+    List<Ticket> tickets() {
+      return principal.input();
+    }
+  }
 
   ListenerAdvice(Guard guard, Set<String> unguardedTopics, MessageListenerContainer container) {
     this.guard = guard;
@@ -55,24 +63,36 @@ final class ListenerAdvice implements MethodInterceptor {
     List<Job> jobs = new ArrayList<>();
     for (ConsumerRecord<?, ?> record : call.records()) {
       try {
-        jobs.add(new Job(record, ticketsOf(record)));
+        jobs.add(jobOf(record));
       } catch (IllegalArgumentException noTicket) {
         String why = "cannot run " + place(record) + ": " + noTicket.getMessage();
+        // Spring's error handlers and retry topics do not try this kind of failure again.
+        var hopeless = new ConversionException(why, noTicket);
         if (!call.isBatch()) {
-          throw new IllegalArgumentException(why, noTicket);
+          throw hopeless;
         }
         // The error handler takes all that comes before this record as done.
         run(call, jobs, false);
-        throw new BatchListenerFailedException(why, noTicket, record);
+        throw new BatchListenerFailedException(why, hopeless, record);
       }
     }
     run(call, jobs, true);
     return null;
   }
 
-  private List<Ticket> ticketsOf(ConsumerRecord<?, ?> record) {
+  private Job jobOf(ConsumerRecord<?, ?> record) {
     boolean holdsNoData = unguardedTopics.contains(record.topic()) || Jobs.isDeletion(record);
-    return holdsNoData ? List.of() : Jobs.of(guard, record).tickets();
+    return new Job(
+        record, holdsNoData ? Principal.carried(Kind.JOB, null) : principalOf(guard, record));
+  }
+
+  /** Throws an {@link IllegalArgumentException} if the record has no usable tickets. */
+  static Principal principalOf(Guard guard, ConsumerRecord<?, ?> record) {
+    List<Ticket> tickets = Jobs.of(guard, record).tickets();
+    Header header = record.headers().lastHeader(Sends.READERS);
+    List<Ticket> readers =
+        header == null || header.value() == null ? List.of() : Tickets.parse(header.value());
+    return new Principal(Kind.JOB, tickets, readers.stream().filter(tickets::contains).toList());
   }
 
   /**
@@ -115,7 +135,12 @@ final class ListenerAdvice implements MethodInterceptor {
   /** Returns why the jobs did not run, or null if they did. */
   private @Nullable Refused attempt(Call call, List<Job> jobs, boolean whole) {
     List<Ticket> tickets = jobs.stream().flatMap(job -> job.tickets().stream()).distinct().toList();
-    Work work = Work.ofJobs(guard, tickets, call.isBatch());
+    Work work =
+        Work.ofJobs(
+            guard,
+            call.isBatch()
+                ? new Principal(Kind.BATCH, tickets, List.of())
+                : jobs.get(0).principal());
     try {
       if (tickets.isEmpty()) {
         call.proceed(work, jobs, whole);

@@ -9,14 +9,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.aopalliance.aop.Advice;
-import org.aopalliance.intercept.MethodInterceptor;
 import org.jspecify.annotations.Nullable;
-import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.kafka.config.KafkaListenerContainerFactory;
 import org.springframework.kafka.core.ConsumerFactory;
 import org.springframework.kafka.listener.AbstractMessageListenerContainer;
+import org.springframework.kafka.listener.CommonErrorHandler;
 import org.springframework.kafka.listener.ContainerProperties;
 import org.springframework.kafka.listener.DelegatingMessageListener;
 import org.springframework.kafka.listener.MessageListenerContainer;
@@ -39,13 +38,11 @@ final class Listeners implements BeanPostProcessor {
       return bean;
     }
     // A factory has room for one customizer only, which belongs to the application.
-    ProxyFactory proxy = new ProxyFactory(bean);
-    proxy.setProxyTargetClass(true);
-    proxy.addAdvice((MethodInterceptor) call -> guardIfContainer(call.proceed()));
-    return proxy.getProxy(bean.getClass().getClassLoader());
+    return Proxies.around(bean, call -> guardIfContainer(call.proceed()));
   }
 
-  private @Nullable Object guardIfContainer(@Nullable Object made) {
+  /** Calling it again guards an error handler that has been set since. */
+  @Nullable Object guardIfContainer(@Nullable Object made) {
     if (made instanceof AbstractMessageListenerContainer<?, ?> container) {
       ContainerProperties settings = container.getContainerProperties();
       List<Advice> chain = new ArrayList<>(Arrays.asList(settings.getAdviceChain()));
@@ -57,6 +54,11 @@ final class Listeners implements BeanPostProcessor {
         }
         chain.add(0, new ListenerAdvice(guard.get(), unguarded, container));
         settings.setAdviceChain(chain.toArray(Advice[]::new));
+      }
+      CommonErrorHandler errors = container.getCommonErrorHandler();
+      if (errors != null && !Proxies.has(errors, Recovery.class)) {
+        container.setCommonErrorHandler(
+            (CommonErrorHandler) Proxies.around(errors, new Recovery(guard.get())));
       }
     } else if (made instanceof MessageListenerContainer other) {
       throw unsafe(other, "is of a kind that cannot pause at a job", "Use a consumer group.");

@@ -1,5 +1,6 @@
 package io.fenceline.spring;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 import static org.apache.kafka.clients.producer.ProducerConfig.CLIENT_ID_CONFIG;
 
@@ -7,6 +8,7 @@ import io.fenceline.base.Ticket;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
 import io.fenceline.kafka.GuardedProducer;
+import io.fenceline.kafka.Jobs;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,6 +26,9 @@ import org.springframework.kafka.core.ProducerFactory;
 
 /** Hands a producer's sends to a {@link GuardedProducer}, but for those that hold no data. */
 final class Sends<K, V> implements MethodInterceptor {
+  /** The header that says which of a record's tickets are only its readers'. */
+  static final String READERS = "fenceline-readers";
+
   private final Producer<K, V> plain;
   private final ProducerFactory<K, V> factory;
   private final Guard guard;
@@ -49,12 +54,19 @@ final class Sends<K, V> implements MethodInterceptor {
   }
 
   @Override
+  @SuppressWarnings("unchecked")
   public @Nullable Object invoke(MethodInvocation call) throws Throwable {
     String method = call.getMethod().getName();
-    if (method.equals("send") && holdsData((ProducerRecord<?, ?>) call.getArguments()[0])) {
-      Producer<K, V> producer = guarded().asProducer(Sends::ticketsOf);
-      return AopUtils.invokeJoinpointUsingReflection(
-          producer, call.getMethod(), call.getArguments());
+    Object[] arguments = call.getArguments();
+    if (method.equals("send") && holdsData((ProducerRecord<K, V>) arguments[0])) {
+      var record = (ProducerRecord<K, V>) arguments[0];
+      String never = Recovery.isUnderWay() ? whyNeverPermitted(record) : null;
+      if (never == null) {
+        arguments[0] = withTickets(record);
+        return AopUtils.invokeJoinpointUsingReflection(
+            guarded().asProducer(), call.getMethod(), arguments);
+      }
+      arguments[0] = Recovery.withoutData(record, never);
     }
     if (method.equals("close")) {
       close();
@@ -65,18 +77,49 @@ final class Sends<K, V> implements MethodInterceptor {
   private boolean holdsData(ProducerRecord<?, ?> record) {
     boolean deletion =
         record.value() == null && record.headers().lastHeader(Tickets.HEADER) == null;
-    return !deletion && !unguardedTopics.contains(record.topic());
+    // A job that could not be read has no value either.
+    boolean deadLetter = Recovery.isUnderWay() && !Work.current().tickets().isEmpty();
+    return (deadLetter || !deletion) && !unguardedTopics.contains(record.topic());
   }
 
-  private static List<Ticket> ticketsOf(ProducerRecord<?, ?> record) {
+  private @Nullable String whyNeverPermitted(ProducerRecord<K, V> record) {
+    try {
+      List<Ticket> tickets = Jobs.ticketsIn(guard, withTickets(record).headers());
+      return guard.findRevoked(Tickets.withCurrent(tickets)).isEmpty() ? null : "it is revoked";
+    } catch (IllegalArgumentException | IllegalStateException noTicket) {
+      return noTicket.getMessage();
+    }
+  }
+
+  /** A job that was sent for a reader stops with that reader, but must not mark stored rows so. */
+  private ProducerRecord<K, V> withTickets(ProducerRecord<K, V> record) {
     Header stated = record.headers().lastHeader(Tickets.HEADER);
-    return stated != null && stated.value() != null
-        ? Tickets.parse(stated.value())
-        : Inheritance.require(
-            List.of(),
+    if (stated != null && stated.value() != null) {
+      return record;
+    }
+    Inheritance from = new Inheritance();
+    List<Ticket> data = from.ofChangedRow(List.of());
+    List<Ticket> readers = data == null ? List.of() : from.readersBesides(data);
+    List<Ticket> tickets =
+        Inheritance.require(
+            data == null ? null : Work.union(data, readers),
             "a record for the topic '" + record.topic() + "'",
-            "put them in its header '%s', or list the topic in fenceline.kafka.unguarded"
-                .formatted(Tickets.HEADER));
+            "put them in its header '"
+                + Tickets.HEADER
+                + "', or list the topic in fenceline.kafka.unguarded");
+    var copy =
+        new ProducerRecord<>(
+            record.topic(),
+            record.partition(),
+            record.timestamp(),
+            record.key(),
+            record.value(),
+            record.headers());
+    copy.headers().remove(READERS).add(Tickets.HEADER, Tickets.format(tickets).getBytes(US_ASCII));
+    if (!readers.isEmpty()) {
+      copy.headers().add(READERS, Tickets.format(readers).getBytes(US_ASCII));
+    }
+    return copy;
   }
 
   /** The settings are the producer's own, since a copy of the factory may have changed them. */

@@ -17,6 +17,7 @@ import org.aopalliance.intercept.MethodInvocation;
 import org.jspecify.annotations.Nullable;
 import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.util.ClassUtils;
+import org.springframework.web.util.WebUtils;
 
 /**
  * A request whose session's attributes keep the tickets of the data that may be in them. A revoked
@@ -24,9 +25,6 @@ import org.springframework.util.ClassUtils;
  */
 final class SessionChecks extends HttpServletRequestWrapper {
   private static final String TICKETS_OF = "io.fenceline.tickets.";
-
-  /** More would soon pass the tickets that one response can depend on. */
-  private static final int MAX_TICKETS = 1_024;
 
   /** The attributes that the handler holds and can still fill, such as a list. */
   private final Set<String> mutable = ConcurrentHashMap.newKeySet();
@@ -91,11 +89,14 @@ final class SessionChecks extends HttpServletRequestWrapper {
 
   private void noteTickets(HttpSession session, String name) {
     Set<String> tickets = new LinkedHashSet<>();
-    if (mutable.contains(name) && session.getAttribute(TICKETS_OF + name) instanceof String old) {
-      tickets.addAll(List.of(old.split(",")));
+    // Two requests of one session must not lose each other's tickets.
+    synchronized (WebUtils.getSessionMutex(session)) {
+      if (mutable.contains(name) && session.getAttribute(TICKETS_OF + name) instanceof String old) {
+        tickets.addAll(List.of(old.split(",")));
+      }
+      work.ticketsOfData().forEach(ticket -> tickets.add(ticket.toString()));
+      session.setAttribute(TICKETS_OF + name, tickets.isEmpty() ? null : String.join(",", tickets));
     }
-    work.ticketsOfData().forEach(ticket -> tickets.add(ticket.toString()));
-    session.setAttribute(TICKETS_OF + name, tickets.isEmpty() ? null : String.join(",", tickets));
   }
 
   private void check(HttpSession session, String name) {
@@ -103,10 +104,16 @@ final class SessionChecks extends HttpServletRequestWrapper {
       return;
     }
     List<Ticket> tickets = Tickets.parse(text);
-    if (tickets.size() > MAX_TICKETS || !guard.findRevoked(tickets).isEmpty()) {
+    if (!guard.findRevoked(tickets).isEmpty()) {
       session.removeAttribute(name);
       session.removeAttribute(TICKETS_OF + name);
       return;
+    }
+    if (tickets.size() > Exchange.MAX_TICKETS) {
+      throw new IllegalStateException(
+          ("the session's attribute '%s' has gathered %d tickets, and a response may depend on %d:"
+                  + " replace or remove it, and keep each patient's data in an attribute of its own")
+              .formatted(name, tickets.size(), Exchange.MAX_TICKETS));
     }
     try {
       guard.check(tickets);

@@ -1,14 +1,13 @@
 package io.fenceline.spring;
 
 import io.fenceline.base.Ticket;
-import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UnitOfWork;
+import io.fenceline.spring.Principal.Kind;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -42,22 +41,6 @@ public final class Work {
   private volatile @Nullable Refused lastRefusal;
   private boolean ended;
 
-  /**
-   * On whose behalf the work is done.
-   *
-   * @param tickets the reader's or the jobs'
-   */
-  private record Principal(Kind kind, List<Ticket> tickets) {}
-
-  private enum Kind {
-    /** A thread that may hand its results to work which would never learn their tickets. */
-    UNKNOWN_THREAD,
-    UNKNOWN_READER,
-    READER,
-    JOB,
-    BATCH
-  }
-
   private Work(
       Guard guard, @Nullable Work outer, boolean reportsBack, boolean hasUnit, Principal alone) {
     this.guard = guard;
@@ -65,7 +48,7 @@ public final class Work {
     this.reportsBack = reportsBack;
     unit = hasUnit ? new UnitOfWork(guard) : null;
     principal = outer == null ? alone : outer.principal;
-    depend(principal.tickets());
+    dependOnPrincipal();
   }
 
   /**
@@ -74,9 +57,10 @@ public final class Work {
    * yours that holds it, before closing the scope.
    */
   public static Permit.Scope begin(Guard guard) {
-    Work work = new Work(guard, CURRENT.get(), false, true, new Principal(Kind.JOB, List.of()));
+    Work work =
+        new Work(guard, CURRENT.get(), false, true, Principal.carried(Kind.JOB, Permit.current()));
     if (work.principal.kind() == Kind.UNKNOWN_THREAD || isInEffect()) {
-      work.nameReaderByEffect();
+      work.principal = work.principal.namedByEffect();
     }
     return work.enterUntilEnd();
   }
@@ -96,6 +80,7 @@ public final class Work {
 
   /**
    * Names the app that this work reads for. From now on it needs that grant as well as the data's.
+   * No row gains the reader's tickets by being changed.
    *
    * @param reader the tickets of the reader's grants for the patient. With none, only the grants
    *     that the data came under are checked, which suits the app that it came from.
@@ -104,10 +89,8 @@ public final class Work {
     if (!reader.isEmpty()) {
       guard.check(reader);
     }
-    Principal before = principal;
-    boolean isJob = before.kind() == Kind.JOB || before.kind() == Kind.BATCH;
-    principal = new Principal(isJob ? before.kind() : Kind.READER, union(before.tickets(), reader));
-    depend(reader);
+    principal = principal.withReader(reader);
+    dependOnPrincipal();
     if (reportsBack && outer != null) {
       outer.readFor(reader);
     }
@@ -124,21 +107,20 @@ public final class Work {
   }
 
   static Work ofRequest(Guard guard) {
-    return new Work(guard, null, false, true, new Principal(Kind.UNKNOWN_READER, List.of()));
+    return new Work(guard, null, false, true, Principal.carried(Kind.UNKNOWN_READER, null));
   }
 
-  static Work ofJobs(Guard guard, List<Ticket> tickets, boolean several) {
-    return new Work(
-        guard, null, false, true, new Principal(several ? Kind.BATCH : Kind.JOB, tickets));
+  static Work ofJobs(Guard guard, Principal jobs) {
+    return new Work(guard, null, false, true, jobs);
   }
 
   /** For a task that this thread hands to another, and whose result it may use. */
   static Work ofTask(Guard guard, @Nullable Work submitter, @Nullable Permit permit) {
-    Work work = new Work(guard, submitter, true, true, new Principal(Kind.JOB, List.of()));
+    Work work = new Work(guard, submitter, true, true, Principal.carried(Kind.JOB, permit));
     if (permit != null) {
       work.depend(permit.tickets());
       if (!(permit instanceof UnitOfWork)) {
-        work.nameReaderByEffect();
+        work.principal = work.principal.namedByEffect();
       }
     }
     return work;
@@ -151,7 +133,7 @@ public final class Work {
    */
   static Work ofTransaction(Guard guard, boolean mayRead) {
     Kind kind = mayRead ? Kind.JOB : Kind.UNKNOWN_THREAD;
-    return new Work(guard, CURRENT.get(), true, false, new Principal(kind, List.of()));
+    return new Work(guard, CURRENT.get(), true, false, Principal.carried(kind, Permit.current()));
   }
 
   /** Makes it this thread's work for a while. */
@@ -185,8 +167,8 @@ public final class Work {
     if (now.kind() == Kind.UNKNOWN_READER && !isInEffect()) {
       throw new NoReaderException();
     }
-    if (now.kind() == Kind.READER && !now.tickets().isEmpty()) {
-      guard.check(now.tickets());
+    if (now.kind() == Kind.READER && !now.readers().isEmpty()) {
+      guard.check(now.readers());
     }
     mayHaveRead(row);
   }
@@ -255,38 +237,24 @@ public final class Work {
     return sources.passedOver();
   }
 
-  /**
-   * The tickets for data that is being stored without saying where it came from.
-   *
-   * @param has the tickets that it already carries
-   * @return null if the work has handled data of several sources, any of which it may come from.
-   *     Too few tickets would leak it, and too many would lose it to another patient's revoke.
-   */
-  @Nullable List<Ticket> inherited(List<Ticket> has) {
-    if (principal.kind() == Kind.BATCH) {
-      return null;
-    }
-    Set<Set<Ticket>> candidates = new HashSet<>();
+  Principal principal() {
+    return principal;
+  }
+
+  /** Adds the tickets of each row and effect that data which it stores may come from. */
+  void collectSources(Set<Set<Ticket>> into) {
     // Inside guard.run the effects that came before it are over, and its own tickets are known.
-    for (Work work = this; work != null; work = work.outer) {
-      work.sources.collect(candidates, !isInEffect());
+    sources.collect(into, !isInEffect());
+    if (outer != null) {
+      outer.collectSources(into);
     }
-    candidates.removeIf(principal.tickets()::containsAll);
-    List<Ticket> known = union(has, principal.tickets());
-    if (candidates.size() > 1 && !candidates.stream().allMatch(Set.copyOf(known)::containsAll)) {
-      return null;
-    }
-    for (Set<Ticket> source : candidates) {
-      known = union(known, source);
-    }
-    return Tickets.withCurrent(known);
   }
 
   /** What a copy that other readers may be given depends on: all but this reader's own grants. */
   List<Ticket> ticketsOfData() {
     Set<Ticket> all = new LinkedHashSet<>(tickets());
     if (principal.kind() == Kind.READER) {
-      principal.tickets().forEach(all::remove);
+      principal.readers().forEach(all::remove);
     }
     for (Work work = this; work != null; work = work.outer) {
       all.addAll(work.sources.ofData());
@@ -345,10 +313,10 @@ public final class Work {
     steps.forEach(Runnable::run);
   }
 
-  private void nameReaderByEffect() {
-    Kind kind = principal.kind();
-    if (kind == Kind.UNKNOWN_THREAD || kind == Kind.UNKNOWN_READER) {
-      principal = new Principal(Kind.JOB, principal.tickets());
+  private void dependOnPrincipal() {
+    depend(principal.tickets());
+    if (unit != null) {
+      unit.addReaders(principal.readers());
     }
   }
 
@@ -373,7 +341,7 @@ public final class Work {
     }
   }
 
-  private static List<Ticket> union(Collection<Ticket> first, Collection<Ticket> second) {
+  static List<Ticket> union(Collection<Ticket> first, Collection<Ticket> second) {
     Set<Ticket> all = new LinkedHashSet<>(first);
     all.addAll(second);
     return List.copyOf(all);

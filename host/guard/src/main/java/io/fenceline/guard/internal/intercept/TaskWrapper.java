@@ -58,6 +58,7 @@ final class TaskWrapper {
   private static Permit.Scope enter(UnitOfWork origin) {
     UnitOfWork own = new UnitOfWork(origin.guard());
     own.add(origin.tickets());
+    own.addReaders(origin.readers());
     return own.makeCurrent();
   }
 

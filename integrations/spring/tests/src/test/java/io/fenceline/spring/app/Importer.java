@@ -60,6 +60,17 @@ class Importer {
     }
   }
 
+  @KafkaListener(topics = "${topic}-seen", groupId = "seen-${topic}")
+  @Transactional
+  void markSeen(ConsumerRecord<String, String> job) {
+    notes.findById(job.key()).orElseThrow().body = "seen";
+  }
+
+  @PostMapping("/announce")
+  void announce(String to, String id) {
+    kafka.send(to, id, "").join();
+  }
+
   @PostMapping("/send")
   void send(String to, String id) {
     notes.findById(id);

@@ -7,6 +7,7 @@ import jakarta.servlet.http.HttpSession;
 import java.io.StringWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.springframework.cache.annotation.CachePut;
 import org.springframework.cache.annotation.Cacheable;
 import org.springframework.jdbc.core.JdbcTemplate;
@@ -60,6 +61,15 @@ class Lookups {
     StringWriter buffer = new StringWriter();
     session.setAttribute("buffer", buffer);
     return "read " + buffer.append(notes.findById(id).map(note -> note.body).orElse("none"));
+  }
+
+  @GetMapping("/session-tally")
+  String sessionTally(String patient, HttpSession session) {
+    if (session.getAttribute("tally") == null) {
+      session.setAttribute("tally", new AtomicInteger());
+    }
+    var tally = (AtomicInteger) session.getAttribute("tally");
+    return "" + tally.addAndGet(notes.findByPatientOrderById(patient).size());
   }
 
   @GetMapping("/session")

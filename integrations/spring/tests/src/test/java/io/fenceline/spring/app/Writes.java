@@ -3,6 +3,7 @@ package io.fenceline.spring.app;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
+import io.fenceline.spring.Work;
 import jakarta.persistence.EntityManager;
 import java.io.IOException;
 import java.util.List;
@@ -87,11 +88,24 @@ class Writes {
   }
 
   @PostMapping("/jpql")
-  void jpql(String id) {
-    entities
-        .createQuery("UPDATE Note n SET n.body = 'changed' WHERE n.id = :id")
-        .setParameter("id", id)
-        .executeUpdate();
+  void jpql(String id, String ticket) throws Refused {
+    var change =
+        entities
+            .createQuery("UPDATE Note n SET n.body = 'changed' WHERE n.id = :id")
+            .setParameter("id", id);
+    guard.run(Ticket.parse(ticket), permit -> change.executeUpdate());
+  }
+
+  @PostMapping("/copy")
+  void copy(String id) {
+    notes.save(new Note("copy-" + id, "copies", notes.findById(id).orElseThrow().body));
+  }
+
+  @PostMapping("/sign")
+  void sign(String id) {
+    Note note = notes.findById(id).orElseThrow();
+    note.body = "signed";
+    note.carry(Work.current().tickets());
   }
 
   @PostMapping("/edit")

@@ -152,6 +152,12 @@ class DataIT {
     app.child.awaitOutput("a new Note has no ticket");
 
     assertThat(app.post("/write/edit?patient=" + id, viewer).statusCode()).isEqualTo(200);
+    assertThat(site.noteCarries(id, patient.ticket())).isTrue();
+    assertThat(app.post("/write/copy?id=" + id, viewer).statusCode()).isEqualTo(500);
+    app.child.awaitOutput("cannot tell which grants a new Note comes under");
+    assertThat(app.post("/write/copy?id=" + id, patient.ticket()).statusCode()).isEqualTo(200);
+    assertThat(site.noteCarries("copy-" + id, patient.ticket())).isTrue();
+    assertThat(app.post("/write/sign?id=" + id, viewer).statusCode()).isEqualTo(200);
     assertThat(site.noteCarries(id, patient.ticket(), viewer)).isTrue();
 
     Ticket vitals = site.cluster.grant(id, "vitals");
@@ -166,6 +172,45 @@ class DataIT {
       assertThat(app.post("/patients/" + id + "/summary", viewer).statusCode()).isEqualTo(200);
       assertThat(site.noteCarries("summary-" + id, patient.ticket(), viewer, vitals)).isTrue();
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRowThatAReaderChangedOutlivesThatReadersGrant(Boot boot) throws Exception {
+    App app = site.app(boot);
+    for (String way :
+        List.of("managed", "detached", "replaced", "part", "executor", "common-pool")) {
+      Patient patient = site.patientWithNote();
+      Ticket viewer = site.reader(patient, "viewer");
+      String edit = "/edit?way=" + way + "&id=" + patient.id();
+      assertThat(app.post(edit, viewer).statusCode()).as(way).isEqualTo(200);
+
+      site.revokeReader(patient, "viewer");
+
+      assertThat(app.get(read("jpa", patient), site.reader(patient, "doctor")).body())
+          .isEqualTo(way);
+      assertThat(site.noteCarries(patient.id(), patient.ticket())).as(way).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aSessionsAttributeIsNeverDroppedForHavingManyTickets(Boot boot) throws Exception {
+    App app = site.app(boot);
+    Patient few = site.patient();
+    Patient many = site.patient();
+    site.insertNotes(few.id(), 1_100, 1_100);
+    site.insertNotes(many.id(), 3_000, 3_000);
+    String tally = "/read/session-tally?patient=";
+    assertThat(app.get(tally + few.id(), few.ticket()).body()).isEqualTo("1100");
+    assertThat(app.get(tally + few.id(), few.ticket()).body()).isEqualTo("2200");
+
+    assertThat(app.get(tally + many.id(), few.ticket()).statusCode()).isEqualTo(500);
+    assertThat(app.get(tally + "nobody", few.ticket()).statusCode()).isEqualTo(500);
+    app.child.awaitOutput("the session's attribute 'tally' has gathered 4100 tickets");
+
+    site.revokeReader(many, "app0");
+    assertThat(app.get(tally + "nobody", few.ticket()).body()).isEqualTo("0");
   }
 
   @ParameterizedTest
@@ -266,7 +311,8 @@ class DataIT {
     App app = site.app(boot);
     Patient patient = site.patientWithNote();
     Patient writer = site.patient();
-    assertThat(app.post("/write/jpql?id=" + patient.id(), writer.ticket()).statusCode())
+    assertThat(
+            app.post("/write/jpql?id=" + patient.id() + "&ticket=" + writer.ticket()).statusCode())
         .isEqualTo(200);
     assertThat(app.get(read("jpa", patient), patient.ticket()).body()).isEqualTo("changed");
     site.revoke(writer);

@@ -5,11 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Tickets;
 import io.fenceline.harness.Wait;
-import io.fenceline.kafka.GuardedProducer;
 import io.fenceline.spring.it.Site.Patient;
-import io.fenceline.testkit.TestKafka;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -21,14 +18,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.StringDeserializer;
-import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -44,37 +33,26 @@ class KafkaIT {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
   private static Site site;
-  private static TestKafka kafka;
-  private static Admin admin;
-  private static KafkaProducer<String, String> producer;
+  private static Broker broker;
 
   @BeforeAll
   static void start(@TempDir Path directory) throws Exception {
     site = new Site(directory);
-    kafka = new TestKafka(directory.resolve("kafka"));
-    admin = Admin.create(config());
-    producer = new KafkaProducer<>(config(), new StringSerializer(), new StringSerializer());
-    List<NewTopic> topics = new ArrayList<>();
-    topics.add(topic("changes").configs(GuardedProducer.TOPIC_CONFIG));
-    topics.addAll(List.of(topic("audit"), topic("lax")));
+    broker = new Broker(directory);
+    broker.createGuarded("changes");
+    broker.create("audit", "lax");
     for (Boot boot : Boot.values()) {
-      topics.addAll(
-          List.of(topic(boot.id()), topic(boot.id() + "-batch"), topic(boot.id() + "-slow")));
+      broker.createGuarded(boot.id() + "-seen");
+      broker.create(boot.id(), boot.id() + "-batch", boot.id() + "-slow");
     }
-    admin.createTopics(topics).all().get();
     site.startApps(boot ->
-        List.of(
-            "--topic=" + boot.id(),
-            "--fenceline.kafka.unguarded=audit",
-            "--spring.kafka.bootstrap-servers=" + kafka.address()));
+        List.of("--topic=" + boot.id(), "--fenceline.kafka.unguarded=audit", broker.setting()));
   }
 
   @AfterAll
   static void stop() throws IOException {
-    producer.close();
-    admin.close();
     site.close();
-    kafka.close();
+    broker.close();
   }
 
   @ParameterizedTest
@@ -87,7 +65,7 @@ class KafkaIT {
       site.revoke(revoked);
       queue(topic, before);
       queue(topic, revoked);
-      var unused = producer.send(new ProducerRecord<>(topic, "bare-" + before.id(), "no ticket"));
+      broker.send(topic, "bare-" + before.id(), "no ticket", null);
       queue(topic, after);
       awaitStored(after);
 
@@ -147,6 +125,20 @@ class KafkaIT {
 
   @ParameterizedTest
   @EnumSource
+  void aReadersTicketDoesNotReachARowByWayOfAJob(Boot boot) throws Exception {
+    for (String way : List.of("send", "announce")) {
+      Patient patient = site.patientWithNote();
+      String path = "/%s?to=%s-seen&id=%s".formatted(way, boot.id(), patient.id());
+      assertThat(site.app(boot).post(path, site.reader(patient, "viewer")).statusCode())
+          .isEqualTo(200);
+      String seen = "SELECT count(*) FROM note WHERE body = 'seen' AND id = '" + patient.id() + "'";
+      Wait.until("the job to run", PATIENCE, () -> site.postgres.number(seen) == 1);
+      assertThat(site.noteCarries(patient.id(), patient.ticket())).as(way).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void aRevokedSendReachesNeitherTheBrokerNorTheLog(Boot boot) throws Exception {
     App app = site.app(boot);
     Patient patient = site.patientWithNote();
@@ -201,20 +193,8 @@ class KafkaIT {
     assertThat(site.app(Boot.BOOT3).child.output()).doesNotContain("poll timeout has expired");
   }
 
-  private static Map<String, Object> config() {
-    return Map.of("bootstrap.servers", kafka.address());
-  }
-
-  private static NewTopic topic(String name) {
-    return new NewTopic(name, 1, (short) 1);
-  }
-
   private static void queue(String topic, Patient patient) {
-    var record = new ProducerRecord<>(topic, patient.id(), "imported");
-    record
-        .headers()
-        .add(Tickets.HEADER, patient.ticket().toString().getBytes(StandardCharsets.US_ASCII));
-    var unused = producer.send(record);
+    broker.send(topic, patient.id(), "imported", patient.ticket().toString());
   }
 
   private static void awaitStored(Patient patient) throws Exception {
@@ -224,21 +204,9 @@ class KafkaIT {
   /** The tickets of each key in the topic. */
   private static Map<String, String> stored(String topic) {
     Map<String, String> tickets = new HashMap<>();
-    var partitions = List.of(new TopicPartition(topic, 0));
-    try (var consumer =
-        new KafkaConsumer<>(config(), new StringDeserializer(), new StringDeserializer())) {
-      consumer.assign(partitions);
-      consumer.seekToBeginning(partitions);
-      long end = consumer.endOffsets(partitions).get(partitions.get(0));
-      while (consumer.position(partitions.get(0)) < end) {
-        for (var record : consumer.poll(Duration.ofSeconds(1))) {
-          var header = record.headers().lastHeader(Tickets.HEADER);
-          tickets.put(
-              record.key(),
-              header == null ? "" : new String(header.value(), StandardCharsets.US_ASCII));
-        }
-      }
-    }
+    broker
+        .read(topic)
+        .forEach(record -> tickets.put(record.key(), Broker.header(record, Tickets.HEADER)));
     return tickets;
   }
 }

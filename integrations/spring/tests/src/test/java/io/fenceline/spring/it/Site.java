@@ -16,6 +16,8 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** A cluster and a database, and the notes application under each version of Spring Boot. */
 final class Site implements AutoCloseable {
@@ -71,6 +73,19 @@ final class Site implements AutoCloseable {
         """
             .formatted(patient.id(), patient.ticket()));
     return patient;
+  }
+
+  /** Stores notes of one patient, which come in turn under so many grants. */
+  void insertNotes(String patient, int rows, int grants) throws SQLException {
+    var wanted = IntStream.range(0, grants).mapToObj(i -> Grant.of(patient, "app" + i, "labs"));
+    List<String> tickets =
+        FencelineClient.await(cluster.client().grantBatch(wanted.toList(), true)).tickets();
+    postgres.execute(
+        IntStream.range(0, rows)
+            .mapToObj(i ->
+                "('%1$s-%2$d', '%1$s', repeat('x', 100), '{%3$s}')"
+                    .formatted(patient, i, tickets.get(i % grants)))
+            .collect(Collectors.joining(",", "INSERT INTO note VALUES ", "")));
   }
 
   /** Grants another app the right to read the patient's data. */

@@ -1,8 +1,6 @@
 package io.fenceline.spring.it;
 
 import io.fenceline.base.Ticket;
-import io.fenceline.client.FencelineClient;
-import io.fenceline.client.Grant;
 import io.fenceline.harness.Directories;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -11,8 +9,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Times requests through the starter, for results of one row and of many, on one connection. */
 final class StarterBench {
@@ -38,9 +34,9 @@ final class StarterBench {
         time(way + ", 1 row", app, "/read/" + way + "?id=" + one.id(), reader);
       }
       for (int rows : new int[] {1, 4_000}) {
-        insert(site, "same" + rows, rows, 1);
+        site.insertNotes("same" + rows, rows, 1);
         time("JSON, %d rows, 1 grant".formatted(rows), app, notesOf("same" + rows), reader);
-        insert(site, "each" + rows, rows, rows);
+        site.insertNotes("each" + rows, rows, rows);
         time("JSON, %d rows and grants".formatted(rows), app, notesOf("each" + rows), reader);
         time(
             "stream, %d rows and grants".formatted(rows),
@@ -61,18 +57,6 @@ final class StarterBench {
 
   private static String notesOf(String patient) {
     return "/patients/" + patient + "/notes";
-  }
-
-  private static void insert(Site site, String patient, int rows, int grants) throws Exception {
-    var wanted = IntStream.range(0, grants).mapToObj(i -> Grant.of(patient, "app" + i, "labs"));
-    List<String> tickets =
-        FencelineClient.await(site.cluster.client().grantBatch(wanted.toList(), true)).tickets();
-    site.postgres.execute(
-        IntStream.range(0, rows)
-            .mapToObj(i ->
-                "('%1$s-%2$d', '%1$s', repeat('x', 100), '{%3$s}')"
-                    .formatted(patient, i, tickets.get(i % grants)))
-            .collect(Collectors.joining(",", "INSERT INTO note VALUES ", "")));
   }
 
   /** Prints the median of the later half of the requests. */

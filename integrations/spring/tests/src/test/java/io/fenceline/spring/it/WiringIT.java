@@ -25,6 +25,7 @@ class WiringIT {
                 Miswired.class,
                 "--fenceline.directory=" + host.directory(),
                 "--spring.datasource.url=" + site.databaseUrl(),
+                "--anonymous-url=" + site.databaseUrl().split("[?]", -1)[0],
                 "--superuser-url=" + site.postgres.url(),
                 "--spring.kafka.bootstrap-servers=127.0.0.1:" + FreePorts.one(),
                 "--server.port=0",
@@ -35,6 +36,7 @@ class WiringIT {
           child.finish();
           assertThat(child.output())
               .contains("sound: started")
+              .contains("flyway: started")
               .containsPattern("http2: Fenceline cannot .* Set server.http2.enabled to false")
               .containsPattern(
                   "query-cache: Fenceline cannot .* Set hibernate.cache.use_query_cache to false")

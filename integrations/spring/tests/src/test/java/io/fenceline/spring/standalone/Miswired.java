@@ -86,6 +86,15 @@ public final class Miswired {
   /** The arguments go to each. */
   public static void main(String[] arguments) {
     start("sound", Listener.class, arguments);
+    start(
+        "flyway",
+        Listener.class,
+        arguments,
+        "--spring.datasource.hikari.jdbc-url=${anonymous-url}",
+        "--spring.datasource.username=notes",
+        "--spring.flyway.enabled=true",
+        "--spring.flyway.baseline-on-migrate=true",
+        "--spring.flyway.user=postgres");
     start("http2", Listener.class, arguments, "--server.http2.enabled=true");
     start(
         "query-cache",

@@ -1,0 +1,24 @@
+package io.fenceline.spring;
+
+import java.lang.reflect.Modifier;
+import java.util.Arrays;
+import org.aopalliance.intercept.MethodInterceptor;
+import org.springframework.aop.framework.Advised;
+import org.springframework.aop.framework.ProxyFactory;
+
+/** Puts advice around the application's objects, which keep their class unless it is final. */
+final class Proxies {
+  private Proxies() {}
+
+  static Object around(Object target, MethodInterceptor advice) {
+    ProxyFactory proxy = new ProxyFactory(target);
+    proxy.setProxyTargetClass(!Modifier.isFinal(target.getClass().getModifiers()));
+    proxy.addAdvice(advice);
+    return proxy.getProxy(target.getClass().getClassLoader());
+  }
+
+  static boolean has(Object object, Class<? extends MethodInterceptor> advice) {
+    return object instanceof Advised proxy
+        && Arrays.stream(proxy.getAdvisors()).anyMatch(each -> advice.isInstance(each.getAdvice()));
+  }
+}

@@ -1,0 +1,52 @@
+package io.fenceline.spring.app;
+
+import io.fenceline.guard.Guard;
+import io.fenceline.spring.Work;
+import java.util.concurrent.CompletableFuture;
+import org.springframework.core.task.AsyncTaskExecutor;
+import org.springframework.transaction.support.TransactionTemplate;
+import org.springframework.web.bind.annotation.PostMapping;
+import org.springframework.web.bind.annotation.RestController;
+
+/** Changes a stored note in each way that a reader's request can. */
+@RestController
+class Edits {
+  private final Guard guard;
+  private final Notes notes;
+  private final AsyncTaskExecutor executor;
+  private final TransactionTemplate transactions;
+
+  Edits(Guard guard, Notes notes, AsyncTaskExecutor executor, TransactionTemplate transactions) {
+    this.guard = guard;
+    this.notes = notes;
+    this.executor = executor;
+    this.transactions = transactions;
+  }
+
+  @PostMapping("/edit")
+  void edit(String way, String id) {
+    Runnable managed =
+        () ->
+            transactions.executeWithoutResult(
+                status -> notes.findById(id).orElseThrow().body = way);
+    Runnable inPart =
+        () -> {
+          try (var part = Work.begin(guard)) {
+            managed.run();
+          }
+        };
+    switch (way) {
+      case "managed" -> managed.run();
+      case "detached" -> {
+        Note note = notes.findById(id).orElseThrow();
+        note.body = way;
+        notes.save(note);
+      }
+      case "replaced" -> notes.save(new Note(id, id, way));
+      case "part" -> inPart.run();
+      case "executor" -> executor.submitCompletable(managed).join();
+      case "common-pool" -> CompletableFuture.runAsync(inPart).join();
+      default -> throw new IllegalArgumentException(way);
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package io.fenceline.spring.it;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fenceline.data.Tickets;
+import io.fenceline.kafka.GuardedProducer;
+import io.fenceline.testkit.TestKafka;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/** A Kafka broker with topics of one partition, and plain clients to fill and read them. */
+final class Broker implements AutoCloseable {
+  private final TestKafka kafka;
+  private final Map<String, Object> config;
+  private final Admin admin;
+  private final KafkaProducer<String, String> producer;
+
+  Broker(Path directory) throws Exception {
+    kafka = new TestKafka(directory.resolve("kafka"));
+    config = Map.of("bootstrap.servers", kafka.address());
+    admin = Admin.create(config);
+    producer = new KafkaProducer<>(config, new StringSerializer(), new StringSerializer());
+  }
+
+  /** The argument that leads an application to it. */
+  String setting() {
+    return "--spring.kafka.bootstrap-servers=" + kafka.address();
+  }
+
+  void create(String... topics) throws Exception {
+    create(Map.of(), topics);
+  }
+
+  void createGuarded(String... topics) throws Exception {
+    create(GuardedProducer.TOPIC_CONFIG, topics);
+  }
+
+  private void create(Map<String, String> settings, String... names) throws Exception {
+    var topics = Stream.of(names).map(name -> new NewTopic(name, 1, (short) 1).configs(settings));
+    admin.createTopics(topics.toList()).all().get();
+  }
+
+  /** With null for the tickets, the record has no such header. */
+  void send(String topic, String key, String value, String tickets) {
+    var record = new ProducerRecord<>(topic, key, value);
+    if (tickets != null) {
+      record.headers().add(Tickets.HEADER, tickets.getBytes(UTF_8));
+    }
+    var unused = producer.send(record);
+  }
+
+  List<ConsumerRecord<String, String>> read(String topic) {
+    List<ConsumerRecord<String, String>> records = new ArrayList<>();
+    var partitions = List.of(new TopicPartition(topic, 0));
+    try (var consumer =
+        new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
+      consumer.assign(partitions);
+      consumer.seekToBeginning(partitions);
+      long end = consumer.endOffsets(partitions).get(partitions.get(0));
+      while (consumer.position(partitions.get(0)) < end) {
+        consumer.poll(Duration.ofSeconds(1)).forEach(records::add);
+      }
+    }
+    return records;
+  }
+
+  /** The header's text, which is empty if it has none. */
+  static String header(ConsumerRecord<?, ?> record, String name) {
+    Header header = record.headers().lastHeader(name);
+    return header == null || header.value() == null ? "" : new String(header.value(), UTF_8);
+  }
+
+  @Override
+  public void close() throws IOException {
+    producer.close();
+    admin.close();
+    kafka.close();
+  }
+}

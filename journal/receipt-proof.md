@@ -40,3 +40,8 @@ named in the auditor's key file.
 It follows docs/receipt-format.md and RFC 9162's iterative algorithm, where the Java code walks spans, and it
 shares no code with it. One author wrote both, so it shows that the page is sufficient and the format portable,
 not that a stranger would read the page the same way.
+
+## A fork that a witness reports as a conflict
+Our witness answers another root at the same size with 422, as the current text of tlog-witness does. Version 1.0.0 says 409, which also means "your old size is wrong", so
+the client retried ten times and then said "try again". The two can be told apart: if we sent the checkpoint's own size as the old size, and the 409 names no other size,
+only the roots can differ. The specification gives that answer no body, so any body counts.

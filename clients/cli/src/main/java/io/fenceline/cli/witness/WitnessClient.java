@@ -54,7 +54,16 @@ public record WitnessClient(URI prefix) {
         if (answer.status() == Witness.OK) {
           return signed.withCosignatures(answer.body());
         }
-        if (answer.status() != Witness.CONFLICT || !answer.body().matches("[0-9]{1,18}\n")) {
+        boolean conflict = answer.status() == Witness.CONFLICT;
+        boolean otherSize =
+            conflict
+                && answer.body().matches("[0-9]{1,18}\n")
+                && Long.parseLong(answer.body().strip()) != known;
+        // Version 1.0.0 of tlog-witness answers another root at the same size with 409, not 422.
+        if (conflict && !otherSize && known == size) {
+          throw forked("it has another root for the size " + size);
+        }
+        if (!otherSize) {
           throw refusal(answer);
         }
         known = Long.parseLong(answer.body().strip());
@@ -70,10 +79,15 @@ public record WitnessClient(URI prefix) {
 
   private IllegalStateException refusal(Answer answer) {
     String reason = answer.body().lines().findFirst().orElse("");
+    return answer.status() == Witness.INCONSISTENT
+        ? forked(reason)
+        : new IllegalStateException(
+            "the witness %s refuses with %d: %s".formatted(prefix, answer.status(), reason));
+  }
+
+  private IllegalStateException forked(String reason) {
     return new IllegalStateException(
-        answer.status() == Witness.INCONSISTENT
-            ? "history has FORKED from what the witness %s saw: %s".formatted(prefix, reason)
-            : "the witness %s refuses with %d: %s".formatted(prefix, answer.status(), reason));
+        "history has FORKED from what the witness %s saw: %s".formatted(prefix, reason));
   }
 
   private Answer post(HttpClient http, String body, Checkpoint.Signed signed) {

@@ -38,3 +38,22 @@ rest on that lookup: with no answer in 1 s the stored ticket goes out, and the r
 
 A consent can grant and then fail to commit. That leaves a live grant whose ticket nobody was given, for a scope that the
 user did agree to.
+
+## Four ways round a revoke
+Each was reproduced on Keycloak 26.7.3, and is now in `OAuthIT`. The options were weighed from Keycloak's source, and only the choices built.
+
+**A user who left LDAP.** Keycloak deletes its copy of such a user inside a look-up, in a second transaction. Our `removeUser` deleted the consent and then looked the
+user up for the patient's id. That began a third transaction, which waited for the second one's lock, on the same thread. The store now uses the user that it is
+given, and its other methods look the user up before they lock anything. Reading only the local copy would be simpler, but a directory may keep the attribute, and a stale one would
+grant for the wrong patient.
+
+**An import.** A consent without a date was taken for one that the user had just given, but a file need not have dates. That was a list of what is unsafe, and it is now a list of what
+is safe. The consent screen and CIBA add an empty consent and then update it, so only the account API adds one that should grant. Every other new consent counts as a copy.
+
+**An exchanged token** got the gateway's ticket, which a revoke of the app does not end. It could carry the app's tickets too, but a refresh or a second exchange would have to
+hand them on, and the new scopes need not be the old ones. So tickets go only to a short list of grant types. That also refused UMA, which makes a token from a token and which
+nobody had reported. The implicit and hybrid flows name no grant type, and are known by their authorization request. A refresh token from an exchange could pick up a default scope that was added
+later, so it is refused as well. We expected the legacy exchange to need a test, but Keycloak itself refused it for a client that requires consent.
+
+**Introspection** said `active: true` of a revoked token. A mapper cannot mend that: it can only throw, it is not given the token, and it does not run once its scope is gone. So the
+three providers are replaced, one for each `token_type_hint`. Unlike issuing, introspection fails when the log is silent, because its caller may check no ticket.

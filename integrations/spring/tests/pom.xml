@@ -40,6 +40,12 @@
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>com.unboundid</groupId>
+      <artifactId>unboundid-ldapsdk</artifactId>
+      <version>7.0.1</version>
+      <scope>test</scope>
+    </dependency>
     <!-- To compile the applications. -->
     <dependency>
       <groupId>org.springframework.boot</groupId>

@@ -5,15 +5,21 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.keycloak.models.ClientModel;
 import org.keycloak.models.ClientScopeModel;
+import org.keycloak.models.KeycloakContext;
 import org.keycloak.models.KeycloakSession;
 import org.keycloak.models.RealmModel;
 import org.keycloak.models.UserConsentModel;
 import org.keycloak.models.UserModel;
 import org.keycloak.models.jpa.JpaUserProvider;
+import org.keycloak.services.resources.account.AccountRestService;
 
 /**
  * Turns each change of a consent into grants and revokes, in the same transaction. Every way to
  * give or lose a consent passes through this store, whereas events leave out what changed.
+ *
+ * <p>Looking a user up through {@code session.users()} may delete them, in a second transaction and
+ * through this store, if their directory no longer has them. So no method does that after it has
+ * locked a row, and {@link #removeUser} never does.
  */
 final class ConsentProvider extends JpaUserProvider {
   final Grants grants;
@@ -28,36 +34,35 @@ final class ConsentProvider extends JpaUserProvider {
 
   @Override
   public void addConsent(RealmModel realm, String userId, UserConsentModel consent) {
+    // Any other is empty as yet, or is a copy, whose grants may have been revoked since.
+    UserModel user = isGivenInAccountApi() ? user(realm, userId) : null;
     super.addConsent(realm, userId, consent);
-    // One that has a date is being imported, and its grants may have been revoked since.
-    if (consent.getCreatedDate() == null) {
-      changed(realm, userId, List.of(), consent);
+    if (user != null) {
+      changed(user, List.of(), consent);
     }
   }
 
   @Override
   public void updateConsent(RealmModel realm, String userId, UserConsentModel consent) {
+    UserModel user = user(realm, userId);
     UserConsentModel stored = getConsentByClient(realm, userId, consent.getClient().getId());
     List<ClientScopeModel> before =
         stored == null ? List.of() : List.copyOf(stored.getGrantedClientScopes());
     super.updateConsent(realm, userId, consent);
-    changed(realm, userId, before, consent);
+    changed(user, before, consent);
   }
 
   @Override
   public boolean revokeConsentForClient(RealmModel realm, String userId, String clientId) {
+    UserModel user = user(realm, userId);
     UserConsentModel consent = getConsentByClient(realm, userId, clientId);
-    boolean removed = super.revokeConsentForClient(realm, userId, clientId);
-    if (removed && consent != null) {
-      grants.withdrawAll(user(realm, userId), consent.getClient(), guarded(consent));
-    }
-    return removed;
+    return consent != null && withdraw(realm, user, consent);
   }
 
   @Override
   public boolean removeUser(RealmModel realm, UserModel user) {
     for (UserConsentModel consent : getConsentsStream(realm, user.getId()).toList()) {
-      revokeConsentForClient(realm, user.getId(), consent.getClient().getId());
+      withdraw(realm, user, consent);
     }
     return super.removeUser(realm, user);
   }
@@ -94,9 +99,16 @@ final class ConsentProvider extends JpaUserProvider {
     super.removeConsentByClientStorageProvider(realm, providerId);
   }
 
-  private void changed(
-      RealmModel realm, String userId, List<ClientScopeModel> before, UserConsentModel now) {
-    UserModel user = user(realm, userId);
+  private boolean withdraw(RealmModel realm, UserModel user, UserConsentModel consent) {
+    ClientModel client = consent.getClient();
+    boolean removed = super.revokeConsentForClient(realm, user.getId(), client.getId());
+    if (removed) {
+      grants.withdrawAll(user, client, guarded(consent));
+    }
+    return removed;
+  }
+
+  private void changed(UserModel user, List<ClientScopeModel> before, UserConsentModel now) {
     Set<String> had = ids(before);
     Set<String> has = ids(List.copyOf(now.getGrantedClientScopes()));
     for (ClientScopeModel scope : before) {
@@ -115,6 +127,14 @@ final class ConsentProvider extends JpaUserProvider {
   private UserModel user(RealmModel realm, String userId) {
     UserModel user = session.users().getUserById(realm, userId);
     return user != null ? user : getUserById(realm, userId);
+  }
+
+  /** That API acts for its caller alone. An import at start has no request to ask about. */
+  private boolean isGivenInAccountApi() {
+    KeycloakContext context = session.getContext();
+    return context.getUserSession() != null
+        && context.getUri().getMatchedResources().stream()
+            .anyMatch(AccountRestService.class::isInstance);
   }
 
   private static List<ClientScopeModel> guarded(UserConsentModel consent) {

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -76,6 +77,33 @@ final class Grants {
     GrantState state = answer(fenceline.lookUp(grant.target()), TOKEN_TIMEOUT);
     return Optional.ofNullable(grant.ticket)
         .filter(ticket -> state == null || ticket.equals(state.ticket()));
+  }
+
+  /** Whether the consent still has this ticket, and the log does too. Throws if that is silent. */
+  boolean isCurrent(UserModel user, ClientModel client, Object ticket) {
+    return live(user, client).stream()
+        .anyMatch(grant -> ticket.equals(grant.ticket) && isCurrent(grant));
+  }
+
+  /** Whether a new token would get a ticket for the scope. Throws if the log is silent. */
+  boolean stands(UserModel user, ClientModel client, ClientScopeModel scope) {
+    List<GrantEntity> stored = live(user, client, scope);
+    if (!stored.isEmpty()) {
+      return isCurrent(stored.get(0));
+    }
+    String patient = TicketMapper.patientOf(user, scope);
+    return patient != null
+        && TicketMapper.hasConsent(session, user, client, scope)
+        && !isRevoked(
+            lookUpAfterWithdrawals(new GrantEntity(user.getId(), patient, client, scope)));
+  }
+
+  private boolean isCurrent(GrantEntity grant) {
+    return Objects.equals(grant.ticket, await(fenceline.lookUp(grant.target())).ticket());
+  }
+
+  private static boolean isRevoked(GrantState state) {
+    return state.ticket() == null && state.epoch() > 0;
   }
 
   /** Drops a scope for which {@link #ticket} gave nothing. Take it out of the consent next. */
@@ -155,7 +183,7 @@ final class Grants {
    */
   private Optional<String> adopt(GrantEntity grant) {
     GrantState state = lookUpAfterWithdrawals(grant);
-    if (state.ticket() == null && state.epoch() > 0) {
+    if (isRevoked(state)) {
       return Optional.empty();
     }
     String ticket =

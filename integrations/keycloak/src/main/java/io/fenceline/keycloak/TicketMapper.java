@@ -37,7 +37,7 @@ import org.keycloak.userprofile.UserProfileProvider;
 public final class TicketMapper extends AbstractOIDCProtocolMapper
     implements OIDCAccessTokenMapper, OIDCAccessTokenResponseMapper {
   private static final String ID = "fenceline-ticket";
-  private static final String TICKETS_CLAIM = "fenceline_tickets";
+  static final String TICKETS_CLAIM = "fenceline_tickets";
 
   /** SMART's name for it. */
   private static final String PATIENT = "patient";
@@ -74,6 +74,12 @@ public final class TicketMapper extends AbstractOIDCProtocolMapper
             .findAny()
             .orElseThrow(
                 () -> unsafe("the mapper " + mapper.getName() + " must be on a client scope"));
+    if (!TokenSource.isUsersLogin(session, context)) {
+      throw unsafe(
+          "a token with the scope "
+              + scope.getName()
+              + " must come from the user's own login, and not from an exchange");
+    }
     requireConsent(session, user, client, scope);
     requireNotEditable(session, attribute(mapper));
     String patient = patientOf(user, mapper);
@@ -140,6 +146,13 @@ public final class TicketMapper extends AbstractOIDCProtocolMapper
             PATIENT));
   }
 
+  static boolean hasConsent(
+      KeycloakSession session, UserModel user, ClientModel client, ClientScopeModel scope) {
+    var consent =
+        session.users().getConsentByClient(client.getRealm(), user.getId(), client.getId());
+    return consent != null && consent.isClientScopeGranted(scope);
+  }
+
   private static void requireConsent(
       KeycloakSession session, UserModel user, ClientModel client, ClientScopeModel scope) {
     if (!StorageId.isLocalStorage(user.getId()) || LightweightUserAdapter.isLightweightUser(user)) {
@@ -148,9 +161,7 @@ public final class TicketMapper extends AbstractOIDCProtocolMapper
     if (ClientScopeModel.isParameterizedScope(scope)) {
       throw unsafe("the scope " + scope.getName() + " must not take a parameter");
     }
-    var consent =
-        session.users().getConsentByClient(client.getRealm(), user.getId(), client.getId());
-    if (consent == null || !consent.isClientScopeGranted(scope)) {
+    if (!hasConsent(session, user, client, scope)) {
       throw unsafe(
           "the client must require consent, and show "
               + scope.getName()
@@ -215,7 +226,7 @@ public final class TicketMapper extends AbstractOIDCProtocolMapper
         });
   }
 
-  private static Grants grants(KeycloakSession session) {
+  static Grants grants(KeycloakSession session) {
     if (session.getProvider(UserProvider.class) instanceof ConsentProvider provider) {
       return provider.grants;
     }

@@ -83,16 +83,26 @@ final class Keycloak implements AutoCloseable {
 
   /** Calls the realm's admin API, which must succeed. */
   JsonNode admin(String method, String path, String body) throws Exception {
-    var response =
-        as(token("master", "admin-cli", "admin"), method, "/admin/realms/exchange" + path, body);
+    var response = asAdmin(method, path, body);
     assertThat(response.statusCode()).as(response.body()).isBetween(200, 299);
     return JSON.readTree(response.body());
+  }
+
+  HttpResponse<String> asAdmin(String method, String path, String body) throws Exception {
+    return as(token("master", "admin-cli", "admin"), method, "/admin/realms/exchange" + path, body);
   }
 
   /** Calls the account API as a user, whose password is their name. */
   HttpResponse<String> account(String user, String method, String path, String body)
       throws Exception {
     return as(token("exchange", "portal", user), method, "/realms/exchange/account" + path, body);
+  }
+
+  /** Calls an OpenID Connect endpoint as a client, whose secret is its name if it has one. */
+  HttpResponse<String> call(String client, String endpoint, String... fields) throws Exception {
+    List<String> all = new ArrayList<>(List.of("client_id", client, "client_secret", client));
+    all.addAll(List.of(fields));
+    return post(issuer() + "/protocol/openid-connect/" + endpoint, all.toArray(String[]::new));
   }
 
   HttpResponse<String> post(String url, String... fields) throws Exception {

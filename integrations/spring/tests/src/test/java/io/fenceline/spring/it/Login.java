@@ -29,12 +29,19 @@ final class Login {
   private final Map<String, String> cookies = new HashMap<>();
 
   Login(Keycloak keycloak, String user, String app, String scope) throws Exception {
+    this(keycloak, user, app, scope, "code");
+  }
+
+  Login(Keycloak keycloak, String user, String app, String scope, String responseType)
+      throws Exception {
     this.keycloak = keycloak;
     this.app = app;
     String query =
         Keycloak.encode(
             "response_type",
-            "code",
+            responseType,
+            "nonce",
+            user,
             "client_id",
             app,
             "redirect_uri",
@@ -56,18 +63,17 @@ final class Login {
     answer =
         page.statusCode() != 302
             ? page
-            : keycloak.post(
-                endpoint("token"),
+            : keycloak.call(
+                app,
+                "token",
                 "grant_type",
                 "authorization_code",
-                "client_id",
-                app,
                 "redirect_uri",
                 CALLBACK,
                 "code_verifier",
                 VERIFIER,
                 "code",
-                find(page.headers().firstValue("Location").orElseThrow(), "[?&]code=([^&]+)"));
+                find(page.headers().firstValue("Location").orElseThrow(), "[?&#]code=([^&]+)"));
   }
 
   String accessToken() throws Exception {
@@ -75,12 +81,11 @@ final class Login {
   }
 
   HttpResponse<String> refresh() throws Exception {
-    return keycloak.post(
-        endpoint("token"),
+    return keycloak.call(
+        app,
+        "token",
         "grant_type",
         "refresh_token",
-        "client_id",
-        app,
         "refresh_token",
         field(answer, "refresh_token"));
   }

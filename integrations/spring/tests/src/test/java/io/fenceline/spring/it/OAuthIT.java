@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fenceline.client.Address;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
 import io.fenceline.client.Targets;
 import io.fenceline.harness.FaultProxy;
@@ -16,16 +17,21 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Consents in a real Keycloak, judged by what its tokens get from the applications. */
 class OAuthIT {
   private static final String APP = "sleep-app";
+  private static final String GATEWAY = "gateway";
   private static final String LABS = "patient/Observation.rs";
   private static final String DRUGS = "patient/MedicationRequest.rs";
+  private static final String TOKEN_TYPE = "urn:ietf:params:oauth:token-type:";
   private static final String CONSENT = "/applications/" + APP + "/consent";
 
   private static Site site;
@@ -40,6 +46,7 @@ class OAuthIT {
         List.of("--spring.security.oauth2.resourceserver.jwt.issuer-uri=" + keycloak.issuer()));
     keycloak.awaitStart();
     addScope(DRUGS, APP);
+    addGateway();
   }
 
   @AfterAll
@@ -113,8 +120,11 @@ class OAuthIT {
     proxy.hold();
     try {
       var refused = Threads.submit(() -> login(joining, LABS));
+      var unanswered = Threads.submit(() -> introspect(valid.accessToken(), "access_token"));
       assertReads(staying, Login.field(valid.refresh(), "access_token"));
       assertThat(keycloak.account(leaving.id(), "DELETE", CONSENT, "").statusCode()).isEqualTo(204);
+      assertThat(isActive(token, "access_token")).isFalse();
+      assertThat(unanswered.get().body()).contains("error").doesNotContain("active");
       assertThat(refused.get().answer.statusCode()).isEqualTo(503);
       assertThat(keycloak.admin("GET", "/users/" + joining.id() + "/consents", "")).isEmpty();
       keycloak.child.close();
@@ -157,14 +167,146 @@ class OAuthIT {
   }
 
   @Test
-  void anImportedConsentGetsATicketUnlessItsGrantWasRevoked() throws Exception {
+  void aUserWhoLeavesTheDirectoryLosesTheirGrantsHoweverKeycloakNotices() throws Exception {
+    try (LdapDirectory ldap = new LdapDirectory(keycloak)) {
+      Patient staying = site.patientWithNote();
+      ldap.add(staying.id());
+      String kept = login(staying, LABS).accessToken();
+      for (String notice : List.of("look-up", "search", "refresh", "withdrawal")) {
+        Patient patient = site.patientWithNote();
+        ldap.add(patient.id());
+        Login login = login(patient, LABS);
+        assertReads(patient, login.accessToken());
+        String search = "/users?exact=true&username=" + patient.id();
+        String user = "/users/" + keycloak.admin("GET", search, "").get(0).get("id").asText();
+        ldap.delete(patient.id());
+        keycloak.admin("POST", "/clear-user-cache", "");
+        switch (notice) {
+          case "look-up" ->
+              assertThat(keycloak.asAdmin("GET", user, "").statusCode()).isEqualTo(404);
+          case "search" -> assertThat(keycloak.admin("GET", search, "")).isEmpty();
+          case "refresh" -> assertThat(login.refresh().statusCode()).isEqualTo(400);
+          default ->
+              assertThat(keycloak.asAdmin("DELETE", user + "/consents/" + APP, "").statusCode())
+                  .isEqualTo(404);
+        }
+        assertEnded(patient, login.accessToken());
+      }
+      assertReads(staying, kept);
+      keycloak.admin("DELETE", ldap.provider, "");
+      awaitEnded(staying, kept);
+    }
+  }
+
+  @Test
+  void aConsentInTheAccountApiGrantsAgain() throws Exception {
+    Patient patient = user("");
+    site.cluster.client().revoke(Targets.patientAndApp(patient.id(), APP)).await();
+    String labs = "{\"grantedScopes\":[{\"id\":\"" + scopeId(LABS) + "\"}]}";
+    assertThat(keycloak.account(patient.id(), "POST", CONSENT, labs).statusCode()).isEqualTo(200);
+    assertThat(state(patient, LABS)).isEqualTo(List.of(1, true));
+  }
+
+  @Test
+  void aTokenThatIsMadeFromAnotherGetsNoTicket() throws Exception {
+    Patient patient = user("");
+    Login own = new Login(keycloak, patient.id(), GATEWAY, "openid " + LABS, "code id_token");
+    assertReads(patient, own.accessToken(), Login.field(own.refresh(), "access_token"));
+    String token = login(patient, LABS).accessToken();
+    for (var refused :
+        List.of(
+            exchange(token, "scope", LABS),
+            exchange(own.accessToken(), "scope", LABS),
+            keycloak.call(
+                GATEWAY,
+                "token",
+                "grant_type",
+                "urn:ietf:params:oauth:grant-type:uma-ticket",
+                "audience",
+                GATEWAY,
+                "subject_token",
+                own.accessToken()))) {
+      assertThat(refused.body()).contains("invalid_scope", "not from an exchange");
+    }
+
+    // An exchange that needs no ticket works, and spoils no login.
+    String bare = Login.field(exchange(own.accessToken()), "access_token");
+    for (Boot boot : Boot.values()) {
+      assertThat(read(boot, patient, bare).statusCode()).isEqualTo(403);
+    }
+    assertReads(patient, Login.field(own.refresh(), "access_token"));
+
+    String refresh =
+        Login.field(
+            exchange(token, "requested_token_type", TOKEN_TYPE + "refresh_token"), "refresh_token");
+    String scopes = "/clients/" + clientId(GATEWAY) + "/%s-client-scopes/" + scopeId(LABS);
+    keycloak.admin("DELETE", scopes.formatted("optional"), "");
+    keycloak.admin("PUT", scopes.formatted("default"), "");
+    try {
+      var refreshed =
+          keycloak.call(GATEWAY, "token", "grant_type", "refresh_token", "refresh_token", refresh);
+      assertThat(refreshed.body()).contains("not from an exchange");
+    } finally {
+      keycloak.admin("DELETE", scopes.formatted("default"), "");
+      keycloak.admin("PUT", scopes.formatted("optional"), "");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"access_token", "refresh_token", "requesting_party_token"})
+  void introspectionFindsARevokedTokenInactiveForGood(String hint) throws Exception {
+    Patient patient = user("");
+    String kind = hint.equals("refresh_token") ? hint : "access_token";
+    String token = Login.field(new Login(keycloak, patient.id(), GATEWAY, LABS).answer, kind);
+    String bare = Login.field(new Login(keycloak, patient.id(), GATEWAY, "openid").answer, kind);
+    String ofOtherApp = login(patient, LABS).accessToken();
+    assertThat(isActive(token, hint)).isTrue();
+
+    site.cluster.client().revoke(Targets.patientAndApp(patient.id(), GATEWAY)).await();
+    assertThat(isActive(token, hint)).isFalse();
+    assertThat(isActive(bare, hint)).isTrue();
+    assertThat(isActive(ofOtherApp, "access_token")).isTrue();
+
+    FencelineClient.await(
+        site.cluster.client().grant(new Grant(Targets.grant(patient.id(), GATEWAY, LABS), 1)));
+    assertThat(isActive(token, hint)).isFalse();
+  }
+
+  @Test
+  void aTokenFromBeforeItsScopeHadTheMapperIsActiveUntilARevoke() throws Exception {
+    Patient patient = user("");
+    addScope("patient/Goal.rs", GATEWAY);
+    String mappers = "/client-scopes/" + scopeId("patient/Goal.rs") + "/protocol-mappers/models";
+    var mapper = (ObjectNode) keycloak.admin("GET", mappers, "").get(0);
+    keycloak.admin("DELETE", mappers + "/" + mapper.remove("id").asText(), "");
+    String token = new Login(keycloak, patient.id(), GATEWAY, "patient/Goal.rs").accessToken();
+    keycloak.admin("POST", mappers, mapper.toString());
+    assertThat(isActive(token, "access_token")).isTrue();
+    site.cluster.client().revoke(Targets.patient(patient.id())).await();
+    assertThat(isActive(token, "access_token")).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\"createdDate\":1,"})
+  void anImportedConsentGetsATicketUnlessItsGrantWasRevoked(String date) throws Exception {
     String consent =
-        ",\"clientConsents\":[{\"clientId\":\"%s\",\"createdDate\":1,\"grantedClientScopes\":[\"%s\"]}]"
-            .formatted(APP, LABS);
+        ",\"clientConsents\":[{\"clientId\":\"%s\",%s\"grantedClientScopes\":[\"%s\"]}]"
+            .formatted(APP, date, LABS);
     Patient untouched = user(consent);
     Login login = login(untouched, LABS);
     assertThat(login.askedForConsent).isFalse();
     assertReads(untouched, login.accessToken());
+
+    // The user that is overwritten is deleted, and the copy of the consent undoes no revoke.
+    importUser(untouched, consent);
+    assertEnded(untouched, login.accessToken());
+    assertThat(state(untouched, LABS)).isEqualTo(List.of(1, false));
+
+    Patient earlier = site.patientWithNote();
+    site.cluster.client().revoke(Targets.patientAndApp(earlier.id(), APP)).await();
+    importUser(earlier, consent);
+    assertThat(login(earlier, LABS).answer.body()).contains("has been revoked");
+    assertThat(state(earlier, LABS)).isEqualTo(List.of(1, false));
 
     Patient revoked = user(consent);
     site.cluster.client().revoke(Targets.patientAndApp(revoked.id(), APP)).await();
@@ -259,16 +401,65 @@ class OAuthIT {
 
   private static Patient user(String moreFields) throws Exception {
     Patient patient = site.patientWithNote();
+    importUser(patient, moreFields);
+    return patient;
+  }
+
+  private static void importUser(Patient patient, String moreFields) throws Exception {
     keycloak.admin(
         "POST",
         "/partialImport",
         """
-        {"users":[{"id":"%1$s","username":"%1$s","enabled":true,"firstName":"A","lastName":"B","email":"%1$s@example.org",
+        {"ifResourceExists":"OVERWRITE",
+         "users":[{"id":"%1$s","username":"%1$s","enabled":true,"firstName":"A","lastName":"B","email":"%1$s@example.org",
           "attributes":{"patient":["%1$s"]},"credentials":[{"type":"password","value":"%1$s"}],
           "realmRoles":["default-roles-exchange"]%2$s}]}
         """
             .formatted(patient.id(), moreFields));
-    return patient;
+  }
+
+  /** A client that may exchange and introspect the tokens for lab results, and its own. */
+  private static void addGateway() throws Exception {
+    String audience =
+        """
+        {"name":"gateway","protocol":"openid-connect","protocolMapper":"oidc-audience-mapper",
+         "config":{"included.client.audience":"gateway","access.token.claim":"true"}}
+        """;
+    keycloak.admin(
+        "POST",
+        "/clients",
+        """
+        {"clientId":"gateway","secret":"gateway","consentRequired":true,"redirectUris":["http://127.0.0.1/callback"],
+         "implicitFlowEnabled":true,"serviceAccountsEnabled":true,"authorizationServicesEnabled":true,
+         "authorizationSettings":{"policyEnforcementMode":"PERMISSIVE","resources":[{"name":"notes"}]},
+         "defaultClientScopes":["basic"],"optionalClientScopes":["%s"],"protocolMappers":[%s],
+         "attributes":{"standard.token.exchange.enabled":"true",
+          "standard.token.exchange.enableRefreshRequestedTokenType":"SAME_SESSION"}}
+        """
+            .formatted(LABS, audience));
+    keycloak.admin(
+        "POST", "/client-scopes/" + scopeId(LABS) + "/protocol-mappers/models", audience);
+  }
+
+  private static HttpResponse<String> exchange(String token, String... more) throws Exception {
+    Stream<String> fields =
+        Stream.of(
+            "grant_type",
+            "urn:ietf:params:oauth:grant-type:token-exchange",
+            "subject_token_type",
+            TOKEN_TYPE + "access_token",
+            "subject_token",
+            token);
+    return keycloak.call(
+        GATEWAY, "token", Stream.concat(fields, Stream.of(more)).toArray(String[]::new));
+  }
+
+  private static HttpResponse<String> introspect(String token, String hint) throws Exception {
+    return keycloak.call(GATEWAY, "token/introspect", "token", token, "token_type_hint", hint);
+  }
+
+  private static boolean isActive(String token, String hint) throws Exception {
+    return Boolean.parseBoolean(Login.field(introspect(token, hint), "active"));
   }
 
   private static void addApp(String name, boolean asksConsent) throws Exception {

@@ -278,7 +278,10 @@ public final class FencelineClient implements AutoCloseable {
     return send(transport.quick, query, new Route.Only(node));
   }
 
-  /** Withdraws a token, or a host's or a node's credential, by its id and for good. */
+  /**
+   * Withdraws a token, or a host's or a node's credential, by its id and for good. An id that the
+   * cluster does not know is barred too, and this then fails with {@link Problem.Kind#NOT_FOUND}.
+   */
   public CompletableFuture<Void> withdraw(String id) {
     return act(Exchange.of(HttpMethod.PUT, "/v1/withdrawals/" + segment(id)), Route.HEALTHY);
   }
@@ -316,6 +319,12 @@ public final class FencelineClient implements AutoCloseable {
   public CompletableFuture<List<KnownHost>> knownHosts() {
     record Listed(List<KnownHost> hosts) {}
     return bulk(query(Exchange.get("/v1/credentials"), Listed.class)).thenApply(Listed::hosts);
+  }
+
+  /** By id, the RFC 3339 time at which each token ends, if the log has a record of that. */
+  public CompletableFuture<Map<String, String>> tokenEnds() {
+    record Listed(Map<String, String> ends) {}
+    return bulk(query(Exchange.get("/v1/tokens"), Listed.class)).thenApply(Listed::ends);
   }
 
   /** The ids of all that has been withdrawn. */

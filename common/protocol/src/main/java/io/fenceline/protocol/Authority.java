@@ -153,8 +153,13 @@ public final class Authority {
             new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(issuer.getPublicKey()));
   }
 
-  private static Identity newIdentity(Credential.Role role, String name) {
-    return new Identity(role, name, newSerial().toString(16));
+  /** The ids of the credentials that the authority with this certificate issues. */
+  public static CheckedIds ids(X509Certificate authority) {
+    return new CheckedIds(authority.getSerialNumber().toString(16));
+  }
+
+  private Identity newIdentity(Credential.Role role, String name) {
+    return new Identity(role, name, ids(certificate).from(newSerial().toString(16)));
   }
 
   private static BigInteger newSerial() {

@@ -143,7 +143,7 @@ public record ClusterFiles(Path directory) {
     }
     Instant now = Instant.now();
     Credential credential = authority().issueHost(host, now, now.plus(lifetime));
-    issued().add(credential.id(), IssueRecord.HOST, host, Set.of());
+    issued().add(credential.id(), IssueRecord.HOST, host);
     credential.save(home);
     return credential;
   }
@@ -159,7 +159,7 @@ public record ClusterFiles(Path directory) {
     }
     Token token =
         Tokens.read(secret(NodeKeys.TOKEN_KEY_FILE)).issue(name, roles, Instant.now(), lifetime);
-    issued().add(token.id(), IssueRecord.TOKEN, name, roles);
+    issued().add(token);
     return token;
   }
 
@@ -294,7 +294,7 @@ public record ClusterFiles(Path directory) {
 
   private void writeNode(ServerConfig config, int quorum) throws IOException {
     Credential credential = authority().issueNode(config.name(), hostsOf(config));
-    issued().add(credential.id(), IssueRecord.NODE, config.name(), Set.of());
+    issued().add(credential.id(), IssueRecord.NODE, config.name());
     credential.save(config.keys());
     writeSecret(
         config.keys().resolve(NodeKeys.TOKEN_KEY_FILE),

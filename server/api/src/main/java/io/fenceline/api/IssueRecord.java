@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tokens and credentials that a cluster's directory has issued, without their secrets. Each has
@@ -24,22 +25,38 @@ public record IssueRecord(Path directory) {
   public static final String TOKEN = "token";
   public static final String HOST = "host";
   public static final String NODE = "node";
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
 
   /**
    * One token or credential.
    *
    * @param kind {@link #TOKEN}, {@link #HOST} or {@link #NODE}
    * @param issued an RFC 3339 time
+   * @param ends when a token ends unless it is renewed. Format 1 and credentials have none.
    */
   public record Entry(
-      int format, String id, String kind, String name, List<String> roles, String issued) {}
+      int format,
+      String id,
+      String kind,
+      String name,
+      List<String> roles,
+      String issued,
+      @Nullable String ends) {}
 
   /** Is on disk when it returns, so call it before the secret is handed out. */
-  void add(String id, String kind, String name, Set<Role> roles) throws IOException {
+  void add(Token token) throws IOException {
+    add(token.id(), TOKEN, token.name(), token.roles(), token.ends().toString());
+  }
+
+  void add(String id, String kind, String name) throws IOException {
+    add(id, kind, name, Set.of(), null);
+  }
+
+  private void add(String id, String kind, String name, Set<Role> roles, @Nullable String ends)
+      throws IOException {
     String now = Instant.now().truncatedTo(ChronoUnit.SECONDS).toString();
     List<String> roleNames = roles.stream().sorted().map(Role::toString).toList();
-    byte[] json = ApiProtocol.encode(new Entry(FORMAT, id, kind, name, roleNames, now));
+    byte[] json = ApiProtocol.encode(new Entry(FORMAT, id, kind, name, roleNames, now, ends));
     DurableFiles.write(directory.resolve(id + ".json"), json, DurableFiles.OWNER_ONLY);
   }
 
@@ -66,8 +83,8 @@ public record IssueRecord(Path directory) {
   private static Entry read(Path file) throws IOException {
     try {
       Entry entry = ApiProtocol.decode(Files.readAllBytes(file), Entry.class);
-      if (entry.format() != FORMAT) {
-        throw new IOException(file + " is not of format version " + FORMAT);
+      if (entry.format() < 1 || entry.format() > FORMAT) {
+        throw new IOException(file + " is not of format version 1 to " + FORMAT);
       }
       return entry;
     } catch (UncheckedIOException e) {

@@ -8,6 +8,7 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import io.fenceline.protocol.CertificateTerms;
+import io.fenceline.protocol.CheckedIds;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,9 +35,16 @@ public final class Tokens {
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final HashFunction mac;
+  private final CheckedIds ids;
 
   private Tokens(byte[] key) {
     mac = Hashing.hmacSha256(key);
+    ids = new CheckedIds(sign("ids"));
+  }
+
+  /** The ids of the tokens that this key issues. */
+  public CheckedIds ids() {
+    return ids;
   }
 
   /** The contents of a new key file. */
@@ -66,7 +74,7 @@ public final class Tokens {
     if (roles.isEmpty()) {
       throw new IllegalArgumentException("a token needs at least one role");
     }
-    return make(randomHex(8), name, roles, now, lifetime);
+    return make(ids.from(randomHex(8)), name, roles, now, lifetime);
   }
 
   /** The same token with a later end, once half of its life is over. Until then, itself. */

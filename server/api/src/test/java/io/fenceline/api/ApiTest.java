@@ -270,7 +270,7 @@ class ApiTest {
     assertThat(fresh.get(receipt + "?format=html").header("content-security-policy")).isNotEmpty();
     String rollCall = "/v1/roll-calls/" + found.at("/receipts/0/id");
     assertThat(fresh.get(rollCall).raw().statusCode()).isEqualTo(200);
-    fresh.send("PUT", "/v1/withdrawals/0123456789abcdef", "");
+    fresh.send("PUT", "/v1/withdrawals/" + cluster.files.issueToken("doc", Role.ORDINARY).id(), "");
     fresh.send("PUT", "/v1/archive", "{'directories':[]}");
     fresh.send("PUT", "/v1/declarations", "{'declared':[{'kind':'lost','count':2}]}");
     fresh.post("/v1/revokes?case=doc&wait=5s", grant);
@@ -289,7 +289,7 @@ class ApiTest {
     fresh.post("/v1/grants/list", "{'patient':'hal'}");
     assertThat(Path.of(fresh.post("/v1/backups", "").json().get("directory").asText()))
         .isNotEmptyDirectory();
-    "/v1/completion?first=1&last=1 /v1/summary?first=1&last=1 /v1/registry /v1/checkpoint /v1/consistency?from=1&to=1 /v1/public-key /v1/status /v1/withdrawals /v1/archive /healthz /readyz /metrics"
+    "/v1/completion?first=1&last=1 /v1/summary?first=1&last=1 /v1/registry /v1/checkpoint /v1/consistency?from=1&to=1 /v1/public-key /v1/status /v1/tokens /v1/withdrawals /v1/archive /healthz /readyz /metrics"
         .replace(' ', '\n')
         .lines()
         .forEach(fresh::get);

@@ -1,7 +1,9 @@
 package io.fenceline.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.hash.Hashing;
 import com.google.common.io.Closer;
 import io.fenceline.agent.Agent;
 import io.fenceline.agent.AgentOptions;
@@ -18,9 +20,11 @@ import io.fenceline.guard.Refused;
 import io.fenceline.harness.FreePorts;
 import io.fenceline.protocol.Credential;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -75,6 +79,14 @@ final class Cluster implements AutoCloseable {
 
   FencelineClient client(Profile profile) throws IOException {
     return closing(FencelineClient.open(profile));
+  }
+
+  /** With a token as an earlier release made it. */
+  FencelineClient clientWithClaims(String claims) throws IOException {
+    String keyFile = Files.readString(files.directory().resolve("secrets/token.key")).strip();
+    byte[] key = HexFormat.of().parseHex(keyFile.substring(keyFile.indexOf(' ') + 1));
+    String token = claims + "~" + Hashing.hmacSha256(key).hashString(claims, UTF_8);
+    return client(files.profile().withToken(token));
   }
 
   Agent startAgent(String host) throws IOException {

@@ -1,12 +1,10 @@
 package io.fenceline.api;
 
 import static io.fenceline.client.FencelineClient.await;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
-import com.google.common.hash.Hashing;
 import io.fenceline.base.Clock;
 import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineClient;
@@ -22,7 +20,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import org.awaitility.Awaitility;
@@ -181,11 +178,7 @@ class ExpiryTest {
         .issueNode("n2", List.of(ApiProtocol.SERVER_NAME), CertificateTerms.NO_END)
         .save(cluster.files.config("n2").keys());
     FencelineClient admin = start(Duration.ZERO);
-    String claims = "flt1~0123456789abcdef~old~revoke";
-    String keyFile = Files.readString(directory.resolve("secrets/token.key")).strip();
-    byte[] key = HexFormat.of().parseHex(keyFile.substring(keyFile.indexOf(' ') + 1));
-    String token = claims + "~" + Hashing.hmacSha256(key).hashString(claims, UTF_8);
-    FencelineClient old = cluster.client(cluster.files.profile().withToken(token));
+    FencelineClient old = cluster.clientWithClaims("flt1~0123456789abcdef~old~revoke");
     Credential host = authority().issueHost("h1", Instant.EPOCH, CertificateTerms.NO_END);
 
     assertThat(cluster.startAgent("h1", host).awaitServing(Cluster.START)).isTrue();

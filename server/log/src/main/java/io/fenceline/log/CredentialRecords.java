@@ -31,6 +31,7 @@ public final class CredentialRecords {
   private final Service service;
   private final String prefix;
   private final String copyPrefix;
+  private final String tokenEndPrefix;
   private final Set<String> writing = ConcurrentHashMap.newKeySet();
   private volatile Withdrawn withdrawn = new Withdrawn(0, Set.of());
 
@@ -40,6 +41,7 @@ public final class CredentialRecords {
     String authority = node.authority().getSerialNumber().toString(16);
     prefix = "credential." + authority + ".";
     copyPrefix = "copied." + authority + ".";
+    tokenEndPrefix = "token-end." + authority + ".";
   }
 
   public Optional<CredentialRecord> find(String id) {
@@ -107,13 +109,43 @@ public final class CredentialRecords {
     return Optional.ofNullable(service.settings().get(copyPrefix + id)).map(Instant::parse);
   }
 
+  /** By id, the latest end of each token that was renewed, or whose id has no check digits. */
+  public Map<String, String> tokenEnds() {
+    return service.settings().entrySet().stream()
+        .filter(setting -> setting.getKey().startsWith(tokenEndPrefix))
+        .collect(
+            Collectors.toMap(
+                setting -> setting.getKey().substring(tokenEndPrefix.length()),
+                Map.Entry::getValue));
+  }
+
+  public Optional<Instant> tokenEnd(String id) {
+    return Optional.ofNullable(service.settings().get(tokenEndPrefix + id)).map(Instant::parse);
+  }
+
+  /** Records in the background that a token lasts this long at least. */
+  public void keepTokenEnd(String id, Instant ends) {
+    write(tokenEndPrefix + id, ends.toString(), () -> tokenEnd(id).map(ends::isAfter).orElse(true));
+  }
+
+  /** The request that records a token's new end, unless the settings are full. */
+  public Optional<Request.Builder> extendToken(String id, Instant ends) {
+    String key = tokenEndPrefix + id;
+    return hasRoomFor(key)
+        ? Optional.of(Request.newBuilder().setSetting(setting(key, ends.toString())))
+        : Optional.empty();
+  }
+
+  private boolean hasRoomFor(String key) {
+    Map<String, String> settings = service.settings();
+    return settings.size() < MOST_SETTINGS || settings.containsKey(key);
+  }
+
   private void write(String key, String value, BooleanSupplier needed) {
     if (!needed.getAsBoolean()) {
       return;
     }
-    Map<String, String> settings = service.settings();
-    boolean room = settings.size() < MOST_SETTINGS || settings.containsKey(key);
-    if (room
+    if (hasRoomFor(key)
         && service.agreedTime().isPresent()
         && writing.size() < MOST_WRITES
         && writing.add(key)) {

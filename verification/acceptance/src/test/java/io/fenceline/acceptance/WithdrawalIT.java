@@ -3,6 +3,7 @@ package io.fenceline.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Targets;
 import io.fenceline.guard.Guard;
 import io.fenceline.harness.Child;
@@ -10,10 +11,31 @@ import io.fenceline.harness.Wait;
 import io.fenceline.receipt.ExpiredHost;
 import io.fenceline.receipt.Receipt;
 import java.nio.file.Files;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class WithdrawalIT extends OnSite {
+  @Test
+  void aTokenIsListedAsValidUntilItsLastRenewalEnds() throws Exception {
+    String idle = site.ok("token issue idle --role audit --lifetime 1s").get("id").asText();
+    // Release 0.2.0 recorded no end.
+    Files.writeString(
+        site.file(".fenceline/issued/000000000000000a.json"),
+        """
+        {"format":1,"id":"000000000000000a","kind":"token","name":"old","roles":["audit"],"issued":"2020-01-01T00:00:00Z"}
+        """);
+    site.ok("token issue kept --role audit --lifetime 10s --out kept");
+    Instant firstEnd = Instant.now().plusSeconds(10);
+    try (FencelineClient _ = FencelineClient.open(site.file("kept/client.json"))) {
+      Wait.until("the first end", Site.PATIENCE, () -> Instant.now().isAfter(firstEnd));
+      assertThat(site.run(0, "token list"))
+          .containsPattern(idle + " .* expired")
+          .containsPattern("kept .* valid")
+          .containsPattern("old .* unknown +unknown");
+    }
+  }
+
   @Test
   void aWithdrawnHostAndTokenStayOutWhileOthersWork() throws Exception {
     site.addHost("stolen");
@@ -27,7 +49,9 @@ class WithdrawalIT extends OnSite {
 
     site.ok("credential withdraw " + site.ok("credential show stolen").get("id").asText());
     String mistyped = (token.startsWith("0") ? "1" : "0") + token.substring(1);
-    assertThat(site.run(4, "token withdraw " + mistyped)).contains("no record of that id");
+    assertThat(site.run(4, "token withdraw " + mistyped))
+        .contains("no record of that id")
+        .doesNotContain("Withdrew");
     assertThat(site.run(0, "token list")).containsPattern(token + " +desk +revoke .* valid");
     site.ok("token withdraw " + token);
     assertThat(site.run(0, "token list")).containsPattern(token + " .* withdrawn");

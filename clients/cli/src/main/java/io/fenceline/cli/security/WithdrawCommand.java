@@ -6,6 +6,7 @@ import io.fenceline.cli.common.ClientCommand;
 import io.fenceline.cli.common.Exit;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
+import io.fenceline.client.Problem;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
@@ -23,20 +24,37 @@ final class WithdrawCommand extends ClientCommand {
         profileFile == null ? directory.layout() : new ClusterFiles(profileFile.resolveSibling(""));
     IssueRecord record = files.issued();
     FencelineClient client = client();
-    FencelineClient.await(client.withdraw(id));
+    boolean knownToCluster = withdraw(client);
     Optional<String> entry =
         record.find(id).map(e -> e.kind() + " " + e.name()).or(() -> enrolled(client));
+    boolean known = knownToCluster || entry.isPresent();
     print(
-        Map.of("withdrawn", id, "known", entry.isPresent()),
-        () -> "Withdrew " + id + entry.map(" (%s)"::formatted).orElse(""));
-    if (entry.isEmpty()) {
+        Map.of("withdrawn", id, "known", known),
+        () ->
+            known
+                ? "Withdrew " + id + entry.map(" (%s)"::formatted).orElse("")
+                : "No token or credential is known by the id " + id);
+    if (!known) {
       note(
-          ("Warning: %s has no record of that id. If it is mistyped, the one that you meant still"
-                  + " works: compare it with 'list'. It may also be from release 0.1.0, or from"
-                  + " another directory.")
+          ("The cluster and %s have no record of that id. If it is mistyped, the one that you meant"
+                  + " still works: compare it with 'list'. It is barred all the same, in case an"
+                  + " earlier release issued it.")
               .formatted(record.directory()));
     }
-    return entry.isPresent() ? Exit.DONE : Exit.LOOK_AGAIN;
+    return known ? Exit.DONE : Exit.LOOK_AGAIN;
+  }
+
+  /** Returns whether the cluster knows the id. */
+  private boolean withdraw(FencelineClient client) {
+    try {
+      FencelineClient.await(client.withdraw(id));
+      return true;
+    } catch (FencelineException e) {
+      if (e.problem().is(Problem.Kind.NOT_FOUND)) {
+        return false;
+      }
+      throw e;
+    }
   }
 
   /** A host that joined is on record in the log alone. */

@@ -17,7 +17,6 @@ import io.fenceline.client.Archive;
 import io.fenceline.client.Backup;
 import io.fenceline.history.ArchivedFile;
 import io.fenceline.log.ArchiveList;
-import io.fenceline.log.CredentialRecords;
 import io.fenceline.log.LogNode;
 import io.fenceline.protocol.Identity;
 import io.fenceline.protocol.pb.Request;
@@ -34,33 +33,19 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Withdrawals, membership, the archive, backups and compaction. Each is logged with who asked for
- * it.
- */
+/** Membership, the archive, backups and compaction. Each is logged with who asked for it. */
 public record AdminEndpoints(LogClient log, HistoryReader receipts) {
   private static final Logger LOG = LoggerFactory.getLogger(AdminEndpoints.class);
 
   public List<Endpoint> all() {
     Set<Role> roles = Set.of(Role.ADMIN);
     return List.of(
-        Endpoint.of("PUT /v1/withdrawals/{id}", roles, RequestKind.ADMIN, this::withdraw),
-        Endpoint.of("GET /v1/withdrawals", roles, RequestKind.ADMIN, this::withdrawals),
         Endpoint.of("PUT /v1/nodes/{name}", roles, RequestKind.ADMIN, this::addNode),
         Endpoint.of("DELETE /v1/nodes/{name}", roles, RequestKind.ADMIN, this::removeNode),
         Endpoint.of("PUT /v1/archive", roles, RequestKind.ADMIN, this::setArchive),
         Endpoint.of("GET /v1/archive", roles, RequestKind.ADMIN, this::archive),
         Endpoint.of("POST /v1/backups", roles, RequestKind.ADMIN, this::backUp),
         Endpoint.of("POST /v1/compactions", roles, RequestKind.ADMIN, this::compact));
-  }
-
-  private Future<Reply> withdraw(ApiCall call) {
-    String id = call.variable();
-    // Only the cluster's directory knows which ids were issued.
-    if (!id.matches("[0-9a-f]{16}|[0-9a-f]{24}")) {
-      throw INVALID.because("a token's id is 16 lower-case hex digits, and a credential's is 24");
-    }
-    return set(call, LogNode.WITHDRAWN + id, call.token().name(), "withdrew " + id);
   }
 
   private Future<Reply> setArchive(ApiCall call) {
@@ -86,13 +71,6 @@ public record AdminEndpoints(LogClient log, HistoryReader receipts) {
   private Future<Reply> set(ApiCall call, String key, String value, String what) {
     SettingRequest.Builder setting = SettingRequest.newBuilder().setKey(key).setValue(value);
     return log.submit(call, Request.newBuilder().setSetting(setting)).map(_ -> done(call, what));
-  }
-
-  private Future<Reply> withdrawals(ApiCall call) {
-    return receipts
-        .upToDate(call)
-        .map(_ -> CredentialRecords.withdrawnIds(log.service()).sorted().toList())
-        .map(ids -> Reply.json(Map.of("withdrawn", ids)));
   }
 
   private Future<Reply> addNode(ApiCall call) {
@@ -144,7 +122,7 @@ public record AdminEndpoints(LogClient log, HistoryReader receipts) {
         NOT_DONE.because(String.valueOf(Throwables.getRootCause(cause).getMessage())));
   }
 
-  private static Reply done(ApiCall call, String what) {
+  static Reply done(ApiCall call, String what) {
     note(call, what);
     return Reply.json(Map.of("done", what));
   }

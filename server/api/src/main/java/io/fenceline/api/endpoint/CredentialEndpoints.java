@@ -3,7 +3,9 @@ package io.fenceline.api.endpoint;
 import static io.fenceline.api.http.Problems.unavailable;
 import static io.fenceline.api.http.Problems.valid;
 import static io.fenceline.client.Problem.Kind.FORBIDDEN;
+import static io.fenceline.client.Problem.Kind.INVALID;
 import static io.fenceline.client.Problem.Kind.NOT_DONE;
+import static io.fenceline.client.Problem.Kind.NOT_FOUND;
 import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
 import static java.util.Comparator.comparing;
 
@@ -20,6 +22,7 @@ import io.fenceline.client.IssuedToken;
 import io.fenceline.client.KnownHost;
 import io.fenceline.log.CredentialRecord;
 import io.fenceline.log.CredentialRecords;
+import io.fenceline.log.LogNode;
 import io.fenceline.protocol.Authority;
 import io.fenceline.protocol.CertificateTerms;
 import io.fenceline.protocol.Credential;
@@ -27,6 +30,8 @@ import io.fenceline.protocol.HostCertificates;
 import io.fenceline.protocol.Identity;
 import io.fenceline.protocol.pb.ClusterStatus;
 import io.fenceline.protocol.pb.NodeStatus;
+import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.SettingRequest;
 import io.vertx.core.Future;
 import java.security.PublicKey;
 import java.time.Duration;
@@ -40,7 +45,7 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Renewing a token, and enrolling a host. Neither needs the authority's key. */
+/** Renewing a token, enrolling a host, and withdrawing either. None needs the authority's key. */
 public record CredentialEndpoints(
     LogClient log, NodeKeys keys, CredentialRecords records, Executor workers) {
   private static final Logger LOG = LoggerFactory.getLogger(CredentialEndpoints.class);
@@ -53,13 +58,65 @@ public record CredentialEndpoints(
   public List<Endpoint> all() {
     return List.of(
         Endpoint.of("POST /v1/tokens/renewal", Role.ORDINARY, RequestKind.QUERY, this::renewToken),
+        Endpoint.of("GET /v1/tokens", Set.of(Role.ADMIN), RequestKind.QUERY, this::tokenEnds),
+        Endpoint.of(
+            "PUT /v1/withdrawals/{id}", Set.of(Role.ADMIN), RequestKind.ADMIN, this::withdraw),
+        Endpoint.of(
+            "GET /v1/withdrawals", Set.of(Role.ADMIN), RequestKind.ADMIN, this::withdrawals),
         Endpoint.of("POST /v1/join-tokens", Set.of(Role.ADMIN), RequestKind.QUERY, this::invite),
         Endpoint.of("GET /v1/credentials", Set.of(Role.ADMIN), RequestKind.QUERY, this::hosts),
         Endpoint.of("POST /v1/enrolments", Set.of(Role.JOIN), RequestKind.QUERY, this::enrol));
   }
 
+  /** The new end is recorded first, so that no list calls a token expired that still works. */
   private Future<Reply> renewToken(ApiCall call) {
-    return Future.succeededFuture(describe(keys.tokens().renew(call.token(), now())));
+    Token token = keys.tokens().renew(call.token(), now());
+    Reply reply = describe(token);
+    return records
+        .extendToken(token.id(), token.ends())
+        .filter(_ -> !token.equals(call.token()))
+        .map(request -> log.submit(call, request).map(reply))
+        .orElseGet(() -> Future.succeededFuture(reply));
+  }
+
+  private Future<Reply> tokenEnds(ApiCall call) {
+    return catchUp(call)
+        .compose(_ -> call.offload(workers, () -> Reply.json(Map.of("ends", records.tokenEnds()))));
+  }
+
+  /** An unknown id is barred too, since it may be an old one that was never used. */
+  private Future<Reply> withdraw(ApiCall call) {
+    String id = call.variable();
+    if (!id.matches("[0-9a-f]{16}|[0-9a-f]{24}")) {
+      throw INVALID.because("a token's id is 16 lower-case hex digits, and a credential's is 24");
+    }
+    SettingRequest.Builder setting =
+        SettingRequest.newBuilder().setKey(LogNode.WITHDRAWN + id).setValue(call.token().name());
+    return log.submit(call, Request.newBuilder().setSetting(setting))
+        .compose(_ -> isIssued(id) ? Future.succeededFuture() : catchUp(call))
+        .map(_ -> {
+          if (isIssued(id)) {
+            return AdminEndpoints.done(call, "withdrew " + id);
+          }
+          LOG.atWarn().addKeyValue("by", call.token()).log("Barred the unknown id {}", id);
+          throw NOT_FOUND.because(
+              "the cluster has no record of that id. If it is mistyped, the one that you meant"
+                  + " still works. It is barred all the same, in case release 0.2.0 or an earlier"
+                  + " one issued it");
+        });
+  }
+
+  private boolean isIssued(String id) {
+    return keys.tokens().ids().includes(id)
+        || Authority.ids(keys.credential().authority()).includes(id)
+        || records.find(id).isPresent()
+        || records.tokenEnd(id).isPresent();
+  }
+
+  private Future<Reply> withdrawals(ApiCall call) {
+    return catchUp(call)
+        .map(_ -> CredentialRecords.withdrawnIds(log.service()).sorted().toList())
+        .map(ids -> Reply.json(Map.of("withdrawn", ids)));
   }
 
   private Future<Reply> hosts(ApiCall call) {

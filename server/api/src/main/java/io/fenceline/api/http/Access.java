@@ -36,6 +36,10 @@ public record Access(Tokens tokens, Service service, CredentialReport report) {
     Token token = tokens.check(authorization.substring(BEARER.length()));
     allow(endpoint, token);
     service.agreedTime().ifPresent(now -> report.sawInUse(token, now));
+    // Nothing else tells the log of a token from 0.2.0, or of its renewals under that release.
+    if (!tokens.ids().includes(token.id())) {
+      report.records().keepTokenEnd(token.id(), token.ends());
+    }
     return token;
   }
 

@@ -179,6 +179,24 @@ public final class FencelineClient implements AutoCloseable {
         .thenApply(Found::grants);
   }
 
+  /** For {@code fenceline-fhir}: the records under up to 50 keys. */
+  public CompletableFuture<List<ConsentRecord>> readConsentRecords(List<String> keys) {
+    record Found(List<ConsentRecord> records) {}
+    byte[] body = ApiProtocol.encode(Map.of("keys", keys));
+    return bulk(query(Exchange.post("/v1/consent-records/read", body), Found.class))
+        .thenApply(Found::records);
+  }
+
+  /** For {@code fenceline-fhir}: writes each that is still at its revision, and says which. */
+  public CompletableFuture<List<Boolean>> writeConsentRecords(List<ConsentRecord> records) {
+    record Write(String key, long revision, String value) {}
+    record Result(List<Boolean> written) {}
+    var writes = records.stream().map(one -> new Write(one.key(), one.revision(), one.value()));
+    byte[] body = ApiProtocol.encode(Map.of("records", writes.toList()));
+    return bulk(query(Exchange.post("/v1/consent-records/write", body), Result.class))
+        .thenApply(Result::written);
+  }
+
   /** The compact receipt as it stands now, which may be pending. */
   public CompletableFuture<Receipt> receipt(long id) {
     return quick(query(Exchange.get("/v1/receipts/" + id), Receipt.class));

@@ -6,6 +6,7 @@ import static io.fenceline.api.http.ApiLimits.STREAM_WINDOW_BYTES;
 import io.fenceline.api.endpoint.AdminEndpoints;
 import io.fenceline.api.endpoint.AuditEndpoints;
 import io.fenceline.api.endpoint.BundleEndpoints;
+import io.fenceline.api.endpoint.ConsentRecordEndpoints;
 import io.fenceline.api.endpoint.Cosigning;
 import io.fenceline.api.endpoint.CredentialEndpoints;
 import io.fenceline.api.endpoint.DeclarationEndpoints;
@@ -108,6 +109,7 @@ final class HttpApi implements AutoCloseable {
                 new RollCallEndpoints(receipts, cosigning, queries).all(),
                 new AuditEndpoints(receipts, keys, cosigning, queries).all(),
                 new BundleEndpoints(receipts, cosigning, pool("bundles", 1)).all(),
+                new ConsentRecordEndpoints(log, pool("consent-records", 1)).all(),
                 new DeclarationEndpoints(log, queries).all(),
                 new AdminEndpoints(log, receipts).all(),
                 new CredentialEndpoints(log, keys, records, queries).all(),

@@ -217,6 +217,77 @@ paths:
                         live: { type: boolean }
                         ends: { type: string, format: date-time }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/consent-records/read:
+    post:
+      operationId: readConsentRecords
+      summary: What fenceline-fhir remembers of Consents. Other programs have no use for it
+      security: [token: [grant]]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [keys]
+              properties:
+                keys: { type: array, maxItems: 50, uniqueItems: true, items: { type: string } }
+      responses:
+        "200":
+          description: A record for each key. One that was never written has revision 0 and an empty value.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [records]
+                properties:
+                  records:
+                    type: array
+                    items:
+                      type: object
+                      required: [key, revision, value, restored]
+                      properties:
+                        key: { type: string }
+                        revision: { type: integer }
+                        value: { type: string }
+                        restored: { type: boolean, description: It was last written before a restore. }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/consent-records/write:
+    post:
+      operationId: writeConsentRecords
+      summary: Replaces each of those records that is still at the revision given
+      security: [token: [grant, revoke]]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [records]
+              properties:
+                records:
+                  type: array
+                  maxItems: 50
+                  items:
+                    type: object
+                    additionalProperties: false
+                    required: [key, revision, value]
+                    properties:
+                      key: { type: string, maxLength: 256 }
+                      revision: { type: integer, minimum: 0 }
+                      value: { type: string, maxLength: 64000 }
+      responses:
+        "200":
+          description: Whether each was written.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [written]
+                properties:
+                  written: { type: array, items: { type: boolean } }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/lookups:
     post:
       operationId: lookUp

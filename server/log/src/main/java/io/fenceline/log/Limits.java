@@ -3,6 +3,8 @@ package io.fenceline.log;
 import io.fenceline.base.Texts;
 import io.fenceline.log.ledger.RequestCosts;
 import io.fenceline.protocol.pb.ComponentInfo;
+import io.fenceline.protocol.pb.ConsentRow;
+import io.fenceline.protocol.pb.ConsentRows;
 import io.fenceline.protocol.pb.Declared;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.Request;
@@ -21,6 +23,8 @@ public final class Limits {
   public static final int TEXT_BYTES = Texts.MAX_BYTES;
   public static final int SETTING_BYTES = 4_096;
   public static final int SETTINGS = 100_000;
+  public static final int CONSENT_ROWS = 50;
+  public static final int CONSENT_ROW_BYTES = 64_000;
   public static final int GRANTS = 2_000_000_000;
   public static final int GRANTS_PER_PATIENT = 10_000;
   public static final int SCOPE_BYTES_PER_PATIENT = 2 << 20;
@@ -83,6 +87,8 @@ public final class Limits {
           throw new IllegalArgumentException("the setting holds a NUL character");
         }
       }
+      case READ_CONSENTS -> check(request.getReadConsents());
+      case WRITE_CONSENTS -> check(request.getWriteConsents());
       case DECLARE -> check(request.getDeclare());
       case MANIFEST -> checkCase(request.getManifest().getCaseReference());
       case SYNC -> {}
@@ -122,6 +128,22 @@ public final class Limits {
     checkCase(revoke.getCaseReference());
     if (!revoke.getIdempotencyKey().isEmpty()) {
       Texts.check("the idempotency key", revoke.getIdempotencyKey());
+    }
+  }
+
+  private static void check(ConsentRows request) {
+    List<ConsentRow> rows = request.getRowsList();
+    if (rows.size() > CONSENT_ROWS
+        || rows.stream().map(ConsentRow::getKey).distinct().count() < rows.size()) {
+      throw new IllegalArgumentException("give at most " + CONSENT_ROWS + " keys, each once");
+    }
+    for (ConsentRow row : rows) {
+      if (row.getKeyBytes().size() > 2 * TEXT_BYTES
+          || row.getValueBytes().size() > CONSENT_ROW_BYTES) {
+        throw new IllegalArgumentException(
+            "a key takes at most %d bytes, and a value %d"
+                .formatted(2 * TEXT_BYTES, CONSENT_ROW_BYTES));
+      }
     }
   }
 

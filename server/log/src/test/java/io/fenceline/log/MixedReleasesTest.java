@@ -23,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** This release's node, n1, among nodes that may still run the one before. */
 class MixedReleasesTest {
-  private static final int OLD = 1;
+  private static final int OLD = Ledger.FORMAT_VERSION - 1;
 
   private final List<byte[]> sent = new ArrayList<>();
   private OneNode node;
@@ -111,13 +111,13 @@ class MixedReleasesTest {
         .allMatch(each -> each.getVersion() == OLD && each.getFromAgentsCount() == 0);
     assertThat(messages.stream().filter(PeerMessage::hasCall))
         .singleElement()
-        .matches(each -> each.getCall().getRequest().hasSync());
+        .matches(each -> each.getCall().getRequest().hasSync() && each.getSenderVersion() == OLD);
   }
 
   private void assertThatTheVersionRisesWithin(int millis) {
     node.pass(millis);
     node.revoke(OneNode.target("p", "", ""));
-    assertThat(node.ledger.isUpgraded()).isTrue();
+    assertThat(node.ledger.entryVersion()).isEqualTo(Ledger.FORMAT_VERSION);
   }
 
   private void hear(String from, int version) {

@@ -37,7 +37,9 @@ final class PeerVersions {
 
   PeerMessage addressed(String node, PeerMessage.Builder message) {
     int version = isOlder(node) ? versions.getOrDefault(node, 0) : Ledger.FORMAT_VERSION;
-    return message.setVersion(version).setSenderVersion(Ledger.FORMAT_VERSION).build();
+    // An older node drops a newer sender's calls, and is only sent those that it reads alike.
+    int sender = message.hasCall() ? version : Ledger.FORMAT_VERSION;
+    return message.setVersion(version).setSenderVersion(sender).build();
   }
 
   boolean isOlder(String node) {

@@ -88,6 +88,7 @@ public final class Ledger {
   private final Registry registry;
   private final RangeSet<Long> open = TreeRangeSet.create();
   private final Settings settings;
+  private final ConsentRecords consents;
 
   /** What the store holds, or null while its rows are of an older version. */
   private volatile ReadAhead.@Nullable AsOf stored;
@@ -114,6 +115,7 @@ public final class Ledger {
       open.add(positions(head.getOpen(i), head.getOpen(i + 1)));
     }
     settings = new Settings(rows);
+    consents = new ConsentRecords(rows, head);
     recent = new RecentRevokes(retention.recentRevokes(), head.getPosition(), head.getDigest());
     apps = new Apps(rows, stamps);
     costs = new RequestCosts(rows);
@@ -221,6 +223,8 @@ public final class Ledger {
       answer.addAllGrants(grants.lookup(request.getLookup().getTargetsList()));
     } else if (request.hasList()) {
       answer.addAllListed(grants.list(request.getList()));
+    } else if (request.hasReadConsents()) {
+      answer.addAllConsents(consents.read(request.getReadConsents()));
     } else if (request.hasPreview()) {
       List<RevokedItem> items = revokes.preview(request.getPreview().getTargetsList());
       answer.setTally(Revokes.tally(items));
@@ -400,13 +404,14 @@ public final class Ledger {
                 answered);
         case GROUP -> revokeRequests.apply(request.getGroup(), ahead, ordered.getOrdered(), answer);
         case SETTING -> settings.set(request.getSetting());
+        case WRITE_CONSENTS -> answer.addAllConsents(consents.write(request.getWriteConsents()));
         case DECLARE -> registry.declare(request.getDeclare());
         case MANIFEST ->
             emit(
                 Event.newBuilder()
                     .setManifest(request.getManifest().toBuilder().setAt(ordered.getOrdered())));
         // Older logs hold reads.
-        case LOOKUP, PREVIEW, LIST, SYNC -> {}
+        case LOOKUP, PREVIEW, LIST, READ_CONSENTS, SYNC -> {}
         case KIND_NOT_SET -> throw new IllegalStateException("a request is of an unknown kind");
       }
     } catch (Rejected e) {

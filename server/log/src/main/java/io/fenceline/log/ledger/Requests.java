@@ -23,7 +23,11 @@ public final class Requests {
 
   /** Whether it changes nothing, and so needs no log entry. */
   public static boolean isRead(Request request) {
-    return request.hasLookup() || request.hasPreview() || request.hasList() || request.hasSync();
+    return request.hasLookup()
+        || request.hasPreview()
+        || request.hasList()
+        || request.hasReadConsents()
+        || request.hasSync();
   }
 
   public static List<Target> targets(Request request) {
@@ -34,7 +38,8 @@ public final class Requests {
       case LOOKUP -> request.getLookup().getTargetsList();
       case PREVIEW -> request.getPreview().getTargetsList();
       case LIST -> List.of(request.getList());
-      case SETTING, SYNC, DECLARE, MANIFEST, KIND_NOT_SET -> List.of();
+      case SETTING, SYNC, DECLARE, MANIFEST, READ_CONSENTS, WRITE_CONSENTS, KIND_NOT_SET ->
+          List.of();
     };
   }
 
@@ -64,7 +69,7 @@ public final class Requests {
       case LOOKUP -> changed.getLookupBuilder().clearTargets().addAllTargets(targets);
       case PREVIEW -> changed.getPreviewBuilder().clearTargets().addAllTargets(targets);
       case LIST -> changed.setList(targets.getFirst());
-      case SETTING, SYNC, DECLARE, MANIFEST, KIND_NOT_SET -> {}
+      case SETTING, SYNC, DECLARE, MANIFEST, READ_CONSENTS, WRITE_CONSENTS, KIND_NOT_SET -> {}
     }
     return changed.build();
   }

@@ -22,6 +22,7 @@ final class Rows {
   static final byte HEAD = 'h';
   static final byte KEY = 'k';
   static final byte LOAD = 'l';
+  static final byte CONSENT = 'n';
   static final byte PATIENT = 'p';
   static final byte SETTING = 's';
   static final byte TABLE = 't';

@@ -1,0 +1,10 @@
+package io.fenceline.client;
+
+/**
+ * What the log keeps for {@code fenceline-fhir} under one key. Other programs have no use for it.
+ *
+ * @param revision how often it has been written
+ * @param value empty if it never was
+ * @param restored it was last written before a restore, so later writes may have been lost
+ */
+public record ConsentRecord(String key, long revision, String value, boolean restored) {}

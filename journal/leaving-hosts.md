@@ -29,6 +29,13 @@ that a receipt from between two agents does not list that host's components, non
 
 An effect that outlasts the agent's 5.4 s is not aborted, so a host with a long export falls back to the old hand-over.
 
+## A busy host still held every receipt
+`small-scale-down` stops two hosts of 100 busy components in order, and receipts waited 4.3 s. The agent's phases, printed, showed one host leaving after 1.5 s and the other giving up at 5.4 s with a guard
+undrained. That component's last job had outlasted its 2 s, so it had closed its guard and exited inside the effect. Its lease had been renewed until then, and was out at 6.4 s.
+The 5.4 s allowed for an effect that was frozen when the stop began, and not for one that ended later. Earlier runs had effects of a millisecond, and so never met this.
+
+The agent's patience now runs from the last component's end, for 25 s in all. Waiting 25 s always would be simpler, but an upgrade beside a long export would then take that long, and hold up the host's jobs again at each try.
+
 ## Measured
 `small-rollout` upgrades four agents and then replaces four hosts in 20 s of the storm. In three runs no valid job was refused, and the slowest receipt took 165, 190 and
 451 ms. `small-storm`, in turn with the last two, gave 233 and 170 ms. The machine's load average was 38 to 136 on 32 cores, so these show that

@@ -148,8 +148,9 @@ public final class Agent implements AutoCloseable {
 
   /**
    * Gives the host's lease back and stops, so that no receipt waits for it. That takes as long as
-   * the guards' open effects do, and about 7 s at most. The guards keep the table and the slots,
-   * and their jobs wait for the next agent: if one starts within the lease, none is refused.
+   * the guards' open effects do, and about 7 s at most, or 27 s while components are ending. The
+   * guards keep the table and the slots, and their jobs wait for the next agent: if one starts
+   * within the lease, none is refused.
    */
   @Override
   public void close() {

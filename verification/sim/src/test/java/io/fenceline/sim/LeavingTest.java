@@ -68,6 +68,19 @@ class LeavingTest {
   }
 
   @Test
+  void itWaitsForComponentsThatEndInsideAnEffectOneAfterAnother() {
+    List<Worker> workers = List.copyOf(scene.host.workers);
+    workers.forEach(each -> scene.attempt(each, scene.job, Effect.Kind.STUBBORN, 20 * SECONDS));
+    agent.stopFor(FOR_GOOD);
+    for (Worker each : workers) {
+      assertThatNoReceiptWaitsFor(3 * SECONDS);
+      each.replaceAfter(FOR_GOOD);
+    }
+    assertThatNoReceiptWaitsFor(6 * SECONDS);
+    assertThatTheHostHasLeft();
+  }
+
+  @Test
   void itWaitsOutAnEffectOfUnknownOutcome() {
     scene.worker.program.run(() -> scene.worker.abandon(scene.job, 2 * SECONDS));
     agent.stopFor(FOR_GOOD);

@@ -67,6 +67,7 @@ final class GuardSet {
   private long renewedNanos = LONG_AGO;
   private long awaitedSinceNanos = LONG_AGO;
   private long pollAtNanos = NEVER;
+  private long lastEndedNanos = LONG_AGO;
   private int deadlineKills;
   private boolean recalled;
 
@@ -233,7 +234,9 @@ final class GuardSet {
 
   private void poll(GuardState guard) throws DamagedFileException {
     boolean hadExited = guard.hasExited();
+    boolean wasLive = guard.isLive();
     OptionalInt suspect = guard.poll(table, limits);
+    lastEndedNanos = wasLive && !guard.isLive() ? limits.nowNanos() : lastEndedNanos;
     if (suspect.isPresent()) {
       table.verify(suspect.getAsInt());
     }
@@ -275,6 +278,11 @@ final class GuardSet {
       toWake.removeFirst().wake(table, clock);
     }
     return toWake.isEmpty() ? pollAtNanos : LONG_AGO;
+  }
+
+  /** When a guard was last seen to have closed, or its process to have ended. */
+  long lastEndedNanos() {
+    return lastEndedNanos;
   }
 
   /** How many guards have ended at about the deadline of an open effect. */

@@ -96,7 +96,7 @@ final class GuardState {
     return true;
   }
 
-  private boolean isLive() {
+  boolean isLive() {
     return found != null && gone == Cause.CAUSE_UNSPECIFIED;
   }
 

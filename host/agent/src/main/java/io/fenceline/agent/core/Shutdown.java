@@ -11,7 +11,8 @@ import io.fenceline.guard.internal.shm.DamagedFileException;
  * the host out of the registry, so that no receipt waits for it. It reports all the while.
  *
  * <p>It cannot know whether another agent will follow, so it aborts nothing. If an effect outlasts
- * the recall, it leases again and tries once that has ended. When its time is up it stops as it is.
+ * the recall, it leases again and tries once that has ended. It goes on for as long as the host's
+ * components are stopping too, and otherwise stops as it is once a frozen effect would be over.
  */
 final class Shutdown {
   /** The longest that one try holds up the host's jobs. */
@@ -22,6 +23,9 @@ final class Shutdown {
 
   /** Beyond the fence wait, which is how long a frozen guard's effect may take to be over. */
   private static final long SPARE_NANOS = 1_000 * MILLIS;
+
+  /** Within the 30 s that Kubernetes allows a pod by default. */
+  private static final long LONGEST_NANOS = 25_000 * MILLIS;
 
   /** Outlasts an election. */
   private static final long LOG_PATIENCE_NANOS = 700 * MILLIS;
@@ -34,14 +38,16 @@ final class Shutdown {
   }
 
   private final GuardSet guards;
-  private final long lastTryNanos;
+  private final long patienceNanos;
+  private final long beganNanos;
   private Phase phase = Phase.SERVING;
   private long sinceNanos;
   private long inTouchNanos;
 
   Shutdown(GuardSet guards, LeaseTerms terms, long nowNanos) {
     this.guards = guards;
-    lastTryNanos = nowNanos + terms.fenceWaitNanos() + SPARE_NANOS;
+    patienceNanos = terms.fenceWaitNanos() + SPARE_NANOS;
+    beganNanos = nowNanos;
     inTouchNanos = nowNanos;
     sinceNanos = nowNanos - REST_NANOS;
   }
@@ -75,7 +81,9 @@ final class Shutdown {
         if (spentNanos < REST_NANOS) {
           yield Phase.SERVING;
         }
-        if (!joined || nowNanos >= lastTryNanos || nowNanos - inTouchNanos >= LOG_PATIENCE_NANOS) {
+        if (!joined
+            || nowNanos >= lastTryNanos()
+            || nowNanos - inTouchNanos >= LOG_PATIENCE_NANOS) {
           yield Phase.OVER;
         }
         yield inTouch && guards.areDrained() ? Phase.DRAINING : Phase.SERVING;
@@ -89,6 +97,12 @@ final class Shutdown {
       case LEAVING -> joined && spentNanos < 2 * LOG_PATIENCE_NANOS ? Phase.LEAVING : Phase.OVER;
       case OVER -> Phase.OVER;
     };
+  }
+
+  /** A component that ends inside an effect is drained only when its last lease is out. */
+  private long lastTryNanos() {
+    return Math.min(
+        Math.max(beganNanos, guards.lastEndedNanos()) + patienceNanos, beganNanos + LONGEST_NANOS);
   }
 
   /** Whether the log should be asked to take the host out of the registry. */

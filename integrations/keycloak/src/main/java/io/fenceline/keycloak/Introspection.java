@@ -14,6 +14,7 @@ import org.keycloak.protocol.oidc.AccessTokenIntrospectionProviderFactory;
 import org.keycloak.protocol.oidc.RefreshTokenIntrospectionProvider;
 import org.keycloak.protocol.oidc.RefreshTokenIntrospectionProviderFactory;
 import org.keycloak.protocol.oidc.TokenIntrospectionProvider;
+import org.keycloak.protocol.oidc.TokenIntrospectionProviderFactory;
 import org.keycloak.protocol.oidc.TokenManager;
 import org.keycloak.representations.AccessToken;
 
@@ -24,8 +25,17 @@ import org.keycloak.representations.AccessToken;
 public final class Introspection {
   private Introspection() {}
 
+  /** Of two factories with one id, Keycloak takes the one of higher order. */
+  interface Replacement extends TokenIntrospectionProviderFactory {
+    @Override
+    default int order() {
+      return 1;
+    }
+  }
+
   /** For the hint {@code access_token}, or none. */
-  public static final class OfAccessToken extends AccessTokenIntrospectionProviderFactory {
+  public static final class OfAccessToken extends AccessTokenIntrospectionProviderFactory
+      implements Replacement {
     @Override
     public TokenIntrospectionProvider create(KeycloakSession session) {
       return new AccessTokenIntrospectionProvider<AccessToken>(session) {
@@ -36,15 +46,11 @@ public final class Introspection {
         }
       };
     }
-
-    @Override
-    public int order() {
-      return super.order() + 1;
-    }
   }
 
   /** For the hint {@code refresh_token}. */
-  public static final class OfRefreshToken extends RefreshTokenIntrospectionProviderFactory {
+  public static final class OfRefreshToken extends RefreshTokenIntrospectionProviderFactory
+      implements Replacement {
     @Override
     public TokenIntrospectionProvider create(KeycloakSession session) {
       return new RefreshTokenIntrospectionProvider(session) {
@@ -55,15 +61,11 @@ public final class Introspection {
         }
       };
     }
-
-    @Override
-    public int order() {
-      return super.order() + 1;
-    }
   }
 
   /** For the hint {@code requesting_party_token}. */
-  public static final class OfRequestingPartyToken extends RPTIntrospectionProviderFactory {
+  public static final class OfRequestingPartyToken extends RPTIntrospectionProviderFactory
+      implements Replacement {
     @Override
     public TokenIntrospectionProvider create(KeycloakSession session) {
       return new RPTIntrospectionProvider(session) {
@@ -73,11 +75,6 @@ public final class Introspection {
               && stands(session, token, user, client, eventBuilder);
         }
       };
-    }
-
-    @Override
-    public int order() {
-      return super.order() + 1;
     }
   }
 

@@ -1,6 +1,5 @@
 """Harm to bystanders, and hand-overs, changes of members and upgrades that go wrong."""
 
-from judge.effects import host_of
 from judge.record import Json, Record
 
 from .planting import breaks, pick
@@ -45,15 +44,31 @@ def confirmation_by_a_frozen_component(record: Record) -> None:
 
 @breaks("accounted")
 def work_before_the_heir_has_enrolled_it(record: Record) -> None:
+    hide_behind_hand_overs(record, pick(record, "effect", lambda each: each["direct"])["by"])
+
+
+@breaks("accounted")
+def commit_before_the_heir_has_enrolled_it(record: Record) -> None:
+    name = pick(record, "effect", lambda each: not each["direct"])["by"]
+    record.events["effect"] = [each for each in record.events["effect"] if each["by"] != name or not each["direct"]]
+    hide_behind_hand_overs(record, name)
+
+
+@breaks("accounted", needs="stacks")
+def landing_before_the_heir_has_enrolled_it(record: Record) -> None:
+    route = pick(record, "landing", lambda each: each["route"].endswith("java/file"))["route"]
+    hide_behind_hand_overs(record, route.partition("/")[0])
+
+
+def hide_behind_hand_overs(record: Record, name: str) -> None:
     """The hand-overs leave the component's absence from the receipts excused, but not its work."""
-    effect = pick(record, "effect", lambda each: each["direct"])
     for registry in record.events["registry"]:
         registry["components"] = [
-            member | {"name": "another"} if member["name"] == effect["by"] else member
+            member | {"name": "another"} if member["name"] == name else member
             for member in registry["components"]
         ]
     for at in range(record.start["at"], record.events["end"][0]["at"], 1_000_000):
-        record.events["hand-over"].append({"is": "hand-over", "hosts": host_of(effect), "at": at})
+        record.events["hand-over"].append({"is": "hand-over", "hosts": name.rpartition(".")[0], "at": at})
 
 
 @breaks("members", needs="add-node")

@@ -73,7 +73,7 @@ def accounted(record: Record) -> Iterator[Violation]:
             yield Violation("recovers", f"receipt {i} never completed")
         elif {"blocked": 0} | receipt["counts"] != counts:
             yield Violation("accounted", f"receipt {i} has the counts {receipt['counts']}")
-        elif receipt["format"] != 2 and not record.is_old(i):
+        elif receipt["format"] not in (2, 3) and not record.is_old(i):
             yield Violation("accounted", f"receipt {i} says more than its format can")
         elif i in fulls and said != {c["number"]: c.get("cause", c["outcome"]) for c in fulls[i]}:
             yield Violation("accounted", f"receipt {i} differs in its full form")
@@ -84,21 +84,33 @@ def accounted(record: Record) -> Iterator[Violation]:
 
 
 def registered_at_work(record: Record) -> Iterator[Violation]:
-    """No component has an effect open while the receipts on both sides of that moment lack it.
+    return unregistered(record, [(effect["by"], effect) for effect in record.events["effect"]])
 
-    This makes no allowance for a hand-over, and so covers what `Witness.miss` excuses.
+
+def unregistered(record: Record, work: list[tuple[str, Json]]) -> Iterator[Violation]:
+    """No component's work lands while the receipts on both sides of that moment lack it.
+
+    This makes no allowance for a hand-over, and so covers what `between_agents` excuses.
     """
     ids = sorted(record.accepted.keys() & record.receipts.keys())
     accepted_by = list(accumulate((record.accepted[i] for i in reversed(ids)), min))[::-1]
     sent_by = list(accumulate((record.sent[i] for i in ids), max))
     versions = [record.receipts[i]["registry_version"] for i in ids]
     names = {v: {m["name"] for m in record.members(i)} for v, i in dict(zip(versions, ids)).items()}
-    for effect in record.events["effect"]:
+    for name, effect in work:
         before, after = bisect_left(accepted_by, effect["at"]) - 1, bisect_right(sent_by, effect["at"])
-        if effect["direct"] and before >= 0 and after < len(ids):
+        if before >= 0 and after < len(ids):
             between = range(versions[before], versions[after] + 1)
-            if all(v in names and effect["by"] not in names[v] for v in between):
+            if all(v in names and name not in names[v] for v in between):
                 yield Violation("accounted", f"{effect} is in no receipt from {ids[before]} to {ids[after]}")
+
+
+def between_agents(record: Record, name: str, at: int) -> bool:
+    return any(
+        fnmatchcase(name.rpartition(".")[0], each["hosts"])
+        and -NEAR_US < at - each["at"] < HAND_OVER_US
+        for each in record.events["hand-over"]
+    )
 
 
 class Witness:
@@ -137,15 +149,8 @@ class Witness:
             for name in self._by_second[sent // 1_000_000] - listed:
                 before = self._worked(name, sent - NEAR_US, sent)
                 after = self._worked(name, accepted, accepted + NEAR_US)
-                if before and after and not self._between_agents(name, sent):
+                if before and after and not between_agents(self._record, name, sent):
                     yield Violation("accounted", f"{name} is missing from receipt {i}")
-
-    def _between_agents(self, name: str, at: int) -> bool:
-        return any(
-            fnmatchcase(name.rpartition(".")[0], each["hosts"])
-            and -NEAR_US < at - each["at"] < HAND_OVER_US
-            for each in self._record.events["hand-over"]
-        )
 
     def _hung(self, name: str, start: int, end: int) -> bool:
         spells = self._spells.get(name.rpartition("-")[0], [])

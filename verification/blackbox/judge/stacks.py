@@ -3,12 +3,11 @@
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from fnmatch import fnmatchcase
 
 from stacks import routes
 
 from .effects import Earliest, accepted_by, limits
-from .receipts import HAND_OVER_US, NEAR_US
+from .receipts import between_agents, unregistered
 from .record import NEVER, Json, Record, Violation
 
 # No component is started again and at work this soon.
@@ -66,24 +65,19 @@ def accounted(record: Record) -> Iterator[Violation]:
     """A component whose data landed just before a revoke and just after it is on its receipt."""
     unguarded = _routes(record, routes.UNGUARDED)
     work: dict[str, list[int]] = defaultdict(list)
-    for landing in sorted(record.events["landing"], key=lambda each: int(each["at"])):
-        if landing["route"] not in unguarded:
-            work[landing["route"].partition("/")[0]].append(landing["at"])
+    landings = [
+        (each["route"].partition("/")[0], each) for each in record.events["landing"] if each["route"] not in unguarded
+    ]
+    yield from unregistered(record, landings)
+    for name, landing in sorted(landings, key=lambda each: int(each[1]["at"])):
+        work[name].append(landing["at"])
     for i, sent in record.sent.items() if work else ():
         accepted = record.accepted[i]
         for name in work.keys() - {member["name"] for member in record.members(i)}:
             spans = ((sent - CLOSE_US, sent), (accepted, sent + CLOSE_US))
             busy = all(bisect_left(work[name], a) < bisect_left(work[name], b) for a, b in spans)
-            if busy and not _between_agents(record, name, sent):
+            if busy and not between_agents(record, name, sent):
                 yield Violation("accounted", f"{name} is missing from receipt {i}")
-
-
-def _between_agents(record: Record, name: str, at: int) -> bool:
-    return any(
-        fnmatchcase(name.rpartition(".")[0], each["hosts"])
-        and -NEAR_US < at - each["at"] < HAND_OVER_US
-        for each in record.events["hand-over"]
-    )
 
 
 def coverage(record: Record) -> Json:

@@ -53,6 +53,7 @@ final class Host {
   String certified;
 
   private final World world;
+  private final List<AgentRun> earlierAgents = new ArrayList<>();
   private AgentRun agent;
 
   Host(String name, World world) {
@@ -65,6 +66,12 @@ final class Host {
   /** The latest run, which may have been killed. */
   AgentRun agent() {
     return agent;
+  }
+
+  boolean lostItsAgentBetween(long fromNanos, long untilNanos) {
+    return earlierAgents.stream()
+        .map(run -> run.program.diedNanos())
+        .anyMatch(died -> fromNanos <= died && died <= untilNanos);
   }
 
   /** The workers that are alive. */
@@ -81,6 +88,7 @@ final class Host {
   void restartAgentAfter(long nanos) {
     AgentRun old = agent;
     old.kill();
+    earlierAgents.add(old);
     world.time.after(nanos, () -> agent = agent.equals(old) ? new AgentRun(this, world) : agent);
   }
 

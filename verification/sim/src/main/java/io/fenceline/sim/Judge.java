@@ -14,6 +14,7 @@ import static io.fenceline.sim.Violation.unless;
 import io.fenceline.guard.Refused;
 import io.fenceline.protocol.pb.Cause;
 import io.fenceline.protocol.pb.Progress;
+import io.fenceline.protocol.pb.StoppedWork;
 import io.fenceline.sim.Client.Job;
 import io.fenceline.sim.Receipts.Member;
 import io.fenceline.sim.Receipts.Receipt;
@@ -171,7 +172,42 @@ final class Judge {
           receipt.members.stream().anyMatch(member -> member.name().equals(effect.by.name)),
           FALSE_RECEIPT,
           () -> what + ", does not list it");
+      receipt.members.stream()
+          .filter(member -> receipt.complete() && member.name().equals(effect.by.name))
+          .forEach(member -> judgeOpenWork(effect, landed, revoke, receipt, member));
     }
+  }
+
+  /** Only a host that lost its agent or its memory, or was not heard, may fail to name work. */
+  private void judgeOpenWork(
+      Effect effect, long landed, Revoke revoke, Receipt receipt, Member member) {
+    StoppedWork work = receipt.openWork(member).orElse(null);
+    long tookNanos = effect.by.file.position.nanosOf(revoke.position());
+    if (work == null) {
+      unless(
+          landed <= tookNanos
+              || world.filesDamaged
+              || effect.by.worker.host.lostItsAgentBetween(effect.beganNanos, receipt.sealedNanos)
+              || receipt.lacksReportOn(member),
+          FALSE_RECEIPT,
+          () ->
+              "%s, was open at %s; %s does not name it".formatted(effect, format(landed), revoke));
+    } else if (work.hasStoppedMicros()) {
+      tally.add("named as open work");
+      unless(
+          landed <= work.getStoppedMicros() * Timeline.MICROS,
+          FALSE_RECEIPT,
+          () -> "%s, could land at %s; %s has %s".formatted(effect, format(landed), revoke, work));
+    }
+  }
+
+  private void judgeKill(Revoke revoke, Member member, StoppedWork work) {
+    tally.add("named as killed");
+    Attachment it = Objects.requireNonNull(attachments.get(member.name()));
+    unless(
+        it.worker.program.diedNanos() <= work.getKilledMicros() * Timeline.MICROS,
+        FALSE_RECEIPT,
+        () -> "%s, says of %s, which was alive, %s".formatted(revoke, it.name, work));
   }
 
   private void judge(Revoke revoke, Receipt receipt) {
@@ -194,7 +230,13 @@ final class Judge {
         NO_PROGRESS,
         () -> revoke + ", was open until " + format(doneNanos));
     if (receipt.complete()) {
-      receipt.members.forEach(m -> judge(revoke, m, receipt.cause(m), receipt.sealedNanos));
+      for (Member member : receipt.members) {
+        judge(revoke, member, receipt.cause(member), receipt.sealedNanos);
+        receipt
+            .openWork(member)
+            .filter(StoppedWork::hasKilledMicros)
+            .ifPresent(work -> judgeKill(revoke, member, work));
+      }
     }
     long calledNanos = Math.min(receipt.calledNanos, world.time.now());
     unless(

@@ -15,7 +15,12 @@ final class Milestones {
   }
 
   boolean reachedBy(long position, long nanos) {
+    return nanosOf(position) <= nanos;
+  }
+
+  /** The largest number if it never has. */
+  long nanosOf(long position) {
     Map.Entry<Long, Long> first = reachedNanos.ceilingEntry(position);
-    return first != null && first.getValue() <= nanos;
+    return first == null ? Long.MAX_VALUE : first.getValue();
   }
 }

@@ -13,10 +13,12 @@ import io.fenceline.protocol.pb.RevokedItem;
 import io.fenceline.protocol.pb.RollCall;
 import io.fenceline.protocol.pb.Seal;
 import io.fenceline.protocol.pb.Sealed;
+import io.fenceline.protocol.pb.StoppedWork;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -61,8 +63,20 @@ final class Receipts {
       Seal it = Objects.requireNonNull(seal);
       Cause unlisted =
           it.getBlockedAtHost() ? Cause.CAUSE_BLOCKED_AT_HOST : Cause.CAUSE_UNSPECIFIED;
-      boolean expired = it.getExpiredTablesList().contains(member.table);
+      boolean expired = lacksReportOn(member);
       return listed(member, it.getFencedList(), expired ? Cause.CAUSE_LEASE_EXPIRED : unlisted);
+    }
+
+    /** Whether the leader sealed it by the lease of the member's host, and not by its report. */
+    boolean lacksReportOn(Member member) {
+      return Objects.requireNonNull(seal).getExpiredTablesList().contains(member.table);
+    }
+
+    /** What a complete receipt says of the member's open work, if it names it. */
+    Optional<StoppedWork> openWork(Member member) {
+      return Objects.requireNonNull(seal).getOpenWorkList().stream()
+          .filter(work -> work.getComponent() == member.component)
+          .findAny();
     }
 
     /** Why the roll call shows the member as silent; unspecified if it or its table is not. */

@@ -16,6 +16,8 @@ class SimulatorTest {
                 "effects that met a revoke",
                 "revokes by end date",
                 "killed at a deadline",
+                "named as open work",
+                "named as killed",
                 "chunks from the relay",
                 "refused as revoked",
                 "refused as lease expired",

@@ -227,8 +227,14 @@ final class GuardState {
 
   /** Call after each poll. */
   void recordStoppedWork(long position, Limits limits) {
+    if (found == null ? !isLeaseOut(limits) : scannedThrough < position) {
+      return; // It may have other effects open than those that the holds know of.
+    }
+    if (member == null) {
+      return; // A restarted agent finds open work before it hears whose it is.
+    }
     RangeSet<Long> stopped = holds.takeStopped(position, limits.lapsedNanos());
-    if (stopped != null && member != null) {
+    if (stopped != null) {
       work.stopped(member.getComponent(), stopped, limits.nowNanos());
     }
   }
@@ -292,7 +298,11 @@ final class GuardState {
     long blocked = Math.min(scannedThrough, Math.min(held.allAfter(), held.lapsedAfter()));
     boolean pending = held.holdsAll() || (found == null && !isLeaseOut(limits));
     Cause otherwise = blocked >= through ? Cause.CAUSE_BLOCKED_AT_HOST : cause(limits);
-    return Laggard.newBuilder()
+    Laggard.Builder laggard = Laggard.newBuilder();
+    if (held.holdsAll()) {
+      laggard.setHoldsAllAfter(held.allAfter());
+    }
+    return laggard
         .setComponent(member.getComponent())
         .setBlockedThrough(blocked)
         .setCause(pending ? Cause.CAUSE_UNSPECIFIED : otherwise)
@@ -370,6 +380,7 @@ final class GuardState {
     return Departure.newBuilder()
         .setComponent(member.getComponent())
         .setAcknowledgedThrough(vouched)
+        .addAllOpenWork(work.forDeparture())
         .setCause(cause)
         .build();
   }

@@ -91,6 +91,10 @@ final class Holds {
    *     their effects' deadlines.
    */
   private record Hold(long revoke, boolean andLater, long leaseAskedNanos, Span tickets) {
+    Range<Long> revokes(long position) {
+      return Range.closedOpen(revoke, (andLater ? position : revoke) + 1);
+    }
+
     boolean covers(long later, long askedNanos) {
       return (andLater ? revoke <= later : revoke == later) && leaseAskedNanos == askedNanos;
     }
@@ -214,7 +218,9 @@ final class Holds {
     marks = holds.isEmpty() ? new int[0] : marks;
   }
 
-  /** The revokes whose holds have ended or lapsed since the last call, or null if there is none. */
+  /**
+   * The revokes whose last hold has ended or lapsed since the last call, or null if no hold has.
+   */
   @Nullable RangeSet<Long> takeStopped(long position, long lapsedNanos) {
     for (Hold hold : holds) {
       if (hold.leaseAskedNanos <= lapsedNanos) {
@@ -225,7 +231,12 @@ final class Holds {
     for (Hold hold : ended) {
       if (hold.leaseAskedNanos > takenLapsedNanos) {
         stopped = stopped == null ? TreeRangeSet.create() : stopped;
-        stopped.add(Range.closedOpen(hold.revoke, (hold.andLater ? position : hold.revoke) + 1));
+        stopped.add(hold.revokes(position));
+      }
+    }
+    for (int i = 0; stopped != null && i < holds.size(); i++) {
+      if (holds.get(i).leaseAskedNanos > lapsedNanos) {
+        stopped.remove(holds.get(i).revokes(position));
       }
     }
     ended.clear();

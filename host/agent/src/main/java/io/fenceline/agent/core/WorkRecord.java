@@ -13,6 +13,9 @@ import java.util.List;
  * can name the component. A hold may begin and end between two reports that reach the leader.
  */
 final class WorkRecord {
+  /** Keeps a log entry small. Any more are named only by reports. */
+  private static final int MOST_IN_A_DEPARTURE = 100;
+
   private final List<OpenWork> entries = new ArrayList<>();
   private long killedNanos = NEVER;
 
@@ -29,6 +32,10 @@ final class WorkRecord {
       }
       entries.add(work.setFirst(range.lowerEndpoint()).setLast(range.upperEndpoint() - 1).build());
     }
+  }
+
+  List<OpenWork> forDeparture() {
+    return entries.subList(0, Math.min(entries.size(), MOST_IN_A_DEPARTURE));
   }
 
   boolean isEmpty() {

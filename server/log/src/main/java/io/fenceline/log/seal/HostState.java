@@ -227,7 +227,7 @@ public final class HostState {
     }
     for (Laggard laggard : laggards) {
       boolean held = laggard.getHeldList().contains(seal.getFirst());
-      if (held) {
+      if (held || (laggard.hasHoldsAllAfter() && laggard.getHoldsAllAfter() < seal.getFirst())) {
         seal.addOpenWorkBuilder().setComponent(laggard.getComponent());
       }
       if (held || laggard.getBlockedThrough() < seal.getLast()) {

@@ -4,6 +4,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.Registry.TableKey;
+import io.fenceline.protocol.pb.DepartedRow;
 import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.OpenWork;
 import io.fenceline.protocol.pb.Report;
@@ -67,11 +68,26 @@ public final class HostStates {
     }
     for (OpenWork each : report.getOpenWorkList()) {
       int component = each.getComponent();
-      if (each.getLast() >= ledger.firstOpen()
-          && each.getLast() < Long.MAX_VALUE
-          && (host.hasMember(component) || ledger.registry().hasDeparted(component))) {
-        work.add(each);
+      if (host.hasMember(component) || ledger.registry().hasDeparted(component)) {
+        addWork(each);
       }
+    }
+  }
+
+  /** Takes the open work that departures in the log have named. */
+  void addDepartedWork() {
+    for (DepartedRow row : ledger.registry().departed()) {
+      for (OpenWork each : row.getDeparture().getOpenWorkList()) {
+        if (each.getComponent() == row.getDeparture().getComponent()) {
+          addWork(each);
+        }
+      }
+    }
+  }
+
+  private void addWork(OpenWork each) {
+    if (each.getLast() >= ledger.firstOpen() && each.getLast() < Long.MAX_VALUE) {
+      work.add(each);
     }
   }
 

@@ -47,6 +47,9 @@ public final class Sealer {
         cuts.add(host.reportedThrough() + 1);
       }
       for (Laggard laggard : host.laggards()) {
+        if (laggard.hasHoldsAllAfter()) {
+          cuts.add(laggard.getHoldsAllAfter() + 1);
+        }
         for (long held : laggard.getHeldList()) {
           if (held > expired) {
             candidates.remove(Ledger.positions(held, held));
@@ -58,6 +61,7 @@ public final class Sealer {
       }
     }
     candidates.remove(Range.atLeast(through + 1));
+    hosts.addDepartedWork();
     hosts.work().addCuts(Ledger.positions(first, through), cuts);
     return seals(candidates, cuts);
   }

@@ -144,6 +144,12 @@ public final class FencelineClient implements AutoCloseable {
         .thenApply(Listed::grants);
   }
 
+  /** As {@link #grantsOf}, with every revoke that ended each grant. It needs the role audit. */
+  public CompletableFuture<GrantHistory> grantHistory(Target patient) {
+    Exchange request = Exchange.slowPost("/v1/grants/history", Bodies.of(patient));
+    return bulk(query(request, GrantHistory.class));
+  }
+
   /**
    * Grants, and yields the ticket. If the grant is in another epoch, this fails with {@link
    * Problem.Kind#EPOCH_MISMATCH} and the problem has the current one.

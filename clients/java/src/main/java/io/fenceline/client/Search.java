@@ -7,8 +7,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A search for receipts. An empty part of the target matches anything. A search that names a
- * patient and an app also finds the revokes of that whole patient and of that whole app.
+ * A search for receipts. An empty part of the target matches anything. A search for a patient also
+ * finds the revokes of whole apps that ended a grant of that patient. One that names a patient and
+ * an app finds every revoke of that whole patient and of that whole app.
  *
  * @param from the earliest acceptance time to match
  * @param until the first acceptance time not to match
@@ -29,8 +30,16 @@ public record Search(
    * Compact receipts in order of id. A page may be short, or even empty, and not be the last.
    *
    * @param next what to search after for the next page; null on the last
+   * @param grants if a patient was named, that patient's grants as they are now, to every app or to
+   *     the one named. It is empty for someone who never granted any.
+   * @param unaffectedBy if a patient and an app were named, the revokes of that whole app on this
+   *     page that ended no such grant of this patient
    */
-  public record Page(List<Receipt> receipts, @Nullable Long next) {}
+  public record Page(
+      List<Receipt> receipts,
+      @Nullable Long next,
+      @Nullable List<ListedGrant> grants,
+      @Nullable List<Long> unaffectedBy) {}
 
   /** In any case, or none. */
   public Search(

@@ -1,6 +1,8 @@
 package io.fenceline.client;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * A revoke request that is on a majority's disks. Target i has the receipt {@code first + i}.
@@ -12,6 +14,7 @@ import java.util.List;
  * @param endedNothing the targets that covered no live grant, which are often misspelt
  * @param liveAgain for a repeated key, the targets that have been granted since and are <b>not
  *     revoked</b>. It takes a new key to revoke them. For a true retry this is empty.
+ * @param stillLive the live grants that the targets in {@code endedNothing} may have been meant for
  */
 public record Accepted(
     long first,
@@ -19,4 +22,19 @@ public record Accepted(
     boolean repeated,
     long ended,
     List<Missed> endedNothing,
-    List<LiveAgain> liveAgain) {}
+    List<LiveAgain> liveAgain,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<StillLive> stillLive) {
+  public Accepted {
+    stillLive = Objects.requireNonNullElse(stillLive, List.of());
+  }
+
+  public Accepted(
+      long first,
+      long last,
+      boolean repeated,
+      long ended,
+      List<Missed> endedNothing,
+      List<LiveAgain> liveAgain) {
+    this(first, last, repeated, ended, endedNothing, liveAgain, List.of());
+  }
+}

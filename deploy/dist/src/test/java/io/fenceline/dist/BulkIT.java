@@ -158,12 +158,17 @@ class BulkIT {
     assertThat(shell.ok("revoke --file apps.csv --whole apps").out())
         .contains("ended 1 live grant");
     assertThat(
-            shell.ok("grants --patient m1").out().lines().map(line -> line.replaceAll(" +", " ")))
+            shell
+                .ok("grants --patient m1")
+                .out()
+                .lines()
+                .takeWhile(line -> !line.isEmpty())
+                .map(line -> line.replaceAll(" +", " ")))
         .containsExactlyInAnyOrder(
-            "APP SCOPE EPOCH STATE",
+            "APP SCOPE EPOCH STATE ENDED BY",
             "other labs 0 live",
-            "wide labs 2 revoked",
-            "wide meds 2 revoked");
+            "wide labs 2 revoked receipt " + (start + 1),
+            "wide meds 2 revoked receipt " + (start + 1));
   }
 
   @ParameterizedTest

@@ -18,6 +18,7 @@ import io.fenceline.api.endpoint.ReceiptEndpoints;
 import io.fenceline.api.endpoint.RevokeEndpoints;
 import io.fenceline.api.endpoint.RevokeGroupEndpoint;
 import io.fenceline.api.endpoint.RollCallEndpoints;
+import io.fenceline.api.endpoint.SearchEndpoints;
 import io.fenceline.api.endpoint.StaticFiles;
 import io.fenceline.api.http.Access;
 import io.fenceline.api.http.Admission;
@@ -107,6 +108,7 @@ final class HttpApi implements AutoCloseable {
                 new GrantEndpoints(log, pool("grant-batches", Math.clamp(CORES / 2, 1, 4))).all(),
                 new ReceiptEndpoints(receipts, cosigning, queries).all(),
                 new RollCallEndpoints(receipts, cosigning, queries).all(),
+                new SearchEndpoints(receipts, queries).all(),
                 new AuditEndpoints(receipts, keys, cosigning, queries).all(),
                 new BundleEndpoints(receipts, cosigning, pool("bundles", 1)).all(),
                 new ConsentRecordEndpoints(log, pool("consent-records", 1)).all(),

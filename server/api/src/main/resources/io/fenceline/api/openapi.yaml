@@ -20,7 +20,7 @@ paths:
         With `Accept: application/jsonl` the reply is streamed: an `Accepted` line as soon as the
         revoke is durable, and the `Receipt` once it is complete or the wait is over. If the second
         line is missing, ask for the receipt by its id. If the key had been seen, the receipt comes with
-        `repeated` and `live_again`, as in `Accepted`.
+        `repeated` and `live_again`, as in `Accepted`. If it missed a live grant, it comes with `still_live`.
       security: [token: [revoke]]
       parameters:
         - $ref: "#/components/parameters/wait"
@@ -105,6 +105,7 @@ paths:
                   ended: { type: integer, description: The live grants that would end. }
                   counts: { type: array, items: { type: integer }, description: The same for each target. }
                   ended_nothing: { $ref: "#/components/schemas/EndedNothing" }
+                  still_live: { $ref: "#/components/schemas/StillLive" }
         default: { $ref: "#/components/responses/Problem" }
   /v1/calls:
     post:
@@ -189,14 +190,7 @@ paths:
       requestBody:
         required: true
         content:
-          application/json:
-            schema:
-              type: object
-              additionalProperties: false
-              required: [patient]
-              properties:
-                patient: { $ref: "#/components/schemas/Text" }
-                app: { $ref: "#/components/schemas/Text" }
+          application/json: { schema: { $ref: "#/components/schemas/Patient" } }
       responses:
         "200":
           description: The grants, oldest first.
@@ -206,16 +200,22 @@ paths:
                 type: object
                 required: [grants]
                 properties:
-                  grants:
-                    type: array
-                    items:
-                      type: object
-                      required: [target, epoch, live]
-                      properties:
-                        target: { $ref: "#/components/schemas/Grant" }
-                        epoch: { type: integer }
-                        live: { type: boolean }
-                        ends: { type: string, format: date-time }
+                  grants: { $ref: "#/components/schemas/ListedGrants" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/grants/history:
+    post:
+      operationId: grantHistory
+      summary: Whether each of a patient's grants is live, and every revoke that ended it
+      security: [token: [audit]]
+      requestBody:
+        required: true
+        content:
+          application/json: { schema: { $ref: "#/components/schemas/Patient" } }
+      responses:
+        "200":
+          description: The grants, oldest first, and the receipts that they name.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/GrantHistory" } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/consent-records/read:
     post:
@@ -402,8 +402,9 @@ paths:
       operationId: search
       summary: Find receipts
       description: |
-        A search that names a patient and an app also finds the revokes of that whole patient and of
-        that whole app. A page may be short, or empty, and not be the last.
+        A search for a patient also finds the revokes of whole apps that ended a grant of that patient.
+        One that names a patient and an app finds every revoke of that whole patient and of that whole
+        app, whatever it ended. A page may be short, or empty, and not be the last.
       security: [token: [audit]]
       requestBody:
         required: true
@@ -432,6 +433,14 @@ paths:
                 properties:
                   receipts: { type: array, items: { $ref: "#/components/schemas/Receipt" } }
                   next: { type: integer, description: Absent on the last page. }
+                  grants:
+                    description: If a patient was named, their grants now, to every app or to the one named.
+                    $ref: "#/components/schemas/ListedGrants"
+                  unaffected_by:
+                    description: |
+                      If a patient and an app were named, the revokes of that whole app on this page that
+                      ended no such grant of this patient.
+                    $ref: "#/components/schemas/Ids"
         default: { $ref: "#/components/responses/Problem" }
   /v1/registry:
     get:
@@ -870,6 +879,7 @@ components:
                 description: The serial numbers of log nodes' certificates that have been withdrawn.
   schemas:
     Id: { type: integer, format: int64, minimum: 1 }
+    Ids: { type: array, items: { $ref: "#/components/schemas/Id" } }
     Text:
       description: |
         1 to 128 bytes of UTF-8, with no control character and no white space at either end. Texts that
@@ -916,6 +926,50 @@ components:
           additionalProperties: false
           required: [app]
           properties: { app: { $ref: "#/components/schemas/Text" } }
+    Patient:
+      type: object
+      additionalProperties: false
+      required: [patient]
+      properties:
+        patient: { $ref: "#/components/schemas/Text" }
+        app: { $ref: "#/components/schemas/Text" }
+    ListedGrants:
+      type: array
+      items:
+        type: object
+        required: [target, epoch, live]
+        properties:
+          target: { $ref: "#/components/schemas/Grant" }
+          epoch: { type: integer }
+          live: { type: boolean }
+          ends: { type: string, format: date-time }
+    GrantHistory:
+      type: object
+      required: [never_granted, grants, receipts]
+      properties:
+        never_granted: { type: boolean, description: "The patient has granted nothing, or nothing to this app." }
+        grants:
+          type: array
+          items:
+            type: object
+            required: [target, epoch, live, ended_by, perhaps_ended_by, ended_by_restores]
+            properties:
+              target: { $ref: "#/components/schemas/Grant" }
+              epoch: { type: integer }
+              live: { type: boolean, description: Whether it is live now. }
+              ends: { type: string, format: date-time }
+              ended_by:
+                description: The revokes that ended it. If it is live, it was granted again after them.
+                $ref: "#/components/schemas/Ids"
+              perhaps_ended_by:
+                description: Revokes that covered it at a time for which the log has no record of whether it was live.
+                $ref: "#/components/schemas/Ids"
+              ended_by_restores: { type: integer, description: How often a restore from a backup ended it. }
+        receipts: { type: array, items: { $ref: "#/components/schemas/Receipt" } }
+        omitted_through: { type: integer, description: "If present, the revokes up to this id were not examined." }
+        other_spelling:
+          description: The live grants, to any app, under the other form of the patient's id. Absent if there are none.
+          $ref: "#/components/schemas/LiveTarget"
     GrantRequest:
       type: object
       additionalProperties: false
@@ -969,6 +1023,7 @@ components:
         ended: { type: integer, description: How many live grants it ended. }
         ended_nothing: { $ref: "#/components/schemas/EndedNothing" }
         live_again: { $ref: "#/components/schemas/LiveAgain" }
+        still_live: { $ref: "#/components/schemas/StillLive" }
     EndedNothing:
       description: The targets that covered no live grant.
       type: array
@@ -982,13 +1037,21 @@ components:
     LiveAgain:
       description: For a repeated key, the targets that have been granted since and are not revoked.
       type: array
-      items:
-        type: object
-        required: [index, target, grants]
-        properties:
-          index: { type: integer }
-          target: { $ref: "#/components/schemas/Target" }
-          grants: { type: integer }
+      items: { $ref: "#/components/schemas/LiveTarget" }
+    StillLive:
+      description: |
+        Live grants that the target at `index` resembles and does not cover. They are under the other form
+        of its patient's id (`8` or `Patient/8`), or to the same app in another scope. A revoke looks only
+        for targets that ended nothing, and leaves this out if it finds none. A preview looks for all.
+      type: array
+      items: { $ref: "#/components/schemas/LiveTarget" }
+    LiveTarget:
+      type: object
+      required: [index, target, grants]
+      properties:
+        index: { type: integer, description: "A place in the request, from 0." }
+        target: { $ref: "#/components/schemas/Target" }
+        grants: { type: integer, description: How many live grants this target covers. }
     RevokedBatch:
       type: object
       required: [first, last, repeated, ended, ended_nothing, live_again, complete]
@@ -999,6 +1062,7 @@ components:
         ended: { type: integer }
         ended_nothing: { $ref: "#/components/schemas/EndedNothing" }
         live_again: { $ref: "#/components/schemas/LiveAgain" }
+        still_live: { $ref: "#/components/schemas/StillLive" }
         complete: { type: boolean }
     Completion:
       type: object
@@ -1100,6 +1164,7 @@ components:
         ended: { type: integer, description: How many live grants it ended. Absent in format 1. }
         repeated: { type: boolean, description: Only in the reply to a revoke whose key had been seen. }
         live_again: { $ref: "#/components/schemas/LiveAgain" }
+        still_live: { $ref: "#/components/schemas/StillLive" }
         case: { type: string }
         requester: { type: string }
         requested: { $ref: "#/components/schemas/Moment" }

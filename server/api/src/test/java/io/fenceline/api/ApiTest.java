@@ -289,6 +289,7 @@ class ApiTest {
     fresh.post("/v1/grants/list", "{'patient':'hal'}");
     fresh.post("/v1/consent-records/write", "{'records':[{'key':'k','revision':0,'value':'v'}]}");
     fresh.post("/v1/consent-records/read", "{'keys':['k','none']}");
+    fresh.post("/v1/grants/history", "{'patient':'hal'}");
     assertThat(Path.of(fresh.post("/v1/backups", "").json().get("directory").asText()))
         .isNotEmptyDirectory();
     "/v1/completion?first=1&last=1 /v1/summary?first=1&last=1 /v1/registry /v1/checkpoint /v1/consistency?from=1&to=1 /v1/public-key /v1/status /v1/tokens /v1/withdrawals /v1/archive /healthz /readyz /metrics"

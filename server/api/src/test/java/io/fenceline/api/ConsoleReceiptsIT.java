@@ -78,9 +78,12 @@ class ConsoleReceiptsIT {
 
     browser.search(Map.of("patient", "\u200b ann\u00a0 "));
     soon(() -> assertThat(browser.text("#receipts button")).isEqualTo("" + id));
-    browser.shows("#search-note", "whole app are left out");
-    browser.search(Map.of("patient", "ann", "app", "steps"));
+    assertThat(browser.count("#receipts button"))
+        .as("the app's revoke ended nothing of hers")
+        .isOne();
+    browser.search(Map.of("app", "steps"));
     browser.shows("#receipts", "every patient");
+    browser.shows("#search-note", "whole patient are left out");
 
     browser.search(Map.of("id", "" + other, "patient", "ann"));
     browser.shows("#search-error", "clear the other fields");
@@ -89,6 +92,37 @@ class ConsoleReceiptsIT {
     browser.search(Map.of("from", "2027-02-01T00:00", "until", "2027-01-01T00:00"));
     browser.shows("#search-error", "must be before");
     assertThat(browser.text("#receipts")).doesNotContain("No receipt matches");
+  }
+
+  @Test
+  void aPatientsSearchSaysWhatIsLiveNowAndWhatEndedIt() throws Exception {
+    await(client.grant(Grant.of("ida", "tracker", "labs")));
+    await(client.grant(Grant.of("ida", "coach", "notes")));
+    long own = grantAndRevoke(Targets.grant("ida", "diary", "labs meds"));
+    long whole = client.revoke(Targets.app("tracker")).await().id();
+
+    browser.search(Map.of("patient", "ida"));
+    browser.shows("#grants tr[data-key='0']", "revoked", "receipt " + whole, "the whole app");
+    browser.shows("#grants tr[data-key='1']", "coach", "LIVE");
+    browser.shows("#grants tr[data-key='2']", "revoked", "receipt " + own, "this grant");
+    browser.shows("#receipts tr:last-child", "every patient", "1 grant of this patient");
+
+    await(client.grant(new Grant(Targets.grant("ida", "tracker", "labs"), 1)));
+    browser.shows("#grants tr[data-key='0']", "LIVE, granted again", "receipt " + whole);
+    browser.screenshot("console-patient");
+    browser.search(Map.of("patient", "ida", "app", "tracker"));
+    soon(() -> assertThat(browser.text("#grants")).contains("LIVE").doesNotContain("coach"));
+    browser.shows("#receipts", "the grant is live now");
+    assertThat(browser.count("#grants .good, #receipts .good")).isZero();
+    browser.find("#grants button").click();
+    soon(() -> assertThat(browser.find("#page").getDomProperty("srcdoc")).contains("tracker"));
+    browser.find("#close").click();
+
+    browser.search(Map.of("patient", "Patient/ida", "app", "tracker"));
+    browser.shows("#grants", "Never granted");
+    browser.shows("#patient-note", "\"ida\" has 2 live grants");
+    browser.shows("#receipts", "No receipt matches");
+    browser.screenshot("console-never-granted");
   }
 
   @Test
@@ -235,6 +269,8 @@ class ConsoleReceiptsIT {
   void aPhoneShowsEveryColumn() throws Exception {
     grantAndRevoke(Targets.grant("x".repeat(120), "phone", "patient/Observation.rs"));
     browser.usePhoneScreen();
+    browser.search(Map.of("patient", "x".repeat(120)));
+    browser.shows("#grants", "phone", "revoked");
     browser.shows("#receipts", "phone");
 
     Object cutOff =

@@ -150,7 +150,7 @@ class EndedTest {
         List.of(new Missed(1, targets.get(1), false), new Missed(3, targets.get(3), true));
 
     assertThat(await(client.preview(targets)))
-        .isEqualTo(new Preview(3, List.of(1, 0, 2, 0), missed));
+        .isEqualTo(new Preview(3, List.of(1, 0, 2, 0), missed, List.of()));
     Accepted accepted = client.revokeBatch(targets).await();
 
     assertThat(accepted.ended()).isEqualTo(3);

@@ -3,6 +3,7 @@ package io.fenceline.history;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Event;
 import io.fenceline.protocol.pb.Progress;
 import io.fenceline.receipt.Bundle;
@@ -244,7 +245,23 @@ public final class History implements AutoCloseable {
   }
 
   public Page search(Query query) {
-    return read(view -> PageSearch.page(view, query));
+    return search(query, Long.MAX_VALUE);
+  }
+
+  /** Searches the history as it was at a position. */
+  public Page search(Query query, long through) {
+    return read(view -> PageSearch.page(view, query, through));
+  }
+
+  /**
+   * Which revokes ended a patient's grants.
+   *
+   * @param listing the ledger's list of all of the patient's grants, whose event must be held
+   * @param epochsPerRestore what a restore adds to every epoch
+   */
+  public Endings endings(String patient, Answer listing, int epochsPerRestore) {
+    return new EndingSearch(() -> new HistoryView(writer.acquire(), archives), patient, listing)
+        .run(writer.head(), epochsPerRestore);
   }
 
   /**

@@ -83,36 +83,42 @@ final class PageSearch {
     this.done = query.after();
   }
 
-  static Page page(HistoryView view, Query query) {
+  static Page page(HistoryView view, Query query, long through) {
     ReceiptBuilder receipts = new ReceiptBuilder(view);
     List<Receipt> found = new ArrayList<>();
     Long next =
-        new PageSearch(view, query, (_, revoke) -> found.add(receipts.compact(revoke))).run();
+        new PageSearch(view, query, (_, revoke) -> found.add(receipts.compact(revoke)))
+            .runThrough(Math.min(through, view.head.position()));
     return new Page(List.copyOf(found), next);
   }
 
   /** Hands over a page's finds, and returns what to search after next, or null at the end. */
   @Nullable Long run() {
-    long end = view.head.position();
+    return runThrough(view.head.position());
+  }
+
+  /** The same for the history up to a position. It must be the end of a request. */
+  @Nullable Long runThrough(long end) {
     for (;
         done < end
             && found < query.limit()
             && steps < MAX_STEPS
             && view.slowSteps() - slowStepsBefore < MAX_SLOW_STEPS;
         steps++) {
-      step(view.head.eraOfPosition(done + 1));
+      step(view.head.eraOfPosition(done + 1), end);
     }
     return done < end ? Long.valueOf(done) : null;
   }
 
-  private void step(Era era) {
+  private void step(Era era, long end) {
     PositionSpan revokes = era.revokes();
     if (!revokes.mayMatch(query)) {
       done = revokes.last();
       return;
     }
     long candidate = terms.stream().mapToLong(term -> term.next(era)).min().orElse(done + 1);
-    if (!terms.isEmpty() && terms.stream().noneMatch(term -> term.isIn(candidate))) {
+    if (candidate > end
+        || (!terms.isEmpty() && terms.stream().noneMatch(term -> term.isIn(candidate)))) {
       done = candidate;
       return;
     }

@@ -55,12 +55,18 @@ final class Postings {
     if (query.caseReference() != null && query.target().patient().isEmpty()) {
       return new int[] {ofCase(query.caseReference())};
     }
-    // Format 1 filed names as they were spelled, so the decomposed form is tried too.
-    Target wanted = query.target();
-    return Stream.of(wanted, in(Normalizer.Form.NFC, wanted), in(Normalizer.Form.NFD, wanted))
-        .flatMapToInt(spelling -> IntStream.of(termsFor(query, spelling)))
+    return IntStream.concat(
+            spellings(query.target()).flatMapToInt(each -> IntStream.of(termsFor(query, each))),
+            query.wholeApps().stream()
+                .flatMap(app -> spellings(new Target("", app, "")))
+                .mapToInt(Postings::wholeApp))
         .distinct()
         .toArray();
+  }
+
+  /** Format 1 filed names as they were spelled, so the decomposed form is tried too. */
+  private static Stream<Target> spellings(Target wanted) {
+    return Stream.of(wanted, in(Normalizer.Form.NFC, wanted), in(Normalizer.Form.NFD, wanted));
   }
 
   private static Target in(Normalizer.Form form, Target target) {

@@ -1,9 +1,14 @@
 package io.fenceline.history;
 
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
 import io.fenceline.base.Texts;
+import io.fenceline.protocol.pb.ListedGrant;
 import io.fenceline.receipt.Revoke;
 import io.fenceline.receipt.Target;
 import java.time.Instant;
+import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param until the first acceptance time not to match
  * @param after only ids above this: 0, or the last page's {@link Page#next}
  * @param limit the most receipts on a page, up to {@link #MAX_LIMIT}
+ * @param wholeApps canonical names of further apps, whose revokes as a whole match too
  */
 public record Query(
     Target target,
@@ -23,7 +29,8 @@ public record Query(
     @Nullable Instant from,
     @Nullable Instant until,
     long after,
-    int limit) {
+    int limit,
+    Set<String> wholeApps) {
   public static final int MAX_LIMIT = 1_000;
 
   public Query {
@@ -40,10 +47,30 @@ public record Query(
     }
   }
 
+  public Query(
+      Target target,
+      @Nullable String caseReference,
+      @Nullable Instant from,
+      @Nullable Instant until,
+      long after,
+      int limit) {
+    this(target, caseReference, from, until, after, limit, Set.of());
+  }
+
   /** In any case, or none. */
   public Query(
       Target target, @Nullable Instant from, @Nullable Instant until, long after, int limit) {
     this(target, null, from, until, after, limit);
+  }
+
+  /** The same search, which also finds the revokes of the whole apps that these grants are to. */
+  public Query withAppsOf(List<ListedGrant> grants) {
+    Set<String> apps =
+        grants.stream()
+            .filter(grant -> grant.getRecord().getAppRevoked())
+            .map(ListedGrant::getApp)
+            .collect(toUnmodifiableSet());
+    return new Query(target, caseReference, from, until, after, limit, apps);
   }
 
   /** Whether any time from {@code earliest} to {@code latest} is in the range. */
@@ -62,6 +89,9 @@ public record Query(
   }
 
   private boolean matches(Target revoked) {
+    if (revoked.patient().isEmpty() && wholeApps.contains(Texts.canonical(revoked.app()))) {
+      return true;
+    }
     return matches(target.patient(), revoked.patient(), Texts::canonical)
         && matches(target.app(), revoked.app(), Texts::canonical)
         && matches(target.scope(), revoked.scope(), Texts::canonicalScope);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.base.TicketTags;
+import io.fenceline.history.Endings;
 import io.fenceline.history.Query;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.Registry.TableKey;
@@ -216,6 +217,23 @@ class UpgradeTest extends OnOneNode {
     assertThat(ask(revoking("", whole)).getRejection().getKind())
         .isEqualTo(Rejection.Kind.KIND_TOO_LARGE);
     assertThat(ask(revoking("", target("full", "app1", "never granted"))).hasRejection()).isFalse();
+  }
+
+  @Test
+  void aRevokeOfAnotherSpellingIsNotSaidToHaveEndedAGrant() throws IOException {
+    replay(true);
+    Answer last = ask(revoking("", target("Jos\u00e9", "", "")));
+    state.history().held(last.getEvent()).join();
+    Answer listing =
+        state.ledger().read(Request.newBuilder().setList(target("Jos\u00e9", "", "")).build());
+
+    assertThat(
+            state
+                .history()
+                .endings("Jos\u00e9", listing, Ledger.EPOCHS_SKIPPED_BY_RESTORE)
+                .grants())
+        .flatExtracting(Endings.OfGrant::certain)
+        .containsExactly(last.getFirstPosition());
   }
 
   /**

@@ -6,7 +6,6 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import io.fenceline.cli.common.ClientCommand;
 import io.fenceline.cli.common.Exit;
 import io.fenceline.cli.common.TargetOptions;
-import io.fenceline.cli.common.TextTable;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.Search;
@@ -177,18 +176,19 @@ public final class ReceiptCommands {
       Target named = target.target();
       Search search = new Search(named, from, until, after, limit, caseReference);
       List<Receipt> found = new ArrayList<>();
+      Search.Page page;
       Long next = after;
       do {
         int wanted = Math.min(PAGE, limit - found.size());
-        Search.Page page = await(client().search(search.withAfter(next).withLimit(wanted)));
-        found.addAll(page.receipts());
+        page = await(client().search(search.withAfter(next).withLimit(wanted)));
+        List<Long> others = Objects.requireNonNullElse(page.unaffectedBy(), List.of());
+        page.receipts().stream().filter(each -> !others.contains(each.id())).forEach(found::add);
         next = page.next();
       } while (next != null && found.size() < limit);
-      print(new Search.Page(found, next), () -> found.isEmpty() ? "None found." : table(found));
-      if (named.patient().isEmpty() != named.app().isEmpty() && !json) {
-        note(
-            "Revokes of a whole %1$s are left out; add --%1$s to see them."
-                .formatted(named.app().isEmpty() ? "app" : "patient"));
+      Search.Page all = new Search.Page(found, next, page.grants(), null);
+      print(all, () -> text(named, all));
+      if (named.patient().isEmpty() && !named.app().isEmpty() && !json) {
+        note("Revokes of a whole patient are left out; add --patient to see them.");
       }
       if (next != null && !json) {
         note("There may be more: continue with --after " + next);
@@ -196,22 +196,12 @@ public final class ReceiptCommands {
       return Exit.DONE;
     }
 
-    private static String table(List<Receipt> receipts) {
-      TextTable table =
-          new TextTable("ID", "ACCEPTED", "PATIENT", "APP", "SCOPE", "BY", "ENDED", "STATE");
-      for (Receipt receipt : receipts) {
-        Target target = receipt.target();
-        table.add(
-            receipt.id(),
-            receipt.accepted().latest(),
-            orAll(target.patient()),
-            orAll(target.app()),
-            orAll(target.scope()),
-            receipt.requester(),
-            Objects.toString(receipt.ended(), receipt.known() ? "?" : "0"),
-            receipt.isComplete() ? "complete" : "pending");
-      }
-      return table.toString();
+    private static String text(Target named, Search.Page page) {
+      String receipts =
+          page.receipts().isEmpty() ? "None found.\n" : GrantText.ofReceipts(page.receipts());
+      return page.grants() == null
+          ? receipts
+          : receipts + "\nThe patient's grants now:\n" + GrantText.of(named, page.grants());
     }
   }
 

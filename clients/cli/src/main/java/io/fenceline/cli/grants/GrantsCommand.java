@@ -1,23 +1,31 @@
 package io.fenceline.cli.grants;
 
 import static io.fenceline.client.FencelineClient.await;
+import static io.fenceline.client.Problem.Kind.FORBIDDEN;
+import static io.fenceline.client.Problem.Kind.INTERNAL;
+import static io.fenceline.client.Problem.Kind.NOT_FOUND;
 
 import io.fenceline.cli.bulk.OtherSpelling;
 import io.fenceline.cli.common.ClientCommand;
 import io.fenceline.cli.common.Exit;
 import io.fenceline.cli.common.TargetOptions;
-import io.fenceline.cli.common.TextTable;
+import io.fenceline.cli.evidence.GrantText;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.FencelineException;
+import io.fenceline.client.GrantHistory;
 import io.fenceline.client.ListedGrant;
 import io.fenceline.receipt.Target;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "grants", description = "Lists a patient's grants, live and revoked.")
+@Command(
+    name = "grants",
+    description = "Says of each of a patient's grants whether it is live, and what ended it.")
 public final class GrantsCommand extends ClientCommand {
   @Option(
       names = "--patient",
@@ -35,8 +43,7 @@ public final class GrantsCommand extends ClientCommand {
     Target target =
         new Target(TargetOptions.part("--patient", patient), TargetOptions.part("--app", app), "");
     FencelineClient client = client();
-    List<ListedGrant> grants = await(client.grantsOf(target));
-    print(Map.of("grants", grants), () -> grants.isEmpty() ? "None found." : table(grants));
+    show(client, target);
     OtherSpelling.of(target)
         .ifPresent(other -> {
           long live = await(client.grantsOf(other)).stream().filter(ListedGrant::live).count();
@@ -47,13 +54,18 @@ public final class GrantsCommand extends ClientCommand {
     return Exit.DONE;
   }
 
-  private static String table(List<ListedGrant> grants) {
-    TextTable table = new TextTable("APP", "SCOPE", "EPOCH", "STATE");
-    for (ListedGrant grant : grants) {
-      Target target = grant.target();
-      String live = grant.ends() == null ? "live" : "live until " + grant.ends();
-      table.add(target.app(), target.scope(), grant.epoch(), grant.live() ? live : "revoked");
+  /** A token that may not read receipts, or a lost archive, still leaves the grants' states. */
+  private void show(FencelineClient client, Target target) {
+    try {
+      GrantHistory history = await(client.grantHistory(target));
+      print(history, () -> GrantText.of(target, history));
+    } catch (FencelineException e) {
+      if (Stream.of(FORBIDDEN, INTERNAL, NOT_FOUND).noneMatch(e.problem()::is)) {
+        throw e;
+      }
+      List<ListedGrant> grants = await(client.grantsOf(target));
+      print(Map.of("grants", grants), () -> GrantText.of(target, grants));
+      note("The revokes that ended these grants are left out: " + e.getMessage());
     }
-    return table.toString();
   }
 }

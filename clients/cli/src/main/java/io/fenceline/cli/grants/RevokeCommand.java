@@ -3,6 +3,7 @@ package io.fenceline.cli.grants;
 import static io.fenceline.cli.bulk.BulkSummary.liveGrants;
 import static io.fenceline.client.FencelineClient.await;
 
+import io.fenceline.base.Texts;
 import io.fenceline.cli.bulk.BulkFile;
 import io.fenceline.cli.bulk.BulkRevoke;
 import io.fenceline.cli.bulk.OtherSpelling;
@@ -16,6 +17,8 @@ import io.fenceline.client.FencelineException;
 import io.fenceline.client.LiveAgain;
 import io.fenceline.client.Preview;
 import io.fenceline.client.Revocation;
+import io.fenceline.client.StillLive;
+import io.fenceline.receipt.Printable;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.ReceiptText;
 import io.fenceline.receipt.Target;
@@ -79,7 +82,7 @@ public final class RevokeCommand extends TargetCommand {
   Exit runOne() throws IOException {
     Target target = targetOptions.target();
     boolean inOrder = file.dryRun ? dryRun(client(), target) : revoke(client(), target);
-    boolean alone = hasNoOtherSpelling(client(), target);
+    boolean alone = leavesNothingAlike(client(), target);
     return inOrder && alone ? Exit.DONE : Exit.LOOK_AGAIN;
   }
 
@@ -121,22 +124,26 @@ public final class RevokeCommand extends TargetCommand {
             + " 'fenceline grants --patient ID' lists what a patient has granted.");
   }
 
-  private boolean hasNoOtherSpelling(FencelineClient client, Target target) {
-    Target other = OtherSpelling.of(target).orElse(null);
-    if (other == null) {
-      return true;
-    }
+  /** It asks by a preview, since a revoke that ends something does not look any further. */
+  private boolean leavesNothingAlike(FencelineClient client, Target target) {
     try {
-      long live = await(client.preview(List.of(other))).ended();
-      if (live > 0) {
-        note("Note: " + OtherSpelling.warning(other, live) + ".");
-      }
-      return live == 0;
+      List<StillLive> alike = await(client.preview(List.of(target))).stillLive();
+      alike.forEach(live -> note("Note: " + warning(target, live) + "."));
+      return alike.isEmpty();
     } catch (FencelineException e) {
       // The result above stands, so this must not end as a request whose outcome is unknown.
-      note("Could not look for another spelling of the patient: " + e.getMessage());
+      note("Could not look for live grants that this misses: " + e.getMessage());
       return true;
     }
+  }
+
+  private static String warning(Target asked, StillLive live) {
+    Target other = live.target();
+    return other.scope().equals(Texts.canonicalScope(asked.scope()))
+        ? OtherSpelling.warning(other, live.grants())
+        : ("patient '%s' has a LIVE grant to this app with the scope '%s', which this does not"
+                + " cover; name that scope, or leave --scope out to end them all")
+            .formatted(Printable.of(other.patient()), Printable.of(other.scope()));
   }
 
   @Override

@@ -8,55 +8,27 @@ import io.fenceline.api.Role;
 import io.fenceline.api.http.ApiCall;
 import io.fenceline.api.http.Endpoint;
 import io.fenceline.api.http.Reply;
-import io.fenceline.api.http.RequestFields;
 import io.fenceline.api.http.RequestKind;
 import io.fenceline.client.Registry;
 import io.fenceline.history.History;
-import io.fenceline.history.Query;
-import io.fenceline.receipt.Target;
 import io.vertx.core.Future;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 
-/** Search, the registry and the proofs. Each answer reflects all that was committed before. */
+/** The registry and the proofs. Each answer reflects all that was committed before. */
 public record AuditEndpoints(
     HistoryReader receipts, NodeKeys keys, Cosigning cosigning, Executor workers) {
-  private static final List<String> SEARCH_FIELDS =
-      List.of("patient", "app", "scope", "case", "from", "until", "after", "limit");
-
   public List<Endpoint> all() {
     Set<Role> audit = Set.of(Role.AUDIT);
     Set<Role> observers = Set.of(Role.AUDIT, Role.MONITOR);
     Reply publicKey = Reply.of(Reply.TEXT, keys.publicKey());
     return List.of(
-        // A POST, so that no patient's identifier is ever part of a URL.
-        Endpoint.of("POST /v1/searches", audit, RequestKind.QUERY, this::search),
         Endpoint.of("GET /v1/registry?version", observers, RequestKind.QUERY, this::registry),
         Endpoint.of("GET /v1/checkpoint", audit, RequestKind.QUERY, this::checkpoint),
         Endpoint.of("GET /v1/consistency?from&to", audit, RequestKind.QUERY, this::consistency),
         Endpoint.constant("/v1/public-key", publicKey));
-  }
-
-  private Future<Reply> search(ApiCall call) {
-    return call.body()
-        .map(body -> query(RequestReader.fields(body, SEARCH_FIELDS)))
-        .compose(query -> read(call, history -> history.search(query)));
-  }
-
-  public static Query query(RequestFields fields) {
-    return valid(() ->
-        new Query(
-            new Target(
-                fields.text("patient").orElse(""),
-                fields.text("app").orElse(""),
-                fields.text("scope").orElse("")),
-            fields.caseReference().orElse(null),
-            fields.time("from").orElse(null),
-            fields.time("until").orElse(null),
-            fields.number("after", 0, Long.MAX_VALUE, 0),
-            (int) fields.number("limit", 1, Query.MAX_LIMIT, 100)));
   }
 
   private Future<Reply> registry(ApiCall call) {

@@ -98,22 +98,22 @@ public record GrantEndpoints(LogClient log, Executor workers) {
         .map(body -> RequestReader.one(body, PATIENT).getTarget())
         .compose(target ->
             log.submit(call, Request.newBuilder().setList(target))
-                .compose(
-                    answer -> call.offload(workers, () -> listed(target.getPatient(), answer))));
+                .compose(answer ->
+                    call.offload(
+                        workers,
+                        () -> Reply.json(Map.of("grants", listed(target.getPatient(), answer))))));
   }
 
-  private static Reply listed(String patient, Answer answer) {
+  static List<ListedGrant> listed(String patient, Answer answer) {
     String name = Texts.canonical(patient);
-    List<ListedGrant> grants =
-        answer.getListedList().stream()
-            .map(g ->
-                new ListedGrant(
-                    new Target(name, g.getApp(), g.getScope()),
-                    g.getEpoch(),
-                    g.getLive(),
-                    ApiProtocol.end(g.getEndsMicros())))
-            .toList();
-    return Reply.json(Map.of("grants", grants));
+    return answer.getListedList().stream()
+        .map(g ->
+            new ListedGrant(
+                new Target(name, g.getApp(), g.getScope()),
+                g.getEpoch(),
+                g.getLive(),
+                ApiProtocol.end(g.getEndsMicros())))
+        .toList();
   }
 
   private static Request.Builder grants(List<GrantItem> items) {

@@ -4,6 +4,7 @@ import static io.fenceline.api.endpoint.RequestReader.Shape.TARGET;
 import static io.fenceline.api.http.Problems.unavailable;
 import static io.fenceline.client.Problem.Kind.INVALID;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.google.common.collect.Lists;
 import io.fenceline.api.Role;
@@ -16,6 +17,7 @@ import io.fenceline.client.Accepted;
 import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.Completion;
 import io.fenceline.client.LiveAgain;
+import io.fenceline.client.StillLive;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.LookupRequest;
@@ -27,6 +29,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Revoking. A single revoke stays on its connection's event loop from the request to the receipt.
@@ -38,9 +41,12 @@ public record RevokeEndpoints(
   /** A reply that names more targets than this is too large to wait among the small ones. */
   private static final int FEW_NAMES = 16;
 
-  /** The reply to a single revoke whose key had been seen. */
-  private record Repeated(
-      @JsonUnwrapped Receipt receipt, boolean repeated, List<LiveAgain> liveAgain) {}
+  /** The reply to a single revoke that missed a live grant, or whose key had been seen. */
+  private record Remarked(
+      @JsonUnwrapped Receipt receipt,
+      @Nullable Boolean repeated,
+      @Nullable List<LiveAgain> liveAgain,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<StillLive> stillLive) {}
 
   /** The reply to a batch, unless its acceptance has been sent ahead. */
   private record Batch(@JsonUnwrapped Accepted accepted, boolean complete) {}
@@ -73,11 +79,16 @@ public record RevokeEndpoints(
   private Future<Reply> reply(ApiCall call, Answer answer, Accepted accepted, boolean complete) {
     return receipt(call, answer, complete)
         .map(receipt ->
-            Reply.json(
-                    accepted.repeated()
-                        ? new Repeated(receipt, true, accepted.liveAgain())
-                        : receipt)
-                .withStatus(receipt.isComplete() ? 200 : 202));
+            Reply.json(remarked(receipt, accepted)).withStatus(receipt.isComplete() ? 200 : 202));
+  }
+
+  private static Object remarked(Receipt receipt, Accepted accepted) {
+    if (accepted.repeated()) {
+      return new Remarked(receipt, true, accepted.liveAgain(), accepted.stillLive());
+    }
+    return accepted.stillLive().isEmpty()
+        ? receipt
+        : new Remarked(receipt, null, null, accepted.stillLive());
   }
 
   private Future<Reply> revokeBatch(ApiCall call) {
@@ -103,7 +114,9 @@ public record RevokeEndpoints(
   }
 
   private Future<Reply> inOneReply(ApiCall call, Answer answer, Accepted accepted, int waitMillis) {
-    boolean large = accepted.endedNothing().size() + accepted.liveAgain().size() > FEW_NAMES;
+    boolean large =
+        accepted.endedNothing().size() + accepted.liveAgain().size() + accepted.stillLive().size()
+            > FEW_NAMES;
     return announce(call, answer, accepted, waitMillis, large)
         .compose(complete ->
             call.offload(

@@ -4,6 +4,7 @@ import io.fenceline.client.Accepted;
 import io.fenceline.client.LiveAgain;
 import io.fenceline.client.Missed;
 import io.fenceline.client.Preview;
+import io.fenceline.client.StillLive;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Tally;
 import io.fenceline.protocol.pb.Target;
@@ -30,12 +31,23 @@ final class RevokeReplies {
         answer.getRepeated(),
         tally.getEnded(),
         missed(tally, targets),
-        liveAgain);
+        liveAgain,
+        stillLive(answer));
   }
 
   static Preview preview(Answer answer, List<Target> targets) {
     Tally tally = answer.getTally();
-    return new Preview(tally.getEnded(), answer.getLiveList(), missed(tally, targets));
+    return new Preview(
+        tally.getEnded(), answer.getLiveList(), missed(tally, targets), stillLive(answer));
+  }
+
+  static List<StillLive> stillLive(Answer answer) {
+    if (answer.getStillLiveCount() == 0) {
+      return List.of();
+    }
+    return answer.getStillLiveList().stream()
+        .map(live -> new StillLive(live.getIndex(), named(live.getTarget()), live.getGrants()))
+        .toList();
   }
 
   private static List<Missed> missed(Tally tally, List<Target> targets) {

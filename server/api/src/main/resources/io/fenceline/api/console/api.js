@@ -16,10 +16,17 @@
  *   known: boolean, ended?: number, requested: Moment, accepted: Moment, last_stale: string,
  *   completed?: Moment, absent?: Absent,
  *   counts: {total: number, acknowledged: number, fenced: number, pending: number, blocked?: number}}} Receipt
- * @typedef {{receipts: Receipt[], next?: number}} Page
+ * @typedef {{receipts: Receipt[], next?: number, unaffected_by?: number[]}} Page
+ * @typedef {{target: {patient: string, app: string, scope: string}, live: boolean, ends?: string,
+ *   ended_by: number[], perhaps_ended_by: number[], ended_by_restores: number}} Grant
+ * @typedef {{never_granted: boolean, grants: Grant[], receipts: Receipt[], omitted_through?: number,
+ *   other_spelling?: {target: {patient: string}, grants: number}}} GrantHistory
  */
 
 const TIMEOUT_MILLIS = 5000;
+
+/** For answers that may have to read the archive. */
+const SLOW_TIMEOUT_MILLIS = 60000;
 
 /** The node answered, and said no. */
 export class Refusal extends Error {
@@ -30,13 +37,13 @@ export class Refusal extends Error {
   }
 }
 
-/** @param {string} path @param {object} [body] @returns {Promise<Response>} */
-export async function ask(path, body) {
+/** @param {string} path @param {object} [body] @param {number} [timeout] @returns {Promise<Response>} */
+export async function ask(path, body, timeout = TIMEOUT_MILLIS) {
   const response = await fetch(path, {
     method: body ? "POST" : "GET",
     body: body && JSON.stringify(body),
     headers: { authorization: `Bearer ${sessionStorage.getItem("token")}` },
-    signal: AbortSignal.timeout(TIMEOUT_MILLIS),
+    signal: AbortSignal.timeout(timeout),
   }).catch((cause) => {
     throw new Error("this node does not answer", { cause });
   });
@@ -52,8 +59,13 @@ export const status = async () => (await ask("v1/status")).json();
 /** @returns {Promise<{version: number, components: Member[], absent?: Absent}>} */
 export const registry = async () => (await ask("v1/registry")).json();
 
-/** @param {object} query @returns {Promise<Page>} */
-export const search = async (query) => (await ask("v1/searches", query)).json();
+/** @param {Record<string, unknown>} query @returns {Promise<Page>} */
+export const search = async (query) =>
+  (await ask("v1/searches", query, query.patient ? SLOW_TIMEOUT_MILLIS : TIMEOUT_MILLIS)).json();
+
+/** @param {string} patient @param {string | undefined} app @returns {Promise<GrantHistory>} */
+export const grantHistory = async (patient, app) =>
+  (await ask("v1/grants/history", { patient, app }, SLOW_TIMEOUT_MILLIS)).json();
 
 /** @param {string | number} id @returns {Promise<Receipt>} */
 export const receipt = async (id) => (await ask(`v1/receipts/${encodeURIComponent(id)}`)).json();

@@ -32,6 +32,9 @@ export function make(tag, properties, ...children) {
 /** @param {State} state @returns {HTMLElement} */
 export const toned = ({ tone, text }) => make("span", { className: tone }, text);
 
+/** An identifier has a box of its own, whatever its script and its spaces. @param {string} text @returns {HTMLElement} */
+export const named = (text) => make("bdi", { className: "name" }, text);
+
 /** Leaves the element alone if nothing changed, or a screen reader would repeat it. @param {string} id @param {Content} content */
 export function show(id, content) {
   const fresh = make("span", {}, content);

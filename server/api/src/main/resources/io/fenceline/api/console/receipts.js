@@ -1,15 +1,17 @@
 // The table of receipts: the latest ones, or a search's. Either is read again when it may have changed.
 
-/** @import {Page, Receipt, Status} from "./api.js" */
+/** @import {Grant, GrantHistory, Page, Receipt, Status} from "./api.js" */
 /** @import {Row} from "./dom.js" */
 import * as api from "./api.js";
 import { receiptLink } from "./dialog.js";
-import { byId, duration, fill, make, messageOf, show, toned } from "./dom.js";
-import { endedState, outcome } from "./wording.js";
+import { byId, duration, fill, make, messageOf, named, show, toned } from "./dom.js";
+import { drawPatient } from "./patient.js";
+import { endedForPatient, endedState, outcome } from "./wording.js";
 
 /**
  * A question, and its last answer. One that has been replaced is no longer drawn, however late it is answered.
- * @typedef {{ask: (status: Status) => Promise<Page>, page?: Page, error?: string, version?: string, busy?: boolean}} Listing
+ * @typedef {Page & {history?: GrantHistory}} Answer
+ * @typedef {{ask: (status: Status) => Promise<Answer>, page?: Answer, error?: string, version?: string, busy?: boolean}} Listing
  */
 
 const PAGE = 50;
@@ -53,14 +55,34 @@ export function startReceipts(onSearch) {
 
 /** @param {Record<string, string>} fields @param {number} after @returns {Listing} */
 function listing(fields, after) {
-  const { id, from, until } = fields;
+  const { id, patient, app, from, until } = fields;
   return {
     async ask() {
       if (id && Object.keys(fields).length > 1) throw new Error("an id names one receipt, so clear the other fields");
       if (from && until && Date.parse(from) >= Date.parse(until)) throw new Error('"From" must be before "Until"');
-      return id ? { receipts: [await api.receipt(id)] } : api.search({ ...fields, after, limit: PAGE });
+      if (id) return { receipts: [await api.receipt(id)] };
+      const page = await fullPage(fields, after, () => shown === this);
+      // Asked second, so that it reflects every revoke on the page.
+      return patient ? { ...page, history: await api.grantHistory(patient, app) } : page;
     },
   };
+}
+
+/**
+ * The API's pages may be short or empty. This looks one receipt ahead, so it offers a next page only if there is one.
+ * @param {Record<string, unknown>} fields @param {number} start @param {() => boolean} isWanted @returns {Promise<Page>}
+ */
+async function fullPage(fields, start, isWanted) {
+  /** @type {Receipt[]} */
+  const found = [];
+  /** @type {number | undefined} */
+  let after = start;
+  while (after !== undefined && found.length <= PAGE && isWanted()) {
+    const page = await api.search({ ...fields, after, limit: PAGE + 1 - found.length });
+    found.push(...page.receipts.filter((receipt) => !page.unaffected_by?.includes(receipt.id)));
+    after = page.next;
+  }
+  return { receipts: found.slice(0, PAGE), next: found.length > PAGE ? found[PAGE - 1].id : undefined };
 }
 
 /** Reads again whatever may have changed. @param {Status} status @param {() => void} onAnswer */
@@ -72,7 +94,8 @@ export function refreshReceipts(status, onAnswer) {
 async function refresh(each, status) {
   const version = api.receiptsVersion(status);
   const settled = each !== latest && each.page?.next !== undefined && each.page.receipts.every((r) => r.completed);
-  if (each.busy || settled || each.version === version) return false;
+  // A grant can be granted again, or get another end, without any receipt.
+  if (each.busy || ((settled || each.version === version) && !each.page?.history)) return false;
   each.busy = true;
   try {
     Object.assign(each, { page: await each.ask(status), error: undefined, version });
@@ -93,7 +116,9 @@ export function drawReceipts(status, current) {
   } else {
     drawn = found;
   }
-  fill("receipts", drawn, (receipt) => row(receipt, current), ifEmpty(status, current));
+  const history = shown.page?.history;
+  drawPatient(history, query, current);
+  fill("receipts", drawn, (receipt) => row(receipt, history?.grants, current), ifEmpty(status, current));
   show("search-error", shown !== latest && shown.error ? `Cannot search: ${shown.error}.` : "");
   show("search-note", shown.page ? caveat(current) : "");
 
@@ -109,20 +134,20 @@ function ifEmpty(status, current) {
   if (shown.error) return shown === latest ? `Cannot list them: ${shown.error}.` : "";
   if (!shown.page) return shown === latest ? "Loading." : "Searching.";
   if (shown === latest) return status.revokes ? "Search to see earlier receipts." : "There has been no revoke yet.";
-  return shown.page.next === undefined ? "No receipt matches." : "None so far; there is more to search.";
+  return "No receipt matches.";
 }
 
 /** What the table leaves out. @param {boolean} current @returns {string} */
 function caveat(current) {
   if (!current) return "These were read before contact was lost. Later receipts are missing.";
-  if (shown === latest || Boolean(query.patient) === Boolean(query.app)) return "";
-  return query.patient
-    ? "Revokes of a whole app are left out, though one may have ended this patient's grants. Add the app to see them."
-    : "Revokes of a whole patient are left out, though one may have ended grants to this app. Add the patient to see them.";
+  if (shown === latest || query.patient || !query.app) return "";
+  return "Revokes of a whole patient are left out, though one may have ended grants to this app. Add the patient to see them.";
 }
 
-/** @param {Receipt} receipt @param {boolean} current @returns {Row} */
-function row(receipt, current) {
+/** @param {Receipt} receipt @param {Grant[] | undefined} grants if a patient was searched for @param {boolean} current @returns {Row} */
+function row(receipt, grants, current) {
+  const ended = grants ? endedForPatient(receipt, grants) : endedState(receipt);
+  const again = receipt.completed && grants?.some((grant) => grant.live && mayHaveEnded(receipt, grant));
   const millis = api.took(receipt);
   const { patient, app, scope } = receipt.target;
   const cells = [
@@ -132,14 +157,16 @@ function row(receipt, current) {
     part(app, "every app"),
     part(scope, "every scope"),
     receipt.requester,
-    toned(endedState(receipt)),
-    toned(outcome(receipt, current)),
+    toned(again ? { ...ended, tone: "faint" } : ended),
+    toned(again ? { tone: "warn", text: "complete, but the grant is live now" } : outcome(receipt, current)),
     millis === undefined ? "" : duration(api.stoppedWithin(receipt)),
     millis === undefined ? "" : duration(millis),
   ];
   return { key: receipt.id, cells };
 }
 
-/** An identifier has a box of its own, whatever its script and its spaces. @param {string | undefined} text @param {string} ifAbsent */
-const part = (text, ifAbsent) =>
-  text ? make("bdi", { className: "name" }, text) : make("i", { className: "faint" }, ifAbsent);
+/** @param {Receipt} receipt @param {Grant} grant @returns {boolean} */
+const mayHaveEnded = ({ id }, grant) => grant.ended_by.includes(id) || grant.perhaps_ended_by.includes(id);
+
+/** @param {string | undefined} text @param {string} ifAbsent */
+const part = (text, ifAbsent) => (text ? named(text) : make("i", { className: "faint" }, ifAbsent));

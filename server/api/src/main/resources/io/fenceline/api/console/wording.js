@@ -1,6 +1,6 @@
 // What the console says about receipts, components, hosts, log nodes and the whole. It claims only what the API's data shows.
 
-/** @import {Absent, Host, Laggard, LogNode, Receipt, Status} from "./api.js" */
+/** @import {Absent, Grant, Host, Laggard, LogNode, Receipt, Status} from "./api.js" */
 /** @import {State} from "./dom.js" */
 import { count, counted, duration } from "./dom.js";
 
@@ -27,6 +27,27 @@ export function endedState({ known, ended }) {
   if (ended) return { tone: "good", text: counted(ended, "grant") };
   if (!known) return { tone: "warn", text: "nothing: never granted" };
   return ended === 0 ? { tone: "warn", text: "nothing: no live grant" } : { tone: "faint", text: "not recorded" };
+}
+
+/** Green means that access has stopped. @param {Grant} grant @param {boolean} pending @returns {State} */
+export function grantState({ live, ends, ended_by, ended_by_restores }, pending) {
+  if (!live) return pending ? { tone: "warn", text: "revoked, receipt pending" } : { tone: "good", text: "revoked" };
+  const until = ends ? ` until ${ends.slice(0, 19).replace("T", " ")} UTC` : "";
+  return { tone: "warn", text: `LIVE${until}${ended_by.length || ended_by_restores ? ", granted again" : ""}` };
+}
+
+/** @param {Receipt} receipt @returns {string} */
+export function reach({ target }) {
+  if (!target.patient) return "the whole app";
+  if (!target.app) return "the whole patient";
+  return target.scope ? "this grant" : "all of the patient's grants to this app";
+}
+
+/** @param {Receipt} receipt @param {Grant[]} grants those of the patient who was searched for @returns {State} */
+export function endedForPatient(receipt, grants) {
+  if (receipt.target.patient) return endedState(receipt);
+  const own = grants.filter((grant) => grant.ended_by.includes(receipt.id)).length;
+  return own ? { tone: "good", text: `${counted(own, "grant")} of this patient` } : { tone: "faint", text: "cannot tell" };
 }
 
 /** @param {Receipt} receipt @param {boolean} current @returns {State} */

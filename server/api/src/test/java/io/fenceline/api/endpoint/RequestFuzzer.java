@@ -49,7 +49,7 @@ public final class RequestFuzzer {
     String text = new String(input, UTF_8);
     List<String> names = List.of("patient", "app", "scope", "from", "until", "after", "limit");
     return taken
-        + attempt(() -> AuditEndpoints.query(RequestReader.fields(input, names)))
+        + attempt(() -> SearchEndpoints.query(RequestReader.fields(input, names)))
         + attempt(() -> RequestReader.texts(input, "targets"))
         + attempt(() ->
             assertThat(new RequestFields(Map.of("wait", text), "").waitMillis())

@@ -3,6 +3,7 @@ package io.fenceline.log.ledger;
 import com.google.common.base.Utf8;
 import io.fenceline.base.Texts;
 import io.fenceline.log.Limits;
+import io.fenceline.protocol.pb.EpochRecord;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.GrantRow;
 import io.fenceline.protocol.pb.GrantState;
@@ -10,6 +11,7 @@ import io.fenceline.protocol.pb.HeadRow;
 import io.fenceline.protocol.pb.ListedGrant;
 import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Target;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -62,17 +64,32 @@ final class Grants {
                 .setApp(Texts.canonical(apps.get(grant.getApp()).name))
                 .setScope(grant.getScope())
                 .build();
+        List<Integer> spellings = epochs.find(patient, named);
         listed.add(
             ListedGrant.newBuilder()
                 .setApp(named.getApp())
                 .setScope(named.getScope())
-                .setEpoch(epochs.of(patient, named, epochs.find(patient, named)))
+                .setEpoch(epochs.of(patient, named, spellings))
+                .setRecord(epochRecord(grant, named, spellings.size()))
                 .setLive(epochs.isLive(grant))
                 .setEndsMicros(epochs.isLive(grant) ? grant.getEndsMicros() : 0)
                 .build());
       }
     }
     return listed;
+  }
+
+  private EpochRecord.Builder epochRecord(GrantRow grant, Target named, int spellings) {
+    App app = apps.get(grant.getApp());
+    return GrantedEpochs.of(grant)
+        .setCurrent(epochs.of(grant))
+        // It had no row in the epochs before this one.
+        .setUnrecordedFrom(grant.getBase() + app.base)
+        .setRespelled(
+            spellings > 1
+                || !Normalizer.isNormalized(
+                    named.getPatient() + named.getApp(), Normalizer.Form.NFD))
+        .setAppRevoked(apps.wholeRevokes(app) > 0);
   }
 
   /** Returns each item's state if {@code answered}, and otherwise nothing. */
@@ -130,7 +147,11 @@ final class Grants {
   }
 
   private void makeLive(Patient patient, int place, int epoch) {
-    patient.grantIn(place, epoch);
+    if (head.getVersion() >= GrantedEpochs.FIRST_ROWS_VERSION) {
+      patient.grantAndRecordIn(place, epoch);
+    } else {
+      patient.grantIn(place, epoch);
+    }
     App app = apps.get(patient.get(place).getApp());
     apps.markGranted(app);
     apps.addLiveGrants(app, 1);

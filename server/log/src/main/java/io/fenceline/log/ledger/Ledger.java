@@ -22,6 +22,7 @@ import io.fenceline.protocol.pb.RollCall;
 import io.fenceline.protocol.pb.Seal;
 import io.fenceline.protocol.pb.Sealed;
 import io.fenceline.protocol.pb.TableRow;
+import io.fenceline.protocol.pb.Tally;
 import io.fenceline.protocol.pb.TicketKey;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +64,7 @@ public final class Ledger {
    * A backup cannot know which grants were revoked after it, so a restore ends them all. It jumps
    * past any epoch and receipt id that the lost cluster can have given out since.
    */
-  private static final int EPOCHS_SKIPPED_BY_RESTORE = 10_000_000;
+  public static final int EPOCHS_SKIPPED_BY_RESTORE = 10_000_000;
 
   private static final long POSITIONS_SKIPPED_BY_RESTORE = 1_000_000_000_000L;
 
@@ -222,13 +223,17 @@ public final class Ledger {
     } else if (request.hasLookup()) {
       answer.addAllGrants(grants.lookup(request.getLookup().getTargetsList()));
     } else if (request.hasList()) {
-      answer.addAllListed(grants.list(request.getList()));
+      answer.addAllListed(grants.list(request.getList())).setPosition(position());
+      answer.addAllStillLive(
+          revokes.nearMisses().ofAll(List.of(request.getList()), Tally.getDefaultInstance()));
     } else if (request.hasReadConsents()) {
       answer.addAllConsents(consents.read(request.getReadConsents()));
     } else if (request.hasPreview()) {
       List<RevokedItem> items = revokes.preview(request.getPreview().getTargetsList());
       answer.setTally(Revokes.tally(items));
       items.forEach(item -> answer.addLive(item.getEnded()));
+      answer.addAllStillLive(
+          revokes.nearMisses().ofAll(Requests.targets(request), answer.getTally()));
     }
     return answer.setEvent(head.getEvent()).setIndex(head.getAppliedIndex()).build();
   }
@@ -402,7 +407,8 @@ public final class Ledger {
                 isUpgraded() ? null : version1,
                 answer,
                 answered);
-        case GROUP -> revokeRequests.apply(request.getGroup(), ahead, ordered.getOrdered(), answer);
+        case GROUP ->
+            revokeRequests.apply(request.getGroup(), ahead, ordered.getOrdered(), answer, answered);
         case SETTING -> settings.set(request.getSetting());
         case WRITE_CONSENTS -> answer.addAllConsents(consents.write(request.getWriteConsents()));
         case DECLARE -> registry.declare(request.getDeclare());

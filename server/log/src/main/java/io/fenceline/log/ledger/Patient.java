@@ -136,6 +136,12 @@ final class Patient {
     changed = true;
   }
 
+  /** As {@link #grantIn}, and keeps the earlier epochs in which it was granted. */
+  void grantAndRecordIn(int place, int epoch) {
+    grants.set(place, GrantedEpochs.grantedIn(grants.get(place), epoch));
+    changed = true;
+  }
+
   void endAt(int place, long micros) {
     if (grants.get(place).getEndsMicros() != micros) {
       grants.set(place, grants.get(place).toBuilder().setEndsMicros(micros).build());

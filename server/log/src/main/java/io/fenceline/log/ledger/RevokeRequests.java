@@ -12,6 +12,7 @@ import io.fenceline.protocol.pb.RevokeGroup;
 import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.protocol.pb.Revoked;
 import io.fenceline.protocol.pb.RevokedItem;
+import io.fenceline.protocol.pb.StillLive;
 import io.fenceline.protocol.pb.Target;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -55,6 +56,7 @@ record RevokeRequests(
       answer.mergeFrom(repeated(key.requireOwn(earlier)).build());
       if (answered) {
         answer.addAllLive(revokes.liveUnder(targets));
+        answer.addAllStillLive(revokes.nearMisses().ofMissed(targets, answer.getTally()));
       }
       return;
     }
@@ -64,6 +66,9 @@ record RevokeRequests(
       List<RevokedItem> items = revokes.revoke(targets, ahead, accepted.getLatestMicros());
       event.addAllItems(items);
       answer.setTally(outcome.setTally(Revokes.tally(items)).getTally());
+      if (answered) {
+        answer.addAllStillLive(revokes.nearMisses().ofMissed(targets, answer.getTally()));
+      }
     } else {
       event.addAllItems(version1.revoke(targets, accepted.getLatestMicros()));
     }
@@ -93,7 +98,12 @@ record RevokeRequests(
    * Single revokes that share an entry. Each gets the answer that it would get alone, with the
    * repeats of earlier entries' keys taken first.
    */
-  void apply(RevokeGroup group, ReadAhead ahead, Moment accepted, Answer.Builder answer) {
+  void apply(
+      RevokeGroup group,
+      ReadAhead ahead,
+      Moment accepted,
+      Answer.Builder answer,
+      boolean answered) {
     Revoked.Builder event = next(group.getRequester(), group.getRequested(), accepted);
     long first = event.getFirst();
     int count = group.getRevokesCount();
@@ -133,13 +143,18 @@ record RevokeRequests(
         usedHere.put(key.hash(), keys.remember(key, row));
       }
     }
+    NearMisses nearMisses = revokes.nearMisses();
     for (int i = 0; i < count; i++) {
       Answer outcome = outcomes[i];
       if (outcome == null) {
         HashedKey key = requireNonNull(keyOf[i]);
         outcome = again(key, requireNonNull(usedHere.get(key.hash())), 0);
       }
-      answer.addEach(outcome);
+      List<StillLive> near =
+          answered
+              ? nearMisses.ofMissed(group.getRevokes(i).getTargetsList(), outcome.getTally())
+              : List.of();
+      answer.addEach(near.isEmpty() ? outcome : outcome.toBuilder().addAllStillLive(near).build());
     }
     if (!items.isEmpty()) {
       revoked.accept(event.addAllItems(items));

@@ -93,6 +93,10 @@ record Revokes(Rows rows, Epochs epochs, Apps apps, EarlyRevokes early, RecentRe
     return counts;
   }
 
+  NearMisses nearMisses() {
+    return new NearMisses(rows, epochs);
+  }
+
   static Tally tally(List<RevokedItem> items) {
     long ended = 0;
     BitSet endedNothing = new BitSet(0);

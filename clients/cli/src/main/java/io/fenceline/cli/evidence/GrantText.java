@@ -1,0 +1,100 @@
+package io.fenceline.cli.evidence;
+
+import static io.fenceline.cli.evidence.ReceiptCommands.orAll;
+
+import io.fenceline.cli.common.TextTable;
+import io.fenceline.client.GrantHistory;
+import io.fenceline.client.ListedGrant;
+import io.fenceline.receipt.Printable;
+import io.fenceline.receipt.Receipt;
+import io.fenceline.receipt.Target;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A patient's grants, and the revokes that ended them, as tables. */
+public final class GrantText {
+  private GrantText() {}
+
+  /** The grants as they are now. */
+  public static String of(Target asked, List<ListedGrant> grants) {
+    TextTable table = new TextTable("APP", "SCOPE", "EPOCH", "STATE");
+    for (ListedGrant grant : grants) {
+      Target target = grant.target();
+      table.add(target.app(), target.scope(), grant.epoch(), state(grant.live(), grant.ends()));
+    }
+    return grants.isEmpty() ? neverGranted(asked) : table.toString();
+  }
+
+  public static String of(Target asked, GrantHistory history) {
+    if (history.neverGranted()) {
+      return neverGranted(asked);
+    }
+    TextTable table = new TextTable("APP", "SCOPE", "EPOCH", "STATE", "ENDED BY");
+    for (GrantHistory.Entry grant : history.grants()) {
+      Target target = grant.target();
+      boolean again = grant.live() && (!grant.endedBy().isEmpty() || grant.endedByRestores() > 0);
+      String state = state(grant.live(), grant.ends()) + (again ? " (granted again)" : "");
+      table.add(target.app(), target.scope(), grant.epoch(), state, endedBy(grant));
+    }
+    StringBuilder text = new StringBuilder(table.toString());
+    if (!history.receipts().isEmpty()) {
+      text.append('\n').append(ofReceipts(history.receipts()));
+    }
+    if (history.grants().stream().anyMatch(grant -> !grant.perhapsEndedBy().isEmpty())) {
+      text.append(
+          "\n'perhaps': the revoke covered the grant, but the log cannot tell whether the grant was"
+              + " live at that time.\n");
+    }
+    if (history.omittedThrough() != null) {
+      text.append(
+          "\nRevokes up to receipt %d were not examined; 'fenceline receipt search' lists them.\n"
+              .formatted(history.omittedThrough()));
+    }
+    return text.toString();
+  }
+
+  static String ofReceipts(List<Receipt> receipts) {
+    TextTable table =
+        new TextTable("ID", "ACCEPTED", "PATIENT", "APP", "SCOPE", "BY", "ENDED", "STATE");
+    for (Receipt receipt : receipts) {
+      Target target = receipt.target();
+      table.add(
+          receipt.id(),
+          receipt.accepted().latest(),
+          orAll(target.patient()),
+          orAll(target.app()),
+          orAll(target.scope()),
+          receipt.requester(),
+          Objects.toString(receipt.ended(), receipt.known() ? "?" : "0"),
+          receipt.isComplete() ? "complete" : "pending");
+    }
+    return table.toString();
+  }
+
+  private static String state(boolean live, @Nullable Instant ends) {
+    if (!live) {
+      return "revoked";
+    }
+    return ends == null ? "live" : "live until " + ends;
+  }
+
+  private static String endedBy(GrantHistory.Entry grant) {
+    List<String> causes = new ArrayList<>();
+    grant.perhapsEndedBy().forEach(id -> causes.add("perhaps receipt " + id));
+    grant.endedBy().forEach(id -> causes.add("receipt " + id));
+    if (grant.endedByRestores() > 0) {
+      causes.add("a restore from a backup");
+    }
+    return String.join(", ", causes);
+  }
+
+  private static String neverGranted(Target asked) {
+    return "Patient '%s' never granted %s.\n"
+        .formatted(
+            Printable.of(asked.patient()),
+            asked.app().isEmpty() ? "anything" : "anything to '" + Printable.of(asked.app()) + "'");
+  }
+}

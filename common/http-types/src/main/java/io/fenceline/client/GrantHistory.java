@@ -1,0 +1,41 @@
+package io.fenceline.client;
+
+import io.fenceline.receipt.Receipt;
+import io.fenceline.receipt.Target;
+import io.fenceline.receipt.Time;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a patient has granted, whether it is live now, and every revoke that ended it.
+ *
+ * @param neverGranted the patient has granted nothing, or nothing to the app that was asked about
+ * @param receipts the compact receipt of every revoke that the grants name, in order of id
+ * @param omittedThrough if present, the revokes up to this id were not examined
+ * @param otherSpelling the live grants under the other form of the patient's id, if there are any
+ */
+public record GrantHistory(
+    boolean neverGranted,
+    List<Entry> grants,
+    List<Receipt> receipts,
+    @Nullable Long omittedThrough,
+    @Nullable StillLive otherSpelling) {
+  /**
+   * One grant. If it is live and something has ended it, it was granted again after that.
+   *
+   * @param ends when the log will revoke it, if it is live and has an end
+   * @param endedBy the receipts of the revokes that ended it
+   * @param perhapsEndedBy those of revokes that covered it at a time for which the log has no
+   *     record of whether it was live
+   * @param endedByRestores how often a restore from a backup ended it, which has no receipt
+   */
+  public record Entry(
+      Target target,
+      int epoch,
+      boolean live,
+      @Time @Nullable Instant ends,
+      List<Long> endedBy,
+      List<Long> perhapsEndedBy,
+      int endedByRestores) {}
+}

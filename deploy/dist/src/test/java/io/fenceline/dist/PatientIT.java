@@ -1,0 +1,62 @@
+package io.fenceline.dist;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A privacy officer answers a patient from the command line. */
+@Timeout(120)
+class PatientIT {
+  private static Shell shell;
+
+  @BeforeAll
+  static void up(@TempDir Path directory) throws Exception {
+    shell = Shell.in(directory);
+    shell.ok("up --port 0");
+  }
+
+  @AfterAll
+  static void down() throws Exception {
+    shell.ok("down --delete");
+  }
+
+  @Test
+  void aWholeAppsRevokeIsFoundByThePatientWhoseGrantItEndedAndByNoOther() throws Exception {
+    shell.ok("grant --patient ann --app steps --scope labs");
+    long id = shell.ok("revoke --app steps --json").json().get("id").asLong();
+    assertThat(shell.ok("receipt search --patient ann --json").json().at("/receipts/0/id").asLong())
+        .isEqualTo(id);
+    assertThat(shell.ok("grants --patient ann").out())
+        .containsPattern("steps +labs +1 +revoked +receipt " + id)
+        .containsPattern("\\(all\\) +steps .* complete");
+
+    shell.ok("grant --patient ann --app steps --scope labs --epoch 1");
+    assertThat(shell.ok("grants --patient ann --app steps").out())
+        .containsPattern("live \\(granted again\\) +receipt " + id);
+    assertThat(shell.ok("receipt search --patient ann --app steps").out())
+        .containsPattern("steps +labs +1 +live");
+    assertThat(shell.ok("receipt search --patient nobody --app steps").out())
+        .contains("None found", "never granted");
+
+    shell.ok("token issue app --role lookup --out app");
+    var limited = shell.ok("grants --patient ann --dir app");
+    assertThat(limited.out()).contains("live").doesNotContain("receipt");
+    assertThat(limited.err()).contains("left out", "audit");
+  }
+
+  @Test
+  void aRevokeNamesTheLiveGrantThatSharesAWordOfItsScope() throws Exception {
+    shell.ok("grant --patient bo --app diary --scope labs");
+    Files.writeString(shell.file("wide.csv"), "patient,app,scope\nbo,diary,labs meds\n");
+    shell.ok("grant --file wide.csv");
+
+    assertThat(shell.fenceline("revoke --patient bo --app diary --scope labs").expect(4).err())
+        .contains("LIVE grant", "'labs meds'");
+  }
+}

@@ -1,0 +1,79 @@
+package io.fenceline.api.endpoint;
+
+import static io.fenceline.api.endpoint.RequestReader.Shape.PATIENT;
+import static io.fenceline.api.http.Problems.valid;
+
+import io.fenceline.api.Role;
+import io.fenceline.api.http.ApiCall;
+import io.fenceline.api.http.Endpoint;
+import io.fenceline.api.http.Reply;
+import io.fenceline.api.http.RequestFields;
+import io.fenceline.api.http.RequestKind;
+import io.fenceline.history.Query;
+import io.fenceline.protocol.pb.Request;
+import io.fenceline.receipt.Target;
+import io.vertx.core.Future;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/**
+ * Finding receipts, and what became of a patient's grants. Each answer reflects all that was
+ * committed before. These are POSTs, so that no patient's identifier is ever part of a URL.
+ */
+public record SearchEndpoints(HistoryReader receipts, Executor workers) {
+  private static final List<String> SEARCH_FIELDS =
+      List.of("patient", "app", "scope", "case", "from", "until", "after", "limit");
+
+  public List<Endpoint> all() {
+    Set<Role> audit = Set.of(Role.AUDIT);
+    return List.of(
+        Endpoint.of("POST /v1/searches", audit, RequestKind.QUERY, this::search),
+        Endpoint.of("POST /v1/grants/history", audit, RequestKind.QUERY, this::history));
+  }
+
+  private Future<Reply> search(ApiCall call) {
+    return call.body()
+        .map(body -> query(RequestReader.fields(body, SEARCH_FIELDS)))
+        .compose(query ->
+            query.target().patient().isEmpty()
+                ? receipts
+                    .upToDate(call)
+                    .compose(_ ->
+                        call.offload(workers, () -> Reply.json(receipts.history().search(query))))
+                : about(call, query.target().patient(), patient -> patient.search(query)));
+  }
+
+  public static Query query(RequestFields fields) {
+    return valid(() ->
+        new Query(
+            new Target(
+                fields.text("patient").orElse(""),
+                fields.text("app").orElse(""),
+                fields.text("scope").orElse("")),
+            fields.caseReference().orElse(null),
+            fields.time("from").orElse(null),
+            fields.time("until").orElse(null),
+            fields.number("after", 0, Long.MAX_VALUE, 0),
+            (int) fields.number("limit", 1, Query.MAX_LIMIT, 100)));
+  }
+
+  private Future<Reply> history(ApiCall call) {
+    return call.body()
+        .map(body -> RequestReader.one(body, PATIENT).getTarget())
+        .compose(of -> about(call, of.getPatient(), patient -> patient.history(of.getApp())));
+  }
+
+  private Future<Reply> about(
+      ApiCall call, String patient, Function<PatientGrants, Object> question) {
+    Request.Builder list = Request.newBuilder();
+    list.getListBuilder().setPatient(patient);
+    return receipts
+        .log()
+        .submit(call, list)
+        .compose(listing -> receipts.held(call, listing.getEvent()).map(listing))
+        .map(listing -> new PatientGrants(receipts.history(), patient, listing))
+        .compose(grants -> call.offload(workers, () -> Reply.json(question.apply(grants))));
+  }
+}

@@ -1,0 +1,48 @@
+// A patient's grants: whether each is live now, and every revoke that ended it.
+
+/** @import {Grant, GrantHistory, Receipt} from "./api.js" */
+/** @import {Row} from "./dom.js" */
+import { receiptLink } from "./dialog.js";
+import { byId, counted, fill, make, named, show, toned } from "./dom.js";
+import { grantState, reach, UNKNOWN } from "./wording.js";
+
+/** @param {GrantHistory | undefined} history @param {Record<string, string>} query @param {boolean} current */
+export function drawPatient(history, query, current) {
+  byId("patient").hidden = !history;
+  const receipts = new Map(history?.receipts.map((receipt) => [receipt.id, receipt]));
+  const never = `Never granted: this patient has given no grant to ${query.app ? "this app" : "any app"}.`;
+  const grants = (history?.grants ?? []).map((grant, place) => ({ grant, place }));
+  grants.sort((a, b) => Number(b.grant.live) - Number(a.grant.live));
+  fill("grants", grants, ({ grant, place }) => row(place, grant, receipts, current), current ? never : "Unknown.");
+  show("patient-note", history ? caveats(history).join(" ") : "");
+}
+
+/** @param {GrantHistory} history @returns {string[]} */
+function caveats({ grants, other_spelling: other, omitted_through: omitted }) {
+  return [
+    other && `The id "${other.target.patient}" has ${counted(other.grants, "live grant")}. It may be the same person.`,
+    grants.some((grant) => grant.perhaps_ended_by.length) &&
+      'Where this says "perhaps", the revoke covered the grant, but the log cannot tell whether the grant was live then.',
+    omitted !== undefined && `Revokes up to receipt ${omitted} were not examined.`,
+  ].filter((text) => typeof text === "string");
+}
+
+/** @param {number} key @param {Grant} grant @param {Map<number, Receipt>} receipts @param {boolean} current @returns {Row} */
+function row(key, grant, receipts, current) {
+  const pending = grant.ended_by.some((id) => !receipts.get(id)?.completed);
+  /** @param {string} lead @returns {(id: number) => HTMLElement} */
+  const line = (lead) => (id) => {
+    const receipt = /** @type {Receipt} */ (receipts.get(id));
+    const when = receipt.accepted.latest.slice(0, 19).replace("T", " ");
+    return make("li", {}, lead, receiptLink(id), `, a revoke of ${reach(receipt)}, at ${when} UTC`);
+  };
+  const endings = [...grant.perhaps_ended_by.map(line("perhaps receipt ")), ...grant.ended_by.map(line("receipt "))];
+  if (grant.ended_by_restores) endings.push(make("li", {}, "a restore from a backup, which has no receipt"));
+  const cells = [
+    named(grant.target.app),
+    named(grant.target.scope),
+    toned(current ? grantState(grant, pending) : UNKNOWN),
+    make("ul", {}, ...endings),
+  ];
+  return { key, cells };
+}

@@ -1,0 +1,209 @@
+package io.fenceline.history;
+
+import io.fenceline.base.Texts;
+import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.EpochRecord;
+import io.fenceline.protocol.pb.ListedGrant;
+import io.fenceline.receipt.Receipt;
+import io.fenceline.receipt.Revoke;
+import io.fenceline.receipt.Target;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works out which revokes ended a patient's grants. A revoke of a whole app touches one cell and
+ * records no patient, so no single record says that.
+ *
+ * <p>Every revoke that covers a grant adds one to its epoch, and the ledger knows the epochs in
+ * which it was granted. So this walks back through the revokes that cover the patient's grants,
+ * from the epochs that they are in now, and takes one off for each. A revoke ended a grant exactly
+ * if it was granted in the epoch that this gives. The walk stops once every grant is back at its
+ * first such epoch, so it reads only as much of the archive as the answer needs.
+ */
+final class EndingSearch {
+  /** Bound the memory and the work for one answer, which then omits the oldest revokes. */
+  private static final int MOST_REVOKES = 10_000;
+
+  private static final int MOST_GRANTS_COVERED = 200_000;
+
+  /** One grant, as the walk goes back. */
+  private static final class Walk {
+    final EpochRecord known;
+    final List<Long> certain = new ArrayList<>();
+    final List<Long> perhaps = new ArrayList<>();
+    int restores;
+    long epoch;
+
+    Walk(EpochRecord known) {
+      this.known = known;
+      this.epoch = known.getCurrent();
+    }
+
+    /** Whether it cannot have been granted in any earlier epoch. */
+    boolean isDone() {
+      return known.getUnrecordedFrom() < known.getUnrecordedUntil()
+          ? epoch <= known.getUnrecordedFrom()
+          : epoch <= known.getGranted(0);
+    }
+
+    boolean wasGranted() {
+      for (int i = 0; i < known.getGrantedCount(); i += 2) {
+        if (known.getGranted(i) <= epoch && epoch <= known.getGranted(i + 1)) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    boolean isUnrecorded() {
+      return known.getUnrecordedFrom() <= epoch && epoch < known.getUnrecordedUntil();
+    }
+  }
+
+  private final Supplier<HistoryView> views;
+  private final String patient;
+  private final Answer listing;
+  private final List<Walk> walks = new ArrayList<>();
+  private final Map<Target, List<Walk>> coveredBy = new HashMap<>();
+  private final List<Receipt> receipts = new ArrayList<>();
+  private int revokesLeft = MOST_REVOKES;
+  private int coveredLeft = MOST_GRANTS_COVERED;
+  private @Nullable Long omittedThrough;
+
+  /** Takes a view for each era, so that few segments are open at once. */
+  EndingSearch(Supplier<HistoryView> views, String patient, Answer listing) {
+    this.views = views;
+    this.patient = Texts.canonical(patient);
+    this.listing = listing;
+    for (ListedGrant grant : listing.getListedList()) {
+      Walk walk = new Walk(grant.getRecord());
+      walks.add(walk);
+      for (Target target :
+          List.of(
+              new Target(this.patient, grant.getApp(), grant.getScope()),
+              new Target(this.patient, grant.getApp(), ""),
+              new Target(this.patient, "", ""),
+              new Target("", grant.getApp(), ""))) {
+        coveredBy.computeIfAbsent(target, _ -> new ArrayList<>()).add(walk);
+      }
+    }
+  }
+
+  Endings run(Head head, int epochsPerRestore) {
+    String cluster = null;
+    for (Era era : head.eras().reversed()) {
+      if (omittedThrough != null || isDone()) {
+        break;
+      }
+      if (cluster != null && !cluster.equals(era.founding().cluster())) {
+        undoRestore(epochsPerRestore);
+      }
+      cluster = era.founding().cluster();
+      try (HistoryView view = views.get()) {
+        walkBack(view, era);
+      }
+    }
+    List<Endings.OfGrant> grants =
+        walks.stream()
+            .map(w -> new Endings.OfGrant(w.certain.reversed(), w.perhaps.reversed(), w.restores))
+            .toList();
+    return new Endings(grants, receipts.reversed(), omittedThrough);
+  }
+
+  private boolean isDone() {
+    return walks.stream().allMatch(Walk::isDone);
+  }
+
+  private void undoRestore(int epochsPerRestore) {
+    for (Walk walk : walks) {
+      walk.epoch -= epochsPerRestore;
+      walk.restores += walk.wasGranted() ? 1 : 0;
+    }
+  }
+
+  private void walkBack(HistoryView view, Era era) {
+    ReceiptBuilder builder = new ReceiptBuilder(view);
+    for (Revoke revoke : newestIn(view, era).reversed()) {
+      if (revokesLeft-- == 0 || coveredLeft <= 0) {
+        omittedThrough = isDone() ? null : Long.valueOf(revoke.id());
+        return;
+      }
+      if (undo(revoke)) {
+        receipts.add(builder.compact(revoke));
+      }
+    }
+  }
+
+  /** The era's revokes that cover a grant: at most one more than can still be examined. */
+  private Deque<Revoke> newestIn(HistoryView view, Era era) {
+    Deque<Revoke> found = new ArrayDeque<>();
+    long end = Math.min(listing.getPosition(), era.revokes().last());
+    Long after = era.revokes().first() - 1;
+    while (after != null && !isDone()) {
+      Query query = new Query(new Target(patient, "", ""), null, null, after, Query.MAX_LIMIT);
+      after =
+          new PageSearch(
+                  view,
+                  query.withAppsOf(listing.getListedList()),
+                  (_, revoke) -> {
+                    if (!covered(revoke).isEmpty()) {
+                      found.add(revoke);
+                    }
+                    if (found.size() > revokesLeft + 1) {
+                      found.remove();
+                    }
+                  })
+              .runThrough(end);
+    }
+    return found;
+  }
+
+  private List<Walk> covered(Revoke revoke) {
+    Target named = revoke.target();
+    return coveredBy.getOrDefault(
+        new Target(
+            Texts.canonical(named.patient()),
+            Texts.canonical(named.app()),
+            Texts.canonicalScope(named.scope())),
+        List.of());
+  }
+
+  /** Takes the grants back to before a revoke, and tells whether it may have ended any. */
+  private boolean undo(Revoke revoke) {
+    Integer ended = revoke.ended();
+    List<Walk> certain = new ArrayList<>();
+    List<Walk> open = new ArrayList<>();
+    for (Walk walk : covered(revoke)) {
+      coveredLeft--;
+      if (walk.isDone()) {
+        continue;
+      }
+      // A revoke of format 1 covered only its own spelling.
+      boolean counts = ended != null || !walk.known.getRespelled();
+      walk.epoch -= counts ? 1 : 0;
+      if (counts && walk.wasGranted()) {
+        certain.add(walk);
+      } else if (!counts || walk.isUnrecorded()) {
+        open.add(walk);
+      }
+    }
+    // The receipt's own count often settles what the ledger did not record.
+    if (!revoke.known() || (ended != null && ended == certain.size())) {
+      open.clear();
+    } else if (ended != null
+        && ended == certain.size() + open.size()
+        && !revoke.target().patient().isEmpty()) {
+      certain.addAll(open);
+      open.clear();
+    }
+    certain.forEach(walk -> walk.certain.add(revoke.id()));
+    open.forEach(walk -> walk.perhaps.add(revoke.id()));
+    return !certain.isEmpty() || !open.isEmpty();
+  }
+}

@@ -2,6 +2,7 @@ package io.fenceline.guard;
 
 import io.fenceline.base.Clock;
 import io.fenceline.base.Ticket;
+import io.fenceline.guard.internal.core.Counts;
 import io.fenceline.guard.internal.core.KernelTimer;
 import io.fenceline.guard.internal.core.OpenEffect;
 import io.fenceline.guard.internal.intercept.Interception;
@@ -83,6 +84,15 @@ final class HostGuard implements Guard {
   }
 
   private OpenEffect open(List<Ticket> fixed, EffectOptions options) throws Refused {
+    try {
+      return openOnceKnown(fixed, options);
+    } catch (Refused refused) {
+      Counts.REFUSALS.add(refused);
+      throw refused;
+    }
+  }
+
+  private OpenEffect openOnceKnown(List<Ticket> fixed, EffectOptions options) throws Refused {
     requireAllowed(options.enforcement());
     for (long waited = 0; waited < NEW_TICKET_WAIT_NANOS; ) {
       OpenEffect permit = attached().core.tryBegin(fixed, options);

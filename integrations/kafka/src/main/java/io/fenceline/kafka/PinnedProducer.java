@@ -2,6 +2,8 @@ package io.fenceline.kafka;
 
 import static org.apache.kafka.clients.producer.ProducerConfig.LINGER_MS_CONFIG;
 
+import io.fenceline.guard.Gate;
+import io.fenceline.guard.Permit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -86,7 +88,10 @@ final class PinnedProducer {
     Map<String, Object> settings = new HashMap<>(config);
     // Every caller waits for its records, so lingering would only use up their time.
     settings.put(LINGER_MS_CONFIG, 0);
-    producer = new KafkaProducer<>(settings, new UpdateListener(), new ByteArraySerializer());
+    // Its network thread writes while the caller holds the permit.
+    try (Permit.Scope own = Gate.ownConnections("org.apache.kafka.")) {
+      producer = new KafkaProducer<>(settings, new UpdateListener(), new ByteArraySerializer());
+    }
   }
 
   /** Counts the metadata updates. */

@@ -7,6 +7,7 @@ import io.fenceline.guard.Refused;
 import io.fenceline.jdbc.GuardedDataSource;
 import io.fenceline.jdbc.TablePurge;
 import io.fenceline.jdbc.TicketScope;
+import io.fenceline.spring.Destinations.OwnConnections;
 import java.lang.reflect.Method;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -47,12 +48,18 @@ final class DataSources implements BeanPostProcessor, Ordered, TicketScope {
 
   @Override
   public Object postProcessAfterInitialization(Object bean, String name) {
+    if (bean.getClass().getName().equals("org.flywaydb.core.Flyway")) {
+      // It may connect as a user of its own, and rows that it changes stay in their database.
+      return Proxies.around(bean, new OwnConnections("org.postgresql."));
+    }
     if (!(bean instanceof DataSource source)) {
       return bean;
     }
     if (properties.get().jdbc().unguarded().contains(name)) {
-      unguarded.add(source);
-      return bean;
+      // Whichever its driver. The pool's threads start inside its first call.
+      var declared = (DataSource) Proxies.around(source, new OwnConnections(""));
+      unguarded.add(declared);
+      return declared;
     }
     return guarded(source, name);
   }

@@ -7,6 +7,7 @@ import jakarta.servlet.AsyncListener;
 import jakarta.servlet.ServletContext;
 import jakarta.servlet.ServletException;
 import java.io.IOException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.catalina.Container;
 import org.apache.catalina.Context;
 import org.apache.catalina.Engine;
@@ -16,6 +17,7 @@ import org.apache.catalina.connector.Connector;
 import org.apache.catalina.connector.Request;
 import org.apache.catalina.connector.Response;
 import org.apache.catalina.valves.ValveBase;
+import org.apache.coyote.ActionCode;
 import org.apache.coyote.http11.Http11NioProtocol;
 
 /**
@@ -25,17 +27,24 @@ import org.apache.coyote.http11.Http11NioProtocol;
 final class ExchangeValve extends ValveBase {
   private static final String NOTE = ExchangeValve.class.getName();
 
+  /** The declaration that lets a connection change to another protocol, such as WebSocket. */
+  private static final String UPGRADES = "code:org.apache.tomcat.websocket.";
+
+  private final AtomicBoolean upgradeReported = new AtomicBoolean();
   private final Guard guard;
+  private final FencelineProperties.Gate gate;
   private final Context application;
 
-  private ExchangeValve(Guard guard, Context application) {
+  private ExchangeValve(Guard guard, FencelineProperties.Gate gate, Context application) {
     super(true);
     this.guard = guard;
+    this.gate = gate;
     this.application = application;
   }
 
   /** Returns false if the server is not Tomcat. */
-  static boolean install(Guard guard, ServletContext servletContext) {
+  static boolean install(
+      Guard guard, FencelineProperties.Gate gate, ServletContext servletContext) {
     if (!(servletContext.getAttribute(Globals.RESOURCES_ATTR) instanceof WebResourceRoot root)) {
       return false;
     }
@@ -45,7 +54,7 @@ final class ExchangeValve extends ValveBase {
       requireGuardable(connector);
     }
     // Inside the host's ErrorReportValve, which writes to the connector directly.
-    host.getPipeline().addValve(new ExchangeValve(guard, root.getContext()));
+    host.getPipeline().addValve(new ExchangeValve(guard, gate, root.getContext()));
     return true;
   }
 
@@ -78,6 +87,9 @@ final class ExchangeValve extends ValveBase {
     progress.dispatching = true;
     try (Permit.Scope work = progress.exchange.work().enter()) {
       getNext().invoke(request, response);
+      if (response.getStatus() == Response.SC_SWITCHING_PROTOCOLS) {
+        judgeUpgrade(response);
+      }
     } finally {
       progress.dispatching = false;
       if (progress.complete || !request.isAsync()) {
@@ -86,6 +98,24 @@ final class ExchangeValve extends ValveBase {
         progress.listening = true;
         request.getAsyncContextInternal().addListener(progress);
       }
+    }
+  }
+
+  /** The gate leaves Tomcat's sockets to their exchanges, and an upgraded one has none. */
+  private void judgeUpgrade(Response response) throws IOException {
+    if (gate.declare().contains(UPGRADES)) {
+      return;
+    }
+    if (!upgradeReported.getAndSet(true)) {
+      Destinations.log(UPGRADES, !gate.observe(), null);
+    }
+    if (!gate.observe()) {
+      if (!response.isCommitted()) {
+        response.reset();
+        response.setStatus(Response.SC_NOT_IMPLEMENTED);
+        response.finishResponse();
+      }
+      response.getCoyoteResponse().action(ActionCode.CLOSE_NOW, null);
     }
   }
 

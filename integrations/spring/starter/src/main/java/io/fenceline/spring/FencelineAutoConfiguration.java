@@ -14,6 +14,7 @@ import org.springframework.boot.autoconfigure.AutoConfigurationPackages;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
 import org.springframework.boot.context.properties.EnableConfigurationProperties;
 import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.DependsOn;
 import org.springframework.context.annotation.Import;
 import org.springframework.context.annotation.Lazy;
 import org.springframework.core.env.Environment;
@@ -26,22 +27,33 @@ import org.springframework.util.function.SingletonSupplier;
   DataConfiguration.class,
   KafkaConfiguration.class,
   WebConfiguration.class,
-  HealthConfiguration.class
+  HealthConfiguration.class,
+  MetricsConfiguration.class
 })
 public final class FencelineAutoConfiguration {
   @Bean
+  @Lazy(false)
+  Destinations fencelineDestinations(FencelineProperties properties, Environment environment) {
+    return new Destinations(properties, environment);
+  }
+
+  @Bean
   @ConditionalOnMissingBean
+  @DependsOn("fencelineDestinations")
   Guard fencelineGuard(FencelineProperties properties, Environment environment)
       throws IOException, InterruptedException {
     String application = environment.getProperty("spring.application.name");
     var options =
         GuardOptions.of(
-            Path.of(properties.directory()),
-            required("name", properties.name(), application),
-            required(
-                "kind", properties.kind(), application != null ? application : properties.name()),
-            required("owner", properties.owner(), null));
-    Guard guard = Guard.open(options.withAbortLead(properties.abortLead()));
+                Path.of(properties.directory()),
+                required("name", properties.name(), application),
+                required(
+                    "kind",
+                    properties.kind(),
+                    application != null ? application : properties.name()),
+                required("owner", properties.owner(), null))
+            .withAbortLead(properties.abortLead());
+    Guard guard = Guard.open(properties.gate().observe() ? options.observing() : options);
     if (!guard.awaitLease(properties.startWait())) {
       LogFactory.getLog(getClass())
           .warn(

@@ -27,7 +27,16 @@ public record FencelineProperties(
     @DefaultValue Web web,
     @DefaultValue Jdbc jdbc,
     @DefaultValue Kafka kafka,
-    @DefaultValue Cache cache) {
+    @DefaultValue Cache cache,
+    @DefaultValue Gate gate) {
+  /**
+   * Settings for writes that have no permit.
+   *
+   * @param observe whether such writes are only reported, which receipts then say
+   * @param declare the destinations that never get patient data
+   */
+  public record Gate(boolean observe, @DefaultValue Set<String> declare) {}
+
   /**
    * Settings for requests.
    *

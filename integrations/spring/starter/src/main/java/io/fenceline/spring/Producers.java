@@ -1,6 +1,7 @@
 package io.fenceline.spring;
 
 import io.fenceline.guard.Guard;
+import io.fenceline.spring.Destinations.OwnConnections;
 import java.util.List;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.producer.Producer;
@@ -31,10 +32,17 @@ final class Producers implements BeanPostProcessor {
       if (listener instanceof LoggingProducerListener<?, ?> logging) {
         logging.setIncludeContents(false);
       }
+      return Proxies.has(template.getProducerFactory(), OwnConnections.class) ? bean : owned(bean);
     } else if (bean instanceof ProducerFactory<?, ?> factory) {
       guard(factory, name);
+      return owned(bean);
     }
     return bean;
+  }
+
+  /** A producer connects by itself, and {@link Sends} gives it only what holds no data. */
+  private static Object owned(Object maker) {
+    return Proxies.around(maker, new OwnConnections("org.apache.kafka."));
   }
 
   private <K, V> void guard(ProducerFactory<K, V> factory, String name) {

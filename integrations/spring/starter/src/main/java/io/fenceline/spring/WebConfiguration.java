@@ -16,6 +16,7 @@ import org.springframework.boot.web.servlet.FilterRegistrationBean;
 import org.springframework.boot.web.servlet.ServletContextInitializer;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
+import org.springframework.core.env.Environment;
 import org.springframework.util.ClassUtils;
 import org.springframework.web.servlet.config.annotation.AsyncSupportConfigurer;
 import org.springframework.web.servlet.config.annotation.WebMvcConfigurer;
@@ -50,13 +51,15 @@ final class WebConfiguration {
   @ConditionalOnWebApplication(type = ConditionalOnWebApplication.Type.SERVLET)
   static final class WithServlets {
     @Bean
-    ServletContextInitializer fencelineResponses(Guard guard) {
+    ServletContextInitializer fencelineResponses(
+        Guard guard, FencelineProperties properties, Environment environment) {
       return context -> {
         if (!ClassUtils.isPresent("org.apache.catalina.Engine", getClass().getClassLoader())
-            || !ExchangeValve.install(guard, context)) {
+            || !ExchangeValve.install(guard, properties.gate(), context)) {
           throw new UnsafeWiringException(
               "the send queues of " + context.getServerInfo() + " cannot be held", "Use Tomcat.");
         }
+        Destinations.OfTomcat.declare(context, environment);
       };
     }
 

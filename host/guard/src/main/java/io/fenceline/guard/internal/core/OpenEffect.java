@@ -317,6 +317,10 @@ public final class OpenEffect extends NestedPermit {
   }
 
   private void release() {
+    Refused why = abortedBy;
+    if (why != null && !closed) {
+      Counts.ABORTS.add(why);
+    }
     core.close(this);
     Abort started = abort;
     if (started != null) {

@@ -52,6 +52,17 @@ final class App implements AutoCloseable {
             arguments.toArray());
   }
 
+  void startWithout(String argument, String... more) throws IOException {
+    arguments.remove(argument);
+    start(more);
+  }
+
+  /** Stops it in good order. */
+  void stop() throws InterruptedException {
+    child.process().destroy();
+    child.process().waitFor();
+  }
+
   void awaitStart() throws Exception {
     child.awaitOutput("Started NotesApplication");
   }
@@ -67,6 +78,22 @@ final class App implements AutoCloseable {
 
   HttpResponse<String> post(String path, Ticket... reader) {
     return send("POST", path, reader).join();
+  }
+
+  HttpResponse<String> upload(String path, String name, String content) {
+    String form =
+        "--part\r\nContent-Disposition: form-data; name=\"%s\"; filename=\"file\"\r\n\r\n%s\r\n--part--\r\n";
+    var request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
+            .header("Content-Type", "multipart/form-data; boundary=part")
+            .POST(HttpRequest.BodyPublishers.ofString(form.formatted(name, content)));
+    return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();
+  }
+
+  /** The value of a Micrometer meter, as the Actuator gives it. */
+  double metric(String query) {
+    String body = get("/actuator/metrics/" + query).body();
+    return Double.parseDouble(body.replaceFirst(".*\"value\":([^,}]+).*", "$1"));
   }
 
   CompletableFuture<HttpResponse<String>> send(String method, String path, Ticket... reader) {

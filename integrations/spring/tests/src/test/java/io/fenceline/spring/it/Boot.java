@@ -1,5 +1,8 @@
 package io.fenceline.spring.it;
 
+import static java.util.stream.Collectors.partitioningBy;
+import java.util.stream.Stream;
+import java.util.Map;
 import io.fenceline.harness.Child;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,7 +28,10 @@ enum Boot {
 
   Child start(Path log, Class<?> main, Object... arguments) throws IOException {
     Path classes = HOME.resolve("integrations/spring/tests/target/test-classes");
-    List<String> command = new ArrayList<>(Child.javaCommand(main.getName(), arguments));
+    Map<Boolean, List<String>> forJvm =
+        Stream.of(arguments).map(String::valueOf).collect(partitioningBy(each -> each.startsWith("-XX:")));
+    List<String> command = new ArrayList<>(Child.javaCommand(main.getName(), forJvm.get(false).toArray()));
+    command.addAll(1, forJvm.get(true));
     command.set(command.indexOf("-cp") + 1, classes + ":" + libraries());
     command.add(1, "-XX:TieredStopAtLevel=1");
     return Child.start(log, command);

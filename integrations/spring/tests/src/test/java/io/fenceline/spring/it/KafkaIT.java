@@ -180,8 +180,7 @@ class KafkaIT {
       assertThat(site.rows("note", patient.id())).isZero();
     }
     App stopped = site.app(Boot.BOOT4);
-    stopped.child.process().destroy();
-    stopped.child.process().waitFor();
+    stopped.stop();
     Stream.of(Boot.values()).forEach(boot -> site.app(boot).host.heal());
     stopped.start("--hurry=true");
     stopped.awaitStart();

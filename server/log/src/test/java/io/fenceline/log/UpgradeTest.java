@@ -41,7 +41,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * Release 0.1.0 wrote these files: log entries, a snapshot from part way, and the tickets and
  * receipts that it gave out. Names are spelled in several ways, and one of the last entries raises
- * a hundred million cells.
+ * a hundred million cells. Release 0.2.0 wrote a second set, with an end date and an expired host.
  */
 class UpgradeTest extends OnOneNode {
   private static final String COMPOSED = "Zo\u00eb";
@@ -84,8 +84,32 @@ class UpgradeTest extends OnOneNode {
       assertThat(lookUp(target(fields[0], fields[1], fields[2])).getTicket()).isNotEmpty();
     }
     for (long id : List.of(1L, 2L, 4L, 7L, 10_007L)) {
-      assertStillServed(id);
+      assertThat(assertStillServed(id).format()).isOne();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void soDoThoseOfTheSecondRelease(boolean fromSnapshot) throws IOException, VerificationException {
+    replay("0.2.0", fromSnapshot);
+    assertThat(state.ledger().entryVersion()).isEqualTo(2);
+    assertThat(state.ledger().recent().digest()).isEqualTo(-549138479670307724L);
+
+    state.history().held(ask(revoking("", target("somebody", "", ""))).getEvent()).join();
+    state.save(Files.createDirectories(directory.resolve("upgraded"))).join();
+    state.load(directory.resolve("upgraded"));
+
+    assertThat(state.ledger().entryVersion()).isEqualTo(Ledger.FORMAT_VERSION);
+    List<String> live = Files.readAllLines(old.resolve("live.tsv"));
+    assertThat(state.ledger().apps().liveGrants()).isEqualTo(live.size());
+    for (String line : live) {
+      String[] fields = line.split("\t", -1);
+      assertThat(lookUp(target(fields[0], fields[1], fields[2])).getTicket()).isEqualTo(fields[3]);
+    }
+    for (long id = 1; id <= 6; id++) {
+      assertThat(assertStillServed(id).format()).isEqualTo(2);
+    }
+    assertThat(ask(revoking("k1", target("p0", "diary", "labs"))).getFirstPosition()).isOne();
   }
 
   @Test
@@ -239,7 +263,7 @@ class UpgradeTest extends OnOneNode {
   /**
    * The receipt says the same, and the log that proves it extends the one that proved it before.
    */
-  private void assertStillServed(long id) throws IOException, VerificationException {
+  private Receipt assertStillServed(long id) throws IOException, VerificationException {
     Verifier then = Verifier.parse(Files.readString(old.resolve("cluster.pub")));
     Receipt kept = then.verify(Files.readAllBytes(old.resolve("receipt-" + id + ".json")));
     SigningKey key = SigningKey.generate("now");
@@ -248,7 +272,6 @@ class UpgradeTest extends OnOneNode {
     Verifier now = new Verifier(key.publicKey());
 
     assertThat(now.verify(file).with(null, null)).isEqualTo(kept.with(null, null));
-    assertThat(kept.format()).isOne();
     Checkpoint older =
         then.verify(new Checkpoint.Signed(kept.proof().checkpoint(), kept.proof().endorsement()));
     Checkpoint.Signed newer = state.history().checkpoint(signer);
@@ -256,10 +279,15 @@ class UpgradeTest extends OnOneNode {
         new Checkpoint.Signed(signer.sign(older), signer.endorsement()),
         newer,
         state.history().consistency(older.size(), now.verify(newer).size()));
+    return kept;
   }
 
   private void replay(boolean fromSnapshot) throws IOException {
-    old = unzip("/log-of-0.1.0.zip");
+    replay("0.1.0", fromSnapshot);
+  }
+
+  private void replay(String release, boolean fromSnapshot) throws IOException {
+    old = unzip("/log-of-" + release + ".zip");
     state = new WorkingState(directory.resolve("node"), "n1", Throwable::printStackTrace);
     if (fromSnapshot) {
       state.load(old.resolve("snapshot"));

@@ -52,6 +52,14 @@ public final class FileExport extends Export implements AutoCloseable {
   }
 
   /**
+   * Removes the hidden copies that crashed exporters left in a directory whose file system lacks
+   * {@code O_TMPFILE}. Starting an export there does that too.
+   */
+  public static void removeOrphans(Path directory) throws IOException {
+    PartFile.removeOrphans(directory);
+  }
+
+  /**
    * Takes out the revoked records, which {@link #leftOut} then counts, makes the file durable and
    * gives it its name. After a refusal for an expired lease, it can be called again.
    *
@@ -125,11 +133,11 @@ public final class FileExport extends Export implements AutoCloseable {
   }
 
   private boolean tryToFinish() throws Refused, IOException {
-    try (var check = new FinalPermit(guard)) {
+    PendingFile.Naming naming = pending.naming();
+    try (var check = new FinalPermit(guard, naming)) {
       remove(check.begin(spans));
-      try (PendingFile.Naming naming = pending.prepare()) {
-        return check.link(naming);
-      }
+      naming.prepare();
+      return check.link();
     }
   }
 

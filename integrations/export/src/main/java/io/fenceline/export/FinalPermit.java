@@ -9,6 +9,7 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -27,16 +28,19 @@ final class FinalPermit implements AutoCloseable {
   private static final int MAX_TICKETS = 12_000;
 
   private final Guard guard;
+  private final PendingFile.Naming naming;
   private final CountDownLatch ended = new CountDownLatch(1);
   private final EffectOptions options = EffectOptions.DEFAULT.withAbort(this::giveUpSoon);
   private @Nullable Permit permit;
 
-  FinalPermit(Guard guard) {
+  /** It closes the naming before the permit, so that no hidden copy outlasts a receipt. */
+  FinalPermit(Guard guard, PendingFile.Naming naming) {
     this.guard = guard;
+    this.naming = naming;
   }
 
   /** Opens the permit for the parts that are not revoked, and returns the indexes of the others. */
-  BitSet begin(List<? extends Ticketed<?>> parts) throws Refused {
+  BitSet begin(List<? extends Ticketed<?>> parts) throws Refused, IOException {
     while (true) {
       guard.check(Tickets.withCurrent(List.of()));
       BitSet revoked = Batches.findRevoked(guard, parts);
@@ -53,7 +57,7 @@ final class FinalPermit implements AutoCloseable {
     }
   }
 
-  private BitSet beginForAll(List<? extends Ticketed<?>> parts) throws Refused {
+  private BitSet beginForAll(List<? extends Ticketed<?>> parts) throws Refused, IOException {
     keep(guard.beginForAll(options));
     while (true) {
       guard.check(Tickets.withCurrent(List.of()));
@@ -74,7 +78,7 @@ final class FinalPermit implements AutoCloseable {
   }
 
   /** Names the file, unless the permit has been given up. */
-  synchronized boolean link(PendingFile.Naming naming) throws IOException {
+  synchronized boolean link() throws IOException {
     if (ended.getCount() == 0) {
       return false;
     }
@@ -83,20 +87,24 @@ final class FinalPermit implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
     Permit open;
     synchronized (this) {
       ended.countDown();
       open = permit;
       permit = null;
     }
-    if (open != null) {
-      open.close();
+    try {
+      naming.close();
+    } finally {
+      if (open != null) {
+        open.close();
+      }
     }
   }
 
   /** Its abort may have come and gone already. */
-  private void keep(@Nullable Permit opened) {
+  private void keep(@Nullable Permit opened) throws IOException {
     synchronized (this) {
       permit = opened;
     }
@@ -111,6 +119,10 @@ final class FinalPermit implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    close();
+    try {
+      close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

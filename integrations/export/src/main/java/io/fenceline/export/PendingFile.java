@@ -1,18 +1,13 @@
 package io.fenceline.export;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import io.fenceline.guard.internal.linux.UnnamedFile;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.util.Set;
-import java.util.UUID;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,16 +28,14 @@ final class PendingFile implements AutoCloseable {
   PendingFile(Path target, @Nullable UnnamedFile unnamed) throws IOException {
     this.target = target;
     this.unnamed = unnamed;
+    PartFile.removeOrphans(directoryOf(target));
     file = unnamed != null ? new RandomAccessFile(unnamed.path().toFile(), "rw") : unlinked();
   }
 
   /** Where files need a name to be created, as on overlayfs before Linux 6.10. */
   private RandomAccessFile unlinked() throws IOException {
-    Path temporary = createHidden();
-    try {
-      return new RandomAccessFile(temporary.toFile(), "rw");
-    } finally {
-      Files.delete(temporary);
+    try (PartFile temporary = PartFile.in(directoryOf(target))) {
+      return Objects.requireNonNull(temporary.open());
     }
   }
 
@@ -64,41 +57,67 @@ final class PendingFile implements AutoCloseable {
     file.getFD().sync();
   }
 
-  /** What is left to do once the contents are on disk. It takes one system call. */
-  interface Naming extends AutoCloseable {
-    void link() throws IOException;
+  /** The last two steps of a file. Any thread may close it at any time, which calls them off. */
+  interface Naming extends Closeable {
+    /** Makes the contents durable, which may take long. */
+    void prepare() throws IOException;
 
-    @Override
-    default void close() throws IOException {}
+    /** Takes one system call. */
+    void link() throws IOException;
   }
 
-  /** Makes the contents durable. */
-  Naming prepare() throws IOException {
-    UnnamedFile own = unnamed;
-    if (own != null) {
-      sync();
-      return () -> own.link(target);
-    }
-    // A file that was unlinked cannot be linked again.
-    Path hidden = createHidden();
-    try (var copy = new RandomAccessFile(hidden.toFile(), "rw")) {
-      copy(0, file.length(), copy, 0);
-      copy.getFD().sync();
-    } catch (IOException e) {
-      Files.delete(hidden);
-      throw e;
-    }
-    return new Naming() {
-      @Override
-      public void link() throws IOException {
-        Files.createLink(target, hidden);
-      }
+  Naming naming() throws IOException {
+    return unnamed != null ? new InPlace(unnamed) : new ByCopy();
+  }
 
-      @Override
-      public void close() throws IOException {
-        Files.delete(hidden);
+  private final class InPlace implements Naming {
+    private final UnnamedFile own;
+
+    InPlace(UnnamedFile own) {
+      this.own = own;
+    }
+
+    @Override
+    public void prepare() throws IOException {
+      sync();
+    }
+
+    @Override
+    public void link() throws IOException {
+      own.link(target);
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  /** A file that was unlinked cannot be linked again. */
+  private final class ByCopy implements Naming {
+    private final PartFile part;
+
+    ByCopy() throws IOException {
+      part = PartFile.in(directoryOf(target));
+    }
+
+    @Override
+    public void prepare() throws IOException {
+      try (RandomAccessFile copy = part.open()) {
+        if (copy != null) {
+          copy(0, file.length(), copy, 0);
+          copy.getFD().sync();
+        }
       }
-    };
+    }
+
+    @Override
+    public void link() throws IOException {
+      part.link(target);
+    }
+
+    @Override
+    public void close() throws IOException {
+      part.close();
+    }
   }
 
   void syncDirectory() throws IOException {
@@ -127,12 +146,5 @@ final class PendingFile implements AutoCloseable {
 
   private static Path directoryOf(Path target) {
     return target.toAbsolutePath().resolveSibling(".");
-  }
-
-  private Path createHidden() throws IOException {
-    Path hidden = target.resolveSibling(".fenceline-" + UUID.randomUUID() + ".part");
-    var mode = PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
-    FileChannel.open(hidden, Set.of(CREATE_NEW, WRITE), mode).close();
-    return hidden;
   }
 }

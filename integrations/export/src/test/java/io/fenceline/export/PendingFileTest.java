@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.harness.Child;
 import java.nio.ByteBuffer;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,17 +26,55 @@ class PendingFileTest {
       assertThat(directory).isEmptyDirectory();
 
       Files.writeString(target, "another's");
-      try (PendingFile.Naming naming = draft.prepare()) {
+      try (PendingFile.Naming naming = draft.naming()) {
+        naming.prepare();
         assertThatThrownBy(naming::link).isInstanceOf(FileAlreadyExistsException.class);
       }
       assertThat(target).hasContent("another's");
 
       Files.delete(target);
-      try (PendingFile.Naming naming = draft.prepare()) {
+      try (PendingFile.Naming naming = draft.naming()) {
+        naming.prepare();
         naming.link();
       }
     }
     assertThat(target).hasContent("data");
     assertThat(directory.toFile().list()).containsExactly("export");
+  }
+
+  @Test
+  void theNextExportRemovesTheCopyOfOneThatCrashedAndNoOther() throws Exception {
+    Path log = Files.createDirectory(directory.resolve("logs")).resolve("log");
+    Path exports = Files.createDirectory(directory.resolve("exports"));
+    try (Child crashing = Child.java(log, Copying.class.getName(), exports.resolve("first"))) {
+      crashing.awaitOutput("copied");
+      new PendingFile(exports.resolve("second")).close();
+      assertThat(exports.toFile().list()).singleElement().asString().endsWith(".part");
+    }
+    Files.writeString(exports.resolve("download.part"), "another program's");
+    new PendingFile(exports.resolve("second")).close();
+    assertThat(exports.toFile().list()).containsExactly("download.part");
+  }
+
+  @Test
+  void aNamingThatIsCalledOffLeavesNoCopy() throws Exception {
+    try (var draft = new PendingFile(directory.resolve("export"), null)) {
+      draft.write(0, ByteBuffer.wrap("data".getBytes(UTF_8)));
+      PendingFile.Naming naming = draft.naming();
+      naming.close();
+      naming.prepare();
+      assertThat(directory).isEmptyDirectory();
+    }
+  }
+
+  /** An exporter without O_TMPFILE that stops just before it names its file. */
+  static final class Copying {
+    public static void main(String[] args) throws Exception {
+      var draft = new PendingFile(Path.of(args[0]), null);
+      draft.write(0, ByteBuffer.wrap("data".getBytes(UTF_8)));
+      draft.naming().prepare();
+      System.out.println("copied");
+      Thread.sleep(60_000);
+    }
   }
 }

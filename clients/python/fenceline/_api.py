@@ -2,16 +2,25 @@
 
 import json
 import os
+import socket
 import threading
 import time
 from collections.abc import Iterable
+from contextlib import suppress
 from http.client import HTTPConnection, HTTPException
 from typing import Any
 
 MAX_REQUEST_BYTES = 1 << 20
+READY = "/v1/ready"
 
 # The sidecar closes a connection that has been idle for 60 s.
 _REUSE_SECONDS = 30
+
+# After this long without an answer, a second call asks whether the sidecar still runs.
+_SILENCE_SECONDS = 5.0
+
+# An event loop starts a timer from when it last read the clock.
+_TIMER_SLACK_SECONDS = 0.05
 
 
 class Error(Exception):
@@ -32,6 +41,7 @@ class LeaseExpired(Refused):
 
 _ERRORS: dict[int, type[Exception]] = {
     400: ValueError,
+    401: PermissionError,
     403: Revoked,
     409: FileExistsError,
     503: LeaseExpired,
@@ -48,37 +58,102 @@ def listed(tickets: Iterable[str]) -> list[str]:
     return result
 
 
+class Marker:
+    """A descriptor that shows the sidecar that a permit or a file is still in use.
+
+    Closing `file` is one call into C, so no signal handler or greenlet can interrupt it.
+    """
+
+    def __init__(self) -> None:
+        reading, writing = os.pipe()
+        os.close(writing)
+        self.file = open(reading, "rb", buffering=0)
+        marker = {"fd": reading, "inode": os.fstat(reading).st_ino}
+        self.fields: dict[str, Any] = {"pid": os.getpid(), "marker": marker}
+
+
+class _Connection(HTTPConnection):
+    def __init__(self, port: int) -> None:
+        super().__init__("127.0.0.1", port)
+        self.pid = os.getpid()
+        self.used = time.monotonic()
+
+
 class Api(threading.local):
-    """Each thread has a connection of its own, and so has a forked child."""
+    """A call has a connection to itself, as greenlets and signal handlers may share a thread."""
 
     def __init__(self, port: int) -> None:
-        self._connection = HTTPConnection("127.0.0.1", port)
-        self._pid = os.getpid()
-        self._used = time.monotonic()
+        self._port = port
+        self._idle: list[_Connection] = []
 
     def call(
-        self, method: str, path: str, body: object = None, lost: type[Error] = LeaseExpired
+        self,
+        method: str,
+        path: str,
+        body: object = None,
+        lost: type[Error] = LeaseExpired,
+        seconds: float = _SILENCE_SECONDS,
     ) -> Any:
-        """Returns the answer's JSON, and raises `lost` if none comes."""
+        """Returns the answer's JSON, and raises `lost` if the sidecar is gone or silent."""
         content = None if body is None else json.dumps(body).encode()
         if content is not None and len(content) > MAX_REQUEST_BYTES:
             raise ValueError("too many tickets for one call to the sidecar")
-        if self._pid != os.getpid() or time.monotonic() - self._used > _REUSE_SECONDS:
-            self._connection.close()
-        self._pid, self._used = os.getpid(), time.monotonic()
+        connection = self._take()
         try:
-            self._connection.request(method, path, content)
-            response = self._connection.getresponse()
+            connection.timeout = seconds
+            if connection.sock is not None:
+                connection.sock.settimeout(seconds)
+            connection.request(method, path, content)
+            if path != READY:
+                self._await_answer(connection, seconds)
+            response = connection.getresponse()
             answer = json.loads(response.read() or "{}")
         except BaseException as failure:
-            self._connection.close()
-            if isinstance(failure, (OSError, HTTPException)):
-                raise lost(f"no answer from the sidecar on {self._connection.port}") from failure
+            connection.close()
+            if _is_loss(failure, connection.used + seconds):
+                raise lost(f"no answer from the sidecar on {self._port}") from failure
             raise
+        self._idle.append(connection)
         if response.status >= 400:
             raise _ERRORS.get(response.status, Error)(answer.get("detail", response.reason))
         return answer
 
     def give_back(self, permit: str) -> None:
-        """The effect is over either way, so a failure here is never a refusal."""
-        self.call("DELETE", f"/v1/permits/{permit}", lost=Error)
+        """The effect is over, and the sidecar ends the permit by itself if this gets lost."""
+        with suppress(Error):
+            self.call("DELETE", f"/v1/permits/{permit}")
+
+    def _take(self) -> _Connection:
+        with suppress(IndexError):
+            while True:
+                idle = self._idle.pop()
+                if idle.pid == os.getpid() and time.monotonic() - idle.used < _REUSE_SECONDS:
+                    idle.used = time.monotonic()
+                    return idle
+                idle.close()
+        return _Connection(self._port)
+
+    def _await_answer(self, connection: _Connection, seconds: float) -> None:
+        """Waits for as long as the sidecar answers other calls, since a large file takes long."""
+        while True:
+            try:
+                connection.sock.recv(1, socket.MSG_PEEK)
+                return
+            except TimeoutError as failure:
+                if not (_is_loss(failure, connection.used + seconds) and self._answers(seconds)):
+                    raise
+                connection.used = time.monotonic()
+
+    def _answers(self, seconds: float) -> bool:
+        try:
+            self.call("GET", READY, lost=Error, seconds=seconds)
+        except Error as failure:
+            return isinstance(failure, LeaseExpired)
+        return True
+
+
+def _is_loss(failure: BaseException, deadline: float) -> bool:
+    """A timeout that comes early is the caller's own, as from a signal handler."""
+    if isinstance(failure, TimeoutError):
+        return time.monotonic() >= deadline - _TIMER_SLACK_SECONDS
+    return isinstance(failure, (OSError, HTTPException))

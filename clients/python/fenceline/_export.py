@@ -1,16 +1,20 @@
 """Files that the sidecar writes."""
 
 import base64
+import time
 from collections.abc import Iterable
 from contextlib import suppress
 from types import TracebackType
 
-from ._api import MAX_REQUEST_BYTES, Api, Error, listed
+from ._api import MAX_REQUEST_BYTES, Api, Error, Marker, listed
 
 _PIECE_BYTES = 512 << 10
 
 # What a ticket and a record take in a request, beside the data.
 _OVERHEAD_BYTES = 40
+
+# A sidecar that cannot see the marker takes ten minutes without a call for abandonment.
+_BUFFER_SECONDS = 10
 
 
 class FileExport:
@@ -24,7 +28,14 @@ class FileExport:
 
     def __init__(self, api: Api, name: str) -> None:
         self._api = api
-        self._path = "/v1/files/" + api.call("POST", "/v1/files", {"name": name})["file"]
+        self._marker = Marker()
+        try:
+            made = api.call("POST", "/v1/files", {"name": name, **self._marker.fields})
+        except BaseException:
+            self._marker.file.close()
+            raise
+        self._path = "/v1/files/" + made["file"]
+        self._sent = time.monotonic()
         self._records: list[object] = []
         self._bytes = 0
         self._intact = True
@@ -32,6 +43,9 @@ class FileExport:
     def write(self, data: bytes, tickets: Iterable[str]) -> None:
         """Adds a record. One of over 512 KiB counts once for each piece of that size."""
         own = listed(tickets)
+        self._require_intact()
+        # If this call is cut short, the file may hold half a record.
+        self._intact = False
         for start in range(0, len(data), _PIECE_BYTES):
             text = base64.b64encode(data[start:start + _PIECE_BYTES]).decode()
             size = len(text) + _OVERHEAD_BYTES * (len(own) + 2)
@@ -39,6 +53,9 @@ class FileExport:
                 self._send()
             self._records.append({"tickets": own, "data": text})
             self._bytes += size
+        if time.monotonic() - self._sent > _BUFFER_SECONDS:
+            self._send()
+        self._intact = True
 
     def __enter__(self) -> "FileExport":
         return self
@@ -51,16 +68,19 @@ class FileExport:
     ) -> None:
         try:
             if failure is None:
+                self._require_intact()
                 self._send()
                 finish = self._path + "/finish"
                 self.left_out = self._api.call("POST", finish, lost=Error)["left_out"]
         finally:
+            self._marker.file.close()
             with suppress(Error):
                 self._api.call("DELETE", self._path)
 
-    def _send(self) -> None:
+    def _require_intact(self) -> None:
         if not self._intact:
             raise Error("an earlier write to this export failed; start it again")
-        self._intact = False
+
+    def _send(self) -> None:
         self._api.call("POST", self._path, {"records": self._records})
-        self._records, self._bytes, self._intact = [], 0, True
+        self._records, self._bytes, self._sent = [], 0, time.monotonic()

@@ -7,10 +7,14 @@ import time
 from collections.abc import Iterable
 from typing import IO, Any
 
-from ._api import Api, LeaseExpired, listed
+from ._api import READY, Api, LeaseExpired, Marker, listed
 from ._export import FileExport
 
 _TICKETS_A_CALL = 10_000
+
+# Even a wait of no length gives the sidecar time to answer once.
+_FIRST_ANSWER_SECONDS = 1.0
+_LONGEST_CALL_SECONDS = 5.0
 
 # Short enough to be over long before the sidecar would have to kill this process.
 _BYTES_A_PERMIT = 4 << 20
@@ -25,14 +29,15 @@ class Sidecar:
     def await_lease(self, seconds: float) -> bool:
         """Waits until the sidecar is up and has a lease. That permits nothing."""
         end = time.monotonic() + seconds
-        while True:
+        left = max(seconds, _FIRST_ANSWER_SECONDS)
+        while left > 0:
             try:
-                self._api.call("GET", "/v1/ready")
+                self._api.call("GET", READY, seconds=min(left, _LONGEST_CALL_SECONDS))
                 return True
             except LeaseExpired:
-                if time.monotonic() >= end:
-                    return False
                 time.sleep(0.05)
+                left = end - time.monotonic()
+        return False
 
     def find_revoked(self, tickets: Iterable[str]) -> set[str]:
         """The tickets that are known to be revoked. The others are permitted nothing."""
@@ -50,7 +55,7 @@ class Sidecar:
         If this process freezes in the call and a ticket is revoked, it is killed. Data of over
         4 MiB goes in pieces, and a refusal leaves the earlier ones in the file.
         """
-        request = {"tickets": listed(tickets), "pid": os.getpid()}
+        own = listed(tickets)
         buffer = file.buffer if isinstance(file, io.TextIOWrapper) else file
         raw = buffer.raw if isinstance(buffer, (io.BufferedWriter, io.BufferedRandom)) else buffer
         if not isinstance(raw, io.FileIO):
@@ -61,11 +66,12 @@ class Sidecar:
         file.flush()
         rest = memoryview(data)
         while rest:
-            permit = self._api.call("POST", "/v1/permits", request)["permit"]
-            try:
+            marker = Marker()
+            with marker.file:
+                request = {"tickets": own, **marker.fields}
+                permit = self._api.call("POST", "/v1/permits", request)["permit"]
                 rest = rest[os.write(descriptor, rest[:_BYTES_A_PERMIT]):]
-            finally:
-                self._api.give_back(permit)
+            self._api.give_back(permit)
 
     def export(self, name: str) -> FileExport:
         """Starts a new file in the sidecar's `--export-dir`. Use it in a `with` statement."""

@@ -20,31 +20,41 @@ import org.jspecify.annotations.Nullable;
 /** The files that the sidecar writes for other processes, so that a frozen caller holds nothing. */
 final class FileExports {
   private static final int MAX_OPEN = 256;
-  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
+  static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
 
   private static final class Open {
     final FileExport export;
+    final @Nullable Marker marker;
     volatile long usedNanos = System.nanoTime();
 
-    Open(FileExport export) {
+    Open(FileExport export, @Nullable Marker marker) {
+      this.marker = marker;
       this.export = export;
     }
   }
 
   private final Guard guard;
   private final @Nullable Path directory;
+  private final Duration idleTimeout;
   private final Map<String, Open> open = new ConcurrentHashMap<>();
 
-  FileExports(Guard guard, @Nullable Path directory) {
+  FileExports(Guard guard, @Nullable Path directory, Duration idleTimeout) throws IOException {
     if (directory != null && !Files.isDirectory(directory)) {
       throw new IllegalArgumentException("--export-dir " + directory + " is not a directory");
     }
+    if (directory != null) {
+      FileExport.removeOrphans(directory);
+    }
     this.guard = guard;
+    this.idleTimeout = idleTimeout;
     this.directory = directory;
   }
 
-  /** Starts a file, and returns an id that cannot be guessed. */
-  synchronized String create(String name) throws IOException {
+  /**
+   * Starts a file, and returns an id that cannot be guessed. The file never counts as idle while
+   * the marker is open.
+   */
+  synchronized String create(String name, @Nullable Marker marker) throws IOException {
     if (directory == null) {
       throw new IllegalArgumentException(
           "this sidecar writes no files: start it with --export-dir");
@@ -57,7 +67,7 @@ final class FileExports {
       throw new IllegalStateException(MAX_OPEN + " files are being written already");
     }
     String id = UUID.randomUUID().toString();
-    open.put(id, new Open(new FileExport(guard, directory.resolve(name))));
+    open.put(id, new Open(new FileExport(guard, directory.resolve(name)), marker));
     discardWhenIdle(id);
     return id;
   }
@@ -111,7 +121,10 @@ final class FileExports {
   private void discardWhenIdle(String id) {
     Open file = open.get(id);
     if (file != null) {
-      long leftNanos = file.usedNanos + IDLE_TIMEOUT.toNanos() - System.nanoTime();
+      if (file.marker != null && file.marker.isOpen()) {
+        file.usedNanos = System.nanoTime();
+      }
+      long leftNanos = file.usedNanos + idleTimeout.toNanos() - System.nanoTime();
       if (leftNanos > 0) {
         Daemons.schedule(() -> discardWhenIdle(id), leftNanos);
       } else {

@@ -21,9 +21,11 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The guard's calls that mean something across a process boundary. A caller may freeze after any
@@ -46,11 +48,14 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
   private final FileExports files;
   private final Map<String, RemoteCommit> servers = new ConcurrentHashMap<>();
   private final boolean allowsSelfReported;
+  private final Set<Long> users;
 
   /**
-   * With {@code allowsSelfReported}, it also issues permits whose deadline it cannot hold itself.
+   * @param users the ids of the only users whose processes it answers
+   * @param allowsSelfReported whether it also issues permits whose deadline it cannot hold itself
    */
-  LocalApi(Guard guard, boolean allowsSelfReported, FileExports files) {
+  LocalApi(Guard guard, Set<Long> users, boolean allowsSelfReported, FileExports files) {
+    this.users = users;
     this.files = files;
     this.allowsSelfReported = allowsSelfReported;
     this.guard = guard;
@@ -61,7 +66,16 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
   public void handle(Request request, HttpExport response)
       throws Refused, IOException, InterruptedException {
     try {
-      route(request, response);
+      Caller caller = Caller.of(request);
+      if (caller != null && users.contains(caller.user())) {
+        route(request, caller, response);
+      } else {
+        // Not 403, which would have the caller drop its job as revoked.
+        response.fail(
+            401,
+            "unauthenticated",
+            "the local API serves the sidecar's own user, and those given with --api-user");
+      }
     } catch (JsonProcessingException e) {
       response.fail(400, "invalid", "the body is not JSON: " + e.getOriginalMessage());
     } catch (IllegalArgumentException e) {
@@ -82,7 +96,7 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
     permits.close();
   }
 
-  private void route(Request request, HttpExport response)
+  private void route(Request request, Caller caller, HttpExport response)
       throws Refused, IOException, InterruptedException {
     String call = request.method() + " " + request.path();
     String check = "GET " + PERMITS + "/";
@@ -97,7 +111,7 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
       List<Ticket> tickets = tickets(JSON.readTree(request.body()));
       reply(response, Map.of("revoked", guard.findRevoked(tickets).stream().toArray()));
     } else if (call.equals("POST " + PERMITS)) {
-      reply(response.status(201), Map.of("permit", issue(request)));
+      reply(response.status(201), Map.of("permit", issue(request, caller)));
     } else if (call.startsWith(check)) {
       if (permits.check(call.substring(check.length()))) {
         response.status(204);
@@ -119,7 +133,8 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
       guard.requireLease();
       reply(response, Map.of("admit", admit));
     } else if (call.equals("POST /v1/files")) {
-      String id = files.create(text(JSON.readTree(request.body()), "name"));
+      JsonNode body = JSON.readTree(request.body());
+      String id = files.create(text(body, "name"), marker(body));
       reply(response.status(201), Map.of("file", id));
     } else if (file.matches()) {
       useFile(file.group(2), file.group(3) != null, request, response);
@@ -176,7 +191,7 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
     return body.path(name).textValue();
   }
 
-  private String issue(Request request) throws Refused, IOException {
+  private String issue(Request request, Caller caller) throws Refused, IOException {
     JsonNode body = JSON.readTree(request.body());
     List<Ticket> tickets = tickets(body);
     if (body.has("pid")) {
@@ -184,12 +199,29 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
         throw new IllegalArgumentException(
             "'pid' must be a number, and goes without '" + LIMIT + "'");
       }
-      return permits.issue(tickets, new Worker(body.path("pid").intValue(), request));
+      return permits.issue(tickets, new Worker(body.path("pid").intValue(), caller, marker(body)));
     }
     if (!allowsSelfReported) {
       throw new IllegalArgumentException("give 'pid': this sidecar runs with --pid-permits-only");
     }
     return permits.issue(tickets, limit(body));
+  }
+
+  private static @Nullable Marker marker(JsonNode body) {
+    JsonNode marker = body.path("marker");
+    if (marker.isMissingNode()) {
+      return null;
+    }
+    if (!body.path("pid").isInt()
+        || !marker.path("fd").isInt()
+        || !marker.path("inode").isIntegralNumber()) {
+      throw new IllegalArgumentException(
+          "'marker' needs the numbers 'fd' and 'inode', and goes with 'pid'");
+    }
+    return new Marker(
+        body.path("pid").intValue(),
+        marker.path("fd").intValue(),
+        marker.path("inode").longValue());
   }
 
   private static List<Ticket> tickets(JsonNode body) {

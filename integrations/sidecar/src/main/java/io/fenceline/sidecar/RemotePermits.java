@@ -87,7 +87,13 @@ final class RemotePermits implements AutoCloseable {
   /** Nothing would hold a worker's deadline from now on, so one that still has a permit dies. */
   @Override
   public void close() {
-    open.keySet().forEach(this::abandon);
+    open.forEach((id, entry) -> {
+      if (entry.worker() != null && entry.worker().isDone()) {
+        release(id);
+      } else {
+        abandon(id);
+      }
+    });
   }
 
   private String add(Entry entry) {
@@ -102,7 +108,7 @@ final class RemotePermits implements AutoCloseable {
       return;
     }
     Permit permit = entry.permit();
-    if (worker.hasEnded()) {
+    if (worker.isDone()) {
       release(id);
     } else if (permit.remaining().compareTo(KILL_LEAD) <= 0) {
       abandon(id);

@@ -10,6 +10,10 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.regex.Pattern;
@@ -68,6 +72,13 @@ public final class SidecarCommand implements Callable<Integer> {
       paramLabel = "PORT",
       description = "Also serve the local API on this loopback port, for writes.")
   @Nullable Integer apiPort;
+
+  @Option(
+      names = "--api-user",
+      paramLabel = "UID",
+      description =
+          "Another user who may call the local API, which otherwise serves only the sidecar's own. Repeatable.")
+  List<Long> otherUsers = new ArrayList<>();
 
   @Option(
       names = "--pid-permits-only",
@@ -145,9 +156,16 @@ public final class SidecarCommand implements Callable<Integer> {
     Enforcement enforcement =
         allowsSelfReported ? Enforcement.SELF_REPORTED : Enforcement.KERNEL_TIMER;
     var options = GuardOptions.of(directory, name, kind, owner).withEnforcement(enforcement);
+    Set<Long> users = new HashSet<>(otherUsers);
+    users.add(Caller.ownUser());
     var closed = new CountDownLatch(1);
     try (Guard guard = Guard.open(options);
-        var api = new LocalApi(guard, allowsSelfReported, new FileExports(guard, exportDirectory));
+        var api =
+            new LocalApi(
+                guard,
+                users,
+                allowsSelfReported,
+                new FileExports(guard, exportDirectory, FileExports.IDLE_TIMEOUT));
         var relay =
             proxy == null ? null : new GuardingProxy(guard, proxy.servicePort, proxy.searches);
         var apiServer = apiPort == null ? null : ExportServer.onLoopback(guard, apiPort, api);

@@ -1,13 +1,17 @@
 package io.fenceline.sidecar;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.export.ExportServer;
+import io.fenceline.guard.Guard;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.FaultProxy;
 import io.fenceline.harness.FreePorts;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.testkit.TestCluster;
+import io.fenceline.testkit.TestHost;
 import io.fenceline.testkit.TestPostgres;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -15,14 +19,18 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The Python package, through a real sidecar to files, readers and PostgreSQL. */
 class PythonIT {
@@ -33,7 +41,7 @@ class PythonIT {
   private static TestCluster cluster;
   private static TestPostgres postgres;
   private static Child sidecar;
-  private static Path host;
+  private static TestHost host;
   private static Path exports;
   private static String database;
   private static int apiPort;
@@ -43,7 +51,7 @@ class PythonIT {
   @BeforeAll
   static void start() throws Exception {
     cluster = new TestCluster(directory, 1);
-    host = cluster.addHost("host").directory();
+    host = cluster.addHost("host");
     exports = Files.createDirectory(directory.resolve("exports"));
     postgres = new TestPostgres();
     postgres.execute(
@@ -153,6 +161,64 @@ class PythonIT {
     }
   }
 
+  @Test
+  void aTimeoutAnywhereInAWriteLeavesNoPermit(@TempDir Path files) throws Exception {
+    Ticket ticket = cluster.grant("timeouts", "idle");
+    try (Child worker =
+        python(List.of(), "interrupted.py", apiPort, files.resolve("log"), ticket)) {
+      worker.awaitOutput("lines");
+      assertThat(worker.output()).containsPattern("interrupted at \\d\\d+ lines");
+      assertHoldsNothing(worker, "timeouts");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"before", "after"})
+  void greenletsShareASidecarWheneverGeventPatches(String order, @TempDir Path files)
+      throws Exception {
+    Path log = files.resolve("log");
+    try (Child worker =
+        python(List.of(), "greenlets.py", apiPort, log, cluster.grant(order, "idle"), order)) {
+      worker.awaitOutput("written");
+      assertThat(Files.readString(log).replace("t", "")).isEqualTo("w".repeat(400));
+      assertHoldsNothing(worker, order);
+    }
+  }
+
+  /** A permit that was left open would have the worker killed before the receipt. */
+  private static void assertHoldsNothing(Child worker, String patient) throws Exception {
+    cluster.revoke(patient, "idle");
+    worker.endInput();
+    worker.finish();
+  }
+
+  @Test
+  void anExportIsKeptWhileItsWorkerRestsAndNotOnceNobodyHoldsIt(@TempDir Path files)
+      throws Exception {
+    Guard guard = host.guard("impatient");
+    var impatient = new FileExports(guard, files, Duration.ofMillis(300));
+    String abandoned = impatient.create("abandoned", null);
+    try (var api = new LocalApi(guard, Set.of(Caller.ownUser()), false, impatient);
+        var server = ExportServer.onLoopback(guard, 0, api);
+        Child worker =
+            python(List.of(), "slow.py", server.port(), cluster.grant("slow", "rest"), 1.5)) {
+      worker.finish();
+    }
+    assertThat(files.resolve("slow")).hasContent("first last");
+    assertThatThrownBy(() -> impatient.finish(abandoned)).hasMessageContaining("discarded");
+  }
+
+  @Test
+  void callsToAFrozenSidecarEnd() throws Exception {
+    int port = FreePorts.one();
+    try (Child own = startSidecar("silent", port)) {
+      own.signal("STOP");
+      try (Child worker = python(List.of(), "silent.py", port, cluster.grant("silent", "calls"))) {
+        worker.finish();
+      }
+    }
+  }
+
   private interface Fault {
     void apply() throws Exception;
   }
@@ -206,7 +272,7 @@ class PythonIT {
 
   private static Child startSidecar(String name, int port, String... options) throws Exception {
     List<String> arguments = new ArrayList<>(List.of(options));
-    arguments.addAll(List.of("--host-dir=" + host, "--name=" + name, "--owner=tests"));
+    arguments.addAll(List.of("--host-dir=" + host.directory(), "--name=" + name, "--owner=tests"));
     arguments.addAll(
         List.of("--api-port=" + port, "--pid-permits-only", "--export-dir=" + exports));
     Path log = directory.resolve(name + ".log");

@@ -1,10 +1,13 @@
 package io.fenceline.sidecar;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.Targets;
+import io.fenceline.export.ExportServer;
+import io.fenceline.guard.Guard;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.FreePorts;
 import io.fenceline.protocol.Credential;
@@ -12,6 +15,7 @@ import io.fenceline.receipt.Component;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.testkit.SlowReader;
 import io.fenceline.testkit.TestCluster;
+import io.fenceline.testkit.TestHost;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -24,6 +28,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -38,7 +43,7 @@ class SidecarIT {
   private static TestCluster cluster;
   private static Child service;
   private static Child sidecar;
-  private static Path host;
+  private static TestHost host;
   private static int servicePort;
   private static int proxyPort;
   private static int apiPort;
@@ -46,7 +51,7 @@ class SidecarIT {
   @BeforeAll
   static void start() throws Exception {
     cluster = new TestCluster(directory, 1);
-    host = cluster.addHost("host").directory();
+    host = cluster.addHost("host");
     servicePort = FreePorts.one();
     proxyPort = FreePorts.one();
     apiPort = FreePorts.one();
@@ -193,9 +198,51 @@ class SidecarIT {
     assertAnswer(apiPort, "POST", "/v2/permits", noLimit, 404, "version 1");
   }
 
+  @Test
+  void theApiAnswersNoOtherUserUnlessItIsNamed(@TempDir Path exports) throws Exception {
+    assumeTrue(Caller.ownUser() == 0, "only root can start another user's process");
+    int port = FreePorts.one();
+    try (Child own =
+        startSidecar(
+            "users",
+            "--port=" + FreePorts.one(),
+            "--api-port=" + port,
+            "--api-user=4001",
+            "--export-dir=" + exports)) {
+      String files = "http://127.0.0.1:" + port + "/v1/files";
+      assertThat(curlAs(4002, "-d", "{\"name\":\"a\"}", files))
+          .contains("--api-user")
+          .endsWith("401");
+      assertThat(curlAs(4002, "--interface", "127.0.0.2", "-d", "{\"name\":\"a\"}", files))
+          .endsWith("401");
+      assertThat(curlAs(4002, "http://127.0.0.1:" + apiPort + "/v1/ready")).endsWith("401");
+      assertThat(curlAs(4001, "-d", "{\"name\":\"a\"}", files)).endsWith("201");
+    }
+  }
+
+  @Test
+  void theApiAnswersNotEvenRootUnlessItIsNamed() throws Exception {
+    Guard guard = host.guard("strangers");
+    var files = new FileExports(guard, null, FileExports.IDLE_TIMEOUT);
+    try (var api = new LocalApi(guard, Set.of(Caller.ownUser() + 1), false, files);
+        var server = ExportServer.onLoopback(guard, 0, api)) {
+      assertAnswer(server.port(), "GET", "/v1/ready", "", 401, "own user");
+    }
+  }
+
+  private static String curlAs(int user, String... arguments) throws Exception {
+    List<String> command =
+        new ArrayList<>(List.of("setpriv", "--reuid=" + user, "curl", "-s", "-w", "%{http_code}"));
+    command.addAll(List.of(arguments));
+    try (Child curl = Child.start(directory.resolve("curl.log"), command)) {
+      curl.finish();
+      return curl.output();
+    }
+  }
+
   private static Child startSidecar(String name, String... options) throws Exception {
     List<String> arguments = new ArrayList<>(List.of(options));
-    arguments.addAll(List.of("--host-dir=" + host, "--name=" + name, "--owner=tests"));
+    arguments.addAll(List.of("--host-dir=" + host.directory(), "--name=" + name, "--owner=tests"));
     arguments.add("--service-port=" + servicePort);
     Child child =
         Child.java(

@@ -1,0 +1,52 @@
+package io.fenceline.sidecar;
+
+import java.io.IOException;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+
+/**
+ * A descriptor, such as a new pipe's, that a caller keeps open for as long as it uses a permit or a
+ * file. A message to say that it has finished can be lost or interrupted, and closing cannot. The
+ * inode tells it from a later descriptor of the same number.
+ *
+ * <p>A marker that cannot be seen is neither open nor closed.
+ */
+record Marker(long pid, int descriptor, long inode) {
+  boolean isOpen() {
+    try {
+      return isInPlace();
+    } catch (IOException unseen) {
+      return false;
+    }
+  }
+
+  boolean isClosed() {
+    try {
+      if (isInPlace()) {
+        return false;
+      }
+      // A process whose first thread has ended shows no descriptors, though others may still run.
+      try (DirectoryStream<Path> all = Files.newDirectoryStream(descriptors())) {
+        return all.iterator().hasNext();
+      }
+    } catch (IOException | DirectoryIteratorException unseen) {
+      return false;
+    }
+  }
+
+  private boolean isInPlace() throws IOException {
+    try {
+      Path link = descriptors().resolve(Integer.toString(descriptor));
+      return (long) Files.getAttribute(link, "unix:ino") == inode;
+    } catch (NoSuchFileException closed) {
+      return false;
+    }
+  }
+
+  private Path descriptors() {
+    return Path.of("/proc", Long.toString(pid), "fd");
+  }
+}

@@ -2,8 +2,8 @@ package io.fenceline.guard;
 
 import io.fenceline.guard.internal.core.GuardCore;
 import io.fenceline.guard.internal.core.GuardSlot;
+import io.fenceline.guard.internal.core.HookPool;
 import io.fenceline.guard.internal.core.KernelTimer;
-import io.fenceline.guard.internal.linux.Daemons;
 import io.fenceline.guard.internal.linux.SharedMemory;
 import io.fenceline.guard.internal.shm.DamagedFileException;
 import io.fenceline.guard.internal.shm.HostDirectory;
@@ -13,13 +13,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 
 /** One incarnation of a component: its slot, its view of one table generation, and its timer. */
 final class Attachment implements AutoCloseable {
   /** Has no thread until there is something to abort. */
-  private static final Executor HOOKS =
-      Executors.newCachedThreadPool(Daemons.named("fenceline-abort"));
+  private static final Executor HOOKS = new HookPool();
 
   final Table table;
   final WakeFutex futex;

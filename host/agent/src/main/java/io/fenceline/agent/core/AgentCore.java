@@ -160,6 +160,7 @@ public final class AgentCore {
             "it belongs to cluster %016x, and this host's table to %016x. To move the host, stop its agent and remove the table"
                 .formatted(state.getCluster(), table.table().cluster()));
       }
+      table.setLeaseMillis(terms.leaseMillis());
       if (state.hasTicketKey()) {
         TicketKey key = state.getTicketKey();
         table.setTags(

@@ -158,6 +158,10 @@ public final class TableWriter {
     hasCluster = true;
   }
 
+  public void setLeaseMillis(int millis) {
+    write(TableLayout.LEASE_MILLIS, millis);
+  }
+
   /** Writes them unless they are there, which also repairs damage. */
   public void setTags(TicketTags tags) {
     if (!tags.equals(table.storedTags())) {

@@ -33,7 +33,6 @@ final class Abort {
 
   private final List<SinkHook> sinks = new ArrayList<>();
   private volatile boolean started;
-  private volatile long startNanos;
   private volatile boolean interrupted;
 
   Abort(OpenEffect effect) {
@@ -58,7 +57,6 @@ final class Abort {
   void start() {
     List<SinkHook> due;
     synchronized (this) {
-      startNanos = System.nanoTime();
       started = true;
       due = List.copyOf(sinks);
     }
@@ -76,10 +74,13 @@ final class Abort {
   }
 
   long elapsedNanos() {
-    return started ? System.nanoTime() - startNanos : -1;
+    return started ? System.nanoTime() - effect.abortedAtNanos : -1;
   }
 
   private void look() {
+    if (effect.closed) {
+      return;
+    }
     long waitedNanos = elapsedNanos();
     boolean late = waitedNanos >= graceNanos;
     boolean killIsNear = late && effect.remaining().toNanos() <= graceNanos;

@@ -10,6 +10,7 @@ import io.fenceline.guard.internal.shm.LinkTimings;
 import io.fenceline.guard.internal.shm.SlotLayout;
 import io.fenceline.guard.internal.shm.Table;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,13 @@ import org.jspecify.annotations.Nullable;
  * <p>Its own monitor guards asking for a lease and taking one, and comes before the lane's.
  */
 public final class GuardCore {
+  /** Ending thousands of effects takes time, so each so many bring the abort forward by a step. */
+  private static final int EFFECTS_A_STEP = 1_024;
+
+  private static final long STEP_NANOS = 60_000_000;
+
+  /** No crowd has effects aborted before a renewal is this late. */
+  private static final long LEAST_OUTAGE_NANOS = 1_000_000_000;
 
   private final Table table;
   private final GuardSlot slot;
@@ -83,17 +91,20 @@ public final class GuardCore {
   public synchronized long sweep() {
     long now = clock.bootNanos();
     // An effect may begin during the sleep, and nothing wakes the sleeper for its abort.
-    long next =
-        Math.min(now + LinkTimings.MAX_SLEEP_NANOS, lease.nextAbortNanos(abortLeadNanos, now));
+    long next = Math.min(now + LinkTimings.MAX_SLEEP_NANOS, lease.nextAbortNanos(leadNanos(), now));
+    List<OpenEffect> aborted = new ArrayList<>();
     synchronized (lane) {
-      next = Math.min(next, sweep(now));
+      next = Math.min(next, sweep(now, aborted));
+      lane.dropIndex();
       assert lane.invariantsHold(lease.endNanos());
     }
+    // Outside the lane's monitor, which each of them needs in order to close.
+    aborted.forEach(this::startHook);
     return next - now;
   }
 
-  /** Returns when the lane next needs it. */
-  private long sweep(long now) {
+  /** Returns when the lane next needs it, and adds the effects whose hooks are to start. */
+  private long sweep(long now, List<OpenEffect> aborted) {
     long next = Long.MAX_VALUE;
     for (int i = lane.size() - 1; i >= 0; i--) {
       OpenEffect effect = lane.get(i);
@@ -101,7 +112,8 @@ public final class GuardCore {
         if (review(effect, now) == null) {
           next = Math.min(next, abortAtNanos(effect));
         } else {
-          startHook(effect);
+          effect.markAborted();
+          aborted.add(effect);
         }
       }
       if (now >= effect.overNanos) {
@@ -114,20 +126,21 @@ public final class GuardCore {
   }
 
   private void startHook(OpenEffect effect) {
-    effect.hookStarted = true;
     hooks.execute(effect::runHook);
   }
 
   /** Aborts an effect for a reason that its own tickets do not show. */
   void abort(OpenEffect effect, Refused why) {
-    synchronized (effect.lane) {
-      if (!effect.closed && !effect.hookStarted) {
-        if (review(effect, clock.bootNanos()) == null) {
-          effect.abortedBy = why;
-        }
-        startHook(effect);
+    synchronized (lane) {
+      if (effect.closed || effect.hookStarted) {
+        return;
       }
+      if (review(effect, clock.bootNanos()) == null) {
+        effect.abortedBy = why;
+      }
+      effect.markAborted();
     }
+    startHook(effect);
   }
 
   Executor hooks() {
@@ -169,7 +182,7 @@ public final class GuardCore {
     if (!ready) {
       return null;
     }
-    OpenEffect effect = new OpenEffect(this, lane, tickets, options);
+    OpenEffect effect = new OpenEffect(this, tickets, options);
     effect.deadlineNanos = endNanos - exitNanos(effect.sends);
     boolean allowed = false;
     try {
@@ -238,7 +251,8 @@ public final class GuardCore {
     }
     long now = clock.bootNanos();
     synchronized (lane) {
-      return !lane.holdsAny(effect -> !effect.equals(starting) && effect.isThisThreadsAt(now));
+      return lane.begunHere().stream()
+          .noneMatch(effect -> !effect.equals(starting) && effect.mayActAt(now));
     }
   }
 
@@ -254,6 +268,11 @@ public final class GuardCore {
   public long leaseEndNanos() {
     takeLease();
     return lease.endNanos();
+  }
+
+  /** Whether the agent asked the log for the present lease after that time. */
+  public boolean holdsLeaseAskedAfter(long nanos) {
+    return leaseEndNanos() - table.leaseMillis() * 1_000_000L > nanos;
   }
 
   /** Whether the agent has granted a request that was made in the last {@code nanos}. */
@@ -283,14 +302,12 @@ public final class GuardCore {
 
   long remainingNanos(OpenEffect effect) {
     takeLease();
-    synchronized (effect.lane) {
-      return effect.closed ? 0 : Math.max(0, effect.deadlineNanos - clock.bootNanos());
-    }
+    return effect.closed ? 0 : Math.max(0, effect.deadlineNanos - clock.bootNanos());
   }
 
   void check(OpenEffect effect) throws Refused {
     takeLease();
-    synchronized (effect.lane) {
+    synchronized (lane) {
       Refused why = effect.closed ? null : review(effect, clock.bootNanos());
       if (why != null) {
         throw why;
@@ -311,10 +328,10 @@ public final class GuardCore {
       return;
     }
     if (effect.direct) {
-      effect.lane.untime(effect, lease.endNanos());
+      lane.untime(effect);
     }
     if (!effect.outcomeUnknown) {
-      effect.lane.remove(effect);
+      lane.remove(effect);
     } else if (effect.direct) {
       effect.overNanos = surelyAfter(effect.deadlineNanos, clock.bootNanos());
     }
@@ -359,7 +376,17 @@ public final class GuardCore {
   }
 
   private long abortAtNanos(OpenEffect effect) {
-    return effect.direct ? effect.deadlineNanos - abortLeadNanos : effect.deadlineNanos;
+    return effect.direct ? effect.deadlineNanos - leadNanos() : effect.deadlineNanos;
+  }
+
+  /** The abort lead, and more while many effects are open. */
+  private long leadNanos() {
+    int steps = lane.size() / EFFECTS_A_STEP;
+    if (steps == 0) {
+      return abortLeadNanos;
+    }
+    long mostNanos = table.leaseMillis() * 1_000_000L - LEAST_OUTAGE_NANOS;
+    return Math.max(abortLeadNanos, Math.min(abortLeadNanos + steps * STEP_NANOS, mostNanos));
   }
 
   private void requireRoom(EffectOptions options, long leftNanos) throws Refused {
@@ -377,7 +404,7 @@ public final class GuardCore {
 
   private long neededNanos(EffectOptions options) {
     boolean direct = options.enforcement() == Enforcement.KERNEL_TIMER;
-    return options.budget().toNanos() + (direct ? abortLeadNanos + exitNanos(options.sends()) : 0);
+    return options.budget().toNanos() + (direct ? leadNanos() + exitNanos(options.sends()) : 0);
   }
 
   private long exitNanos(boolean sends) {

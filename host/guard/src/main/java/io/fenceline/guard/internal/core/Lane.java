@@ -2,8 +2,10 @@ package io.fenceline.guard.internal.core;
 
 import io.fenceline.base.Ticket;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A guard's open effects, with their entries and the kill timer. Callers hold its monitor. */
 final class Lane {
@@ -12,8 +14,16 @@ final class Lane {
   private final GuardSlot slot;
   private final KillTimer timer;
   private final List<OpenEffect> open = new ArrayList<>();
-  private int timed;
+  private volatile int size;
   private long armedForNanos = UNARMED;
+
+  /** How many effects have the deadline that is armed. The timer moves when the last has closed. */
+  private int earliestCount;
+
+  /**
+   * Made when it is first needed, which is only while a lease is recalled. It may hold closed ones.
+   */
+  private @Nullable Map<Thread, List<OpenEffect>> byBeginner;
 
   Lane(GuardSlot slot, KillTimer timer) {
     this.slot = slot;
@@ -25,17 +35,16 @@ final class Lane {
     effect.entries = slot.show(shown);
     effect.index = open.size();
     open.add(effect);
-    if (!effect.direct) {
-      return false;
+    size = open.size();
+    if (byBeginner != null) {
+      index(byBeginner, effect);
     }
-    timed++;
-    return setTimer(Math.min(armedForNanos, effect.deadlineNanos));
+    return effect.direct && setTimer(count(effect.deadlineNanos, armedForNanos));
   }
 
-  /** Stops timing an effect that has just closed. No deadline is later than the lease's end. */
-  void untime(OpenEffect effect, long leaseEndNanos) {
-    timed--;
-    if (timed == 0 || effect.deadlineNanos < leaseEndNanos) {
+  /** Stops timing an effect that has just closed. */
+  void untime(OpenEffect effect) {
+    if (effect.deadlineNanos <= armedForNanos && --earliestCount == 0) {
       retime();
     }
   }
@@ -43,12 +52,21 @@ final class Lane {
   /** Sets the timer to the earliest deadline. */
   void retime() {
     long earliest = UNARMED;
-    for (int i = 0; timed > 0 && i < open.size(); i++) {
-      if (open.get(i).needsTimer()) {
-        earliest = Math.min(earliest, open.get(i).deadlineNanos);
+    earliestCount = 0;
+    for (OpenEffect effect : open) {
+      if (effect.needsTimer()) {
+        earliest = count(effect.deadlineNanos, earliest);
       }
     }
     setTimer(earliest);
+  }
+
+  /** Takes a deadline into {@link #earliestCount}, and returns the earlier of the two. */
+  private long count(long deadlineNanos, long earliestNanos) {
+    if (deadlineNanos <= earliestNanos) {
+      earliestCount = deadlineNanos < earliestNanos ? 1 : earliestCount + 1;
+    }
+    return Math.min(deadlineNanos, earliestNanos);
   }
 
   private boolean setTimer(long deadlineNanos) {
@@ -72,35 +90,57 @@ final class Lane {
       open.set(effect.index, last);
     }
     effect.index = -1;
+    size = open.size();
     slot.hide(effect.entries);
   }
 
   /** For {@code assert}, after each wake-up of the guard. */
   boolean invariantsHold(long leaseEndNanos) {
-    int direct = 0;
+    int earliest = 0;
     for (int i = 0; i < open.size(); i++) {
       OpenEffect effect = open.get(i);
       assert effect.index == i : "an effect is not at its index";
       assert effect.deadlineNanos <= leaseEndNanos : "a deadline is beyond the lease";
       if (effect.needsTimer()) {
-        direct++;
+        earliest += effect.deadlineNanos == armedForNanos ? 1 : 0;
         assert armedForNanos <= effect.deadlineNanos : "the timer would fire after a deadline";
       }
     }
-    assert direct == timed : "the count of direct effects is wrong";
-    assert direct > 0 || armedForNanos == UNARMED : "the timer is armed with nothing open";
+    assert earliest == earliestCount : "the count of earliest deadlines is wrong";
+    assert earliest > 0 || armedForNanos == UNARMED : "the timer is armed for no open effect";
     return true;
   }
 
+  /** It needs no lock. */
   int size() {
-    return open.size();
+    return size;
   }
 
   OpenEffect get(int index) {
     return open.get(index);
   }
 
-  boolean holdsAny(Predicate<OpenEffect> test) {
-    return open.stream().anyMatch(test);
+  /** The effects that the calling thread has begun, and maybe some that it has closed. */
+  List<OpenEffect> begunHere() {
+    if (byBeginner == null) {
+      byBeginner = new HashMap<>();
+      for (OpenEffect effect : open) {
+        index(byBeginner, effect);
+      }
+    }
+    return byBeginner.getOrDefault(Thread.currentThread(), List.of());
+  }
+
+  /** Frees what {@link #begunHere} keeps. */
+  void dropIndex() {
+    byBeginner = null;
+  }
+
+  private static void index(Map<Thread, List<OpenEffect>> byBeginner, OpenEffect effect) {
+    List<OpenEffect> own = byBeginner.computeIfAbsent(effect.beginner, thread -> new ArrayList<>());
+    while (!own.isEmpty() && own.get(own.size() - 1).closed) {
+      own.remove(own.size() - 1);
+    }
+    own.add(effect);
   }
 }

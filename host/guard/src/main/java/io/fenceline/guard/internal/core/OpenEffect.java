@@ -13,7 +13,7 @@ import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A permit. Its lane's monitor guards the fields that the core uses. */
+/** A permit. The lane's monitor guards the fields that the core uses. */
 public final class OpenEffect extends NestedPermit {
   private static final int[] NO_ENTRIES = {};
 
@@ -22,10 +22,10 @@ public final class OpenEffect extends NestedPermit {
   final boolean sends;
   int[] entries = NO_ENTRIES;
 
-  /** Its place in its lane, or -1 once it can no longer land. */
+  /** Its place in the lane, or -1 once it can no longer land. */
   int index = -1;
 
-  long deadlineNanos;
+  volatile long deadlineNanos;
 
   /** For an effect under every grant: the table's position from before it was shown. */
   long positionAtStart;
@@ -37,12 +37,12 @@ public final class OpenEffect extends NestedPermit {
   volatile boolean outcomeUnknown;
   volatile @Nullable Refused abortedBy;
   volatile boolean hookStarted;
+  volatile long abortedAtNanos;
 
   volatile boolean interruptsDeferred;
   volatile @Nullable Runnable lastResort;
 
   final GuardCore core;
-  final Lane lane;
   final @Nullable Runnable hook;
   final Thread beginner = Thread.currentThread();
 
@@ -58,9 +58,8 @@ public final class OpenEffect extends NestedPermit {
   private @Nullable Deque<Finisher> finishers;
   private @Nullable Deque<Runnable> endings;
 
-  OpenEffect(GuardCore core, Lane lane, List<Ticket> tickets, EffectOptions options) {
+  OpenEffect(GuardCore core, List<Ticket> tickets, EffectOptions options) {
     this.core = core;
-    this.lane = lane;
     this.tickets = tickets;
     direct = options.enforcement() == Enforcement.KERNEL_TIMER;
     sends = options.sends();
@@ -221,9 +220,14 @@ public final class OpenEffect extends NestedPermit {
     }
   }
 
-  /** Whether the calling thread began it, and it may still act. */
-  boolean isThisThreadsAt(long nowNanos) {
-    return !closed && nowNanos < deadlineNanos && beginner.equals(Thread.currentThread());
+  /** The grace period counts from here, however long its hook then waits for a thread. */
+  void markAborted() {
+    abortedAtNanos = System.nanoTime();
+    hookStarted = true;
+  }
+
+  boolean mayActAt(long nowNanos) {
+    return !closed && nowNanos < deadlineNanos;
   }
 
   boolean needsTimer() {

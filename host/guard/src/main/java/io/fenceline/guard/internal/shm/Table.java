@@ -3,6 +3,7 @@ package io.fenceline.guard.internal.shm;
 import static io.fenceline.guard.internal.shm.TableLayout.appCell;
 import static io.fenceline.guard.internal.shm.TableLayout.offset;
 
+import io.fenceline.base.LeaseTerms;
 import io.fenceline.base.Ticket;
 import io.fenceline.base.TicketTags;
 import io.fenceline.guard.internal.linux.Memory;
@@ -90,6 +91,12 @@ public final class Table {
 
   public long cluster() {
     return CheckedWords.get(memory, TableLayout.CLUSTER);
+  }
+
+  /** No lease of this cluster is longer. */
+  public long leaseMillis() {
+    long millis = word(TableLayout.LEASE_MILLIS, LeaseTerms.MAX_LEASE_MILLIS);
+    return millis < 0 ? LeaseTerms.MAX_LEASE_MILLIS : millis;
   }
 
   /** Null until the agent has heard them from a log. */

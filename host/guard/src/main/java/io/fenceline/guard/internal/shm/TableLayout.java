@@ -44,6 +44,9 @@ public final class TableLayout {
 
   public static final long TAGS_CHECK = 288;
 
+  /** The length of the cluster's leases. Zeroes until the log has sent it. */
+  public static final long LEASE_MILLIS = 296;
+
   private static final long FIRST_GRANT = HEADER_BYTES + 4L * MAX_APPS;
 
   private TableLayout() {}

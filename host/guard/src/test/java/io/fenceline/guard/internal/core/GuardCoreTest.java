@@ -22,6 +22,7 @@ import io.fenceline.guard.internal.shm.TableLayout;
 import java.io.IOException;
 import java.lang.ref.Reference;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -69,6 +70,34 @@ class GuardCoreTest {
     guard.wake();
     assertThat(aborts).isOne();
     assertThat(host.killAtNanos - host.nowNanos).isEqualTo(1_000 * MILLIS);
+  }
+
+  @Test
+  void aCrowdIsAbortedEarlierAndNoEffectJoinsIt() throws Exception {
+    host.lease(3_500);
+    List<Permit> crowd = new ArrayList<>();
+    for (int i = 0; i < 10_240; i++) {
+      crowd.add(begin(direct, ticket(1, 0)));
+    }
+    host.nowNanos += 1_899 * MILLIS;
+    assertThat(guard.wake()).isEqualTo(MILLIS);
+    assertThat(aborts).isZero();
+    assertThat(guard.hasRoom(direct)).isFalse();
+    host.nowNanos += MILLIS;
+    guard.wake();
+    assertThat(aborts).isEqualTo(10_240);
+    crowd.forEach(Permit::close);
+    assertThat(host.killAtNanos).isEqualTo(UNARMED);
+  }
+
+  @Test
+  void aLeaseCountsAsNewByTheClustersOwnLength() throws Exception {
+    long before = host.nowNanos - 1;
+    host.lease(2_000);
+    assertThat(guard.holdsLeaseAskedAfter(before)).isFalse();
+    host.writer.setLeaseMillis(2_000);
+    assertThat(guard.holdsLeaseAskedAfter(before)).isTrue();
+    assertThat(guard.holdsLeaseAskedAfter(host.nowNanos)).isFalse();
   }
 
   @Test

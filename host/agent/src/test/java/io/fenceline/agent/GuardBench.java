@@ -34,7 +34,10 @@ public final class GuardBench {
             "screening %.3f s; direct effect %.2f us; receiver-enforced %.2f us%n",
             screen(guard, jobs),
             effectMicros(guard, jobs, EffectOptions.DEFAULT),
-            effectMicros(guard, jobs, EffectOptions.receiverEnforced(Duration.ofMillis(500))));
+            effectMicros(
+                guard,
+                jobs,
+                EffectOptions.receiverEnforced(Duration.ofMillis(500)).withReceiverClock()));
       }
       intake(host.log, random);
       System.out.printf("jobs that they made stale: %d%n", guard.findRevoked(jobs).cardinality());

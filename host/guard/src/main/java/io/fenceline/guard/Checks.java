@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The parts of {@link Guard}'s default methods that an interface cannot keep to itself. */
 final class Checks {
-  /** An effect that is over as soon as it is checked, so it needs no timer. */
+  /** An effect that is over as soon as it is checked, so it needs no timer and no receiver. */
   static final EffectOptions MOMENT =
-      EffectOptions.receiverEnforced(Duration.ofMillis(1)).withAbort(() -> {});
+      EffectOptions.receiverEnforced(Duration.ofMillis(1)).withReceiverClock().withAbort(() -> {});
 
   private static final int TICKETS_AT_ONCE = 128;
 

@@ -12,9 +12,15 @@ import org.jspecify.annotations.Nullable;
  *     permit has closed. Null interrupts the thread that began the effect: at once if it is only
  *     waiting, and otherwise after half the guard's abort lead.
  * @param sends whether it can still land until the process's sockets are closed
+ * @param onReceiverClock whether the caller has {@linkplain #withReceiverClock measured the lease}
+ *     on the receiver's clock
  */
 public record EffectOptions(
-    Enforcement enforcement, Duration budget, @Nullable Runnable abort, boolean sends) {
+    Enforcement enforcement,
+    Duration budget,
+    @Nullable Runnable abort,
+    boolean sends,
+    boolean onReceiverClock) {
   /** A direct effect of about 100 ms, aborted by an interrupt. */
   public static final EffectOptions DEFAULT = direct(Duration.ofMillis(100));
 
@@ -26,6 +32,11 @@ public record EffectOptions(
           "a budget of %d ms must be above zero and below the lease; for a long effect, give the time of one chunk"
               .formatted(budget.toMillis()));
     }
+  }
+
+  public EffectOptions(
+      Enforcement enforcement, Duration budget, @Nullable Runnable abort, boolean sends) {
+    this(enforcement, budget, abort, sends, false);
   }
 
   public EffectOptions(Enforcement enforcement, Duration budget, @Nullable Runnable abort) {
@@ -53,6 +64,9 @@ public record EffectOptions(
    * An effect that the receiver rejects after {@code limit}, such as the commit of a transaction
    * with a server-side time limit. The receiver's countdown must be confirmed as running
    * <em>before</em> the permit is asked for. No kill timer is armed.
+   *
+   * <p>This machine's clock may have missed a pause, so the permit waits for the next lease, which
+   * takes up to about 0.3 s of the limit. A permit from {@code ReceiverClock.begin} does not wait.
    */
   public static EffectOptions receiverEnforced(Duration limit) {
     return new EffectOptions(Enforcement.RECEIVER, limit, null);
@@ -68,6 +82,14 @@ public record EffectOptions(
 
   /** Aborts with this hook, such as closing a socket, and not with an interrupt. */
   public EffectOptions withAbort(Runnable hook) {
-    return new EffectOptions(enforcement, budget, hook, sends);
+    return new EffectOptions(enforcement, budget, hook, sends, onReceiverClock);
+  }
+
+  /**
+   * For sinks that ask {@code ReceiverClock.covers} before each permit. That shows any pause that
+   * this machine's clock missed, so the permit need not wait for the next lease.
+   */
+  public EffectOptions withReceiverClock() {
+    return new EffectOptions(enforcement, budget, abort, sends, true);
   }
 }

@@ -94,6 +94,9 @@ final class HostGuard implements Guard {
 
   private OpenEffect openOnceKnown(List<Ticket> fixed, EffectOptions options) throws Refused {
     requireAllowed(options.enforcement());
+    if (options.enforcement() == Enforcement.RECEIVER && !options.onReceiverClock()) {
+      awaitNextLease(fixed, options.budget());
+    }
     for (long waited = 0; waited < NEW_TICKET_WAIT_NANOS; ) {
       OpenEffect permit = attached().core.tryBegin(fixed, options);
       if (permit != null) {
@@ -110,6 +113,25 @@ final class HostGuard implements Guard {
       }
     }
     throw Refused.leaseExpired("the ticket is newer than this host's table, or was never issued");
+  }
+
+  /**
+   * Waits for a lease that the host asked for after this call began. A pause before then is not
+   * part of that lease, and the receiver's countdown counts a later one.
+   */
+  private void awaitNextLease(List<Ticket> tickets, Duration limit) throws Refused {
+    long sinceNanos = clock.bootNanos();
+    long startNanos = System.nanoTime();
+    while (!attached().core.holdsLeaseAskedAfter(sinceNanos)) {
+      check(tickets);
+      if (System.nanoTime() - startNanos > limit.toNanos()
+          || Thread.currentThread().isInterrupted()) {
+        throw Refused.leaseExpired(
+            "no new lease came within the receiver's limit; allow at least 500 ms, or begin the"
+                + " effect through a ReceiverClock");
+      }
+      LockSupport.parkNanos(MAX_POLL_NANOS);
+    }
   }
 
   /** Receipts show the guard's enforcement, so no effect may be held by less. */

@@ -1,12 +1,16 @@
 package io.fenceline.data;
 
 import io.fenceline.base.LeaseTerms;
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Lease;
+import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +45,30 @@ public final class ReceiverClock {
 
   public ReceiverClock(Guard guard) {
     this.guard = guard;
+  }
+
+  /** Starts a receiver's time limit, or starts it afresh. */
+  @FunctionalInterface
+  public interface Countdown<X extends Exception> {
+    /** Returns the receiver's own time, in milliseconds, at which the limit began to run. */
+    long start() throws X;
+  }
+
+  /**
+   * Starts the countdown, and opens a receiver-enforced permit if the lease outlasts it on the
+   * receiver's clock. At first and after a pause, that takes several starts and a new lease.
+   */
+  public <X extends Exception> Permit begin(
+      List<Ticket> tickets, Duration limit, Countdown<X> countdown) throws X, Refused {
+    for (long since = System.nanoTime(); ; LockSupport.parkNanos(RETRY.toNanos())) {
+      long startedMillis = countdown.start();
+      observe(startedMillis);
+      if (covers(startedMillis + limit.toMillis())) {
+        return guard.begin(tickets, EffectOptions.receiverEnforced(limit).withReceiverClock());
+      }
+      guard.check(tickets);
+      requireWithinTimeout(since);
+    }
   }
 
   /** Takes a time that the receiver has just answered with. */

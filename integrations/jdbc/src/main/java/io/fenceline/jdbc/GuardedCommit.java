@@ -44,7 +44,8 @@ final class GuardedCommit {
   private static final Duration LIMIT = Duration.ofMillis(WINDOW_MILLIS + FINISH_MILLIS);
 
   /** A commit that has been sent cannot be called back, so an abort does nothing. */
-  static final EffectOptions OPTIONS = EffectOptions.receiverEnforced(LIMIT).withAbort(() -> {});
+  static final EffectOptions OPTIONS =
+      EffectOptions.receiverEnforced(LIMIT).withReceiverClock().withAbort(() -> {});
 
   /**
    * Deferred triggers and constraints would run, and wait, inside the commit. So would the flush to

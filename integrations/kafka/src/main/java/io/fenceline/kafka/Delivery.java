@@ -48,7 +48,9 @@ final class Delivery implements AutoCloseable {
 
   /** A request that has been sent cannot be called back, so an abort does nothing. */
   private static final EffectOptions OPTIONS =
-      EffectOptions.receiverEnforced(TopicRules.WINDOW.plus(MARGIN)).withAbort(() -> {});
+      EffectOptions.receiverEnforced(TopicRules.WINDOW.plus(MARGIN))
+          .withReceiverClock()
+          .withAbort(() -> {});
 
   /** Kafka reports several late records as it does invalid ones, so only time tells them apart. */
   private static final long MAYBE_LATE_NANOS = TopicRules.WINDOW.minus(MARGIN).toNanos();

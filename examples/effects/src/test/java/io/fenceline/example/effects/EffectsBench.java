@@ -26,7 +26,7 @@ public final class EffectsBench {
   private static final long PASS_NANOS = 300_000_000;
   private static final int BATCH = 1_000;
   private static final EffectOptions REMOTE =
-      EffectOptions.receiverEnforced(Duration.ofMillis(500));
+      EffectOptions.receiverEnforced(Duration.ofMillis(500)).withReceiverClock();
 
   private EffectsBench() {}
 

@@ -32,6 +32,7 @@
     <module>integrations/kafka</module>
     <module>integrations/export</module>
     <module>integrations/fhir</module>
+    <module>integrations/fhir/jpa</module>
     <module>integrations/sidecar</module>
     <module>integrations/keycloak</module>
     <module>integrations/spring/starter</module>

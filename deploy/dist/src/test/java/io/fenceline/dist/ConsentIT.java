@@ -46,18 +46,39 @@ class ConsentIT {
   }
 
   @Test
+  void aDryRunShowsEveryRevokeAndARunCountsTheGrantsThatEnded() throws Exception {
+    shell.ok("grant --patient di --app diary --scope labs");
+    shell.ok("grant --patient di --app diary --scope meds");
+    run(0, "", permit("ed"));
+    String denial =
+        permit("di").replaceFirst("\"provision\":.*", "\"provision\":{\"type\":\"deny\"}}");
+    String[] lines = {denial, permit("ed").replace("active", "inactive")};
+    assertThat(run(0, " --dry-run", lines).out())
+        .contains(
+            "Would revoke patient 'di', every app, every scope, and end 2 live grants.",
+            "patient 'ed', app 'diary', scope 'patient/Observation.read', and end 1 live grant.");
+    assertThat(live("di")).hasSize(2);
+    assertThat(run(0, "", lines).out()).contains("2 revokes, which ended 3 live grants");
+    assertThat(live("di")).isEmpty();
+  }
+
+  @Test
   void anExportWithHistoryCanBeRunAgainAndAnOldOneRevivesNothing() throws Exception {
     String active = permit("ann");
-    String superseded = active.replace("active", "inactive");
-    String conditions = superseded.replace("Observation", "Condition");
+    String withdrawn = active.replace("active", "inactive");
+    String superseded = withdrawn.replace("ann-diary", "ann-old");
+    String conditions =
+        withdrawn.replace("ann-diary", "ann-other").replace("Observation", "Condition");
     assertThat(run(0, " --json", active, superseded, conditions).out())
-        .contains("\"grants\":1,\"revokes\":1");
+        .contains("\"grants\":1,\"revokes\":0");
     assertThat(run(0, " --json", superseded, conditions, active).out())
         .contains("\"grants\":0,\"revokes\":0");
     assertThat(live("ann")).containsExactly("diary");
 
     run(0, "", superseded);
-    assertThat(run(4, "", active).err()).contains("line 1: Consent.dateTime must be");
+    assertThat(live("ann")).containsExactly("diary");
+    run(0, "", withdrawn);
+    assertThat(run(4, "", active).err()).contains("line 1: it is not granted");
     assertThat(live("ann")).isEmpty();
     run(0, "", active.replace("2026-03-01T09:00:00Z", Instant.now().toString()));
     assertThat(live("ann")).containsExactly("diary");
@@ -67,12 +88,16 @@ class ConsentIT {
   void aDenialSparesOnlyWhatWasPermittedAfterIt() throws Exception {
     shell.ok("grant --patient bob --app old --scope labs");
     String denial =
-        permit("bob").replaceFirst("\"provision\":.*", "\"provision\":{\"type\":\"deny\"}}");
+        permit("bob")
+            .replace("bob-diary", "no")
+            .replaceFirst("\"provision\":.*", "\"provision\":{\"type\":\"deny\"}}");
     String earlier = permit("bob").replace("diary", "coach").replace("2026-03", "2026-02");
     assertThat(run(4, "", earlier, permit("bob").replace("2026-03", "2026-04"), denial).err())
         .contains("line 1: another Consent that is not older denies it");
     assertThat(live("bob")).containsExactly("diary");
     run(0, "", denial);
+    assertThat(live("bob")).containsExactly("diary");
+    run(0, "", denial.replace("2026-03", "2026-05"));
     assertThat(live("bob")).isEmpty();
   }
 
@@ -87,8 +112,21 @@ class ConsentIT {
     assertThat(live("cy")).containsExactly("diary");
   }
 
+  @Test
+  void consentsWithoutIdsAreOrderedByTheirDates() throws Exception {
+    String active = permit("fay").replace("\"id\": \"fay-diary\",", "");
+    String inactive = active.replace("active", "inactive");
+    run(0, "", active, inactive.replace("2026-03", "2026-02"));
+    assertThat(live("fay")).containsExactly("diary");
+    run(0, "", inactive);
+    run(4, "", active);
+    assertThat(live("fay")).isEmpty();
+    run(0, "", active.replace("2026-03", "2026-04"));
+    assertThat(live("fay")).containsExactly("diary");
+  }
+
   private static String permit(String patient) {
-    return manuals.replace("\n", "").replace("Patient/123", "Patient/" + patient);
+    return manuals.replace("\n", "").replace("123", patient);
   }
 
   private static Shell.Result run(int status, String options, String... lines) throws Exception {

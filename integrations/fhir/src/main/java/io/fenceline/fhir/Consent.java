@@ -2,66 +2,147 @@ package io.fenceline.fhir;
 
 import io.fenceline.receipt.Target;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one R4 Consent resource says, in grants and revokes. A {@link ConsentReader} makes it.
+ * What one version of an R4 Consent says, in grants and denials. It is stored as it stands here, so
+ * a change to its parts is a new format of {@link RecordStore}.
  *
- * @param dated its {@code dateTime}
- * @param permits the grants that it gives now
- * @param withdrawn the grants that it once gave, or would have given
+ * @param id empty if it has none
+ * @param patient empty for a version that says nothing, such as a deletion
+ * @param provisional it is a draft, was refused, or is not yet committed. So it can take away what
+ *     an earlier version gave, but gives nothing and lifts no denial.
+ * @param decided when the patient decided it
+ * @param permits those of an active Consent, including any that have run out
+ * @param withdrawn the grants that it, or an earlier version, once gave or would have given
  */
-public record Consent(
+record Consent(
+    String id,
     String patient,
-    Span dated,
+    Version version,
+    boolean provisional,
+    Span decided,
     List<Permit> permits,
     List<Target> withdrawn,
     List<Denial> denials) {
-  /** One that has no bearing on access to records. */
-  public static final Consent NONE = new Consent("", Span.ALWAYS, List.of(), List.of(), List.of());
 
   /** A grant, and its end if it has one. */
-  public record Permit(Target target, @Nullable Instant ends) {}
+  record Permit(Target target, @Nullable Instant ends) {
+    boolean isInForce(Instant now) {
+      return ends == null || ends.isAfter(now);
+    }
+
+    /** Null stands for never. */
+    boolean endsBefore(@Nullable Instant other) {
+      return ends != null && (other == null || ends.isBefore(other));
+    }
+  }
+
+  /** A version that gives and denies nothing. */
+  static Consent empty(String id, String patient, Version version, boolean provisional) {
+    return new Consent(
+        id, patient, version, provisional, Span.ALWAYS, List.of(), List.of(), List.of());
+  }
+
+  Consent asProvisional() {
+    return new Consent(id, patient, version, true, decided, permits, withdrawn, denials);
+  }
+
+  Consent withoutPermits() {
+    return new Consent(id, patient, version, provisional, decided, List.of(), withdrawn, denials);
+  }
+
+  Optional<Permit> permit(Target target) {
+    return permits.stream().filter(permit -> permit.target.equals(target)).findFirst();
+  }
 
   /**
-   * Forbids access to the patient's records.
-   *
-   * @param app empty for every app
-   * @param type a resource type, or empty for all
+   * One without an id cannot be matched with its other versions. Each thing that it says is then a
+   * version of whatever else was said of that grant without an id.
    */
-  public record Denial(String app, String type) {
-    /** Whether the grant may give some of what this forbids. */
-    boolean touches(Target grant) {
-      return isFor(grant) && (type.isEmpty() || SmartScopes.mayInclude(grant.scope(), type));
+  List<Consent> identified() {
+    if (!id.isEmpty()) {
+      return List.of(this);
     }
-
-    /** Whether the grant gives nothing else. */
-    boolean covers(Target grant) {
-      return isFor(grant) && (type.isEmpty() || SmartScopes.isOnly(grant.scope(), type));
+    List<Consent> parts = new ArrayList<>();
+    permits.forEach(one -> parts.add(part(one.target, List.of(one), List.of(), List.of())));
+    withdrawn.forEach(one -> parts.add(part(one, List.of(), List.of(one), List.of())));
+    for (Denial one : denials) {
+      Target denied = new Target(patient, one.app(), "deny " + one.type());
+      parts.add(part(denied, List.of(), List.of(), List.of(one)));
     }
-
-    private boolean isFor(Target grant) {
-      return app.isEmpty() || app.equals(grant.app());
-    }
+    return parts;
   }
 
-  /** What is left of this version once a later one replaces it: the grants that it takes back. */
-  Consent replacedBy(Consent next) {
-    List<Target> kept = next.permits.stream().map(Permit::target).toList();
-    List<Target> lost =
-        permits.stream().map(Permit::target).filter(target -> !kept.contains(target)).toList();
-    return new Consent(patient, dated, List.of(), lost, List.of());
+  private Consent part(Target of, List<Permit> given, List<Target> taken, List<Denial> denied) {
+    String name = "(" + of.app() + " " + of.scope() + ")";
+    Version byDate = new Version(0, version.updated(), version.dated());
+    return new Consent(name, patient, byDate, provisional, decided, given, taken, denied);
   }
 
-  /** Leaves out the withdrawals and denials that an earlier version had made already. */
-  Consent since(Consent earlier) {
-    boolean same = patient.equals(earlier.patient) && dated.equals(earlier.dated);
+  /**
+   * The later of two versions. If neither is, it gives only what both give, and denies what either
+   * does. So the result does not depend on which came first, or how often.
+   *
+   * @param mayExtend if neither is the later, the other's ends count, and not the earlier ones
+   */
+  Consent merge(Consent other, boolean mayExtend, Instant now) {
+    if (version.follows(other.version)) {
+      return replacing(other, now);
+    }
+    if (other.version.follows(version)) {
+      return other.replacing(this, now);
+    }
     return new Consent(
-        patient,
-        dated,
-        permits,
-        withdrawn.stream().filter(target -> !earlier.withdrawn.contains(target)).toList(),
-        denials.stream().filter(denial -> !same || !earlier.denials.contains(denial)).toList());
+            id,
+            patient,
+            version.latest(other.version),
+            provisional,
+            decided.hull(other.decided),
+            sharedPermits(other, mayExtend),
+            List.of(),
+            Stream.concat(denials.stream(), other.denials.stream()).distinct().toList())
+        .replacing(this, now)
+        .replacing(other, now);
+  }
+
+  /** What is left of this under a later version that is provisional. */
+  Consent limitedBy(Consent later, Instant now) {
+    List<Permit> shared = sharedPermits(later, false);
+    return new Consent(id, patient, version, provisional, decided, shared, List.of(), denials)
+        .replacing(this, now);
+  }
+
+  /** A copy whose only news is its {@code dateTime} may have been stamped by an export. */
+  Consent unlessRestamped(Consent known) {
+    boolean same = permits.equals(known.permits) && denials.isEmpty();
+    return same && version.follows(known.version) && !version.followsByMeta(known.version)
+        ? new Consent(id, patient, version, provisional, known.decided, permits, withdrawn, denials)
+        : this;
+  }
+
+  private List<Permit> sharedPermits(Consent other, boolean mayExtend) {
+    return permits.stream()
+        .flatMap(mine ->
+            other.permit(mine.target).stream()
+                .map(theirs -> mayExtend || theirs.endsBefore(mine.ends) ? theirs : mine))
+        .toList();
+  }
+
+  private Consent replacing(Consent earlier, Instant now) {
+    Set<Target> taken = new LinkedHashSet<>(withdrawn);
+    taken.addAll(earlier.withdrawn);
+    earlier.permits.stream()
+        .filter(one -> one.isInForce(now))
+        .forEach(one -> taken.add(one.target));
+    permits.stream().filter(one -> one.isInForce(now)).forEach(one -> taken.remove(one.target));
+    return new Consent(
+        id, patient, version, provisional, decided, permits, List.copyOf(taken), denials);
   }
 }

@@ -1,18 +1,27 @@
 package io.fenceline.fhir;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import io.fenceline.fhir.Consent.Permit;
 import io.fenceline.receipt.Target;
 import java.time.Clock;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Reads FHIR R4 Consent resources. Whatever it does not understand, it refuses by name. */
-public final class ConsentReader {
+final class ConsentReader {
+  /** What a Bundle's entry says of its resource, for where that does not say it itself. */
+  record Envelope(String id, String versionId, @Nullable Instant updated) {
+    static final Envelope NONE = new Envelope("", "", null);
+  }
+
   private static final String SCOPES = "http://terminology.hl7.org/CodeSystem/consentscope";
-  private static final String POLICIES = "http://terminology.hl7.org/CodeSystem/v3-ActCode";
   private static final Set<String> PARTS =
       Set.of(
           ("resourceType meta language text contained identifier status scope category patient"
@@ -21,19 +30,16 @@ public final class ConsentReader {
               .split(" "));
   private static final Set<String> OVER = Set.of("inactive", "rejected", "entered-in-error");
 
-  /** A period that starts "now" was written on another machine's clock. */
-  static final int CLOCK_SLACK_SECONDS = 5;
+  /** A time of "now" was written on another machine's clock. */
+  private static final int CLOCK_SLACK_SECONDS = 5;
 
   /** Records write "for ever" as the year 9999. */
   private static final Instant NEVER = Instant.parse("9999-01-01T00:00:00Z");
 
-  /** The most pairs of an app and a type that one Consent may name. */
-  private static final int MAX_PAIRS = 1_000;
-
   private final Clock clock;
 
   /** Dates without a time are taken to be in the clock's zone. */
-  public ConsentReader(Clock clock) {
+  ConsentReader(Clock clock) {
     this.clock = clock;
   }
 
@@ -42,129 +48,149 @@ public final class ConsentReader {
    *
    * @throws UnsupportedConsentException naming the part that cannot be represented
    */
-  public Consent read(JsonNode resource) {
-    Element consent = new Element("Consent", resource);
-    Element kind = consent.get("resourceType");
-    kind.require(kind.text().equals("Consent"), "must be Consent");
+  Consent read(Element consent, Envelope envelope) {
+    String id = id(consent, envelope);
+    Version version = version(consent, envelope);
     String status = consent.get("status").text();
     List<String> scopes = consent.get("scope").codes(SCOPES);
     boolean privacy = scopes.contains("patient-privacy");
     if (status.matches("draft|proposed")
         || (!privacy && (scopes.contains("adr") || scopes.contains("treatment")))) {
-      return Consent.NONE;
+      return Consent.empty(id, "", version, true);
     }
     consent.get("scope").require(privacy, "must be patient-privacy");
-    consent.get("status").require(status.equals("active") || isOver(status), "is not known");
+    consent.get("status").require(status.equals("active") || isOver(consent), "is not known");
     consent.withOnly(PARTS);
-    return decide(consent, rules(consent), status.equals("active"));
+    return decide(consent, id, version, Rule.allOf(consent, clock.getZone()));
   }
 
-  static boolean isOver(String status) {
-    return OVER.contains(status);
+  /**
+   * What is left of a version that {@link #read} refuses: it gives nothing, and still replaces the
+   * versions before it. There is none if it cannot be told which version of what it is.
+   */
+  Optional<Consent> refused(Element consent, Envelope envelope) {
+    try {
+      Version version = version(consent, envelope);
+      return Optional.of(
+          Consent.empty(
+              id(consent, envelope),
+              "",
+              isPast(version) || isOver(consent)
+                  ? version
+                  : new Version(version.number(), null, Span.ALWAYS),
+              !isOver(consent)));
+    } catch (UnsupportedConsentException unknown) {
+      return Optional.empty();
+    }
   }
 
-  private Consent decide(Element consent, List<Rule> rules, boolean active) {
-    String patient = patient(consent.get("patient"));
-    List<Consent.Permit> permits = new ArrayList<>();
-    List<Target> withdrawn = new ArrayList<>();
-    List<Consent.Denial> denials = new ArrayList<>();
+  Consent deletion(Envelope envelope) {
+    Version version = new Version(number(envelope.versionId), envelope.updated, Span.ALWAYS);
+    return Consent.empty(envelope.id, "", version, false);
+  }
+
+  static boolean isOver(Element consent) {
+    return OVER.contains(consent.json().path("status").asText());
+  }
+
+  private static String id(Element consent, Envelope envelope) {
+    Element kind = consent.get("resourceType");
+    kind.require(kind.text().equals("Consent"), "must be Consent");
+    Element id = consent.get("id");
+    id.require(!id.isPresent() || id.text().matches(References.ID), "must be a FHIR id");
+    return id.isPresent() ? id.text() : envelope.id;
+  }
+
+  private Version version(Element consent, Envelope envelope) {
+    Element meta = consent.get("meta");
+    for (Element tag : meta.get("tag").list()) {
+      tag.require(
+          !tag.get("code").text().equals("SUBSETTED"),
+          "says that parts are left out; export it without _summary or _elements");
+    }
+    String versionId = meta.get("versionId").text();
+    Instant updated = meta.get("lastUpdated").instant();
+    return new Version(
+        number(versionId.isEmpty() ? envelope.versionId : versionId),
+        updated == null ? envelope.updated : updated,
+        consent.get("dateTime").time(clock.getZone()));
+  }
+
+  static long number(String versionId) {
+    return versionId.matches("[0-9]{1,18}") ? Long.parseLong(versionId) : 0;
+  }
+
+  private Consent decide(Element consent, String id, Version version, List<Rule> rules) {
+    String patient = References.patient(consent.get("patient"));
+    boolean active = !isOver(consent);
+    Instant now = clock.instant();
+    Map<Target, Permit> permits = new LinkedHashMap<>();
+    Set<Target> withdrawn = new LinkedHashSet<>();
+    List<Rule> denying = new ArrayList<>();
     for (Rule rule : rules) {
-      Instant ends = rule.period().last().isBefore(NEVER) ? rule.period().last() : null;
-      boolean inForce = active && (ends == null || ends.isAfter(clock.instant()));
-      requireRepresentable(consent, rule, inForce, ends != null);
-      for (String app : orAll(rule.apps())) {
-        for (String type : orAll(rule.types())) {
-          Target grant = new Target(patient, app, SmartScopes.reading(type));
-          if (rule.permits() && inForce) {
-            permits.add(new Consent.Permit(grant, ends));
-          } else if (rule.permits()) {
-            withdrawn.add(grant);
-          } else if (inForce) {
-            denials.add(new Consent.Denial(app, type));
-          }
+      Instant last = rule.period().last();
+      Instant ends = last.isBefore(NEVER) ? last.truncatedTo(ChronoUnit.MICROS) : null;
+      boolean inForce = active && (ends == null || ends.isAfter(now));
+      if (inForce) {
+        requireRepresentable(consent, version, rule, ends != null);
+      }
+      // One that merely ran out took its grant with it. One that was cut short later did not.
+      boolean cutShort = !inForce && version.updated() != null && version.updated().isAfter(last);
+      for (Target grant : rule.grants(patient)) {
+        if (!active || cutShort) {
+          withdrawn.add(grant);
+        } else {
+          permits.merge(grant, new Permit(grant, ends), (a, b) -> a.endsBefore(b.ends()) ? b : a);
         }
       }
+      if (inForce && !rule.permits()) {
+        denying.add(rule);
+      }
     }
-    Span dated = consent.get("dateTime").time(clock.getZone());
+    List<Target> given =
+        permits.values().stream().filter(one -> one.isInForce(now)).map(Permit::target).toList();
+    given.forEach(withdrawn::remove);
     return new Consent(
-        patient, dated, List.copyOf(permits), List.copyOf(withdrawn), List.copyOf(denials));
+        id,
+        patient,
+        version,
+        false,
+        decided(version, now),
+        List.copyOf(permits.values()),
+        List.copyOf(withdrawn),
+        denying.stream().flatMap(rule -> rule.denials(given).stream()).distinct().toList());
   }
 
-  private void requireRepresentable(Element consent, Rule rule, boolean inForce, boolean ends) {
-    Element source = rule.source();
-    source
-        .get("actor")
-        .require(!rule.permits() || !rule.apps().isEmpty(), "must name the recipient");
-    if (!inForce) {
-      return;
-    }
-    source
-        .get("period")
-        .require(
-            rule.period().first().isBefore(clock.instant().plusSeconds(CLOCK_SLACK_SECONDS)),
-            "has not started, and neither a grant nor a revoke can wait");
-    source
-        .get("period")
-        .require(rule.permits() || !ends, "must not end, since a revoke never does");
-    for (Element check : consent.get("verification").list()) {
-      Element verified = check.get("verified");
-      verified.require(!rule.permits() || verified.json().booleanValue(), "must be true");
-    }
+  /** Nothing was decided after it was last written, whatever an export has stamped on it. */
+  private static Span decided(Version version, Instant now) {
+    Instant updated = version.updated();
+    Span dated = updated == null ? version.dated() : version.dated().noLaterThan(updated);
+    return new Span(dated.noLaterThan(now).first(), dated.last());
   }
 
-  /** The innermost provisions. What is around them is only the default that they depart from. */
-  private List<Rule> rules(Element consent) {
-    Element provision = consent.get("provision");
-    if (!provision.isPresent()) {
-      provision.require(
-          consent.get("policyRule").codes(POLICIES).equals(List.of("OPTOUT")),
-          "is missing, so no recipient is named");
-      return List.of(new Rule(provision, "deny", List.of(), List.of(), Span.ALWAYS));
-    }
-    Rule root = Rule.read(provision, clock.getZone());
-    List<Rule> rules = new ArrayList<>();
-    for (Element nested : provision.get("provision").list()) {
-      Rule rule = Rule.read(nested, clock.getZone());
-      nested.get("provision").require(!nested.get("provision").isPresent(), "is nested too deep");
-      nested.require(
-          !root.hasConditions() || (rule.permits() && !root.decision().equals("deny")),
-          "is an exception to a rule, which is not supported; list what is permitted");
-      rules.add(rule.within(root));
-    }
-    rules = rules.isEmpty() ? List.of(root) : rules;
-    long pairs =
-        rules.stream()
-            .mapToLong(rule -> (long) orAll(rule.apps()).size() * orAll(rule.types()).size())
-            .sum();
-    provision.require(pairs <= MAX_PAIRS, "names over " + MAX_PAIRS + " grants, the limit");
-    for (Rule rule : rules) {
-      // The specification's examples use a rule without a type to permit, and also to withhold.
-      rule.source()
-          .get("type")
-          .require(!rule.decision().isEmpty(), "is missing; say permit or deny");
-      requireNoneDenies(rule, rules);
-    }
-    return rules;
+  private boolean isPast(Version version) {
+    Instant updated = version.updated();
+    return hasCome(version.dated().first()) && (updated == null || hasCome(updated));
   }
 
-  private static void requireNoneDenies(Rule rule, List<Rule> rules) {
-    for (Rule other : rules) {
-      boolean sameApp = other.apps().isEmpty() || !Collections.disjoint(rule.apps(), other.apps());
-      other
-          .source()
-          .require(
-              !(rule.permits() && !other.permits() && sameApp),
-              "both permits and denies one app; list only what is permitted");
+  private boolean hasCome(Instant time) {
+    return time.isBefore(clock.instant().plusSeconds(CLOCK_SLACK_SECONDS));
+  }
+
+  private void requireRepresentable(Element consent, Version version, Rule rule, boolean ends) {
+    Element period = rule.source().get("period");
+    period.require(
+        hasCome(rule.period().first()),
+        "has not started, and neither a grant nor a revoke can wait");
+    period.require(rule.permits() || !ends, "must not end, since a revoke never does");
+    if (rule.permits()) {
+      consent
+          .get("dateTime")
+          .require(isPast(version), "and meta.lastUpdated must not be in the future");
+      for (Element check : consent.get("verification").list()) {
+        Element verified = check.get("verified");
+        verified.require(verified.json().booleanValue(), "must be true");
+      }
     }
-  }
-
-  private static String patient(Element patient) {
-    Element reference = patient.get("reference");
-    reference.require(reference.text().matches("Patient/[^/]+"), "must be Patient/ and an id");
-    return Rule.name(reference, reference.text().substring("Patient/".length()));
-  }
-
-  private static List<String> orAll(List<String> names) {
-    return names.isEmpty() ? List.of("") : names;
   }
 }

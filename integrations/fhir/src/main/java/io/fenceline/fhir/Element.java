@@ -2,11 +2,14 @@ package io.fenceline.fhir;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A part of a resource with its path. One of the wrong shape is refused, never taken as absent. */
 record Element(String path, JsonNode json) {
@@ -39,6 +42,15 @@ record Element(String path, JsonNode json) {
     }
   }
 
+  /** A FHIR instant, or null if it is absent. */
+  @Nullable Instant instant() {
+    try {
+      return isPresent() ? OffsetDateTime.parse(text()).toInstant() : null;
+    } catch (DateTimeException e) {
+      throw refusal("must be a time with seconds and a zone");
+    }
+  }
+
   /** A CodeableConcept's codes in one system. */
   List<String> codes(String system) {
     return get("coding").list().stream()
@@ -61,6 +73,10 @@ record Element(String path, JsonNode json) {
       }
     }
     return this;
+  }
+
+  void requireAbsent() {
+    require(!isPresent(), "is not supported");
   }
 
   void require(boolean condition, String otherwise) {

@@ -1,10 +1,11 @@
 package io.fenceline.fhir;
 
-import io.fenceline.base.Texts;
+import io.fenceline.receipt.Target;
 import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
 
 /**
  * One provision, with the conditions that it inherits.
@@ -20,8 +21,45 @@ record Rule(Element source, String decision, List<String> apps, List<String> typ
   private static final Set<String> RECIPIENTS = Set.of("IRCP", "PRCP");
   private static final String ACTIONS = "http://terminology.hl7.org/CodeSystem/consentaction";
   private static final String TYPES = "http://hl7.org/fhir/resource-types";
+  private static final String POLICIES = "http://terminology.hl7.org/CodeSystem/v3-ActCode";
+  private static final Set<String> OPT_OUTS = Set.of("OPTOUT", "OPTOUTE");
 
-  static Rule read(Element provision, ZoneId zone) {
+  /** The most pairs of an app and a type that one Consent may name. */
+  private static final int MAX_PAIRS = 1_000;
+
+  /** A Consent's innermost provisions, and the denial of all else if they are exceptions to one. */
+  static List<Rule> allOf(Element consent, ZoneId zone) {
+    Element provision = consent.get("provision");
+    boolean optsOut = !Collections.disjoint(consent.get("policyRule").codes(POLICIES), OPT_OUTS);
+    Rule everyone = new Rule(provision, "deny", List.of(), List.of(), Span.ALWAYS);
+    if (!provision.isPresent()) {
+      provision.require(optsOut, "is missing, so no recipient is named");
+      return List.of(everyone);
+    }
+    Rule root = read(provision, zone);
+    List<Rule> rules = root.nested(zone);
+    boolean isDefault = !rules.isEmpty();
+    if (!isDefault) {
+      rules.add(root);
+    }
+    long pairs =
+        rules.stream()
+            .mapToLong(one -> (long) orAll(one.apps).size() * orAll(one.types).size())
+            .sum();
+    provision.require(pairs <= MAX_PAIRS, "names over " + MAX_PAIRS + " grants, the limit");
+    rules.forEach(rule -> rule.requireClearAmong(rules));
+    if (isDefault && root.decision.equals("deny")) {
+      rules.add(root);
+    } else if (optsOut && (root.permits() || rules.stream().anyMatch(Rule::permits))) {
+      provision.require(
+          !isDefault || rules.stream().anyMatch(Rule::permits),
+          "permits everyone, while Consent.policyRule opts out");
+      rules.add(everyone);
+    }
+    return rules;
+  }
+
+  private static Rule read(Element provision, ZoneId zone) {
     String decision = provision.withOnly(PARTS).get("type").text();
     provision.get("type").require(decision.matches("permit|deny|"), "must be permit or deny");
     List<Element> actions = provision.get("action").list();
@@ -35,8 +73,8 @@ record Rule(Element source, String decision, List<String> apps, List<String> typ
     return new Rule(
         provision,
         decision,
-        each(provision.get("actor"), Rule::app),
-        each(provision.get("class"), Rule::type),
+        apps(provision.get("actor"), decision.equals("deny")),
+        provision.get("class").list().stream().map(Rule::type).distinct().toList(),
         new Span(period.get("start").time(zone).first(), period.get("end").time(zone).last()));
   }
 
@@ -44,11 +82,54 @@ record Rule(Element source, String decision, List<String> apps, List<String> typ
     return decision.equals("permit");
   }
 
-  boolean hasConditions() {
+  /** None unless it permits. */
+  List<Target> grants(String patient) {
+    return (permits() ? apps : List.<String>of())
+        .stream()
+            .flatMap(app ->
+                orAll(types).stream()
+                    .map(type -> new Target(patient, app, SmartScopes.reading(type))))
+            .toList();
+  }
+
+  /** Takes what the same Consent permits, which only a denial of every app can overlap. */
+  List<Denial> denials(List<Target> permitted) {
+    List<Target> except = apps.isEmpty() ? permitted : List.of();
+    return orAll(apps).stream()
+        .flatMap(app -> orAll(types).stream().map(type -> new Denial(app, type, except)))
+        .toList();
+  }
+
+  private List<Rule> nested(ZoneId zone) {
+    List<Rule> rules = new ArrayList<>();
+    for (Element nested : source.get("provision").list()) {
+      Rule rule = read(nested, zone);
+      nested.get("provision").require(!nested.get("provision").isPresent(), "is nested too deep");
+      nested.require(
+          !hasConditions() || (rule.permits() && !decision.equals("deny")),
+          "is an exception to a rule, which is not supported; list what is permitted");
+      rules.add(rule.within(this));
+    }
+    return rules;
+  }
+
+  private void requireClearAmong(List<Rule> rules) {
+    // The specification's examples use a rule without a type to permit, and also to withhold.
+    source.get("type").require(!decision.isEmpty(), "is missing; say permit or deny");
+    source.get("actor").require(!permits() || !apps.isEmpty(), "must name the recipient");
+    for (Rule other : rules) {
+      boolean sameApp = other.apps.isEmpty() || !Collections.disjoint(apps, other.apps);
+      other.source.require(
+          !(permits() && other.decision.equals("deny") && sameApp),
+          "both permits and denies one app; list only what is permitted");
+    }
+  }
+
+  private boolean hasConditions() {
     return !apps.isEmpty() || !types.isEmpty();
   }
 
-  Rule within(Rule outer) {
+  private Rule within(Rule outer) {
     String twice = "is not supported in both a provision and the one around it";
     source.get("actor").require(apps.isEmpty() || outer.apps.isEmpty(), twice);
     source.get("class").require(types.isEmpty() || outer.types.isEmpty(), twice);
@@ -60,32 +141,21 @@ record Rule(Element source, String decision, List<String> apps, List<String> typ
         period.overlap(outer.period));
   }
 
-  /** An identifier as the log will hold it. */
-  static String name(Element source, String text) {
-    try {
-      Texts.checkName("it", text);
-    } catch (IllegalArgumentException e) {
-      throw source.refusal("is not usable: " + e.getMessage());
+  private static List<String> orAll(List<String> names) {
+    return names.isEmpty() ? List.of("") : names;
+  }
+
+  private static List<String> apps(Element actors, boolean denied) {
+    List<String> apps = new ArrayList<>();
+    for (Element actor : actors.list()) {
+      Element role = actor.withOnly(Set.of("role", "reference")).get("role");
+      role.require(
+          role.codes(ROLES).stream().anyMatch(RECIPIENTS::contains),
+          "must be a recipient, IRCP or PRCP");
+      List<String> names = References.app(actor.get("reference"));
+      apps.addAll(denied ? names : names.subList(0, 1));
     }
-    return Texts.canonical(text);
-  }
-
-  private static List<String> each(Element list, Function<Element, String> read) {
-    return list.list().stream().map(read).distinct().toList();
-  }
-
-  private static String app(Element actor) {
-    Element role = actor.withOnly(Set.of("role", "reference")).get("role");
-    role.require(
-        role.codes(ROLES).stream().anyMatch(RECIPIENTS::contains),
-        "must be a recipient, IRCP or PRCP");
-    Element who = actor.get("reference");
-    String literal = who.get("reference").text();
-    who.require(
-        !literal.matches("(.*/)?(Group|CareTeam)/.*|#.*|urn:.*"),
-        "must name one app, and not a group or a resource without an address");
-    String identifier = who.get("identifier").get("value").text();
-    return name(who, identifier.isEmpty() ? literal : identifier);
+    return apps.stream().distinct().toList();
   }
 
   private static String type(Element coding) {

@@ -1,5 +1,6 @@
 package io.fenceline.fhir;
 
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -22,6 +23,12 @@ final class SmartScopes {
 
   static boolean isOnly(String scope, String type) {
     return types(scope).allMatch(type::equals);
+  }
+
+  /** Whether it reaches no type that none of these scopes, made by {@link #reading}, reaches. */
+  static boolean isWithin(String scope, List<String> permitted) {
+    return permitted.contains(reading(""))
+        || types(scope).allMatch(type -> permitted.contains(reading(type)));
   }
 
   /** A word of another kind could mean anything. */

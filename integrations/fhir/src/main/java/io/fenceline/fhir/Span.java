@@ -9,7 +9,7 @@ import java.time.YearMonth;
 import java.time.ZoneId;
 
 /** What a FHIR dateTime covers: a moment, or a whole day, month or year. */
-public record Span(Instant first, Instant last) {
+record Span(Instant first, Instant last) {
   /** For a time that is not given. */
   static final Span ALWAYS = new Span(Instant.EPOCH, Instant.MAX);
 
@@ -34,6 +34,17 @@ public record Span(Instant first, Instant last) {
     return new Span(
         first.isAfter(other.first) ? first : other.first,
         last.isBefore(other.last) ? last : other.last);
+  }
+
+  /** The shortest span that holds both. */
+  Span hull(Span other) {
+    return new Span(
+        first.isBefore(other.first) ? first : other.first,
+        last.isAfter(other.last) ? last : other.last);
+  }
+
+  Span noLaterThan(Instant limit) {
+    return new Span(first.isAfter(limit) ? limit : first, last.isAfter(limit) ? limit : last);
   }
 
   private static Span of(LocalDate day, Period length, ZoneId zone) {

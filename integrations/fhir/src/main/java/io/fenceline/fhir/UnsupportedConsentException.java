@@ -1,7 +1,7 @@
 package io.fenceline.fhir;
 
 /** A Consent says something that grants and revokes cannot. The message quotes no value. */
-public final class UnsupportedConsentException extends IllegalArgumentException {
+final class UnsupportedConsentException extends IllegalArgumentException {
   /**
    * Names what cannot be represented.
    *

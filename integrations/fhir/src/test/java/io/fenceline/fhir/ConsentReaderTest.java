@@ -7,6 +7,7 @@ import io.fenceline.receipt.Target;
 import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,10 +41,10 @@ class ConsentReaderTest {
         "/status='inactive'",
         "/status='rejected'",
         "/status='entered-in-error'",
-        "/provision/period/end='2026'"
+        "/provision/period/end='2026-04'"
       })
   void aPermitThatIsOverWithdrawsOnlyItsOwnGrants(String change) {
-    Consent consent = read(change);
+    Consent consent = read(change, "/meta={'lastUpdated':'2026-06-01T00:00:00Z'}");
     assertThat(consent.permits()).isEmpty();
     assertThat(consent.denials()).isEmpty();
     assertThat(consent.withdrawn()).containsExactly(OBSERVATIONS);
@@ -51,36 +52,39 @@ class ConsentReaderTest {
 
   @Test
   void aDraftOrAnotherKindOfConsentDoesNothing() {
-    assertThat(read("/status='proposed'")).isEqualTo(Consent.NONE);
-    assertThat(read("/scope/coding/0/code='adr'", "/provision/purpose=[{}]"))
-        .isEqualTo(Consent.NONE);
+    assertThat(read("/id", "/status='proposed'").identified()).isEmpty();
+    assertThat(read("/id", "/scope/coding/0/code='adr'", "/provision/purpose=[{}]").identified())
+        .isEmpty();
   }
 
   @Test
   void aDenialIsAsWideAsItSays() {
     String deny = "/provision/type='deny'";
     assertThat(read(deny, "/provision/period").denials())
-        .containsExactly(new Consent.Denial("diary", "Observation"));
+        .containsExactly(new Denial("diary", "Observation", List.of()));
     assertThat(read(deny, "/provision/period", "/provision/class").denials())
-        .containsExactly(new Consent.Denial("diary", ""));
-    assertThat(read(OPT_OUT, "/provision").denials()).containsExactly(new Consent.Denial("", ""));
+        .containsExactly(new Denial("diary", "", List.of()));
+    assertThat(read(OPT_OUT, "/provision").denials())
+        .containsExactly(new Denial("", "", List.of()));
     assertThat(read(deny, "/status='inactive'").denials()).isEmpty();
   }
 
   @Test
-  void anExceptionToOptingOutGrantsAndRevokesNoOtherApp() {
-    Consent consent =
+  void anExceptionToDenyingEveryoneIsGrantedAndAllElseIsDenied() {
+    Consent nested =
         read(
-            OPT_OUT,
-            "/provision/type='deny'",
-            "/provision/provision=[{'type':'permit','period':{'end':'2050'}}]",
+            "/provision/provision=[{'type':'permit','period':{'end':'2040'}}]",
             "/provision/provision/0/actor=/provision/actor",
             "/provision/provision/0/class=/provision/class",
+            "/provision/type='deny'",
+            "/provision/period",
             "/provision/actor",
             "/provision/class");
-    assertThat(consent.permits())
-        .containsExactly(new Consent.Permit(OBSERVATIONS, Instant.parse("2040-12-31T15:00:00Z")));
-    assertThat(consent.denials()).isEmpty();
+    for (Consent consent : List.of(nested, read(OPT_OUT))) {
+      assertThat(consent.permits())
+          .containsExactly(new Consent.Permit(OBSERVATIONS, Instant.parse("2040-12-31T15:00:00Z")));
+      assertThat(consent.denials()).containsExactly(new Denial("", "", List.of(OBSERVATIONS)));
+    }
   }
 
   @ParameterizedTest
@@ -116,6 +120,19 @@ class ConsentReaderTest {
           /provision/actor/0/role/coding/0/code='CST' | provision.actor.role
           /provision/actor/0/reference={'reference':'Group/1'} | provision.actor.reference
           /provision/actor/0/reference={'display':'Diary'} | provision.actor.reference
+          /provision/actor/0/reference/type='Group' | provision.actor.reference
+          /provision/actor/0/reference/reference='Organization?name=diary' | provision.actor.reference
+          /provision/actor/0/reference/reference='https://x.example/Device/1' | provision.actor.reference
+          /provision/actor/0/reference/reference='urn:uuid:1' | provision.actor.reference
+          /provision/actor/0/reference/reference='#diary' | provision.actor.reference
+          /provision/actor/0/reference/reference='Organization/diary/' | provision.actor.reference
+          /provision/actor/0/reference/reference='organization/diary' | provision.actor.reference
+          /patient/reference='Patient/123?x=1' | patient.reference
+          /patient/reference='Patient/123#x' | patient.reference
+          /id='a/b' | id
+          /meta={'lastUpdated':'2026'} | meta.lastUpdated
+          /meta={'tag':[{'code':'SUBSETTED'}]} | meta.tag
+          /dateTime='2027-01-02' | dateTime
           /provision/period={'_end':{}} | provision.period._end
           /provision/period/end='' | provision.period.end
           /provision/period/start='2030' | provision.period
@@ -129,6 +146,7 @@ class ConsentReaderTest {
   }
 
   private Consent read(String... changes) {
-    return reader.read(Samples.consent(changes));
+    return reader.read(
+        new Element("Consent", Samples.consent(changes)), ConsentReader.Envelope.NONE);
   }
 }

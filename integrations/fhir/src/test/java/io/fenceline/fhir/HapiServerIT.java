@@ -36,8 +36,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.springframework.transaction.support.TransactionSynchronization;
-import org.springframework.transaction.support.TransactionSynchronizationManager;
 
 /** Each test writes one patient's Consent to a HAPI FHIR server, over HTTP. */
 @Tag("java17")
@@ -182,21 +180,6 @@ class HapiServerIT {
     var body = HttpRequest.BodyPublishers.ofString(forged.toString());
     send(request().header("Caller", "stranger").PUT(body), 403);
     assertThat(state(observations).ticket()).isNotNull();
-  }
-
-  @Test
-  void aGrantWaitsForItsTransactionsCommit() {
-    var resource = R4.newJsonParser().parseResource(consent().toString());
-    TransactionSynchronizationManager.initSynchronization();
-    try {
-      new ConsentInterceptor(client).created(resource);
-      assertThat(state(observations).ticket()).isNull();
-      TransactionSynchronizationManager.getSynchronizations()
-          .forEach(TransactionSynchronization::afterCommit);
-      assertThat(state(observations).ticket()).isNotNull();
-    } finally {
-      TransactionSynchronizationManager.clear();
-    }
   }
 
   private ObjectNode consent(String... changes) {

@@ -1,0 +1,375 @@
+package io.fenceline.fhir.jpa;
+
+import static io.fenceline.client.FencelineClient.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import ca.uhn.fhir.context.FhirContext;
+import ca.uhn.fhir.interceptor.api.IAnonymousInterceptor;
+import ca.uhn.fhir.interceptor.api.IInterceptorService;
+import ca.uhn.fhir.interceptor.api.Pointcut;
+import ca.uhn.fhir.jpa.api.dao.DaoRegistry;
+import ca.uhn.fhir.jpa.api.dao.IFhirResourceDao;
+import ca.uhn.fhir.rest.api.server.SystemRequestDetails;
+import ca.uhn.fhir.rest.server.exceptions.BaseServerResponseException;
+import ca.uhn.fhir.rest.server.exceptions.ForbiddenOperationException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Grant;
+import io.fenceline.client.GrantState;
+import io.fenceline.client.ListedGrant;
+import io.fenceline.client.Targets;
+import io.fenceline.fhir.ConsentBatch;
+import io.fenceline.fhir.ConsentInterceptor;
+import io.fenceline.fhir.Outcome;
+import io.fenceline.harness.FaultProxy;
+import io.fenceline.testkit.DocExamples;
+import io.fenceline.testkit.TestCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.hl7.fhir.r4.model.Bundle;
+import org.hl7.fhir.r4.model.Bundle.HTTPVerb;
+import org.hl7.fhir.r4.model.Consent;
+import org.hl7.fhir.r4.model.Consent.ConsentState;
+import org.hl7.fhir.r4.model.DateTimeType;
+import org.hl7.fhir.r4.model.IdType;
+import org.hl7.fhir.r4.model.Organization;
+import org.hl7.fhir.r4.model.Patient;
+import org.hl7.fhir.r4.model.Provenance;
+import org.hl7.fhir.r4.model.Reference;
+import org.hl7.fhir.r4.model.Resource;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.springframework.context.annotation.AnnotationConfigApplicationContext;
+import org.springframework.transaction.PlatformTransactionManager;
+import org.springframework.transaction.support.TransactionSynchronization;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
+import org.springframework.transaction.support.TransactionTemplate;
+
+/** Each test writes one patient's Consents to HAPI's JPA storage. */
+class HapiJpaIT {
+  private static final String APP = "Organization/diary";
+
+  private static TestCluster cluster;
+  private static FaultProxy proxy;
+  private static FencelineClient client;
+  private static AnnotationConfigApplicationContext hapi;
+  private static DaoRegistry daos;
+  private static IFhirResourceDao<Consent> consents;
+  private static IInterceptorService interceptors;
+
+  private final String patient = "p" + UUID.randomUUID();
+
+  @BeforeAll
+  static void start(@TempDir Path directory) throws Exception {
+    cluster = new TestCluster(directory, 1);
+    proxy =
+        new FaultProxy(Integer.parseInt(cluster.profile().nodes().get(0).replaceAll(".*:", "")));
+    client =
+        FencelineClient.open(
+            cluster
+                .profile()
+                .withNodes(List.of("127.0.0.1:" + proxy.port()))
+                .withPatience(Duration.ofSeconds(5)));
+    hapi = new AnnotationConfigApplicationContext(JpaStorage.class);
+    daos = hapi.getBean(DaoRegistry.class);
+    consents = daos.getResourceDao(Consent.class);
+    interceptors = hapi.getBean(IInterceptorService.class);
+    interceptors.registerInterceptor(new ConsentInterceptor(client));
+    Organization diary = new Organization();
+    diary.addIdentifier().setSystem("urn:apps").setValue("d");
+    put(diary.setId(APP));
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    hapi.close();
+    client.close();
+    proxy.close();
+    cluster.close();
+  }
+
+  @BeforeEach
+  void storePatient() {
+    Patient resource = new Patient();
+    resource.addIdentifier().setSystem("urn:mrn").setValue(patient);
+    put(resource.setId(patient));
+  }
+
+  @Test
+  void aDenialThroughConditionalReferencesEndsTheGrant() throws Exception {
+    await(client.grant(Grant.of(patient, APP, "labs")));
+    Consent denial = denial("a", "Organization?identifier=urn:apps|d");
+    denial.getPatient().setReference("Patient?identifier=urn:mrn|" + patient);
+    commit(add(new Bundle(), denial));
+    assertThat(liveApps()).isEmpty();
+  }
+
+  @Test
+  void placeholdersAreResolvedInANewConsentAndInAnUpdate() throws Exception {
+    Bundle permitting = withPlaceholders(permit("a", "urn:uuid:app"));
+    permitting.getEntry().get(2).getRequest().setMethod(HTTPVerb.POST).setUrl("Consent");
+    String id = commit(permitting).getEntry().get(2).getResponse().getLocation();
+    assertThat(liveApps()).containsExactly(APP);
+    Consent denial = denial("a", "urn:uuid:app");
+    denial.setId(new IdType(id).toUnqualifiedVersionless());
+    commit(withPlaceholders(denial));
+    assertThat(liveApps()).isEmpty();
+  }
+
+  @Test
+  void anAppThatTheTransactionCreatesIsGrantedUnderItsNewId() throws Exception {
+    Bundle bundle = add(new Bundle(), permit("a", "urn:uuid:new"));
+    var entry = bundle.addEntry().setFullUrl("urn:uuid:new");
+    entry.setResource(new Organization().setName("New"));
+    entry.getRequest().setMethod(HTTPVerb.POST).setUrl("Organization");
+    String location = commit(bundle).getEntry().get(1).getResponse().getLocation();
+    assertThat(liveApps())
+        .containsExactly(new IdType(location).toUnqualifiedVersionless().getValue());
+  }
+
+  @Test
+  void aWriteThatHapiRefusesRevokesNothing() throws Exception {
+    put(permit("a", APP));
+    GrantState before = state();
+    Consent dangling = withdrawal("a").addPerformer(new Reference("Practitioner/nobody"));
+    assertRefused(400, () -> put(dangling));
+    Bundle withBadEntry = add(new Bundle(), withdrawal("a"));
+    add(
+        withBadEntry,
+        new Patient().setManagingOrganization(new Reference("Organization/none")).setId("x"));
+    assertRefused(400, () -> commit(withBadEntry));
+    assertRefused(409, () -> put(withdrawal("a").setId("Consent/a" + patient + "/_history/7")));
+
+    IAnonymousInterceptor veto =
+        (pointcut, parameters) -> {
+          throw new ForbiddenOperationException("no");
+        };
+    interceptors.registerAnonymousInterceptor(Pointcut.STORAGE_PRECOMMIT_RESOURCE_UPDATED, veto);
+    interceptors.registerAnonymousInterceptor(Pointcut.STORAGE_PRECOMMIT_RESOURCE_DELETED, veto);
+    try {
+      assertRefused(403, () -> put(withdrawal("a")));
+      assertRefused(403, () -> deleteByPatient());
+    } finally {
+      interceptors.unregisterInterceptor(veto);
+    }
+    put(new Provenance().addTarget(new Reference("Consent/a" + patient)).setId(patient));
+    assertRefused(409, () -> consents.delete(id("a"), new SystemRequestDetails()));
+    assertThat(state()).isEqualTo(before).extracting(GrantState::ticket).isNotNull();
+  }
+
+  @Test
+  void aConsentThatIsRefusedRollsBackItsWholeTransaction() throws Exception {
+    put(permit("a", APP));
+    GrantState before = state();
+    Consent limited = permit("b", APP);
+    limited.getProvision().addPurpose().setCode("ETREAT");
+    assertRefused(422, () -> commit(add(add(new Bundle(), withdrawal("a")), limited)));
+    assertThat(state()).isEqualTo(before);
+    assertThat(consents.read(id("a"), new SystemRequestDetails()).getStatus())
+        .isEqualTo(ConsentState.ACTIVE);
+  }
+
+  @Test
+  void aGrantLivesWhileAnyConsentGivesIt() throws Exception {
+    put(permit("a", APP));
+    GrantState before = state();
+    commit(add(add(new Bundle(), withdrawal("a")), permit("b", APP)));
+    put(permit("c", APP));
+    consents.delete(id("b"), new SystemRequestDetails());
+    assertThat(state()).isEqualTo(before);
+    consents.delete(id("a"), new SystemRequestDetails());
+    deleteByPatient();
+    assertThat(liveApps()).isEmpty();
+    put(permit("c", APP).setDateTimeElement(new DateTimeType(Instant.now().toString())));
+    assertThat(liveApps()).containsExactly(APP);
+  }
+
+  @Test
+  void aGrantWaitsForItsCommitAndAFailedCommitLeavesLessAccess() throws Exception {
+    var transaction = new TransactionTemplate(hapi.getBean(PlatformTransactionManager.class));
+    Consent permit = permit("a", APP);
+    assertRefused(403, () -> transaction.executeWithoutResult(status -> putThenFail(permit)));
+    put(denial("other", APP).setDateTimeElement(new DateTimeType("2020")));
+    assertThat(liveApps()).isEmpty();
+
+    put(permit("a", APP));
+    assertThat(liveApps()).containsExactly(APP);
+    Consent withdrawal = withdrawal("a");
+    assertRefused(403, () -> transaction.executeWithoutResult(status -> putThenFail(withdrawal)));
+    assertThat(liveApps()).isEmpty();
+    put(permit("a", APP).setLanguage("en"));
+    assertThat(liveApps()).containsExactly(APP);
+  }
+
+  @Test
+  void aWithdrawalThatTheLogDidNotTakeIsNotStored() throws Exception {
+    put(permit("a", APP));
+    proxy.hold();
+    try {
+      assertRefused(503, () -> put(withdrawal("a")));
+    } finally {
+      proxy.heal();
+    }
+    assertThat(consents.read(id("a"), new SystemRequestDetails()).getStatus())
+        .isEqualTo(ConsentState.ACTIVE);
+    put(withdrawal("a"));
+    assertThat(liveApps()).isEmpty();
+  }
+
+  @Test
+  void anExportFromBeforeAWithdrawalRevivesNothing() throws Exception {
+    put(permit("a", APP));
+    String exported =
+        hapi.getBean(FhirContext.class)
+            .newJsonParser()
+            .encodeResourceToString(consents.read(id("a"), new SystemRequestDetails()));
+    put(withdrawal("a"));
+    ConsentBatch batch = new ConsentBatch(Clock.systemUTC(), new Outcome() {});
+    batch.add("export", new ObjectMapper().readTree(exported));
+    batch.apply(client, false, false, Runnable::run);
+    assertThat(liveApps()).isEmpty();
+  }
+
+  @Test
+  void afterRacingWritesTheGrantIsWhatTheStoredVersionGives() throws Exception {
+    put(permit("a", APP));
+    for (int round = 0; round < 10; round++) {
+      IntStream.range(round, round + 4).parallel().forEach(this::race);
+      Consent stored = consents.read(id("a"), new SystemRequestDetails());
+      assertThat(liveApps()).hasSize(stored.getStatus() == ConsentState.ACTIVE ? 1 : 0);
+    }
+  }
+
+  private void race(int turn) {
+    try {
+      put(
+          turn % 2 == 0
+              ? withdrawal("a")
+              : permit("a", APP).setDateTimeElement(new DateTimeType(Instant.now().toString())));
+    } catch (BaseServerResponseException lost) {
+      assertThat(lost.getStatusCode()).as(lost.getMessage()).isIn(409, 422);
+    }
+  }
+
+  private static void putThenFail(Consent consent) {
+    put(consent);
+    TransactionSynchronizationManager.registerSynchronization(
+        new TransactionSynchronization() {
+          @Override
+          public void beforeCommit(boolean readOnly) {
+            throw new ForbiddenOperationException("the commit fails");
+          }
+        });
+  }
+
+  /** The patient and the app exist, and the Consent reaches them through conditional creates. */
+  private Bundle withPlaceholders(Consent consent) {
+    Bundle bundle = new Bundle();
+    var person =
+        bundle.addEntry().setFullUrl("urn:uuid:person").setResource(new Patient().setActive(true));
+    person
+        .getRequest()
+        .setMethod(HTTPVerb.POST)
+        .setUrl("Patient")
+        .setIfNoneExist("Patient?identifier=urn:mrn|" + patient);
+    var app =
+        bundle
+            .addEntry()
+            .setFullUrl("urn:uuid:app")
+            .setResource(new Organization().setActive(true));
+    app.getRequest()
+        .setMethod(HTTPVerb.POST)
+        .setUrl("Organization")
+        .setIfNoneExist("Organization?identifier=urn:apps|d");
+    consent.getPatient().setReference("urn:uuid:person");
+    return add(bundle, consent);
+  }
+
+  private Consent permit(String name, String app) {
+    Consent consent = manuals();
+    consent.setId(id(name));
+    consent.getPatient().setReference("Patient/" + patient);
+    consent.getProvision().getActorFirstRep().setReference(new Reference(app));
+    return consent;
+  }
+
+  private static Consent manuals() {
+    try {
+      String json = DocExamples.blocks(Path.of("../../../docs/fhir.md"), "json").get(0);
+      return hapi.getBean(FhirContext.class).newJsonParser().parseResource(Consent.class, json);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Consent withdrawal(String name) {
+    return permit(name, APP).setStatus(ConsentState.INACTIVE);
+  }
+
+  private Consent denial(String name, String app) {
+    Consent consent = permit(name, app);
+    consent
+        .getProvision()
+        .setType(Consent.ConsentProvisionType.DENY)
+        .setPeriod(null)
+        .setClass_(null);
+    return consent;
+  }
+
+  private IdType id(String name) {
+    return new IdType("Consent", name + patient);
+  }
+
+  private void deleteByPatient() {
+    consents.deleteByUrl("Consent?patient=Patient/" + patient, new SystemRequestDetails());
+  }
+
+  private static Bundle add(Bundle bundle, Resource resource) {
+    String url = resource.fhirType() + "/" + resource.getIdPart();
+    bundle.addEntry().setResource(resource).getRequest().setMethod(HTTPVerb.PUT).setUrl(url);
+    return bundle;
+  }
+
+  /** Goes through text, as a request does, since the parser links references within a Bundle. */
+  private static Bundle commit(Bundle bundle) {
+    var json = hapi.getBean(FhirContext.class).newJsonParser();
+    String text = json.encodeResourceToString(bundle.setType(Bundle.BundleType.TRANSACTION));
+    return daos.<Bundle, Object>getSystemDao()
+        .transaction(new SystemRequestDetails(), json.parseResource(Bundle.class, text));
+  }
+
+  private static void put(Resource resource) {
+    daos.getResourceDao(resource).update(resource, new SystemRequestDetails());
+  }
+
+  private static void assertRefused(int status, ThrowingCallable write) {
+    assertThatThrownBy(write)
+        .isInstanceOfSatisfying(
+            BaseServerResponseException.class,
+            refusal ->
+                assertThat(refusal.getStatusCode()).as(refusal.getMessage()).isEqualTo(status));
+  }
+
+  private GrantState state() {
+    return await(cluster.client().lookUp(Targets.grant(patient, APP, "patient/Observation.read")));
+  }
+
+  private List<String> liveApps() {
+    return await(cluster.client().grantsOf(Targets.patient(patient))).stream()
+        .filter(ListedGrant::live)
+        .map(grant -> grant.target().app())
+        .toList();
+  }
+}

@@ -1,0 +1,117 @@
+package io.fenceline.fhir;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.fenceline.client.FencelineClient;
+import java.time.Clock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Consents, and Bundles of them, that are all read before any is applied. It serves the {@code
+ * fenceline consent} command.
+ */
+public final class ConsentBatch {
+  /** The address of a Consent, or of one of its versions, on any server. */
+  private static final Pattern ADDRESS =
+      Pattern.compile("(?:[^?]*/)?Consent/(%s)(?:/_history/(%<s))?".formatted(References.ID));
+
+  private static final Pattern ETAG = Pattern.compile("(?:W/)?\"(.*)\"");
+
+  private final ConsentReader reader;
+  private final Outcome outcome;
+  private final List<Given> versions = new ArrayList<>();
+
+  /** Dates without a time are taken to be in the clock's zone. */
+  public ConsentBatch(Clock clock, Outcome outcome) {
+    this.reader = new ConsentReader(clock);
+    this.outcome = outcome;
+  }
+
+  /** Reads a Consent or a Bundle, and reports whatever in it is refused. */
+  public void add(String place, JsonNode resource) {
+    if (!resource.path("resourceType").asText().equals("Bundle")) {
+      take(place, new Element("Consent", resource), ConsentReader.Envelope.NONE);
+      return;
+    }
+    JsonNode entries = resource.path("entry");
+    if (!entries.isArray() && !entries.isMissingNode()) {
+      refuse(place, "Bundle.entry must be a list");
+      return;
+    }
+    for (int i = 0; i < entries.size(); i++) {
+      String entryPlace = place + ", entry " + (i + 1);
+      try {
+        addEntry(entryPlace, new Element("Bundle.entry", entries.get(i)));
+      } catch (UnsupportedConsentException unsupported) {
+        refuse(entryPlace, String.valueOf(unsupported.getMessage()));
+      }
+    }
+  }
+
+  /**
+   * Brings the log in line with all that was added, or only reports what that would change.
+   *
+   * @param mayExtend whether these Consents are newer than any end that a live grant has
+   */
+  public void apply(FencelineClient client, boolean dryRun, boolean mayExtend, Executor threads) {
+    Reconciler.Mode mode = dryRun ? Reconciler.Mode.DRY_RUN : Reconciler.Mode.APPLY;
+    new Reconciler(client, mode, id -> mayExtend, outcome).run(versions, threads);
+  }
+
+  private void addEntry(String place, Element entry) {
+    entry.get("modifierExtension").requireAbsent();
+    Element method = entry.get("request").get("method");
+    method.require(
+        method.text().matches("|GET|POST|PUT|DELETE")
+            || entry.json().at("/resource/status").isTextual(),
+        "must be POST, PUT or DELETE; load the Consent as the server has stored it");
+    ConsentReader.Envelope envelope = envelope(entry);
+    Element resource = new Element("Consent", entry.get("resource").json());
+    String type = resource.get("resourceType").text();
+    if (method.text().equals("DELETE")) {
+      entry
+          .get("request")
+          .get("url")
+          .require(!envelope.id().isEmpty(), "must be Consent/ and an id, to be deleted");
+      versions.add(new Given(place, reader.deletion(envelope)));
+    } else if (type.equals("Bundle")) {
+      add(place, resource.json());
+    } else if (type.equals("Consent")
+        || !entry.get("search").get("mode").text().equals("include")) {
+      take(place, resource, envelope);
+    }
+  }
+
+  /** In a history, a deletion has only this to say which version it is. */
+  private static ConsentReader.Envelope envelope(Element entry) {
+    String id = "";
+    String version = "";
+    for (Element address : List.of(entry.get("fullUrl"), entry.get("request").get("url"))) {
+      Matcher parts = ADDRESS.matcher(address.text());
+      if (parts.matches()) {
+        id = parts.group(1);
+        version = parts.group(2) == null ? version : parts.group(2);
+      }
+    }
+    Element response = entry.get("response");
+    Matcher etag = ETAG.matcher(response.get("etag").text());
+    return new ConsentReader.Envelope(
+        id, etag.matches() ? etag.group(1) : version, response.get("lastModified").instant());
+  }
+
+  private void take(String place, Element resource, ConsentReader.Envelope envelope) {
+    try {
+      versions.add(new Given(place, reader.read(resource, envelope)));
+    } catch (UnsupportedConsentException unsupported) {
+      refuse(place, String.valueOf(unsupported.getMessage()));
+      reader.refused(resource, envelope).ifPresent(rest -> versions.add(new Given(place, rest)));
+    }
+  }
+
+  private void refuse(String place, String why) {
+    outcome.unmet(new Outcome.Unmet(place, Outcome.Kind.REFUSED, null, why));
+  }
+}

@@ -1,0 +1,56 @@
+package io.fenceline.fhir;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the log remembers under one Consent's id. A deletion names no patient, and a corrected
+ * Consent names another, so this is how such a version finds the grants that it ends.
+ *
+ * @param patients the newest version that named each
+ * @param emptied the newest version that says nothing, such as a deletion
+ * @param suspended the newest that is a draft, or was refused
+ */
+record IdRecord(
+    Map<String, Version> patients, @Nullable Version emptied, @Nullable Version suspended) {
+  static final IdRecord EMPTY = new IdRecord(Map.of(), null, null);
+  static final int MAX_PATIENTS = 100;
+
+  boolean hasRoomFor(Consent version) {
+    return version.patient().isEmpty()
+        || patients.size() < MAX_PATIENTS
+        || patients.containsKey(version.patient());
+  }
+
+  IdRecord with(Consent consent) {
+    Version version = consent.version();
+    if (!consent.patient().isEmpty()) {
+      Map<String, Version> named = new TreeMap<>(patients);
+      named.merge(consent.patient(), version, Version::latest);
+      return new IdRecord(named, emptied, suspended);
+    }
+    return consent.provisional()
+        ? new IdRecord(patients, emptied, suspended == null ? version : suspended.latest(version))
+        : new IdRecord(patients, emptied == null ? version : emptied.latest(version), suspended);
+  }
+
+  /** For each patient, the versions that did not name them, as versions that give them nothing. */
+  List<Consent> forEachPatient(String id) {
+    List<Consent> versions = new ArrayList<>();
+    patients.forEach((patient, named) -> {
+      patients.values().stream()
+          .filter(other -> other.followsByMeta(named))
+          .forEach(other -> versions.add(Consent.empty(id, patient, other, false)));
+      if (emptied != null) {
+        versions.add(Consent.empty(id, patient, emptied, false));
+      }
+      if (suspended != null) {
+        versions.add(Consent.empty(id, patient, suspended, true));
+      }
+    });
+    return versions;
+  }
+}

@@ -1,0 +1,44 @@
+package io.fenceline.fhir;
+
+import io.fenceline.client.Accepted;
+import io.fenceline.client.Revocation;
+import io.fenceline.receipt.Target;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/** Hears what some Consents change, or would. Several threads may call it at once. */
+public interface Outcome {
+  /** Why something was not done. */
+  enum Kind {
+    /** It cannot be done as the Consent says. */
+    REFUSED,
+    /** The log turned a grant down, at one of its limits. */
+    FAILED,
+    /** The Consent is applied, but a live grant suggests that it may not do what was meant. */
+    DOUBTFUL,
+    /** A later version gives a withdrawn grant again, with a date from before the withdrawal. */
+    REVIVED
+  }
+
+  /**
+   * Something that needs a person's attention.
+   *
+   * @param grant the permit that is not granted, if it is about one
+   * @param why quotes no identifier
+   */
+  record Unmet(String place, Kind kind, @Nullable Target grant, String why) {}
+
+  /** A grant is made, or its end moves later. */
+  default void granted() {}
+
+  /** A live grant's end moves earlier. */
+  default void shortened(Target grant, @Nullable Instant ends) {}
+
+  /** A grant, or all of a patient's to one app or to any, is revoked. */
+  default void revoked(Target target, int liveGrants) {}
+
+  /** The log has accepted some of those revokes. */
+  default void accepted(Revocation<Accepted> revocation) {}
+
+  default void unmet(Unmet unmet) {}
+}

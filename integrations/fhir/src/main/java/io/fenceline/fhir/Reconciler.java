@@ -1,0 +1,325 @@
+package io.fenceline.fhir;
+
+import static io.fenceline.client.FencelineClient.await;
+
+import io.fenceline.client.Accepted;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.FencelineException;
+import io.fenceline.client.Grant;
+import io.fenceline.client.GrantState;
+import io.fenceline.client.Problem;
+import io.fenceline.client.Revocation;
+import io.fenceline.fhir.Outcome.Unmet;
+import io.fenceline.fhir.RecordStore.Stored;
+import io.fenceline.fhir.RecordStore.Update;
+import io.fenceline.receipt.Target;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run that adds versions of Consents to the log's records, and makes the grants follow.
+ *
+ * <p>For each patient it reads the record, makes a {@link Plan}, writes the record if nobody else
+ * has meanwhile, and only then revokes and grants. If the record has changed again by then, it
+ * starts over. So runs may overlap, fail and be repeated in any order.
+ */
+final class Reconciler {
+  /** Whether the Consent with an id is known to be newer than any end that its grants have. */
+  interface MayExtend {
+    boolean test(String id);
+  }
+
+  enum Mode {
+    /** Changes nothing. */
+    DRY_RUN,
+    /** For versions that may yet be rolled back: takes away what they do, and gives nothing. */
+    WITHDRAW,
+    APPLY
+  }
+
+  /** A node serves 16 batches at once, and holds up lookups while over 8 of revokes are waiting. */
+  private static final int THREADS = 8;
+
+  private static final int TARGETS_AT_ONCE = 2_000;
+  private static final int MAX_ATTEMPTS = 100;
+
+  /**
+   * One attempt for one patient.
+   *
+   * @param update null if the record stays as it is
+   */
+  private record Step(Stored<PatientRecord> stored, Plan plan, @Nullable Update update) {
+    boolean isTooLarge() {
+      return update != null && !update.fits();
+    }
+  }
+
+  private final FencelineClient client;
+  private final Mode mode;
+  private final MayExtend mayExtend;
+  private final Outcome outcome;
+  private final RecordStore<IdRecord> ids;
+  private final RecordStore<PatientRecord> patients;
+
+  Reconciler(FencelineClient client, Mode mode, MayExtend mayExtend, Outcome outcome) {
+    this.client = client;
+    this.mode = mode;
+    this.mayExtend = mayExtend;
+    this.outcome = outcome;
+    ids = new RecordStore<>(client, "Consent/", IdRecord.class, IdRecord.EMPTY);
+    patients = new RecordStore<>(client, "Patient/", PatientRecord.class, PatientRecord.EMPTY);
+  }
+
+  /** Returns once the log has accepted every change. */
+  void run(List<Given> versions, Executor threads) {
+    Queue<Given> named = new ConcurrentLinkedQueue<>();
+    Map<String, List<Given>> byId = group(versions, Consent::id);
+    for (Given given : byId.getOrDefault("", List.of())) {
+      given.consent().identified().forEach(part -> named.add(new Given(given.place(), part)));
+    }
+    byId.remove("");
+    untilDone(byId.keySet(), threads, some -> findPatients(some, byId, named));
+    Map<String, List<Given>> byPatient = group(named, Consent::patient);
+    untilDone(byPatient.keySet(), threads, some -> reconcile(some, byPatient));
+  }
+
+  /** Adds the versions to {@code named} under every patient that they bear on. */
+  private Set<String> findPatients(
+      List<String> some, Map<String, List<Given>> byId, Queue<Given> named) {
+    List<Update> updates = new ArrayList<>();
+    Map<String, List<Given>> found = new LinkedHashMap<>();
+    for (Stored<IdRecord> stored : ids.read(some)) {
+      List<Given> versions = new ArrayList<>();
+      IdRecord next = stored.value();
+      String place = "";
+      for (Given given : Objects.requireNonNull(byId.get(stored.name()))) {
+        place = given.place();
+        if (next.hasRoomFor(given.consent())) {
+          next = next.with(given.consent());
+          versions.add(given);
+        } else {
+          String why = "Consent.id has been used for over " + IdRecord.MAX_PATIENTS + " patients";
+          outcome.unmet(new Unmet(place, Outcome.Kind.REFUSED, null, why));
+          versions.add(new Given(place, given.consent().asProvisional()));
+        }
+      }
+      versions.removeIf(given -> given.consent().patient().isEmpty());
+      for (Consent implied : next.forEachPatient(stored.name())) {
+        versions.add(new Given(place, implied));
+      }
+      found.put(stored.name(), versions);
+      if (mode == Mode.APPLY && !next.equals(stored.value())) {
+        updates.add(RecordStore.update(stored, next));
+      }
+    }
+    Set<String> again = ids.write(updates);
+    found.keySet().removeAll(again);
+    found.values().forEach(named::addAll);
+    return again;
+  }
+
+  /** Returns the patients who need another attempt. */
+  private Set<String> reconcile(List<String> some, Map<String, List<Given>> byPatient) {
+    List<Step> steps = plan(patients.read(some), byPatient);
+    if (mode == Mode.DRY_RUN) {
+      steps.forEach(this::preview);
+      return Set.of();
+    }
+    Set<String> again =
+        patients.write(
+            steps.stream()
+                .map(Step::update)
+                .filter(Objects::nonNull)
+                .filter(Update::fits)
+                .toList());
+    steps.removeIf(step -> again.contains(step.stored.name()));
+    steps.forEach(step -> step.plan.unmet.forEach(outcome::unmet));
+    // What is not on record must not be taken for a Consent's own revoke, and undone.
+    revoke(steps.stream().filter(Step::isTooLarge).toList(), null);
+    steps.removeIf(Step::isTooLarge);
+    revoke(steps, RevokeHistory.CASE);
+    again.addAll(grant(steps));
+    again.addAll(changedMeanwhile(steps));
+    return again;
+  }
+
+  private List<Step> plan(List<Stored<PatientRecord>> records, Map<String, List<Given>> byPatient) {
+    Instant now = Instant.now();
+    Map<Stored<PatientRecord>, Plan.Change> changes = new LinkedHashMap<>();
+    List<Target> targets = new ArrayList<>();
+    for (Stored<PatientRecord> stored : records) {
+      List<Given> given = Objects.requireNonNull(byPatient.get(stored.name()));
+      PatientRecord before = stored.restored() ? stored.value().afterRestore(now) : stored.value();
+      PatientRecord after =
+          before.with(given.stream().map(Given::consent).toList(), mayExtend, now);
+      changes.put(stored, new Plan.Change(stored.name(), before, after, given));
+      after.claims().forEach(claim -> targets.add(claim.target()));
+    }
+    Map<Target, GrantState> states = lookUp(targets);
+    List<Step> steps = new ArrayList<>();
+    changes.forEach((stored, change) ->
+        steps.add(step(stored, change, new Plan(client, change, states, mayExtend, now), now)));
+    return steps;
+  }
+
+  private Step step(Stored<PatientRecord> stored, Plan.Change change, Plan plan, Instant now) {
+    PatientRecord kept = change.after();
+    if (mode == Mode.WITHDRAW) {
+      var versions = change.given().stream().map(given -> given.consent().asProvisional());
+      kept = change.before().with(versions.toList(), mayExtend, now);
+      plan.grants.clear();
+    }
+    PatientRecord next =
+        new PatientRecord(kept.consents(), kept.provisional(), List.copyOf(plan.claims.values()));
+    boolean same = next.equals(stored.value()) && !stored.restored();
+    Step step = new Step(stored, plan, same ? null : RecordStore.update(stored, next));
+    if (step.isTooLarge()) {
+      plan.grants.clear();
+      String why = "the patient has more Consents than the log can record, so nothing is granted";
+      Outcome.Kind kind = plan.revokes.isEmpty() ? Outcome.Kind.REFUSED : Outcome.Kind.DOUBTFUL;
+      plan.unmet.add(new Unmet(change.given().get(0).place(), kind, null, why));
+    }
+    return step;
+  }
+
+  private void preview(Step step) {
+    step.plan.unmet.forEach(outcome::unmet);
+    step.plan.revokes.forEach(outcome::revoked);
+    step.plan.earlierEnds.forEach(grant -> outcome.shortened(grant.target(), grant.ends()));
+    step.plan.grants.forEach(grant -> outcome.granted());
+  }
+
+  private void revoke(List<Step> steps, @Nullable String caseReference) {
+    List<Target> targets =
+        steps.stream().flatMap(step -> step.plan.revokes.keySet().stream()).toList();
+    for (List<Target> batch : partition(targets, TARGETS_AT_ONCE)) {
+      Revocation<Accepted> revocation =
+          client.revokeBatch(batch, UUID.randomUUID().toString(), caseReference);
+      await(revocation.accepted());
+      outcome.accepted(revocation);
+    }
+    steps.forEach(step -> step.plan.revokes.forEach(outcome::revoked));
+  }
+
+  /** Returns the patients who had a grant revoked since their plan was made. */
+  private Set<String> grant(List<Step> steps) {
+    record Request(Plan plan, Grant grant, boolean shortens) {}
+    List<Request> requests = new ArrayList<>();
+    for (Step step : steps) {
+      step.plan.earlierEnds.forEach(grant -> requests.add(new Request(step.plan, grant, true)));
+      step.plan.grants.forEach(grant -> requests.add(new Request(step.plan, grant, false)));
+    }
+    Set<String> again = new HashSet<>();
+    for (List<Request> batch : partition(requests, TARGETS_AT_ONCE)) {
+      var answers = batch.stream().map(one -> client.grantState(one.grant)).toList().iterator();
+      for (Request request : batch) {
+        Target target = request.grant.target();
+        try {
+          if (!Objects.equals(await(answers.next()).ends(), request.grant.ends())) {
+            again.add(target.patient());
+          } else if (request.shortens) {
+            outcome.shortened(target, request.grant.ends());
+          } else {
+            outcome.granted();
+          }
+        } catch (FencelineException failure) {
+          if (failure.problem().is(Problem.Kind.EPOCH_MISMATCH)) {
+            again.add(target.patient());
+          } else if (failure.problem().is(Problem.Kind.INVALID)) {
+            String why = "the grant failed: " + failure.getMessage();
+            outcome.unmet(new Unmet(request.plan.placeOf(target), Outcome.Kind.FAILED, null, why));
+          } else {
+            throw failure;
+          }
+        }
+      }
+    }
+    return again;
+  }
+
+  /** Another run may have planned on the grants as they were before these steps changed them. */
+  private List<String> changedMeanwhile(List<Step> steps) {
+    Map<String, Long> expected = new LinkedHashMap<>();
+    for (Step step : steps) {
+      Plan plan = step.plan;
+      if (!plan.revokes.isEmpty() || !plan.grants.isEmpty() || !plan.earlierEnds.isEmpty()) {
+        expected.put(step.stored.name(), step.stored.revision() + (step.update == null ? 0 : 1));
+      }
+    }
+    return expected.isEmpty()
+        ? List.of()
+        : patients.read(List.copyOf(expected.keySet())).stream()
+            .filter(now -> !Objects.equals(now.revision(), expected.get(now.name())))
+            .map(Stored::name)
+            .toList();
+  }
+
+  private Map<Target, GrantState> lookUp(List<Target> grants) {
+    Map<Target, GrantState> states = new HashMap<>();
+    for (List<Target> batch : partition(grants, TARGETS_AT_ONCE)) {
+      var found = await(client.lookUpBatch(batch)).iterator();
+      batch.forEach(grant -> states.put(grant, found.next()));
+    }
+    return states;
+  }
+
+  /** Works through the names in batches. An attempt returns those that must be tried again. */
+  private static void untilDone(
+      Collection<String> names, Executor threads, Function<List<String>, Set<String>> attempt) {
+    Queue<List<String>> batches =
+        new ConcurrentLinkedQueue<>(partition(List.copyOf(names), RecordStore.AT_ONCE));
+    Runnable work =
+        () -> {
+          try {
+            for (List<String> some; (some = batches.poll()) != null; ) {
+              for (int tries = 0; !some.isEmpty(); tries++) {
+                if (tries == MAX_ATTEMPTS) {
+                  throw Problem.Kind.UNAVAILABLE.because("others keep changing the same Consents");
+                }
+                some = List.copyOf(attempt.apply(some));
+              }
+            }
+          } finally {
+            batches.clear();
+          }
+        };
+    await(
+        CompletableFuture.allOf(
+            Stream.generate(() -> CompletableFuture.runAsync(work, threads))
+                .limit(THREADS)
+                .toArray(CompletableFuture[]::new)));
+  }
+
+  private static Map<String, List<Given>> group(
+      Collection<Given> versions, Function<Consent, String> key) {
+    Map<String, List<Given>> groups = new LinkedHashMap<>();
+    for (Given given : versions) {
+      groups.computeIfAbsent(key.apply(given.consent()), absent -> new ArrayList<>()).add(given);
+    }
+    groups.values().forEach(group -> group.sort(Given.OLDEST_FIRST));
+    return groups;
+  }
+
+  private static <T> List<List<T>> partition(List<T> items, int size) {
+    return IntStream.iterate(0, from -> from < items.size(), from -> from + size)
+        .mapToObj(from -> items.subList(from, Math.min(from + size, items.size())))
+        .toList();
+  }
+}

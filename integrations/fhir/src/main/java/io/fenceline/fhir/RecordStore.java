@@ -1,0 +1,114 @@
+package io.fenceline.fhir;
+
+import static io.fenceline.client.FencelineClient.await;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import io.fenceline.client.ConsentRecord;
+import io.fenceline.client.FencelineClient;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
+
+/**
+ * One kind of record in the log. A value is the format's version, a colon, and the record's JSON,
+ * deflated and in Base64.
+ *
+ * @param prefix of this kind's keys
+ * @param empty stands for one that was never written
+ */
+record RecordStore<T>(FencelineClient client, String prefix, Class<T> type, T empty) {
+  /** The log's limits on one call, and on one value. */
+  static final int AT_ONCE = 50;
+
+  private static final int MAX_BYTES = 64_000;
+  private static final String FORMAT = "1:";
+  private static final ObjectMapper JSON =
+      new ObjectMapper()
+          .registerModule(
+              new SimpleModule()
+                  .addSerializer(Instant.class, ToStringSerializer.instance)
+                  .addDeserializer(Instant.class, new InstantReader()));
+
+  record Stored<T>(String name, long revision, T value, boolean restored) {}
+
+  /** A new value for a record, as long as that is still at this revision. */
+  record Update(String name, long revision, String encoded) {
+    boolean fits() {
+      return encoded.length() <= MAX_BYTES;
+    }
+  }
+
+  List<Stored<T>> read(List<String> names) {
+    return await(client.readConsentRecords(names.stream().map(prefix::concat).toList())).stream()
+        .map(row ->
+            new Stored<>(
+                row.key().substring(prefix.length()),
+                row.revision(),
+                row.value().isEmpty() ? empty : decode(row.value(), type),
+                row.restored()))
+        .toList();
+  }
+
+  static Update update(Stored<?> stored, Object value) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (var deflated = new DeflaterOutputStream(bytes)) {
+      deflated.write(JSON.writeValueAsBytes(value));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    String encoded = FORMAT + Base64.getEncoder().encodeToString(bytes.toByteArray());
+    return new Update(stored.name, stored.revision, encoded);
+  }
+
+  /** Returns the names of those that were not written, since someone else had changed them. */
+  Set<String> write(List<Update> updates) {
+    Set<String> lost = new HashSet<>();
+    if (updates.isEmpty()) {
+      return lost;
+    }
+    List<ConsentRecord> rows =
+        updates.stream()
+            .map(one -> new ConsentRecord(prefix + one.name, one.revision, one.encoded, false))
+            .toList();
+    List<Boolean> written = await(client.writeConsentRecords(rows));
+    for (int i = 0; i < updates.size(); i++) {
+      if (!written.get(i)) {
+        lost.add(updates.get(i).name);
+      }
+    }
+    return lost;
+  }
+
+  static <T> T decode(String value, Class<T> type) {
+    if (!value.startsWith(FORMAT)) {
+      throw new IllegalStateException("a later release has written a Consent's record; upgrade");
+    }
+    byte[] bytes = Base64.getDecoder().decode(value.substring(FORMAT.length()));
+    try (var inflated = new InflaterInputStream(new ByteArrayInputStream(bytes))) {
+      return JSON.readValue(inflated, type);
+    } catch (IOException e) {
+      throw new UncheckedIOException("a Consent's record in the log is damaged", e);
+    }
+  }
+
+  private static final class InstantReader extends JsonDeserializer<Instant> {
+    @Override
+    public Instant deserialize(JsonParser parser, DeserializationContext context)
+        throws IOException {
+      return Instant.parse(parser.getText());
+    }
+  }
+}

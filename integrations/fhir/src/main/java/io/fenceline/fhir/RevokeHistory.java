@@ -1,0 +1,57 @@
+package io.fenceline.fhir;
+
+import static io.fenceline.client.FencelineClient.await;
+
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Search;
+import io.fenceline.fhir.PatientRecord.Claim;
+import io.fenceline.receipt.Moment;
+import io.fenceline.receipt.Receipt;
+import io.fenceline.receipt.Target;
+import java.time.Instant;
+import java.util.function.Predicate;
+
+/** Asks the receipts whether a grant has been revoked since some time, and by whose decision. */
+record RevokeHistory(FencelineClient client) {
+  /** The case under which Consents' revokes are filed, which tells them from all others. */
+  static final String CASE = "(FHIR Consent)";
+
+  private static final String END_DATE = "(end date)";
+
+  boolean wasRevokedSince(Target grant, Instant from) {
+    return any(grant, from, receipt -> true);
+  }
+
+  /** Leaves out the revokes that Consents asked for, and the ends that they set. */
+  boolean wasRevokedByOthersSince(Claim claim, Instant from) {
+    return any(
+        claim.target(),
+        from,
+        receipt -> !CASE.equals(receipt.caseReference()) && !isEndOf(claim, receipt));
+  }
+
+  static boolean covers(Target wide, Target narrow) {
+    return (wide.patient().isEmpty() || wide.patient().equals(narrow.patient()))
+        && (wide.app().isEmpty() || wide.app().equals(narrow.app()))
+        && (wide.scope().isEmpty() || wide.scope().equals(narrow.scope()));
+  }
+
+  private static boolean isEndOf(Claim claim, Receipt receipt) {
+    Moment due = receipt.requested();
+    return receipt.requester().equals(END_DATE)
+        && claim.ends().stream()
+            .anyMatch(end -> !end.isBefore(due.earliest()) && !end.isAfter(due.latest()));
+  }
+
+  private boolean any(Target grant, Instant from, Predicate<Receipt> counts) {
+    Instant since = from.isAfter(Instant.EPOCH) ? from : null;
+    for (Long after = 0L; after != null; ) {
+      Search.Page page = await(client.search(new Search(grant, since, null, after, 100)));
+      if (page.receipts().stream().filter(one -> covers(one.target(), grant)).anyMatch(counts)) {
+        return true;
+      }
+      after = page.next();
+    }
+    return false;
+  }
+}

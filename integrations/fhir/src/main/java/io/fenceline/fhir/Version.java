@@ -1,0 +1,56 @@
+package io.fenceline.fhir;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What tells two versions of one Consent apart in time. Of two versions, neither may be the later.
+ *
+ * @param number its {@code meta.versionId} if that is a number, or else 0
+ * @param updated its {@code meta.lastUpdated}
+ * @param dated its {@code dateTime}, which counts only if {@code meta} says nothing
+ */
+record Version(long number, @Nullable Instant updated, Span dated) {
+  static final Version UNKNOWN = new Version(0, null, Span.ALWAYS);
+
+  /** A total order in which a version comes after those that it follows, where that can be. */
+  static final Comparator<Version> ORDER =
+      Comparator.comparingLong(Version::number)
+          .thenComparing(Version::updated, Comparator.nullsFirst(Comparator.naturalOrder()))
+          .thenComparing(version -> version.dated.first());
+
+  /** A server may stamp a write when its transaction begins, and so before an earlier version. */
+  private static final Duration STAMP_SLACK = Duration.ofMinutes(1);
+
+  boolean follows(Version other) {
+    return isComparableByMeta(other)
+        ? followsByMeta(other)
+        : dated.first().isAfter(other.dated.last());
+  }
+
+  /** A higher number with a much earlier time shows that the numbers have started again. */
+  boolean followsByMeta(Version other) {
+    if (updated == null || other.updated == null) {
+      return other.number > 0 && number > other.number;
+    }
+    return (number > 0 && other.number > 0)
+        ? number > other.number && updated.plus(STAMP_SLACK).isAfter(other.updated)
+        : updated.isAfter(other.updated);
+  }
+
+  /** The later of the two, or else one that only what follows both will follow. */
+  Version latest(Version other) {
+    if (follows(other) || other.follows(this)) {
+      return follows(other) ? this : other;
+    }
+    boolean mine = other.updated == null || (updated != null && updated.isAfter(other.updated));
+    return new Version(
+        Math.max(number, other.number), mine ? updated : other.updated, dated.hull(other.dated));
+  }
+
+  private boolean isComparableByMeta(Version other) {
+    return (number > 0 && other.number > 0) || (updated != null && other.updated != null);
+  }
+}

@@ -1,0 +1,128 @@
+package io.fenceline.fhir;
+
+import ca.uhn.fhir.rest.server.exceptions.UnclassifiedServerFailureException;
+import ca.uhn.fhir.rest.server.exceptions.UnprocessableEntityException;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.FencelineException;
+import io.fenceline.fhir.ConsentReader.Envelope;
+import io.fenceline.fhir.Reconciler.Mode;
+import io.fenceline.receipt.Target;
+import java.time.Clock;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Writes of Consents that a server stores together, and the answers that its caller gets. */
+final class WriteSet {
+  private static final String REPLACED = "(the stored version)";
+
+  private record Asked(String id, @Nullable Target grant) {}
+
+  private final FencelineClient client;
+  private final ConsentReader reader = new ConsentReader(Clock.systemDefaultZone());
+  private final List<Given> versions = new ArrayList<>();
+  private final Set<String> withNewPermits = new HashSet<>();
+
+  /** A grant that was revoked by other means does not stand in the way of other changes. */
+  private final Set<Asked> askedBefore = new HashSet<>();
+
+  /**
+   * Reads the writes.
+   *
+   * @param numbered whether the server has given them their version numbers
+   * @throws UnprocessableEntityException if one is active, and cannot be represented
+   */
+  WriteSet(FencelineClient client, Collection<Write> writes, boolean numbered) {
+    this.client = client;
+    Instant now = Instant.now();
+    for (Write write : writes) {
+      Envelope envelope = write.envelope(numbered, now);
+      Consent next = write.deletes ? reader.deletion(envelope) : incoming(write, envelope);
+      // The record may lack the stored version, if that was written before it was kept.
+      replaced(write).ifPresent(earlier -> compare(earlier, next));
+      versions.add(new Given(next.id(), next));
+    }
+  }
+
+  /** Refuses the writes, or else has the log accept all that they take away. */
+  void withdraw() {
+    run(Mode.DRY_RUN, this::refuse);
+    run(Mode.WITHDRAW, unmet -> {});
+  }
+
+  /** Records the writes, which have been stored, and grants what they give. */
+  void apply() {
+    run(
+        Mode.APPLY,
+        unmet -> {
+          if (unmet.kind() == Outcome.Kind.FAILED) {
+            throw unavailable(unmet.why());
+          }
+        });
+  }
+
+  private Consent incoming(Write write, Envelope envelope) {
+    Element json = new Element("Consent", write.written());
+    try {
+      return reader.read(json, envelope);
+    } catch (UnsupportedConsentException unsupported) {
+      if (ConsentReader.isOver(json)) {
+        return reader.deletion(envelope);
+      }
+      throw new UnprocessableEntityException(unsupported.getMessage());
+    }
+  }
+
+  private Optional<Consent> replaced(Write write) {
+    try {
+      return Optional.ofNullable(write.stored)
+          .map(json -> reader.read(new Element("Consent", json), Envelope.NONE));
+    } catch (UnsupportedConsentException gaveNothing) {
+      return Optional.empty();
+    }
+  }
+
+  private void compare(Consent earlier, Consent next) {
+    versions.add(new Given(REPLACED, earlier));
+    if (!earlier.permits().equals(next.permits())) {
+      withNewPermits.add(next.id());
+    }
+    if (earlier.version().dated().equals(next.version().dated())) {
+      earlier.permits().forEach(permit -> askedBefore.add(new Asked(next.id(), permit.target())));
+    }
+  }
+
+  private void refuse(Outcome.Unmet unmet) {
+    if (unmet.kind() != Outcome.Kind.DOUBTFUL
+        && !unmet.place().equals(REPLACED)
+        && !askedBefore.contains(new Asked(unmet.place(), unmet.grant()))) {
+      throw new UnprocessableEntityException(unmet.why());
+    }
+  }
+
+  private void run(Mode mode, Consumer<Outcome.Unmet> onUnmet) {
+    Outcome outcome =
+        new Outcome() {
+          @Override
+          public void unmet(Unmet unmet) {
+            onUnmet.accept(unmet);
+          }
+        };
+    try {
+      new Reconciler(client, mode, withNewPermits::contains, outcome).run(versions, Runnable::run);
+    } catch (FencelineException failure) {
+      throw unavailable(failure.getMessage());
+    }
+  }
+
+  private static RuntimeException unavailable(@Nullable String why) {
+    return new UnclassifiedServerFailureException(
+        503, "Fenceline did not take the change; send the Consent again: " + why);
+  }
+}

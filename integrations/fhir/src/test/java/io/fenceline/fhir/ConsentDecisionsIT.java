@@ -1,0 +1,202 @@
+package io.fenceline.fhir;
+
+import static io.fenceline.client.FencelineClient.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Grant;
+import io.fenceline.client.GrantState;
+import io.fenceline.client.Targets;
+import io.fenceline.receipt.Target;
+import io.fenceline.testkit.TestCluster;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.UUID;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Consents against decisions that were made by other means, and versions that cannot be ordered.
+ */
+class ConsentDecisionsIT {
+  private static final String DENY = "/provision={'type':'deny'}";
+  private static final String INACTIVE = "/status='inactive'";
+  private static final String V1 = "/meta={'versionId':'1','lastUpdated':'2026-03-01T09:00:01Z'}";
+  private static final String V2 = "/meta={'versionId':'2','lastUpdated':'2026-04-01T09:00:00Z'}";
+
+  private static TestCluster cluster;
+  private static FencelineClient client;
+
+  private final String patient = "p" + UUID.randomUUID();
+  private final Target diary = Targets.grant(patient, "diary", "patient/Observation.read");
+
+  @BeforeAll
+  static void start(@TempDir Path directory) throws Exception {
+    cluster = new TestCluster(directory, 1);
+    client = cluster.client();
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    cluster.close();
+  }
+
+  @Test
+  void aConsentThatRanOutLongAgoLeavesThePresentGrantAndItsTicket() {
+    JsonNode old = consent("old", "/provision/period/end='2020'", "/dateTime='2019'");
+    await(client.grant(new Grant(diary, 0)));
+    assertThat(load(old).notes).singleElement().asString().contains("live from another source");
+    load(consent("new"));
+    GrantState present = state();
+    assertThat(load(old, consent("older", INACTIVE)).notes).isEmpty();
+    assertThat(state()).isEqualTo(present).extracting(GrantState::epoch).isEqualTo(0);
+  }
+
+  @Test
+  void aConsentThatWasCutShortEndsAGrantFromBeforeItsRecord() {
+    await(client.grant(new Grant(diary, 0)));
+    load(consent("a", V2, "/provision/period/end='2026-03-15'"));
+    assertThat(live()).isEmpty();
+  }
+
+  @Test
+  void aNewDateAloneUndoesNoRevoke() throws InterruptedException {
+    load(consent("bare"), consent("stamped", V1));
+    client.revoke(Targets.patient(patient)).await();
+    Thread.sleep(500);
+    String now = "/dateTime='" + Instant.now() + "'";
+    for (JsonNode copy :
+        List.of(consent("bare", now), consent("stamped", V1, now), consent("unseen", V1, now))) {
+      assertThat(load(copy).notes).singleElement().asString().contains("last revoke");
+      assertThat(live()).isEmpty();
+    }
+    load(consent("stamped", now, "/meta={'versionId':'2'}"));
+    assertThat(live()).containsExactly(diary);
+  }
+
+  @Test
+  void aPermitFromTheFutureBeatsNoDenialAndCanBeCorrected() {
+    assertThat(load(consent("no", DENY), consent("yes", "/dateTime='2062'")).notes)
+        .singleElement()
+        .asString()
+        .contains("Consent.dateTime", "future");
+    assertThat(live()).isEmpty();
+    load(consent("yes", "/dateTime='2026-06'"));
+    assertThat(live()).containsExactly(diary);
+  }
+
+  @Test
+  void aDenialOrAWithdrawalEndsNoGrantThatWasMadeAfterIt() {
+    JsonNode[] both = {consent("no", DENY), consent("gone", INACTIVE)};
+    await(client.grant(new Grant(diary, 0)));
+    assertThat(load(both).revokes).containsValues(1);
+    await(client.grant(new Grant(diary, state().epoch())));
+    assertThat(load(both).notes).singleElement().asString().contains("made later");
+    load(consent("unseen", DENY, V2), consent("unseen2", INACTIVE, V2));
+    assertThat(live()).containsExactly(diary);
+  }
+
+  @Test
+  void denyingEveryoneButOneAppEndsAllElseWhateverItsOrigin() {
+    Target kept = Targets.grant(patient, "diary", "patient/Observation.rs");
+    for (Target grant :
+        List.of(
+            kept, Targets.grant(patient, "coach", "labs"), Targets.grant(patient, "diary", "x"))) {
+      await(client.grant(new Grant(grant, 0)));
+    }
+    ObjectNode consent = consent("a");
+    JsonNode permit = consent.get("provision");
+    consent.putObject("provision").put("type", "deny").putArray("provision").add(permit);
+    assertThat(load(consent).notes).isEmpty();
+    assertThat(live()).containsExactlyInAnyOrder(diary, kept);
+  }
+
+  @Test
+  void aDenialReachesAnAppUnderEachOfItsNamesOrSaysThatItMayNot() {
+    for (String app : List.of("Organization/d", "Organization/d/_history/1", "diary", "coach")) {
+      await(client.grant(Grant.of(patient, app, "labs")));
+    }
+    String actor = "/provision/actor/0/reference=";
+    String both =
+        actor + "{'reference':'Organization/d/_history/3','identifier':{'value':'diary'}}";
+    String deny = "/provision/type='deny'";
+    assertThat(load(consent("a", deny, "/provision/period", "/provision/class", both)).notes)
+        .isEmpty();
+    assertThat(live()).map(Target::app).containsExactly("coach");
+    JsonNode missing =
+        consent("b", deny, "/provision/period", actor + "{'reference':'Device/coach'}");
+    for (int run = 0; run < 2; run++) {
+      assertThat(load(missing).notes).singleElement().asString().contains("ends nothing");
+    }
+    await(client.grant(Grant.of("Patient/" + patient, "coach", "labs")));
+    assertThat(load(consent("c", DENY)).notes).singleElement().asString().contains("Patient/");
+  }
+
+  @Test
+  void versionsThatCannotBeOrderedGiveOnlyWhatBothGive() {
+    assertThat(load(consent("a", INACTIVE), consent("a")).notes)
+        .singleElement()
+        .asString()
+        .contains("meta.versionId");
+    assertThat(live()).isEmpty();
+    load(consent("b", V2));
+    ObjectNode bundle = JsonNodeFactory.instance.objectNode().put("resourceType", "Bundle");
+    ObjectNode request = bundle.putArray("entry").addObject().putObject("request");
+    request.put("method", "DELETE").put("url", "Consent?patient=" + patient);
+    assertThat(load(bundle).notes).singleElement().asString().contains("entry.request.url");
+    request.put("method", "PATCH").put("url", "Consent/b" + patient);
+    assertThat(load(bundle).notes).singleElement().asString().contains("entry.request.method");
+    assertThat(live()).containsExactly(diary);
+    request.put("method", "DELETE");
+    load(bundle);
+    assertThat(live()).isEmpty();
+  }
+
+  @Test
+  void aSummaryOrAMistypedCopyEndsNothing() {
+    load(consent("a", V1));
+    String subsetted = "/meta/tag=[{'code':'SUBSETTED'}]";
+    assertThat(load(consent("a", V2, subsetted), consent("a", V1, "/provision/clas=[]")).notes)
+        .hasSize(2);
+    assertThat(state().epoch()).isZero();
+  }
+
+  @Test
+  void aRenewalAfterTheEndGrantsAgainUnlessSomeoneElseSetThatEnd() {
+    load(consent("a", V1, "/provision/period/end='" + Instant.now().plusSeconds(2) + "'"));
+    Awaitility.await().until(() -> state().epoch() == 1);
+    assertThat(load(consent("a", V2)).notes).isEmpty();
+    assertThat(live()).containsExactly(diary);
+
+    await(client.grant(new Grant(diary, 1).until(Instant.now().plusSeconds(2))));
+    assertThat(load(consent("a", V2)).notes).isNotEmpty();
+    Awaitility.await().until(() -> state().epoch() == 2);
+    assertThat(load(consent("a", V2)).notes).singleElement().asString().contains("last revoke");
+    assertThat(live()).isEmpty();
+  }
+
+  private ObjectNode consent(String id, String... changes) {
+    ObjectNode consent = Samples.consent(changes).put("id", id + patient);
+    consent.putObject("patient").put("reference", "Patient/" + patient);
+    return consent;
+  }
+
+  private static Load load(JsonNode... resources) {
+    return Load.of(client, false, resources);
+  }
+
+  private List<Target> live() {
+    return List.copyOf(Load.live(client, List.of(patient)).keySet());
+  }
+
+  private GrantState state() {
+    return await(client.lookUp(diary));
+  }
+}

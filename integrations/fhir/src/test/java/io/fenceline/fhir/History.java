@@ -1,0 +1,183 @@
+package io.fenceline.fhir;
+
+import static java.util.Comparator.comparingInt;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.fenceline.receipt.Target;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.BinaryOperator;
+
+/** Generated versions of Consents, and a model of the grants that they give. */
+final class History {
+  static final List<String> APPS = List.of("Organization/diary", "Organization/coach");
+  static final Instant NEVER = Instant.MAX;
+
+  private static final List<String> TYPES = List.of("Observation", "Condition", "*");
+  private static final List<Instant> ENDS =
+      List.of(NEVER, NEVER, year(2040), year(2050), year(2020));
+  private static final ObjectNode SAMPLE = Samples.consent();
+
+  enum Kind {
+    PERMIT,
+    DENY,
+    DENY_ALL,
+    DENY_ALL_BUT,
+    INACTIVE,
+    DELETED,
+    DRAFT,
+    UNSUPPORTED
+  }
+
+  /**
+   * One version.
+   *
+   * @param day its dateTime, as a day of January 2026
+   * @param meta 0 if it has a number, 1 a time, and 2 both
+   */
+  record Entry(
+      String id,
+      int number,
+      int meta,
+      String patient,
+      Kind kind,
+      int day,
+      String app,
+      String type,
+      Instant ends) {
+    Target grant() {
+      return new Target(patient, app, "patient/" + type + ".read");
+    }
+
+    boolean permits() {
+      return (kind == Kind.PERMIT || kind == Kind.DENY_ALL_BUT) && ends.isAfter(Instant.now());
+    }
+
+    boolean denies(Entry permit) {
+      boolean same = app.equals(permit.app);
+      boolean within = same && (type.equals("*") || type.equals(permit.type));
+      return patient.equals(permit.patient)
+          && day >= permit.day
+          && switch (kind) {
+            case DENY -> within || (same && permit.type.equals("*"));
+            case DENY_ALL -> true;
+            case DENY_ALL_BUT -> !(within && permits());
+            default -> false;
+          };
+    }
+  }
+
+  private History() {}
+
+  /** The model: each live grant and its end, once these versions have been loaded. */
+  static Map<Target, Instant> live(Collection<Entry> loaded) {
+    BinaryOperator<Entry> newer = BinaryOperator.maxBy(comparingInt(Entry::number));
+    Map<String, Entry> newest = new HashMap<>();
+    Map<String, Entry> newestRead = new HashMap<>();
+    loaded.forEach(entry -> newest.merge(entry.id, entry, newer));
+    loaded.stream()
+        .filter(entry -> entry.kind != Kind.DRAFT && entry.kind != Kind.UNSUPPORTED)
+        .forEach(entry -> newestRead.merge(entry.id, entry, newer));
+    Map<Target, Instant> live = new HashMap<>();
+    for (Entry entry : newest.values()) {
+      if (entry.permits() && newestRead.values().stream().noneMatch(any -> any.denies(entry))) {
+        live.merge(entry.grant(), entry.ends, BinaryOperator.maxBy(Instant::compareTo));
+      }
+    }
+    return live;
+  }
+
+  /** A few Consents of two patients. Now and then a version moves one to the other patient. */
+  static List<Entry> generate(Random random, String name) {
+    List<Entry> entries = new ArrayList<>();
+    for (int consent = random.nextInt(5); consent >= 0; consent--) {
+      int meta = random.nextInt(3);
+      String app = pick(random, APPS);
+      for (int number = 1 + random.nextInt(4); number > 0; number--) {
+        entries.add(
+            new Entry(
+                name + "-" + consent,
+                number,
+                meta,
+                name + (random.nextInt(8) == 0 ? "b" : "a"),
+                random.nextBoolean() ? Kind.PERMIT : pick(random, List.of(Kind.values())),
+                1 + random.nextInt(9),
+                random.nextInt(4) == 0 ? pick(random, APPS) : app,
+                pick(random, TYPES),
+                pick(random, ENDS)));
+      }
+    }
+    return entries;
+  }
+
+  /** As a server's history would give them. */
+  static ObjectNode bundle(List<Entry> entries) {
+    ObjectNode bundle = JsonNodeFactory.instance.objectNode().put("resourceType", "Bundle");
+    ArrayNode list = bundle.putArray("entry");
+    for (Entry entry : entries) {
+      ObjectNode item = list.addObject();
+      boolean deleted = entry.kind == Kind.DELETED;
+      ObjectNode meta;
+      if (deleted) {
+        item.putObject("request").put("method", "DELETE").put("url", "Consent/" + entry.id);
+        meta = item.putObject("response");
+      } else {
+        ObjectNode resource = resource(entry);
+        item.set("resource", resource);
+        meta = resource.putObject("meta");
+      }
+      if (entry.meta != 1) {
+        String number = "" + (entry.number + 7);
+        meta.put(deleted ? "etag" : "versionId", deleted ? "W/\"" + number + "\"" : number);
+      }
+      if (entry.meta != 0) {
+        meta.put(
+            deleted ? "lastModified" : "lastUpdated", "2026-02-0" + entry.number + "T00:00:00Z");
+      }
+    }
+    return bundle;
+  }
+
+  private static ObjectNode resource(Entry entry) {
+    ObjectNode consent = SAMPLE.deepCopy().put("id", entry.id);
+    consent.put("dateTime", "2026-01-0" + entry.day + "T00:00:00Z");
+    consent.putObject("patient").put("reference", "Patient/" + entry.patient);
+    ObjectNode rule = consent.withObject("/provision");
+    String version = entry.day % 3 == 0 ? "/_history/" + entry.number : "";
+    rule.withObject("/actor/0").putObject("reference").put("reference", entry.app + version);
+    rule.withObject("/class/0").put("code", entry.type);
+    rule.withObject("/period").put("end", entry.ends.toString());
+    if (entry.type.equals("*")) {
+      rule.remove("class");
+    }
+    if (entry.ends.equals(NEVER) || entry.kind == Kind.DENY) {
+      rule.remove("period");
+    }
+    switch (entry.kind) {
+      case DENY -> rule.put("type", "deny");
+      case DENY_ALL -> consent.putObject("provision").put("type", "deny");
+      case DENY_ALL_BUT ->
+          consent.putObject("provision").put("type", "deny").putArray("provision").add(rule);
+      case INACTIVE -> consent.put("status", "inactive");
+      case DRAFT -> consent.put("status", "draft");
+      case UNSUPPORTED -> rule.putArray("purpose").addObject().put("code", "ETREAT");
+      default -> {}
+    }
+    return consent;
+  }
+
+  static <T> T pick(Random random, List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+
+  private static Instant year(int year) {
+    return Instant.parse(year + "-01-01T00:00:00Z");
+  }
+}

@@ -1,0 +1,65 @@
+package io.fenceline.fhir;
+
+import static io.fenceline.client.FencelineClient.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.ListedGrant;
+import io.fenceline.client.Targets;
+import io.fenceline.receipt.Target;
+import java.time.Clock;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** One run, and what it reported. */
+final class Load implements Outcome {
+  final Map<Target, Integer> revokes = new ConcurrentHashMap<>();
+  final List<String> notes = new CopyOnWriteArrayList<>();
+  final AtomicInteger grants = new AtomicInteger();
+
+  static Load of(FencelineClient client, boolean dryRun, JsonNode... resources) {
+    Load load = new Load();
+    ConsentBatch batch = new ConsentBatch(Clock.systemUTC(), load);
+    for (JsonNode resource : resources) {
+      batch.add("here", resource);
+    }
+    batch.apply(client, dryRun, false, task -> new Thread(task).start());
+    return load;
+  }
+
+  /** These patients' live grants, and their ends. */
+  static Map<Target, Instant> live(FencelineClient client, Collection<String> patients) {
+    Map<Target, Instant> live = new HashMap<>();
+    for (String patient : patients) {
+      await(client.grantsOf(Targets.patient(patient))).stream()
+          .filter(ListedGrant::live)
+          .forEach(
+              one -> live.put(one.target(), Objects.requireNonNullElse(one.ends(), Instant.MAX)));
+    }
+    return live;
+  }
+
+  @Override
+  public void granted() {
+    grants.incrementAndGet();
+  }
+
+  @Override
+  public void revoked(Target target, int liveGrants) {
+    revokes.put(target, liveGrants);
+  }
+
+  @Override
+  public void unmet(Unmet unmet) {
+    if (unmet.kind() != Kind.REVIVED) {
+      notes.add(unmet.why());
+    }
+  }
+}

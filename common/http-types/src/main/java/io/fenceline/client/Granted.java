@@ -1,6 +1,9 @@
 package io.fenceline.client;
 
+import io.fenceline.receipt.Time;
+import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,8 +12,18 @@ import org.jspecify.annotations.Nullable;
  * @param conflicts the items that named another epoch than the current one, and changed nothing;
  *     and those whose end has passed
  * @param tickets one for each item, and null for a conflict; empty if none were asked for
+ * @param ends the items whose grants now have an end, which may be earlier than they asked
  */
-public record Granted(int granted, List<Conflict> conflicts, List<@Nullable String> tickets) {
+public record Granted(
+    int granted, List<Conflict> conflicts, List<@Nullable String> tickets, List<End> ends) {
+  public Granted {
+    // A node of release 0.2.0 does not say.
+    ends = Objects.requireNonNullElse(ends, List.of());
+  }
+
+  /** The end of the item at this place in the batch. */
+  public record End(int index, @Time Instant ends) {}
+
   /**
    * An item that was not granted.
    *

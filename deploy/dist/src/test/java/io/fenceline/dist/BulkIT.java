@@ -131,6 +131,23 @@ class BulkIT {
   }
 
   @Test
+  void aRunThatWasRefusedAtOnceCanBeCorrected() throws Exception {
+    write("case.csv", "patient,app,scope\nkay,sleep,labs\n");
+    shell.ok("grant --file case.csv");
+    String launcher = shell.launcher().toString();
+    var spaced = shell.run(List.of(launcher, "revoke", "--file", "case.csv", "--case", "X "));
+    assertThat(spaced.expect(2).err()).contains("the case starts or ends with white space");
+    shell.ok("token issue reader --role audit --out reader");
+    assertThat(
+            shell
+                .fenceline("revoke --file case.csv --case Y --profile reader/client.json")
+                .expect(1)
+                .err())
+        .contains("role revoke");
+    assertThat(shell.ok("revoke --file case.csv --case X").out()).contains("ended 1 live grant");
+  }
+
+  @Test
   void oneBadRowStopsTheWholeFile() throws Exception {
     write("gap.csv", "patient,app,scope\nada,sleep,labs\n,sleep,\n");
     long start = position();

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
+import io.fenceline.client.GrantState;
+import io.fenceline.client.Targets;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
 import io.fenceline.guard.Refused;
@@ -98,6 +100,47 @@ class EndDatesIT {
     assertThat(shell.ok("grants --patient cy --json").json().get("grants"))
         .map(listed -> listed.path("ends").asText())
         .containsExactly("2999-01-01T00:00:00.000000Z", "");
+  }
+
+  @Test
+  void aFileSaysWhenAGrantKeepsAnEarlierEndAndMovesItOnlyIfTold() throws Exception {
+    String ticket =
+        shell.ok("grant --patient di --app a --scope s --ends 2998-01-01T00:00:00Z").out();
+    for (String later : List.of("2999-01-01T00:00:00Z", "")) {
+      Files.writeString(shell.file("later.csv"), "patient,app,scope,ends\ndi,a,s," + later);
+      for (String run : List.of("grant --file later.csv --dry-run", "grant --file later.csv")) {
+        assertThat(shell.fenceline(run).expect(4).err()).contains("line 2: the live grant keeps");
+      }
+      shell.ok("grant --file later.csv --extend");
+      assertThat(await(client.lookUp(Targets.grant("di", "a", "s"))))
+          .isEqualTo(
+              new GrantState(0, ticket.strip(), later.isEmpty() ? null : Instant.parse(later)));
+    }
+    Files.writeString(shell.file("less.csv"), "patient,app,scope,ends\ndi,a,s,2990-01-01T00:00Z");
+    assertThat(shell.fenceline("grant --file less.csv --dry-run").expect(4).err())
+        .contains("line 2: the live grant would end earlier");
+  }
+
+  @Test
+  void severalPeriodsOfOneGrantGiveTheLatestEndInAnyOrder() throws Exception {
+    shell.ok("grant --patient ed --app a --scope lone");
+    Files.writeString(
+        shell.file("periods.csv"),
+        """
+        patient,app,scope,ends
+        ed,a,lone,2020-01-01 00:00:00+00
+        ed,a,s t,2999-01-01 00:00:00+00
+        ed,a,s t,2020-01-01 00:00:00+00
+        ed,a,t s,2998-01-01 00:00:00+00
+        ed,a,u,2998-01-01 00:00:00+00
+        ed,a,u,9999-12-31T23:59:59-05:00
+        """);
+    assertThat(shell.fenceline("grant --file periods.csv --json").expect(4).out())
+        .contains("\"granted\":4", "\"end_passed\":2");
+    assertThat(await(client.grantsOf(Targets.patient("ed"))))
+        .allMatch(listed -> listed.live() && listed.epoch() == 0)
+        .map(listed -> String.valueOf(listed.ends()))
+        .containsExactly("null", "2999-01-01T00:00:00Z", "null");
   }
 
   private static Guard guard() throws Exception {

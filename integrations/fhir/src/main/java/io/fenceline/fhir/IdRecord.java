@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,11 @@ record IdRecord(
     return version.patient().isEmpty()
         || patients.size() < MAX_PATIENTS
         || patients.containsKey(version.patient());
+  }
+
+  boolean hasLaterThan(Version version) {
+    return Stream.concat(patients.values().stream(), Stream.of(emptied, suspended))
+        .anyMatch(known -> known != null && known.followsByMeta(version));
   }
 
   IdRecord with(Consent consent) {

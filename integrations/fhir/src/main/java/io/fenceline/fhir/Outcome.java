@@ -17,7 +17,14 @@ public interface Outcome {
     /** The Consent is applied, but a live grant suggests that it may not do what was meant. */
     DOUBTFUL,
     /** A later version gives a withdrawn grant again, with a date from before the withdrawal. */
-    REVIVED
+    REVIVED,
+    /** The log knows a later version. */
+    SUPERSEDED;
+
+    /** Whether this is in order in a server's history, though not in a new write. */
+    public boolean isUsualInAHistory() {
+      return this == REVIVED || this == SUPERSEDED;
+    }
   }
 
   /**

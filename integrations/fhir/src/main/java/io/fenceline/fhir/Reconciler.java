@@ -111,6 +111,10 @@ final class Reconciler {
       String place = "";
       for (Given given : Objects.requireNonNull(byId.get(stored.name()))) {
         place = given.place();
+        if (stored.value().hasLaterThan(given.consent().version())) {
+          String why = "Fenceline knows a later version under this Consent.id; use a new id";
+          outcome.unmet(new Unmet(place, Outcome.Kind.SUPERSEDED, null, why));
+        }
         if (next.hasRoomFor(given.consent())) {
           next = next.with(given.consent());
           versions.add(given);

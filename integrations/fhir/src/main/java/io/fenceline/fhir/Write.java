@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.UncheckedIOException;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import org.hl7.fhir.instance.model.api.IBaseResource;
 import org.jspecify.annotations.Nullable;
@@ -22,9 +23,12 @@ final class Write {
 
   final boolean deletes;
 
+  private final String storedNumber;
+
   Write(@Nullable IBaseResource stored, @Nullable IBaseResource resource) {
     this.stored = stored == null ? null : toJson(stored);
     this.subject = Objects.requireNonNull(resource == null ? stored : resource);
+    this.storedNumber = stored == null ? "" : Objects.toString(stored.getIdElement().getVersionIdPart(), "");
     this.deletes = resource == null;
   }
 
@@ -33,35 +37,41 @@ final class Write {
   }
 
   /**
-   * Which version this is. What the caller wrote in {@code meta} does not count.
+   * Which version this is. What a caller wrote in {@code meta} does not count.
    *
-   * @param numbered whether the server has given it its number by now
+   * @param numbered whether the server's numbers can be relied on. A plain server's cannot: HAPI's
+   *     own provider shows a deletion the first version, and not the last.
    */
   ConsentReader.Envelope envelope(boolean numbered, Instant now) {
-    long before = stored == null ? 0 : ConsentReader.number(stored.at("/meta/versionId").asText());
     String own = Objects.toString(subject.getIdElement().getVersionIdPart(), "");
-    long number = numbered && !deletes ? ConsentReader.number(own) : 0;
-    return new ConsentReader.Envelope(
-        Objects.toString(subject.getIdElement().getIdPart(), ""),
-        String.valueOf(number == 0 && before > 0 ? before + 1 : number),
-        now);
+    String number = deletes ? String.valueOf(ConsentReader.number(storedNumber) + 1) : own;
+    return new ConsentReader.Envelope(id(), numbered ? number : "", now);
   }
 
-  /** The new version as it stands now, without what {@link #envelope} says. */
+  /** The replaced version is only read for what it gave, so it is enough that it is the older. */
+  ConsentReader.Envelope storedEnvelope() {
+    return new ConsentReader.Envelope(id(), "", Instant.EPOCH);
+  }
+
+  /** The new version as it stands now. */
   ObjectNode written() {
-    ObjectNode json = toJson(subject);
-    json.remove("id");
-    if (json.get("meta") instanceof ObjectNode meta) {
-      meta.remove("versionId");
-      meta.remove("lastUpdated");
-    }
-    return json;
+    return toJson(subject);
   }
 
+  private String id() {
+    return Objects.toString(subject.getIdElement().getIdPart(), "");
+  }
+
+  /** Leaves out what an envelope says. */
   private static ObjectNode toJson(IBaseResource resource) {
     FhirContext fhir = FhirContext.forCached(resource.getStructureFhirVersionEnum());
     try {
-      return (ObjectNode) JSON.readTree(fhir.newJsonParser().encodeResourceToString(resource));
+      var json = (ObjectNode) JSON.readTree(fhir.newJsonParser().encodeResourceToString(resource));
+      json.remove("id");
+      if (json.get("meta") instanceof ObjectNode meta) {
+        meta.remove(List.of("versionId", "lastUpdated"));
+      }
+      return json;
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,5 +1,6 @@
 package io.fenceline.fhir;
 
+import ca.uhn.fhir.rest.server.exceptions.ResourceVersionConflictException;
 import ca.uhn.fhir.rest.server.exceptions.UnclassifiedServerFailureException;
 import ca.uhn.fhir.rest.server.exceptions.UnprocessableEntityException;
 import io.fenceline.client.FencelineClient;
@@ -35,7 +36,7 @@ final class WriteSet {
   /**
    * Reads the writes.
    *
-   * @param numbered whether the server has given them their version numbers
+   * @param numbered whether the server's version numbers can be relied on
    * @throws UnprocessableEntityException if one is active, and cannot be represented
    */
   WriteSet(FencelineClient client, Collection<Write> writes, boolean numbered) {
@@ -82,7 +83,7 @@ final class WriteSet {
   private Optional<Consent> replaced(Write write) {
     try {
       return Optional.ofNullable(write.stored)
-          .map(json -> reader.read(new Element("Consent", json), Envelope.NONE));
+          .map(json -> reader.read(new Element("Consent", json), write.storedEnvelope()));
     } catch (UnsupportedConsentException gaveNothing) {
       return Optional.empty();
     }
@@ -99,9 +100,13 @@ final class WriteSet {
   }
 
   private void refuse(Outcome.Unmet unmet) {
-    if (unmet.kind() != Outcome.Kind.DOUBTFUL
-        && !unmet.place().equals(REPLACED)
-        && !askedBefore.contains(new Asked(unmet.place(), unmet.grant()))) {
+    if (unmet.kind() == Outcome.Kind.DOUBTFUL || unmet.place().equals(REPLACED)) {
+      return;
+    }
+    if (unmet.kind() == Outcome.Kind.SUPERSEDED) {
+      throw new ResourceVersionConflictException(unmet.why());
+    }
+    if (!askedBefore.contains(new Asked(unmet.place(), unmet.grant()))) {
       throw new UnprocessableEntityException(unmet.why());
     }
   }

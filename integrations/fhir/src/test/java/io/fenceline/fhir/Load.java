@@ -58,7 +58,7 @@ final class Load implements Outcome {
 
   @Override
   public void unmet(Unmet unmet) {
-    if (unmet.kind() != Kind.REVIVED) {
+    if (!unmet.kind().isUsualInAHistory()) {
       notes.add(unmet.why());
     }
   }

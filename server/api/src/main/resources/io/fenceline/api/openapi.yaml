@@ -1007,6 +1007,13 @@ components:
             type: object
             required: [index, epoch]
             properties: { index: { type: integer }, epoch: { type: integer } }
+        ends:
+          description: The items whose grants now have an end, which may be earlier than they asked.
+          type: array
+          items:
+            type: object
+            required: [index, ends]
+            properties: { index: { type: integer }, ends: { type: string, format: date-time } }
         tickets:
           description: One for each item, and null for a conflict. Empty with `tickets=false`.
           type: array

@@ -41,6 +41,7 @@ public final class BulkFile {
   private final Source source;
   private final List<String> batchDigests = new ArrayList<>();
   private long rows;
+  private boolean hasEnds;
 
   private BulkFile(Source source) {
     this.source = source;
@@ -63,6 +64,7 @@ public final class BulkFile {
             (_, batch) -> {
               file.batchDigests.add(digest(batch));
               file.rows += batch.size();
+              file.hasEnds |= batch.stream().anyMatch(row -> row.ends() != null);
             });
     if (bad > 0) {
       throw new IllegalArgumentException(
@@ -76,6 +78,10 @@ public final class BulkFile {
 
   public long rows() {
     return rows;
+  }
+
+  boolean hasEnds() {
+    return hasEnds;
   }
 
   /** Depends on the rows and their order alone, so saving the file another way keeps it. */
@@ -110,6 +116,9 @@ public final class BulkFile {
       String text = target.patient() + '\n' + target.app() + '\n' + target.scope() + '\n';
       bytes.write(text.getBytes(UTF_8));
       bytes.writeInt(Integer.reverseBytes(row.epoch()));
+      if (row.ends() != null) {
+        bytes.writeUTF(row.ends().toString());
+      }
     }
     return Hashing.sha256().hashBytes(bytes.toByteArray()).toString();
   }

@@ -1,6 +1,7 @@
 package io.fenceline.cli.bulk;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
@@ -8,6 +9,7 @@ import io.fenceline.client.Granted;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -16,35 +18,88 @@ import java.util.concurrent.CompletableFuture;
  * Grants a file's rows. It needs no record of its progress: a grant names the epoch that it
  * expects, so a repeat changes nothing, and cannot undo a revoke that came in between.
  */
-public record BulkGrant(FencelineClient client, BulkFile file, RowReport rowReport) {
+public final class BulkGrant {
   private record Result(RowStatus status, Object detail) {}
 
+  private final FencelineClient client;
+  private final BulkFile file;
+  private final RowReport rowReport;
+  private final boolean mayExtend;
+  private final RepeatedGrants repeated;
+
+  /** With {@code mayExtend}, a row's end replaces a live grant's even if it is later. */
+  public BulkGrant(FencelineClient client, BulkFile file, RowReport rowReport, boolean mayExtend)
+      throws IOException {
+    this.client = client;
+    this.file = file;
+    this.rowReport = rowReport;
+    this.mayExtend = mayExtend;
+    repeated = new RepeatedGrants(file);
+  }
+
   public BulkSummary send() throws IOException {
-    BatchPipeline.run(
-        file,
-        BatchPipeline.USUAL_WINDOW,
-        (_, rows) -> BatchSplitter.call(rows, this::grant),
-        this::count);
+    BatchPipeline.run(file, BatchPipeline.USUAL_WINDOW, (_, rows) -> start(rows), this::count);
     return rowReport.outcome(false, null, null);
   }
 
-  private CompletableFuture<List<Result>> grant(List<Row> rows) {
+  /** A row whose end has passed is not sent, since the log would end the live grant with it. */
+  private CompletableFuture<List<Result>> start(List<Row> rows) {
+    Instant now = Instant.now();
     List<Grant> grants =
-        Lists.transform(rows, row -> new Grant(row.target(), row.epoch()).until(row.ends()));
-    return client
-        .grantBatch(grants, rowReport.reportsEachRow())
-        .thenApply(granted -> results(granted, rows));
+        rows.stream().filter(row -> !row.isOver(now)).map(repeated::grant).toList();
+    return call(grants, mayExtend)
+        .thenApply(sent -> {
+          Iterator<Result> next = sent.iterator();
+          return rows.stream()
+              .map(row -> row.isOver(now) ? new Result(RowStatus.END_PASSED, "") : next.next())
+              .toList();
+        });
   }
 
-  private static List<Result> results(Granted granted, List<Row> rows) {
-    List<Result> results = new ArrayList<>(rows.size());
-    for (int i = 0; i < rows.size(); i++) {
+  private CompletableFuture<List<Result>> call(List<Grant> grants, boolean thenExtend) {
+    if (grants.isEmpty()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    CompletableFuture<List<Result>> first =
+        BatchSplitter.call(
+            grants,
+            part ->
+                client
+                    .grantBatch(part, rowReport.reportsEachRow())
+                    .thenApply(granted -> results(granted, part)));
+    return thenExtend ? first.thenCompose(results -> extend(grants, results)) : first;
+  }
+
+  private CompletableFuture<List<Result>> extend(List<Grant> grants, List<Result> results) {
+    List<Grant> later = new ArrayList<>();
+    for (int i = 0; i < grants.size(); i++) {
+      if (results.get(i).status() == RowStatus.ENDS_EARLIER) {
+        later.add(grants.get(i).extending((Instant) results.get(i).detail()));
+      }
+    }
+    return call(later, false)
+        .thenApply(extended -> {
+          Iterator<Result> next = extended.iterator();
+          return results.stream()
+              .map(result -> result.status() == RowStatus.ENDS_EARLIER ? next.next() : result)
+              .toList();
+        });
+  }
+
+  private static List<Result> results(Granted granted, List<Grant> grants) {
+    List<Result> results = new ArrayList<>(grants.size());
+    for (int i = 0; i < grants.size(); i++) {
       String ticket = granted.tickets().isEmpty() ? "" : granted.tickets().get(i);
       results.add(new Result(RowStatus.GRANTED, Objects.toString(ticket)));
     }
+    for (Granted.End end : granted.ends()) {
+      if (EndDate.isBefore(end.ends(), grants.get(end.index()).ends())) {
+        results.set(end.index(), new Result(RowStatus.ENDS_EARLIER, end.ends()));
+      }
+    }
     for (var conflict : granted.conflicts()) {
-      Row row = rows.get(conflict.index());
-      boolean over = row.ends() != null && row.epoch() == conflict.epoch();
+      Grant grant = grants.get(conflict.index());
+      boolean over = grant.ends() != null && grant.epoch() == conflict.epoch();
       results.set(
           conflict.index(),
           new Result(over ? RowStatus.END_PASSED : RowStatus.OTHER_EPOCH, conflict.epoch()));
@@ -63,17 +118,23 @@ public record BulkGrant(FencelineClient client, BulkFile file, RowReport rowRepo
         file,
         BatchPipeline.USUAL_WINDOW,
         (_, rows) -> BatchSplitter.call(Lists.transform(rows, Row::target), client::lookUpBatch),
-        this::reportPreview);
+        (rows, states) ->
+            count(rows, Streams.zip(rows.stream(), states.stream(), this::preview).toList()));
     return rowReport.outcome(true, null, null);
   }
 
-  private void reportPreview(List<Row> rows, List<GrantState> states) throws IOException {
-    for (int i = 0; i < rows.size(); i++) {
-      int epoch = states.get(i).epoch();
-      Row row = rows.get(i);
-      boolean over = row.ends() != null && row.ends().isBefore(Instant.now());
-      RowStatus inEpoch = over ? RowStatus.END_PASSED : RowStatus.WOULD_GRANT;
-      rowReport.add(row, epoch == row.epoch() ? inEpoch : RowStatus.OTHER_EPOCH, epoch);
+  private Result preview(Row row, GrantState state) {
+    Instant asked = repeated.grant(row).ends();
+    Instant present = state.ends();
+    if (row.isOver(Instant.now())) {
+      return new Result(RowStatus.END_PASSED, "");
+    } else if (state.epoch() != row.epoch()) {
+      return new Result(RowStatus.OTHER_EPOCH, state.epoch());
+    } else if (present != null && !mayExtend && EndDate.isBefore(present, asked)) {
+      return new Result(RowStatus.ENDS_EARLIER, present);
+    } else if (state.ticket() != null && asked != null && EndDate.isBefore(asked, present)) {
+      return new Result(RowStatus.WOULD_SHORTEN, asked);
     }
+    return new Result(RowStatus.WOULD_GRANT, state.epoch());
   }
 }

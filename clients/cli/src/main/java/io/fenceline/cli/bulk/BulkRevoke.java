@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import io.fenceline.base.Texts;
 import io.fenceline.client.Accepted;
 import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineClient;
@@ -57,6 +58,9 @@ public final class BulkRevoke {
 
   public BulkRevoke(
       FencelineClient client, BulkFile file, RowReport rowReport, @Nullable String caseReference) {
+    if (caseReference != null) {
+      Texts.checkName("the case", caseReference);
+    }
     this.caseReference = caseReference;
     this.client = client;
     this.file = file;
@@ -97,6 +101,10 @@ public final class BulkRevoke {
         return revoke(batch, rows, progress).thenApply(List::of);
       } catch (FencelineException refusal) {
         if (!BatchSplitter.shouldSplit(rows, refusal)) {
+          // Any other answer leaves it open whether the batch took effect.
+          if (refusal.problem().status() < 500) {
+            progress.discardIfUnused();
+          }
           throw refusal;
         }
         progress.split(batch);

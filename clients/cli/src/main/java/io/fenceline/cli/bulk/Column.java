@@ -27,6 +27,11 @@ enum Column {
     };
   }
 
+  /** Whether it is the usual heading of free text, which a file of grants may have unread. */
+  static boolean isNote(String heading) {
+    return Cells.oneLine(heading).toLowerCase(Locale.ROOT).matches("notes?|comments?");
+  }
+
   @Override
   public String toString() {
     return name().toLowerCase(Locale.ROOT);

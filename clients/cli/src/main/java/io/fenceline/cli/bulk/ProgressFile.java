@@ -144,6 +144,13 @@ public final class ProgressFile implements AutoCloseable {
     Files.delete(path);
   }
 
+  /** After a refusal: a run that has revoked nothing is not unfinished, and may be corrected. */
+  void discardIfUnused() throws IOException {
+    if (!resumed && firstReceipts.isEmpty()) {
+      finish();
+    }
+  }
+
   boolean isResumed() {
     return resumed;
   }

@@ -11,4 +11,12 @@ import org.jspecify.annotations.Nullable;
  * @param epoch the epoch that a grant expects; 0 if the row names none
  * @param ends when a grant is to be revoked, if ever
  */
-record Row(long line, Target target, int epoch, @Nullable Instant ends) {}
+record Row(long line, Target target, int epoch, @Nullable Instant ends) {
+  boolean isOver(Instant now) {
+    return EndDate.isBefore(ends, now);
+  }
+
+  Target canonicalTarget() {
+    return SheetCheck.canonical(target);
+  }
+}

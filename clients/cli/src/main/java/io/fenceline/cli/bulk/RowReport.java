@@ -42,7 +42,7 @@ public final class RowReport implements AutoCloseable {
   /**
    * Accounts for a row.
    *
-   * @param detail a receipt's id, a ticket, the current epoch, or a count of grants
+   * @param detail a receipt's id, a ticket, the current epoch, an end, or a count of grants
    */
   void add(Row row, RowStatus status, Object detail) throws IOException {
     pointOut(row, status, detail);

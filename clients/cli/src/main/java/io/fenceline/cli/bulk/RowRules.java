@@ -3,17 +3,14 @@ package io.fenceline.cli.bulk;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Sets;
-import io.fenceline.client.ApiProtocol;
 import io.fenceline.log.Limits;
 import io.fenceline.receipt.Printable;
 import io.fenceline.receipt.Target;
-import java.time.Instant;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What makes a row good.
@@ -61,6 +58,17 @@ public record RowRules(boolean granting, TargetKind reach, Headings headings) {
               + (missing.size() == 1 ? " is missing" : " are missing")
               + advice(present, missing.getFirst(), unknown));
     }
+    List<String> limiting =
+        granting ? unknown.stream().filter(name -> !Column.isNote(name)).toList() : List.of();
+    if (!limiting.isEmpty()) {
+      throw new IllegalArgumentException(
+          ("not understood: %s. It might limit the grant. Give its meaning, as in --column %s, or"
+                  + " if it has none, --ignore %s")
+              .formatted(
+                  Headings.quote(limiting),
+                  Headings.quote("ends=" + limiting.getFirst()),
+                  Headings.quote(limiting.getFirst())));
+    }
   }
 
   /** Never suggests a wider revoke while something is not understood. */
@@ -95,7 +103,10 @@ public record RowRules(boolean granting, TargetKind reach, Headings headings) {
     }
     var target = io.fenceline.protocol.pb.Target.newBuilder();
     Limits.check(target.setPatient(patient).setApp(app).setScope(scope).build(), !granting);
-    return new Row(line, new Target(patient, app, scope), granting ? epoch(cells) : 0, ends(cells));
+    Target named = new Target(patient, app, scope);
+    return granting
+        ? new Row(line, named, epoch(cells), EndDate.parse(text(cells, Column.ENDS)))
+        : new Row(line, named, 0, null);
   }
 
   private static String text(Map<Column, String> cells, Column column) {
@@ -109,16 +120,10 @@ public record RowRules(boolean granting, TargetKind reach, Headings headings) {
           "a spreadsheet has mangled the %s into '%s'; make the column text and fill it again"
               .formatted(column, Printable.of(value)));
     }
-    return value;
-  }
-
-  private @Nullable Instant ends(Map<Column, String> cells) {
-    String value = text(cells, Column.ENDS);
-    try {
-      return granting && !value.isEmpty() ? ApiProtocol.end(ApiProtocol.endMicros(value)) : null;
-    } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException("the end " + e.getMessage(), e);
+    if (value.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
+      throw new IllegalArgumentException("the " + column + " holds half of a surrogate pair");
     }
+    return value;
   }
 
   private static int epoch(Map<Column, String> cells) {

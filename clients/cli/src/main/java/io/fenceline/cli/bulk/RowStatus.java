@@ -7,6 +7,8 @@ import java.util.Locale;
 public enum RowStatus {
   GRANTED("granted", false),
   WOULD_GRANT("would be granted", false),
+  WOULD_SHORTEN("live, and would end EARLIER than they do now", true),
+  ENDS_EARLIER("live, but keeping an EARLIER END than the row gives", true),
   OTHER_EPOCH("in another epoch, so not granted", true),
   END_PASSED("past their end, so not granted", true),
   REVOKED("revoked", false),
@@ -30,7 +32,12 @@ public enum RowStatus {
     return switch (this) {
       case OTHER_EPOCH ->
           "not granted, as it is in epoch " + detail + "; name that only if consent was given anew";
-      case END_PASSED -> "not granted, as its end has passed";
+      case END_PASSED -> "not granted, as its end has passed; it does not end a live grant";
+      case WOULD_SHORTEN -> "the live grant would end earlier than it does now, at " + detail;
+      case ENDS_EARLIER ->
+          "the live grant keeps its earlier end, "
+              + detail
+              + "; if this row is newer, give --extend";
       case UNKNOWN -> "matches no known grant; check the spelling, and any leading zeros";
       case NOT_GRANTED_NOW -> "ends no live grant, as an earlier revoke or row has covered it";
       case GRANTED_AGAIN ->

@@ -54,7 +54,7 @@ public final class SheetCheck {
             .toList());
   }
 
-  private static Target canonical(Target target) {
+  static Target canonical(Target target) {
     return new Target(
         Texts.canonical(target.patient()),
         Texts.canonical(target.app()),

@@ -115,11 +115,10 @@ final class ConsentReport implements Outcome {
     revocations.add(revocation);
   }
 
-  /** A history may well give a grant again in a later version, without a new date. */
   @Override
   public synchronized void unmet(Unmet unmet) {
     String note = unmet.place() + ": " + unmet.why();
-    if (unmet.kind() != Kind.REVIVED && named.add(note)) {
+    if (!unmet.kind().isUsualInAHistory() && named.add(note)) {
       notes.accept(note);
     }
   }

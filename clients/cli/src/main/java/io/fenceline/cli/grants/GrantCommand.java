@@ -43,10 +43,16 @@ public final class GrantCommand extends TargetCommand {
       description = "To move a live grant's end later, or remove it: its present end.")
   @Nullable Instant extended;
 
+  @Option(
+      names = "--extend",
+      order = 27,
+      description = "Let a file move live grants' ends later. It must be newer than those ends.")
+  boolean extend;
+
   @Override
   Exit runOne() throws IOException {
-    if (file.dryRun) {
-      throw new IllegalArgumentException("--dry-run needs --file");
+    if (file.dryRun || extend) {
+      throw new IllegalArgumentException((extend ? "--extend" : "--dry-run") + " needs --file");
     }
     Grant grant = new Grant(targetOptions.target(), epoch, ends, extended);
     GrantState state = FencelineClient.await(client().grantState(grant));
@@ -66,7 +72,7 @@ public final class GrantCommand extends TargetCommand {
     BulkFile rows = check(path, true, TargetKind.GRANTS);
     FencelineClient client = client();
     try (RowReport rowReport = rowReport(path, rows)) {
-      BulkGrant grants = new BulkGrant(client, rows, rowReport);
+      BulkGrant grants = new BulkGrant(client, rows, rowReport, extend);
       return finish(file.dryRun ? grants.dryRun() : grants.send());
     }
   }

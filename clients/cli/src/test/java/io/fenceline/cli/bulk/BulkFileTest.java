@@ -10,6 +10,7 @@ import io.fenceline.receipt.Target;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -88,6 +89,58 @@ class BulkFileTest {
     assertThat(rows(check(text, GRANTS))).map(Row::epoch).containsExactly(0, 2, 12);
     assertThatThrownBy(() -> check(text + "a,b,c,1.000\na,b,c,1.25E+01", GRANTS))
         .hasMessageContaining("2 bad rows");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2027-07-31T12:00:00Z, 2027-07-31T12:00:00Z",
+    "2027-07-31 12:00:00+00, 2027-07-31T12:00:00Z",
+    "2027-07-31 12:00:00.25+05:30, 2027-07-31T06:30:00.25Z",
+    "2027-07-31T12:00:00.1234567-0400, 2027-07-31T16:00:00.123456Z",
+    "2027-07-31 12:00:00.0000000 +02:00, 2027-07-31T10:00:00Z",
+    "2027-07-31 12:00 UTC, 2027-07-31T12:00:00Z",
+    "2027-07-31t12:00:00z, 2027-07-31T12:00:00Z",
+    "9999-12-31T23:59:59-05:00,",
+    "infinity,"
+  })
+  void readsAnEndAsDatabasesWriteIt(String text, Instant expected) throws IOException {
+    assertThat(rows(check("patient,app,scope,ends\na,b,c," + text, GRANTS)))
+        .map(Row::ends)
+        .containsExactly(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2027-07-31",
+        "2027-07-31 12:00:00",
+        "01/02/2027 12:00Z",
+        "2027-02-30T12:00:00Z",
+        "2027-07-31 12:00:00 CST",
+        "2027-07-31 12:00:00+02:00 UTC",
+        "46599"
+      })
+  void anEndThatCouldBeAnotherTimeIsRefused(String text) {
+    assertThat(refusal("patient,app,scope,ends\na,b,c," + text, GRANTS)).contains("line 2", text);
+  }
+
+  @Test
+  void aColumnThatMightLimitAGrantIsRefusedUntilItIsExplained() throws IOException {
+    String text = "patient,app,scope,Note,expires_at\na,b,c,rang,2040-01-01T00:00:00Z\n";
+    assertThat(refusal(text, GRANTS)).contains("not understood: 'expires_at'.");
+    assertThat(
+            refusal("{\"patient\":\"a\",\"app\":\"b\",\"scope\":\"c\",\"active\":false}", GRANTS))
+        .contains("not understood: 'active'.");
+    Headings mapped = new Headings(List.of("ends=expires_at"), List.of());
+    assertThat(rows(check(text, new RowRules(true, TargetKind.GRANTS, mapped))))
+        .map(Row::ends)
+        .containsExactly(Instant.parse("2040-01-01T00:00:00Z"));
+  }
+
+  @Test
+  void textThatTheLogWouldRefuseIsFoundBeforeAnythingIsSent() {
+    assertThat(refusal("{\"patient\":\"\\ud800\",\"app\":\"b\",\"scope\":\"c\"}", GRANTS))
+        .contains("surrogate");
   }
 
   @Test

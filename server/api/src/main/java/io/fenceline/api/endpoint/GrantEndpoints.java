@@ -128,17 +128,21 @@ public record GrantEndpoints(LogClient log, Executor workers) {
 
   private static Granted granted(Answer answer, boolean withTickets) {
     List<Granted.Conflict> conflicts = new ArrayList<>();
+    List<Granted.End> ends = new ArrayList<>();
     List<@Nullable String> tickets = new ArrayList<>();
     for (int i = 0; i < answer.getGrantsCount(); i++) {
       GrantState state = state(answer, i);
       if (state.ticket() == null) {
         conflicts.add(new Granted.Conflict(i, state.epoch()));
       }
+      if (state.ends() != null) {
+        ends.add(new Granted.End(i, state.ends()));
+      }
       if (withTickets) {
         tickets.add(state.ticket());
       }
     }
-    return new Granted(answer.getGrantsCount() - conflicts.size(), conflicts, tickets);
+    return new Granted(answer.getGrantsCount() - conflicts.size(), conflicts, tickets, ends);
   }
 
   private static List<GrantState> states(Answer answer) {

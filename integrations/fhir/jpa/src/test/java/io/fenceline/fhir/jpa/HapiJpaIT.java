@@ -10,6 +10,7 @@ import ca.uhn.fhir.interceptor.api.IInterceptorService;
 import ca.uhn.fhir.interceptor.api.Pointcut;
 import ca.uhn.fhir.jpa.api.dao.DaoRegistry;
 import ca.uhn.fhir.jpa.api.dao.IFhirResourceDao;
+import ca.uhn.fhir.jpa.api.dao.IFhirSystemDao;
 import ca.uhn.fhir.rest.api.server.SystemRequestDetails;
 import ca.uhn.fhir.rest.server.exceptions.BaseServerResponseException;
 import ca.uhn.fhir.rest.server.exceptions.ForbiddenOperationException;
@@ -32,6 +33,7 @@ import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import ca.uhn.fhir.jpa.api.model.ExpungeOptions;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -243,6 +245,15 @@ class HapiJpaIT {
   }
 
   @Test
+  void anIdWhoseVersionsStartAgainIsRefusedAndNotIgnored() throws Exception {
+    put(permit("a", APP));
+    consents.delete(id("a"), new SystemRequestDetails());
+    var all = new ExpungeOptions().setExpungeDeletedResources(true).setExpungeOldVersions(true);
+    consents.expunge(id("a"), all, new SystemRequestDetails());
+    assertRefused(409, () -> put(denial("a", APP)));
+  }
+
+  @Test
   void afterRacingWritesTheGrantIsWhatTheStoredVersionGives() throws Exception {
     put(permit("a", APP));
     for (int round = 0; round < 10; round++) {
@@ -346,8 +357,9 @@ class HapiJpaIT {
   private static Bundle commit(Bundle bundle) {
     var json = hapi.getBean(FhirContext.class).newJsonParser();
     String text = json.encodeResourceToString(bundle.setType(Bundle.BundleType.TRANSACTION));
-    return daos.<Bundle, Object>getSystemDao()
-        .transaction(new SystemRequestDetails(), json.parseResource(Bundle.class, text));
+    @SuppressWarnings("unchecked")
+    IFhirSystemDao<Bundle, ?> system = daos.getSystemDao();
+    return system.transaction(new SystemRequestDetails(), json.parseResource(Bundle.class, text));
   }
 
   private static void put(Resource resource) {

@@ -39,6 +39,7 @@ class JpaStorage {
     JpaStorageSettings settings = new JpaStorageSettings();
     settings.setSchedulingDisabled(true);
     settings.setAllowInlineMatchUrlReferences(true);
+    settings.setExpungeEnabled(true);
     return settings;
   }
 

@@ -28,7 +28,8 @@ final class Write {
   Write(@Nullable IBaseResource stored, @Nullable IBaseResource resource) {
     this.stored = stored == null ? null : toJson(stored);
     this.subject = Objects.requireNonNull(resource == null ? stored : resource);
-    this.storedNumber = stored == null ? "" : Objects.toString(stored.getIdElement().getVersionIdPart(), "");
+    this.storedNumber =
+        stored == null ? "" : Objects.toString(stored.getIdElement().getVersionIdPart(), "");
     this.deletes = resource == null;
   }
 

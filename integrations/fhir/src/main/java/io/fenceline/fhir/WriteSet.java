@@ -10,6 +10,7 @@ import io.fenceline.fhir.Reconciler.Mode;
 import io.fenceline.receipt.Target;
 import java.time.Clock;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -26,7 +27,7 @@ final class WriteSet {
   private record Asked(String id, @Nullable Target grant) {}
 
   private final FencelineClient client;
-  private final ConsentReader reader = new ConsentReader(Clock.systemDefaultZone());
+  private final ConsentReader reader = new ConsentReader(Clock.system(ZoneId.systemDefault()));
   private final List<Given> versions = new ArrayList<>();
   private final Set<String> withNewPermits = new HashSet<>();
 

@@ -30,3 +30,18 @@ is 82,000 a night. Far more than 300,000 at one moment stops all work until they
 ## Moving an end
 A repeated grant may be an old one, so it can only bring an end forward. Revoking and granting again to renew would kill the stored data.
 So an extension names the end that it replaces, as a grant names its epoch.
+
+## Late with healthy clocks
+Ends went by the early edge of a receipt's time, and so did the rule that withholds leases. A receipt's time may be widened at will and stay true, so two widenings had been added without a thought for ends: 3 s in a
+dispute, which one host 80 ms ahead causes, and a fifth of the age of each old sample, which a host that had left kept for 30 s. Work went on 4.7 to 5.0 s after an end. The outside judge allows an end to be as late as receipts are wide, so it saw nothing.
+
+| option | |
+| --- | --- |
+| The log nodes' time alone | Nodes that run ahead together would revoke early, for good |
+| Revoke late as before, and withhold leases by the nodes' time | Never early, and never late. But all work stops for 2.5 s at each end during a dispute, and for good if ends come steadily |
+| **A time of their own, which covers what the clocks say and no more** | Built. Leases go by the nodes' time, but at most 0.3 s ahead of it |
+
+Only the last was built. On three local nodes, the last effect came 0.03 s after the end with two of three hosts retired, and 0.02 s after it with the one host 80 ms ahead; one run each.
+What is given up: if every clock is ahead, by different amounts, an end is early by the least of them. The 3 s used to hide that.
+
+I first allowed 0.25 s, for hosts up to 150 ms behind. A generated case missed by 2 ms: a silent host that is behind contradicts the nodes until its sample has widened enough, and by then its early edge is 1.8 times as far off.

@@ -114,6 +114,13 @@ have settled this in a minute. Times are still 6 s wide when most hosts really a
 
 My wrong guess was another stale clock reading in the poll, as in the section above. Every reading there is taken afresh.
 
+## Hosts that have gone
+
+With two of three hosts retired and every clock right, receipts' times grew to 5 s wide: the old samples stayed among the newest five, and were too wide to confirm anything. The same run now stays within 0.02 s.
+
+Dropping every old sample was the simple way, but a paused host is a witness against nodes that have drifted since. So an old sample goes only if its host has left the registry, or if it allows the nodes' time
+and newer samples are near that time. A host counts as gone only once the node has seen it leave: a node that is replaying its log does not know every host yet, and would throw away the samples that it had saved.
+
 ## What remains
 
 No design can know the time if every clock goes wrong in step: each machine then sees just what it would see if

@@ -30,3 +30,18 @@ Now whatever is not complete is read again after the barrier. Looking for the sa
 
 ## Not known
 What a lookup's latency gained. On one machine a round of heartbeats replaces a sync; no run compared them.
+
+## A minority confirmed reads
+With scripted peers, where one follower of five consented and three refused, 26 of 123,094 reads were confirmed. The library gives all of a read's heartbeats one callback. Each answer is stored in its one
+field and counted in a second step, on a thread for each follower, so a refusal could be counted as the consent that had overwritten it.
+
+| option | |
+| --- | --- |
+| Hand refusals to the library as errors | Not built. Routine heartbeats look the same, and the leader learns of a later term from theirs |
+| Count the answers ourselves | Not built, for the reason above: it is consensus logic of our own |
+| **One thread for all heartbeats' answers** | 0 of 235,357 in the same trial. Answers to entries stay on the network threads, so commits do not pass it |
+
+Reading that code showed a second way. The library takes the quorum of the new members alone, and always counts the leader. A leader of four that is removing itself is thus confirmed by one
+follower, while the other two can elect. Such a leader now refuses reads. Every other change of one member leaves the two majorities overlapping.
+
+`LibraryContractTest` pins this and the other private behaviour that we rely on. A fork with explicit calls would be plainer, but is a library of our own to keep.

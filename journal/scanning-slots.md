@@ -1,5 +1,7 @@
 # Scanning slots instead of waking guards
 
+The busy guard's exception and the grace were later [removed](rolled-back-slots.md).
+
 The last commit that waits for each guard's own answer is 955ddb8. Scanning came with 1a20642.
 
 ## The problem

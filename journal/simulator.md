@@ -75,3 +75,14 @@ product could be mended, and 0.1.0 did not have the fault. The agent now writes 
 
 My first form took an effect as hidden if the slot's count had fallen below the effect's. A busy guard shows effects in side lanes that leave that count
 as it is, so effects are now numbered by the simulator. It follows that the agent's having scanned such an effect does not help it notice.
+
+## The excuse is gone, and open work is judged
+
+[The product now closes the excused case](rolled-back-slots.md). The judge also holds a receipt's open work to the record. On code that had passed its own tests, that failed 4 of the first 100 seeds, and rarer ones in 3,000:
+
+| what the receipt said | cause |
+| --- | --- |
+| Work had stopped, while it went on | One hold on the revoke had ended and another had not; or the slot was lost, and could hide more |
+| Nobody had work open | A hold on all later revokes was sealed by the lease; a restarted agent had no roster yet; or a new leader sealed on a departure before it had a report |
+
+All are fixed in the product, and seeds 0 to 2,999 pass. One case is allowed, and is in the manual: a new leader that seals by a host's lease before hearing from it names nobody there. Waiting for the report would delay receipts for a dead host.

@@ -8,7 +8,7 @@ mvn -q -B -pl verification/sim -am package -DskipTests >&2 || fail "the simulato
 SIM_CLASSPATH=verification/sim/target/classes:$(<verification/sim/target/classpath)
 
 simulate() {
-  "$JAVA_HOME/bin/java" -ea -XX:+UseParallelGC --enable-native-access=ALL-UNNAMED \
+  "$JAVA_HOME/bin/java" "${SIM_ASSERTIONS:--ea}" -XX:+UseParallelGC --enable-native-access=ALL-UNNAMED \
     --sun-misc-unsafe-memory-access=allow -Dslf4j.internal.verbosity=ERROR \
     -cp "$SIM_CLASSPATH" io.fenceline.sim.Simulator "$@"
 }

@@ -57,3 +57,9 @@ later, so it is refused as well. We expected the legacy exchange to need a test,
 
 **Introspection** said `active: true` of a revoked token. A mapper cannot mend that: it can only throw, it is not given the token, and it does not run once its scope is gone. So the
 three providers are replaced, one for each `token_type_hint`. Unlike issuing, introspection fails when the log is silent, because its caller may check no ticket.
+
+## Three more ways round a revoke
+An independent check found these after the first repairs. Each is now a case in `OAuthIT`.
+- Sessions ended only when a token request noticed a revoke. If the user took the scope out and put it back first, an old offline token got the new ticket. Sessions now end wherever a guarded scope leaves a consent.
+- A stored grant was compared with the present patient, and not with the present names of the client and the scope. A renamed app kept the old name's ticket, and a revoke of the new name ended nothing.
+- Deleting a client revoked only the consents that had a row, and an imported consent has none until a token is issued.

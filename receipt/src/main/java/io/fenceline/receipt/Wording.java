@@ -2,6 +2,7 @@ package io.fenceline.receipt;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -133,9 +134,9 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
             .map(w ->
                 List.of(
                     w.component().name(),
-                    time(w.stoppedBy()),
+                    time(Collections.min(List.of(w.stoppedBy(), r.lastStale()))),
                     w.killedBy() == null
-                        ? "its work ended"
+                        ? "its work ended, or ran out of time"
                         : "killed at its deadline, by " + time(w.killedBy()),
                     w.component().owner(),
                     w.component().host()))

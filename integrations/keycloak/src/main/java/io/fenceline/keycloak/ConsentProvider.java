@@ -11,6 +11,8 @@ import org.keycloak.models.RealmModel;
 import org.keycloak.models.UserConsentModel;
 import org.keycloak.models.UserModel;
 import org.keycloak.models.jpa.JpaUserProvider;
+import org.keycloak.services.managers.AuthenticationManager;
+import org.keycloak.services.managers.UserSessionManager;
 import org.keycloak.services.resources.account.AccountRestService;
 
 /**
@@ -69,6 +71,7 @@ final class ConsentProvider extends JpaUserProvider {
 
   @Override
   public void removeImportedUsers(RealmModel realm, String storageProviderId) {
+    withdrawUnused(realm, "c.user.federationLink = :key", storageProviderId);
     grants.withdrawWhere(
         "g.userId IN (SELECT u.id FROM UserEntity u WHERE u.federationLink = :key)",
         storageProviderId);
@@ -77,18 +80,21 @@ final class ConsentProvider extends JpaUserProvider {
 
   @Override
   public void preRemove(RealmModel realm) {
+    withdrawUnused(realm, "c.user.realmId = :key", realm.getId());
     grants.withdrawWhere("g.realmId = :key", realm.getId());
     super.preRemove(realm);
   }
 
   @Override
   public void preRemove(RealmModel realm, ClientModel client) {
+    withdrawUnused(realm, "c.clientId = :key", client.getId());
     grants.withdrawWhere("g.clientId = :key", client.getId());
     super.preRemove(realm, client);
   }
 
   @Override
   public void preRemove(ClientScopeModel scope) {
+    withdrawUnused(scope.getRealm(), "s.scopeId = :key", scope.getId());
     grants.withdrawWhere("g.scopeId = :key", scope.getId());
     super.preRemove(scope);
   }
@@ -97,6 +103,10 @@ final class ConsentProvider extends JpaUserProvider {
   protected void removeConsentByClientStorageProvider(RealmModel realm, String providerId) {
     grants.withdrawWhere("g.clientId LIKE :key", "f:" + providerId + ":%");
     super.removeConsentByClientStorageProvider(realm, providerId);
+  }
+
+  private void withdrawUnused(RealmModel realm, String condition, String key) {
+    grants.withdrawUnusedWhere(realm, condition, key, id -> getUserById(realm, id));
   }
 
   private boolean withdraw(RealmModel realm, UserModel user, UserConsentModel consent) {
@@ -116,11 +126,28 @@ final class ConsentProvider extends JpaUserProvider {
         grants.withdraw(user, now.getClient(), scope);
       }
     }
+    if (before.stream()
+        .anyMatch(scope -> !has.contains(scope.getId()) && TicketMapper.isOn(scope))) {
+      endSessions(user, now.getClient());
+    }
     for (ClientScopeModel scope : guarded(now)) {
       if (!had.contains(scope.getId())) {
         grants.grant(user, now.getClient(), scope);
       }
     }
+  }
+
+  /** Otherwise their refresh tokens would get the ticket of a later consent. */
+  private void endSessions(UserModel user, ClientModel client) {
+    KeycloakContext context = session.getContext();
+    new UserSessionManager(session).revokeOfflineToken(user, client);
+    AuthenticationManager.backchannelLogoutUserFromClient(
+        session,
+        client.getRealm(),
+        user,
+        client,
+        context.getUri(),
+        context.getHttpRequest().getHttpHeaders());
   }
 
   /** Through the other stores, which may keep the user's attributes. */

@@ -64,6 +64,13 @@ public class GrantEntity {
     }
   }
 
+  /**
+   * False once the user stands for another patient, or the client or the scope has been renamed.
+   */
+  boolean isOf(String patient, ClientModel client, ClientScopeModel scope) {
+    return target().equals(Targets.grant(patient, client.getClientId(), scope.getName()));
+  }
+
   Target target() {
     return scope == null ? Targets.patientAndApp(patient, app) : Targets.grant(patient, app, scope);
   }

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jboss.logging.Logger;
 import org.jspecify.annotations.Nullable;
 import org.keycloak.connections.jpa.JpaConnectionProvider;
@@ -24,6 +25,7 @@ import org.keycloak.models.AbstractKeycloakTransaction;
 import org.keycloak.models.ClientModel;
 import org.keycloak.models.ClientScopeModel;
 import org.keycloak.models.KeycloakSession;
+import org.keycloak.models.RealmModel;
 import org.keycloak.models.UserModel;
 import org.keycloak.services.ErrorResponseException;
 
@@ -71,7 +73,7 @@ final class Grants {
       return adopt(new GrantEntity(user.getId(), patient, client, scope));
     }
     GrantEntity grant = stored.get(0);
-    if (!grant.patient.equals(patient)) {
+    if (!grant.isOf(patient, client, scope)) {
       return Optional.empty();
     }
     GrantState state = answer(fenceline.lookUp(grant.target()), TOKEN_TIMEOUT);
@@ -82,14 +84,14 @@ final class Grants {
   /** Whether the consent still has this ticket, and the log does too. Throws if that is silent. */
   boolean isCurrent(UserModel user, ClientModel client, Object ticket) {
     return live(user, client).stream()
-        .anyMatch(grant -> ticket.equals(grant.ticket) && isCurrent(grant));
+        .anyMatch(grant -> ticket.equals(grant.ticket) && isCurrent(grant, client));
   }
 
   /** Whether a new token would get a ticket for the scope. Throws if the log is silent. */
   boolean stands(UserModel user, ClientModel client, ClientScopeModel scope) {
     List<GrantEntity> stored = live(user, client, scope);
     if (!stored.isEmpty()) {
-      return isCurrent(stored.get(0));
+      return isCurrent(stored.get(0), client);
     }
     String patient = TicketMapper.patientOf(user, scope);
     return patient != null
@@ -98,8 +100,9 @@ final class Grants {
             lookUpAfterWithdrawals(new GrantEntity(user.getId(), patient, client, scope)));
   }
 
-  private boolean isCurrent(GrantEntity grant) {
-    return Objects.equals(grant.ticket, await(fenceline.lookUp(grant.target())).ticket());
+  private boolean isCurrent(GrantEntity grant, ClientModel client) {
+    return grant.app.equals(client.getClientId())
+        && Objects.equals(grant.ticket, await(fenceline.lookUp(grant.target())).ticket());
   }
 
   private static boolean isRevoked(GrantState state) {
@@ -110,7 +113,7 @@ final class Grants {
   void forget(UserModel user, String patient, ClientModel client, ClientScopeModel scope) {
     forgotten.add(scope.getId());
     for (GrantEntity grant : live(user, client, scope)) {
-      if (grant.patient.equals(patient)) {
+      if (grant.isOf(patient, client, scope)) {
         entities.remove(grant);
       } else {
         withdraw(grant);
@@ -147,6 +150,42 @@ final class Grants {
       }
     }
     revokes.values().forEach(this::withdraw);
+  }
+
+  /**
+   * Leaves to the outbox the revokes of consents that no token has used, and which so have no row.
+   *
+   * @param condition on the consent {@code c} and its scope {@code s}
+   */
+  void withdrawUnusedWhere(
+      RealmModel realm, String condition, String key, Function<String, UserModel> users) {
+    for (ClientScopeModel scope :
+        realm.getClientScopesStream().filter(TicketMapper::isOn).toList()) {
+      List<Object[]> consents =
+          entities
+              .createQuery(
+                  """
+                  SELECT c.user.id, c.clientId FROM UserConsentClientScopeEntity s JOIN s.userConsent c
+                  WHERE s.scopeId = :scope AND c.clientId IS NOT NULL AND %s AND NOT EXISTS (
+                    FROM GrantEntity g WHERE g.userId = c.user.id AND g.clientId = c.clientId
+                    AND g.scopeId = s.scopeId AND g.withdrawn = false)
+                  """
+                      .formatted(condition),
+                  Object[].class)
+              .setParameter("scope", scope.getId())
+              .setParameter("key", key)
+              .getResultList();
+      for (Object[] consent : consents) {
+        String userId = (String) consent[0];
+        String patient = TicketMapper.patientOf(users.apply(userId), scope);
+        if (patient != null) {
+          GrantEntity grant =
+              new GrantEntity(userId, patient, realm.getClientById((String) consent[1]), scope);
+          grant.withdrawn = true;
+          entities.persist(grant);
+        }
+      }
+    }
   }
 
   /** Leaves the revokes to the outbox, since there may be millions. */

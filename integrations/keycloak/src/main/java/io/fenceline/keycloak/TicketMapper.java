@@ -28,8 +28,6 @@ import org.keycloak.representations.AccessTokenResponse;
 import org.keycloak.representations.userprofile.config.UPAttribute;
 import org.keycloak.representations.userprofile.config.UPConfig;
 import org.keycloak.services.ErrorResponseException;
-import org.keycloak.services.managers.AuthenticationManager;
-import org.keycloak.services.managers.UserSessionManager;
 import org.keycloak.storage.StorageId;
 import org.keycloak.userprofile.UserProfileProvider;
 
@@ -185,8 +183,7 @@ public final class TicketMapper extends AbstractOIDCProtocolMapper
 
   /**
    * Takes a scope that was revoked outside Keycloak out of its consent, so that the next login asks
-   * for it. The app's sessions end too, or their refresh tokens would get the next grant's ticket.
-   * It needs a transaction of its own, since the refused request's is rolled back.
+   * for it. It needs a transaction of its own, since the refused request's is rolled back.
    */
   private static void askAgain(
       KeycloakSession request, String userId, String patient, String clientId, String scopeId) {
@@ -215,14 +212,6 @@ public final class TicketMapper extends AbstractOIDCProtocolMapper
             }
           }
           session.users().updateConsent(realm, userId, rest);
-          new UserSessionManager(session).revokeOfflineToken(user, client);
-          AuthenticationManager.backchannelLogoutUserFromClient(
-              session,
-              realm,
-              user,
-              client,
-              context.getUri(),
-              context.getHttpRequest().getHttpHeaders());
         });
   }
 

@@ -10,9 +10,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import javax.sql.DataSource;
 import org.apache.commons.logging.Log;
 import org.apache.commons.logging.LogFactory;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.springframework.beans.factory.BeanFactory;
 import org.springframework.beans.factory.annotation.Value;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnProperty;
 import org.springframework.boot.jdbc.DataSourceBuilder;
@@ -24,8 +26,6 @@ import org.springframework.web.bind.annotation.PostMapping;
 import org.springframework.web.bind.annotation.RestController;
 import org.springframework.web.client.RestClient;
 import org.springframework.web.multipart.MultipartFile;
-import javax.sql.DataSource;
-import org.springframework.beans.factory.BeanFactory;
 
 /** The outputs that a service has beside its responses, rows and records. */
 @RestController
@@ -91,7 +91,12 @@ class Office {
 
   @PostMapping("/office/forward")
   void forward(String id, String to) {
-    audited.post().uri(to).body(notes.findById(id).orElseThrow().body).retrieve().toBodilessEntity();
+    audited
+        .post()
+        .uri(to)
+        .body(notes.findById(id).orElseThrow().body)
+        .retrieve()
+        .toBodilessEntity();
   }
 
   @PostMapping("/office/print")

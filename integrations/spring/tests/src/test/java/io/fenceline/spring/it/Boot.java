@@ -1,8 +1,7 @@
 package io.fenceline.spring.it;
 
 import static java.util.stream.Collectors.partitioningBy;
-import java.util.stream.Stream;
-import java.util.Map;
+
 import io.fenceline.harness.Child;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,6 +9,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /** A version of Spring Boot, with the libraries that it manages and nothing of the tests'. */
 enum Boot {
@@ -29,8 +30,11 @@ enum Boot {
   Child start(Path log, Class<?> main, Object... arguments) throws IOException {
     Path classes = HOME.resolve("integrations/spring/tests/target/test-classes");
     Map<Boolean, List<String>> forJvm =
-        Stream.of(arguments).map(String::valueOf).collect(partitioningBy(each -> each.startsWith("-XX:")));
-    List<String> command = new ArrayList<>(Child.javaCommand(main.getName(), forJvm.get(false).toArray()));
+        Stream.of(arguments)
+            .map(String::valueOf)
+            .collect(partitioningBy(each -> each.startsWith("-XX:")));
+    List<String> command =
+        new ArrayList<>(Child.javaCommand(main.getName(), forJvm.get(false).toArray()));
     command.addAll(1, forJvm.get(true));
     command.set(command.indexOf("-cp") + 1, classes + ":" + libraries());
     command.add(1, "-XX:TieredStopAtLevel=1");

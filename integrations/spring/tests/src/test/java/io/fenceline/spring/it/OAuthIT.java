@@ -111,6 +111,51 @@ class OAuthIT {
   }
 
   @Test
+  void noEarlierRefreshTokenGetsTheTicketOfAScopeThatLeftTheConsentAndCameBack() throws Exception {
+    Patient patient = user("");
+    Login offline = login(patient, LABS + " offline_access");
+    site.cluster.client().revoke(Targets.patientAndApp(patient.id(), APP)).await();
+    String scopes = "{\"grantedScopes\":[{\"id\":\"" + scopeId("offline_access") + "\"}%s]}";
+    for (String more : List.of("", ",{\"id\":\"" + scopeId(LABS) + "\"}")) {
+      var changed = keycloak.account(patient.id(), "PUT", CONSENT, scopes.formatted(more));
+      assertThat(changed.statusCode()).isEqualTo(200);
+    }
+    assertReads(patient, login(patient, LABS).accessToken());
+    assertThat(offline.refresh().statusCode()).isEqualTo(400);
+  }
+
+  @Test
+  void aRenamedAppGetsNoTicketOfItsOldName() throws Exception {
+    Patient patient = user("");
+    addApp("old-name", true);
+    String before = new Login(keycloak, patient.id(), "old-name", LABS).accessToken();
+    keycloak.admin("PUT", "/clients/" + clientId("old-name"), "{\"clientId\":\"new-name\"}");
+
+    assertThat(new Login(keycloak, patient.id(), "new-name", LABS).answer.body())
+        .contains("invalid_grant");
+    awaitEnded(patient, before);
+    String after = new Login(keycloak, patient.id(), "new-name", LABS).accessToken();
+    assertReads(patient, after);
+    site.cluster.client().revoke(Targets.app("new-name")).await();
+    assertEnded(patient, after);
+  }
+
+  @Test
+  void deletingAnAppRevokesAnImportedConsentThatNoTokenHasUsed() throws Exception {
+    addApp("imported", true);
+    Patient patient =
+        user(
+            ",\"clientConsents\":[{\"clientId\":\"imported\",\"grantedClientScopes\":[\"%s\"]}]"
+                .formatted(LABS));
+    var grant = Targets.grant(patient.id(), "imported", LABS);
+    FencelineClient.await(site.cluster.client().grant(new Grant(grant, 0)));
+    keycloak.admin("DELETE", "/clients/" + clientId("imported"), "");
+    keycloak.child.await(
+        "the revoke",
+        () -> FencelineClient.await(site.cluster.client().lookUp(grant)).ticket() == null);
+  }
+
+  @Test
   void aWithdrawalOutlivesAnOutageAndKeycloaksCrash() throws Exception {
     Patient leaving = user("");
     Patient staying = user("");

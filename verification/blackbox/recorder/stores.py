@@ -36,7 +36,7 @@ group.initial.rebalance.delay.ms=0
 """
 COMMITS = """
 SELECT substring(body, '<.*>'), extract(epoch FROM max(pg_xact_commit_timestamp(xmin))) * 1e6
-FROM (SELECT body, xmin FROM notes UNION ALL SELECT body, xmin FROM reminders) rows GROUP BY 1
+FROM (SELECT body, xmin FROM notes_stored UNION ALL SELECT body, xmin FROM reminders) rows GROUP BY 1
 """
 START_S = 60
 

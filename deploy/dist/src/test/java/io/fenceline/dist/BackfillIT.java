@@ -38,7 +38,8 @@ class BackfillIT {
         shell.file("grants.csv"), Stream.concat(Stream.of("patient,app,scope"), rows).toList());
     shell.ok("grant --file grants.csv");
     postgres = new TestPostgres();
-    postgres.execute("CREATE ROLE owner LOGIN; GRANT CREATE ON DATABASE postgres TO owner");
+    postgres.execute(
+        "CREATE ROLE owner LOGIN; GRANT CREATE ON DATABASE postgres TO owner; GRANT CREATE ON SCHEMA public TO owner");
     url = TestPostgres.url(postgres.port(), "owner");
   }
 

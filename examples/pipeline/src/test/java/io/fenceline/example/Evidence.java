@@ -42,15 +42,15 @@ final class Evidence {
       CREATE TABLE former (tickets text[], committed timestamptz);
       CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS
         'BEGIN INSERT INTO former VALUES (OLD.tickets, pg_xact_commit_timestamp(OLD.xmin)); RETURN NULL; END';
-      CREATE TRIGGER keep AFTER UPDATE OR DELETE ON observations FOR EACH ROW EXECUTE FUNCTION keep();
-      CREATE TRIGGER keep AFTER UPDATE OR DELETE ON summaries FOR EACH ROW EXECUTE FUNCTION keep()
+      CREATE TRIGGER keep AFTER UPDATE OR DELETE ON observations_stored FOR EACH ROW EXECUTE FUNCTION keep();
+      CREATE TRIGGER keep AFTER UPDATE OR DELETE ON summaries_stored FOR EACH ROW EXECUTE FUNCTION keep()
       """;
 
   private static final String EVERY_ROW_VERSION =
       """
       SELECT NULL, tickets, committed FROM former
-      UNION ALL SELECT id, tickets, pg_xact_commit_timestamp(xmin) FROM observations
-      UNION ALL SELECT NULL, tickets, pg_xact_commit_timestamp(xmin) FROM summaries
+      UNION ALL SELECT id, tickets, pg_xact_commit_timestamp(xmin) FROM observations_stored
+      UNION ALL SELECT NULL, tickets, pg_xact_commit_timestamp(xmin) FROM summaries_stored
       """;
 
   private record Revoke(Instant sent, Instant answered, Receipt receipt) {}

@@ -49,7 +49,7 @@ final class LateImport {
       GRANT SELECT ON markers TO pipeline;
       CREATE FUNCTION unless_deleted() RETURNS trigger LANGUAGE plpgsql AS
         'BEGIN RETURN CASE WHEN NEW.id IN (SELECT id FROM markers) THEN NULL ELSE NEW END; END';
-      CREATE TRIGGER unless_deleted BEFORE INSERT ON observations
+      CREATE TRIGGER unless_deleted BEFORE INSERT ON observations_stored
         FOR EACH ROW EXECUTE FUNCTION unless_deleted()
       """;
 
@@ -170,7 +170,7 @@ final class LateImport {
     site.postgres.execute("DELETE FROM markers");
     String tuples =
         """
-        SELECT count(*) FROM unnest('{markers,observations,summaries}'::text[]) AS name,
+        SELECT count(*) FROM unnest('{markers,observations_stored,summaries_stored}'::text[]) AS name,
           generate_series(0, (pg_relation_size(name) / 8192)::int - 1) AS page,
           heap_page_items(get_raw_page(name, page)) WHERE lp_len > 0
         """;
@@ -178,7 +178,7 @@ final class LateImport {
     await(
         "VACUUM",
         () -> {
-          site.postgres.execute("VACUUM markers, observations, summaries");
+          site.postgres.execute("VACUUM markers, observations_stored, summaries_stored");
           return site.postgres.number(tuples) == 0;
         });
   }

@@ -183,7 +183,7 @@ final class Throughput {
   /** The plain side has no tickets column. Both commit durably. */
   private void store() throws Exception {
     site.postgres.execute(
-        "CREATE TABLE plain (LIKE observations INCLUDING ALL); ALTER TABLE plain DROP tickets;"
+        "CREATE TABLE plain (LIKE observations_stored INCLUDING ALL); ALTER TABLE plain DROP tickets;"
             + " GRANT ALL ON plain TO pipeline");
     var table = new GuardedTable<>(guard, database, "observations", Observation.class);
     var rows = IntStream.range(0, ROWS).mapToObj(this::row).toList();
@@ -200,7 +200,7 @@ final class Throughput {
 
   private long put(GuardedTable<Observation> table, List<Ticketed<Observation>> rows, int batch)
       throws Exception {
-    site.postgres.execute("TRUNCATE observations");
+    site.postgres.execute("TRUNCATE observations_stored");
     for (int from = 0; from < rows.size(); from += batch) {
       table.putAll(rows.subList(from, from + batch));
     }

@@ -25,6 +25,9 @@ public final class Backfill {
   /** A wait for the table's lock holds up every query that comes after it. */
   private static final String BRIEF_WAIT = "SET LOCAL lock_timeout = '2s'; ";
 
+  /** What {@link #ticketsColumn} gives for a table that is done. */
+  private static final String REQUIRED = "text[] true";
+
   private static final String PARTS =
       """
       SELECT oid::regclass::text, pg_relation_size(oid) / current_setting('block_size')::int
@@ -63,7 +66,7 @@ public final class Backfill {
       Key columns, Function<List<Key>, Map<Key, String>> tickets, Consumer<Progress> watcher)
       throws SQLException {
     String column = ticketsColumn();
-    if (column.equals("text[] true")) {
+    if (column.equals(REQUIRED)) {
       return new Progress(0, 0, 0, 0);
     }
     // A misspelt expression is found before anything changes, and while errors can quote no row.
@@ -92,10 +95,13 @@ public final class Backfill {
   /** Requires tickets from now on, and {@linkplain Protection protects} the table. */
   public void finish() throws SQLException, IOException {
     try (Statement statement = connection.createStatement()) {
-      if (ask("SELECT to_regproc(?) IS NULL", "fenceline_guard.protect").equals("t")) {
+      if (ask("SELECT to_regproc(?) IS NULL", "fenceline_guard.begin_statement").equals("t")) {
         statement.execute(Protection.script());
       }
-      statement.execute(BRIEF_WAIT + "ALTER TABLE " + table + " ALTER tickets SET NOT NULL");
+      statement.execute(BRIEF_WAIT);
+      if (!ticketsColumn().equals(REQUIRED)) {
+        statement.execute("ALTER TABLE " + table + " ALTER tickets SET NOT NULL");
+      }
       ask("SELECT fenceline_guard.protect(?::regclass)", table);
       connection.commit();
     } catch (SQLException failure) {
@@ -168,11 +174,14 @@ public final class Backfill {
         .formatted(columns.patient, columns.app, columns.scope);
   }
 
-  /** Its type and whether it is required, or nothing if there is no such column. */
+  /**
+   * Its type and whether it is required, as a protected table's is, or nothing if it is missing.
+   */
   private String ticketsColumn() throws SQLException {
     return ask(
         """
-        SELECT coalesce(max(atttypid::regtype || ' ' || attnotnull), '') FROM pg_attribute
+        SELECT coalesce(max(atttypid::regtype || ' ' || (attnotnull OR relkind = 'v')), '')
+        FROM pg_attribute JOIN pg_class ON pg_class.oid = attrelid
         WHERE attrelid = ?::regclass AND attname = 'tickets'
         """,
         table);

@@ -1,9 +1,12 @@
 package io.fenceline.jdbc;
 
+import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.Refused;
+import io.fenceline.jdbc.StatementCheck.Lineage;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
@@ -36,6 +39,12 @@ final class Borrowed implements AutoCloseable {
     }
 
     Borrowed borrow() throws SQLException {
+      try (Permit.Scope own = Gate.exempt()) {
+        return connect();
+      }
+    }
+
+    private Borrowed connect() throws SQLException {
       Connection connection = database.getConnection();
       try {
         boolean isCallers = false;
@@ -76,25 +85,35 @@ final class Borrowed implements AutoCloseable {
     session.driver.setAutoCommit(false);
   }
 
-  /** Opens a cursor on one protected table. Closing it closes its statement. */
-  ResultSet query(String table, String sql, Object... parameters) throws SQLException {
-    return session.await(
-        "a query",
-        () -> {
-          session.admit(Admission.of(List.of(table)));
-          PreparedStatement statement = session.driver.prepareStatement(sql);
-          statement.closeOnCompletion();
-          statement.setFetchSize(FETCH_ROWS);
-          for (int i = 0; i < parameters.length; i++) {
-            if (parameters[i] instanceof String text) {
-              // The driver's own choice of type suits more conditions than a guess would.
-              statement.setString(i + 1, text);
-            } else {
-              RowFormat.bind(statement, i + 1, parameters[i]);
-            }
-          }
-          return statement.executeQuery();
-        });
+  /** Prepares a statement whose result comes in batches. */
+  PreparedStatement prepare(String sql, Object... parameters) throws SQLException {
+    PreparedStatement statement = session.driver.prepareStatement(sql);
+    statement.setFetchSize(FETCH_ROWS);
+    for (int i = 0; i < parameters.length; i++) {
+      if (parameters[i] instanceof String text) {
+        // The driver's own choice of type suits more conditions than a guess would.
+        statement.setString(i + 1, text);
+      } else {
+        RowFormat.bind(statement, i + 1, parameters[i]);
+      }
+    }
+    return statement;
+  }
+
+  /** Runs a statement, or its batch if it has one, under a check. */
+  Lineage execute(PreparedStatement statement, String sql) throws SQLException, Refused {
+    var driver = new DriverStatement(session.driver, statement);
+    if (sql.indexOf(';') >= 0 && driver.split(sql).size() > 1) {
+      throw SqlStates.unchecked("a condition cannot hold a second statement");
+    }
+    List<DriverStatement.Entry> batch = driver.batch();
+    DriverStatement.Execute run = batch.isEmpty() ? statement::execute : statement::executeBatch;
+    var request = new StatementCheck.Request(null, List.of(), !batch.isEmpty(), 1);
+    Transaction transaction = session.transaction();
+    transaction.hasRun = true;
+    var outcome = new Execution(session, driver, sql, batch, run).checked(request, "");
+    transaction.isKnownUnwritten = !isCallers && !outcome.hasWritten();
+    return outcome.lineage();
   }
 
   /** Commits, unless that is for the caller to do. */

@@ -1,81 +1,82 @@
 package io.fenceline.jdbc;
 
+import static java.util.stream.Collectors.joining;
+
 import io.fenceline.data.ReceiverClock;
+import io.fenceline.guard.Gate;
+import io.fenceline.guard.Permit;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.jdbc.PreferQueryMode;
 
 /**
- * The tables with tickets that a data source's role may use. An old list is safe for a protected
- * table, since the server refuses every statement that was not admitted.
+ * The tables with tickets that a data source's role may use, and what is wrong with their set-up.
+ * An old list is safe for a protected table, since the server refuses any statement that is not
+ * checked.
  */
 final class Catalog {
   private static final long MAX_AGE_NANOS = 30_000_000_000L;
+  private static final int MAX_STATEMENTS = 10_000;
 
-  /** The parameter says whether the driver puts values into the text of its statements. */
+  private static final String FACTS =
+      "SELECT to_regproc('fenceline_guard.begin_statement') IS NOT NULL, "
+          + GuardedCommit.NOW_MILLIS;
+
+  /**
+   * The parameters are: whether the driver puts values into the text of its statements, the query
+   * for other faults, and the protected tables.
+   */
   private static final String TABLES =
       """
-      SELECT n.nspname, c.relname, format('%%I.%%I', n.nspname, c.relname), CASE
-        WHEN has_any_column_privilege('public', c.oid, 'SELECT, INSERT, UPDATE')
+      SELECT c.oid, v.oid, n.nspname, v.relname, c.relname, format('%%I.%%I', n.nspname, v.relname), CASE
+        WHEN has_any_column_privilege('public', v.oid, 'SELECT, INSERT, UPDATE')
           THEN 'PUBLIC may use it, and so bypass the guard'
         WHEN (SELECT rolsuper OR rolbypassrls FROM pg_roles WHERE rolname = current_user)
-          THEN format('the role %%I is a superuser or has BYPASSRLS, so nothing stops its unchecked queries', current_user)
-        WHEN NOT row_security_active(c.oid)
-            OR NOT EXISTS (SELECT FROM pg_policy WHERE polrelid = c.oid AND polname = 'fenceline')
-            OR NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = 'fenceline' AND tgenabled <> 'D')
-          THEN format('a plain SELECT can read its revoked rows; run protect.sql once, and then as its owner: SELECT fenceline_guard.protect(%%L)', c.oid::regclass)
+            OR (SELECT rolsuper FROM pg_roles WHERE rolname = session_user)
+          THEN format('the role %%I is a superuser or has BYPASSRLS, so nothing stops its unchecked queries', session_user)
+        WHEN t.stored IS NULL OR NOT c.relrowsecurity
+            OR NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = 'zz_fenceline_tickets')
+            OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname ~ '^zz_fenceline_' AND tgenabled = 'D')
+          THEN format('a plain SELECT can read its revoked rows; run this release''s protect.sql once, and then as its owner: SELECT fenceline_guard.protect(%%L)', v.oid::regclass)
         WHEN current_setting('log_min_messages') NOT IN ('log', 'fatal', 'panic')
             OR current_setting('log_parameter_max_length') <> '0'
           THEN format('the server would log its values; as a superuser run SELECT fenceline_guard.hide_values(%%L), and reconnect', quote_ident(session_user))
         WHEN %s AND (current_setting('log_statement') IN ('mod', 'all') OR current_setting('log_min_duration_statement') <> '-1')
           THEN 'the server logs statements, and with preferQueryMode=simple they hold its values'
-        ELSE (SELECT format('the view %%s shows its rows unchecked; drop it, or revoke SELECT on it', v.oid::regclass)
-              FROM pg_depend d JOIN pg_rewrite r ON r.oid = d.objid AND d.classid = 'pg_rewrite'::regclass
-                JOIN pg_class v ON v.oid = r.ev_class JOIN pg_roles o ON o.oid = v.relowner
-              WHERE d.refclassid = 'pg_class'::regclass AND d.refobjid = c.oid
-                AND (v.relkind = 'm' OR v.relkind = 'v' AND (o.rolsuper OR o.rolbypassrls))
-                AND has_any_column_privilege(v.oid, 'SELECT') LIMIT 1)
-        END
-      FROM pg_attribute a JOIN pg_class c ON c.oid = a.attrelid JOIN pg_namespace n ON n.oid = c.relnamespace
+        ELSE %s END
+      FROM pg_attribute a JOIN pg_class c ON c.oid = a.attrelid LEFT JOIN %s t ON t.stored = c.oid
+        JOIN pg_class v ON v.oid = coalesce(t.shown, c.oid) JOIN pg_namespace n ON n.oid = v.relnamespace
       WHERE a.attname = 'tickets' AND a.atttypid = 'text[]'::regtype AND c.relkind IN ('r', 'p')
-        AND has_any_column_privilege(c.oid, 'SELECT, INSERT, UPDATE')
+        AND (has_any_column_privilege(v.oid, 'SELECT, INSERT, UPDATE') OR has_any_column_privilege(c.oid, 'SELECT, INSERT, UPDATE'))
       """;
 
-  /**
-   * The views and functions that the planner merges into a statement, so that what they read would
-   * be admitted along with it. The server does not record what a function's text reads.
-   */
-  private static final String MERGED =
+  /** Which of these tables the transaction has read or written, other than to change its schema. */
+  private static final String USED =
       """
-      WITH RECURSIVE merged(class, id, name) AS (
-        SELECT 'pg_class'::regclass::oid, polrelid, NULL::name FROM pg_policy WHERE polname = 'fenceline'
-        UNION SELECT 'pg_proc'::regclass, p.oid, proname FROM pg_proc p JOIN pg_language l ON l.oid = prolang
-          WHERE lanname = 'sql' AND proretset AND provolatile <> 'v'
-            AND pronamespace NOT IN ('pg_catalog'::regnamespace, 'information_schema'::regnamespace)
-        UNION SELECT 'pg_class'::regclass, v.oid, v.relname FROM merged
-          JOIN pg_depend d ON d.refclassid = class AND d.refobjid = id AND d.classid = 'pg_rewrite'::regclass
-          JOIN pg_rewrite r ON r.oid = d.objid JOIN pg_class v ON v.oid = r.ev_class AND v.relkind = 'v')
-      SELECT name FROM merged WHERE name IS NOT NULL
+      SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND relation IN (%s) GROUP BY relation
+      HAVING bool_and(mode IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock'))
       """;
 
   /**
-   * A table with a tickets column.
+   * A table with a tickets column. Once protected, it is shown by a view that has its old name.
    *
    * @param fault why it cannot be guarded, if so
    */
-  record Table(String schema, String name, String quoted, @Nullable String fault) {
-    boolean isCalled(SqlText.Name other) {
-      return name.equals(other.table())
-          && (other.schema() == null || schema.equals(other.schema()));
-    }
-
+  record Table(
+      long storedId,
+      long shownId,
+      String schema,
+      String name,
+      String storedName,
+      String quoted,
+      @Nullable String fault) {
     void requireSafe() throws SQLException {
       if (fault != null) {
         throw Schema.refusal(name, fault);
@@ -83,58 +84,74 @@ final class Catalog {
     }
   }
 
-  private record Listing(List<Table> tables, long loadedNanos) {}
+  /**
+   * The tables at one time.
+   *
+   * @param isInstalled whether protect.sql has been run
+   */
+  record Listing(boolean isInstalled, List<Table> tables, boolean hasFaults, long loadedNanos) {
+    boolean has(String schema, String name) {
+      return tables.stream()
+          .anyMatch(table ->
+              table.schema.equals(schema)
+                  && (table.name.equals(name) || table.storedName.equals(name)));
+    }
+  }
 
   private final ReceiverClock clock;
   private volatile @Nullable Listing listing;
-  private volatile Set<String> merged = Set.of();
+
+  /** Hashes of statements' texts. A wrong guess costs only round trips. */
+  private final Set<Integer> usedProtected = ConcurrentHashMap.newKeySet();
 
   Catalog(ReceiverClock clock) {
     this.clock = clock;
   }
 
-  /**
-   * The names that are of protected tables.
-   *
-   * @throws SQLException if one has tickets and is not safe to use
-   */
-  List<SqlText.Name> protectedAmong(List<SqlText.Name> names, BaseConnection driver)
-      throws SQLException {
-    if (names.isEmpty()) {
-      return names;
-    }
+  Listing listing(BaseConnection driver) throws SQLException {
     Listing known = listing;
-    boolean usable =
-        known != null
-            && System.nanoTime() - known.loadedNanos < MAX_AGE_NANOS
-            && known.tables.stream()
-                .noneMatch(
-                    table -> table.fault != null && names.stream().anyMatch(table::isCalled));
-    List<Table> tables = known != null && usable ? known.tables : load(driver);
-    List<SqlText.Name> found = new ArrayList<>();
-    for (SqlText.Name name : names) {
-      boolean isProtected = false;
-      for (Table table : tables) {
-        if (table.isCalled(name)) {
-          table.requireSafe();
-          isProtected = true;
-        }
-      }
-      if (isProtected) {
-        found.add(name);
-      }
-    }
-    return found;
+    return known != null && System.nanoTime() - known.loadedNanos < MAX_AGE_NANOS
+        ? known
+        : load(driver);
   }
 
-  /** For the sources of a statement that {@link #protectedAmong} has found a protected table in. */
-  void requireNoneMerged(List<SqlText.Name> sources) throws SQLException {
-    for (SqlText.Name source : sources) {
-      if (merged.contains(source.table())) {
-        throw SqlStates.unchecked(
-            "%s could bring unchecked rows of a protected table into this statement; query it apart"
-                .formatted(source.written()));
+  boolean hasUsedProtected(String sql) {
+    return usedProtected.contains(sql.hashCode());
+  }
+
+  void noteUsedProtected(String sql) {
+    if (usedProtected.size() > MAX_STATEMENTS) {
+      usedProtected.clear();
+    }
+    usedProtected.add(sql.hashCode());
+    Listing known = listing;
+    if (known != null && !known.isInstalled) {
+      forget();
+    }
+  }
+
+  /** Fails the open transaction if it has used a table that is not safe to use. */
+  void requireNoneFaulty(BaseConnection driver) throws SQLException {
+    if (usedFaulty(listing(driver), driver) != null) {
+      Table table = usedFaulty(load(driver), driver);
+      if (table != null) {
+        DriverStatement.send(driver, "SELECT current_setting('an unsafe table was used')");
+        table.requireSafe();
       }
+    }
+  }
+
+  private static @Nullable Table usedFaulty(Listing known, BaseConnection driver)
+      throws SQLException {
+    if (!known.hasFaults) {
+      return null;
+    }
+    List<Table> faulty = known.tables.stream().filter(table -> table.fault != null).toList();
+    String ids = faulty.stream().map(table -> "" + table.storedId).collect(joining(","));
+    try (Statement statement = driver.createStatement()) {
+      ResultSet used = statement.executeQuery(USED.formatted(ids));
+      long id = used.next() ? used.getLong(1) : -1;
+      return faulty.stream().filter(table -> table.storedId == id).findAny().orElse(null);
     }
   }
 
@@ -144,25 +161,38 @@ final class Catalog {
   }
 
   /** Also reads the server's clock, so that a first commit seldom has to wait for a newer lease. */
-  List<Table> load(BaseConnection driver) throws SQLException {
+  Listing load(BaseConnection driver) throws SQLException {
     List<Table> tables = new ArrayList<>();
-    try (Statement statement = driver.createStatement()) {
-      ResultSet now = statement.executeQuery("SELECT " + GuardedCommit.NOW_MILLIS);
-      now.next();
-      clock.observe(now.getLong(1));
-      boolean inlinesValues = driver.getPreferQueryMode() == PreferQueryMode.SIMPLE;
-      ResultSet row = statement.executeQuery(TABLES.formatted(inlinesValues));
+    boolean isInstalled;
+    try (Permit.Scope own = Gate.exempt();
+        Statement statement = driver.createStatement()) {
+      ResultSet facts = statement.executeQuery(FACTS);
+      facts.next();
+      isInstalled = facts.getBoolean(1);
+      clock.observe(facts.getLong(2));
+      ResultSet row =
+          statement.executeQuery(
+              TABLES.formatted(
+                  driver.getPreferQueryMode() == PreferQueryMode.SIMPLE,
+                  isInstalled ? "fenceline_guard.bypass(c.oid)" : "NULL",
+                  isInstalled
+                      ? "fenceline_guard.tables"
+                      : "(SELECT NULL::oid AS stored, NULL::oid AS shown)"));
       while (row.next()) {
         tables.add(
-            new Table(row.getString(1), row.getString(2), row.getString(3), row.getString(4)));
+            new Table(
+                row.getLong(1),
+                row.getLong(2),
+                row.getString(3),
+                row.getString(4),
+                row.getString(5),
+                row.getString(6),
+                row.getString(7)));
       }
-      Set<String> names = new HashSet<>();
-      for (ResultSet name = statement.executeQuery(MERGED); name.next(); ) {
-        names.add(name.getString(1));
-      }
-      merged = names;
     }
-    listing = new Listing(tables, System.nanoTime());
-    return tables;
+    boolean hasFaults = tables.stream().anyMatch(table -> table.fault != null);
+    Listing loaded = new Listing(isInstalled, tables, hasFaults, System.nanoTime());
+    listing = loaded;
+    return loaded;
   }
 }

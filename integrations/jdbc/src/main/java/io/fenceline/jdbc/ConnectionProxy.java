@@ -49,6 +49,7 @@ final class ConnectionProxy extends Forwarder {
         // What is done on the driver's own connection, such as COPY, is not seen here.
         if (!session.pooled.getAutoCommit()) {
           session.joinThread();
+          session.transaction().hasRun = true;
         } else if (session.threadHasTickets()) {
           throw SqlStates.unchecked(
               "the driver's own connection would commit unchecked; call setAutoCommit(false) first");
@@ -88,7 +89,7 @@ final class ConnectionProxy extends Forwarder {
   private void end(Method method, Object[] arguments) throws SQLException {
     requireOpen(session);
     if (arguments.length > 0) {
-      session.notePartialRollback();
+      session.transaction().noteMayHaveRolledBack();
       session.await("the rollback", () -> forward(method, arguments));
     } else if (method.getName().equals("commit")) {
       session.commit(null);

@@ -1,5 +1,7 @@
 package io.fenceline.jdbc;
 
+import io.fenceline.guard.Gate;
+import io.fenceline.guard.Permit;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -10,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Stands in for a JDBC object, and passes on each call that a subclass does not handle. */
 abstract class Forwarder implements InvocationHandler {
-  private static final Object[] NO_ARGUMENTS = {};
+  static final Object[] NO_ARGUMENTS = {};
 
   private final Wrapper target;
 
@@ -50,7 +52,7 @@ abstract class Forwarder implements InvocationHandler {
   }
 
   static @Nullable Object call(Object on, Method method, Object[] arguments) throws SQLException {
-    try {
+    try (Permit.Scope own = Gate.exempt()) {
       return method.invoke(on, arguments);
     } catch (IllegalAccessException e) {
       throw new LinkageError("JDBC's methods are public", e);

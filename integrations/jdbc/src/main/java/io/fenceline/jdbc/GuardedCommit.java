@@ -53,7 +53,7 @@ final class GuardedCommit {
    */
   static final String OPEN_WINDOW =
       """
-      SET CONSTRAINTS ALL IMMEDIATE;
+      CLOSE ALL; SET CONSTRAINTS ALL IMMEDIATE;
       SELECT current_setting('synchronous_commit'), set_config('synchronous_commit', 'off', true),
         set_config('idle_in_transaction_session_timeout', '%d', true), %s\
       """
@@ -89,6 +89,15 @@ final class GuardedCommit {
     this.guard = guard;
     this.clock = clock;
     this.driver = driver;
+  }
+
+  /**
+   * SQL after which a commit fails, until {@code CLOSE ALL}. A commit runs a held cursor's query,
+   * and this one is an error that the planner cannot see.
+   */
+  static String forbid(int number) {
+    return "DECLARE fenceline_%d CURSOR WITH HOLD FOR SELECT current_setting('a commit in SQL would escape the check')"
+        .formatted(number);
   }
 
   static void requireUsable(BaseConnection driver) {

@@ -1,7 +1,9 @@
 package io.fenceline.jdbc;
 
 import io.fenceline.data.ReceiverClock;
+import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
 import java.io.PrintWriter;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -12,13 +14,13 @@ import javax.sql.DataSource;
 
 /**
  * A PostgreSQL data source whose transactions cannot commit after their tickets' deadline, and
- * whose queries check each row of a protected table. Wrap the pool itself, beneath any framework's
- * proxy.
+ * whose statements treat the revoked rows of a protected table as deleted. Wrap the pool itself,
+ * beneath any framework's proxy.
  *
  * <p>A transaction takes on the tickets of every effect that runs on its thread while it is open,
  * and of the protected rows that it reads or writes. They are checked at its commit, however much
  * later that is. A refusal is an {@link SQLException} with one of the {@link SqlStates}. Work that
- * has no tickets and names no protected table passes through as it is.
+ * has no tickets and uses no protected table passes through as it is.
  */
 public final class GuardedDataSource implements DataSource {
   final Guard guard;
@@ -58,15 +60,21 @@ public final class GuardedDataSource implements DataSource {
   }
 
   private List<Catalog.Table> tables() throws SQLException {
-    try (Session session = new Session(this, pool.getConnection())) {
+    try (Session session = openSession()) {
       GuardedCommit.requireUsable(session.driver);
-      return catalog.load(session.driver);
+      return catalog.load(session.driver).tables();
     }
   }
 
   @Override
   public Connection getConnection() throws SQLException {
-    return ConnectionProxy.of(new Session(this, pool.getConnection()));
+    return ConnectionProxy.of(openSession());
+  }
+
+  private Session openSession() throws SQLException {
+    try (Permit.Scope own = Gate.exempt()) {
+      return new Session(this, pool.getConnection());
+    }
   }
 
   @Override

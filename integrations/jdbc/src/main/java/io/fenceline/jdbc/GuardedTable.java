@@ -7,14 +7,17 @@ import io.fenceline.data.Ticketed;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
+import io.fenceline.jdbc.StatementCheck.Lineage;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.core.BaseConnection;
 
 /**
  * A PostgreSQL table with tickets on every row. A write cannot commit after its deadline, and a row
@@ -24,13 +27,19 @@ import org.jspecify.annotations.Nullable;
  * <p>Each call is a transaction of its own, unless the data source hands out the caller's. It then
  * joins that, which must be of a {@link GuardedDataSource} and is checked when the caller commits.
  *
- * <p>A condition is the SQL after {@code WHERE}, with {@code ?} for parameters. The database still
- * sees revoked rows, so it cannot look into a protected table: do joins and sums with {@link
- * Ticketed#combine}.
+ * <p>A condition is the SQL after {@code WHERE}, with {@code ?} for parameters. It treats revoked
+ * rows as deleted, in its limit and subqueries too.
  *
  * @param <R> a record with one component for each column but {@code tickets}
  */
 public final class GuardedTable<R extends Record> {
+  /** An upsert of every column gives the same row whether or not the old one is revoked. */
+  private static final String REPLACE = "SELECT fenceline_guard.begin_statement('replace')";
+
+  /** A revoked row may hold another key of the new one, or a trigger may need the full check. */
+  private static final Set<String> NEED_CHECK =
+      Set.of("23505", "23P01", "P0004", SqlStates.UNCHECKED);
+
   private final Guard guard;
   private final Borrowed.Source source;
   private final RowFormat<R> format;
@@ -61,9 +70,7 @@ public final class GuardedTable<R extends Record> {
       schema = Schema.check(borrowed.session, table).inOrderOf(format.columns());
     }
     upsert = schema.upsert();
-    upsertAlone =
-        String.join(
-            "; ", Admission.ofWholeRows(schema.table()).sql(), upsert, GuardedCommit.OPEN_WINDOW);
+    upsertAlone = String.join("; ", REPLACE, upsert, GuardedCommit.OPEN_WINDOW);
   }
 
   /** Stores a row durably, replacing any that has its key. It is safe to repeat after a failure. */
@@ -166,26 +173,52 @@ public final class GuardedTable<R extends Record> {
 
   /** Returns the commit's window, if it could be opened in the same round trip. */
   private GuardedCommit.@Nullable Window send(Borrowed borrowed, List<Ticketed<R>> rows)
+      throws SQLException, Refused {
+    BaseConnection driver = borrowed.session.driver;
+    try {
+      if (!borrowed.isCallers) {
+        try {
+          return replace(driver, rows);
+        } catch (SQLException failure) {
+          if (!NEED_CHECK.contains(String.valueOf(failure.getSQLState()))) {
+            throw failure;
+          }
+          driver.rollback();
+        }
+      }
+      try (PreparedStatement statement = batchOf(driver, rows)) {
+        borrowed.execute(statement, upsert);
+        return null;
+      }
+    } catch (SQLException failure) {
+      throw Redacted.copyOf(failure, "a write", format.columns());
+    }
+  }
+
+  private GuardedCommit.@Nullable Window replace(BaseConnection driver, List<Ticketed<R>> rows)
       throws SQLException {
-    Session session = borrowed.session;
-    boolean alone = rows.size() == 1 && !borrowed.isCallers;
-    try (PreparedStatement statement =
-        session.driver.prepareStatement(alone ? upsertAlone : upsert)) {
-      if (alone) {
+    if (rows.size() == 1) {
+      try (PreparedStatement statement = driver.prepareStatement(upsertAlone)) {
         format.bind(statement, rows.get(0));
         statement.execute();
         return GuardedCommit.Window.lastResultOf(statement);
       }
-      for (Ticketed<R> row : rows) {
-        format.bind(statement, row);
-        statement.addBatch();
-      }
-      session.admit(Admission.ofWholeRows(schema.table()));
+    }
+    try (PreparedStatement statement = batchOf(driver, rows)) {
+      DriverStatement.send(driver, REPLACE).orThrow();
       statement.executeBatch();
       return null;
-    } catch (SQLException failure) {
-      throw Redacted.copyOf(failure, "a write", format.columns());
     }
+  }
+
+  private PreparedStatement batchOf(BaseConnection driver, List<Ticketed<R>> rows)
+      throws SQLException {
+    PreparedStatement statement = driver.prepareStatement(upsert);
+    for (Ticketed<R> row : rows) {
+      format.bind(statement, row);
+      statement.addBatch();
+    }
+    return statement;
   }
 
   /** Passes on batches that have yet to be checked, for as long as the reader may read. */
@@ -196,17 +229,24 @@ public final class GuardedTable<R extends Record> {
     try (Borrowed borrowed = source.borrow()) {
       Session session = borrowed.session;
       checkReader(session, reader);
-      requireOneRowAtATime(session, condition);
-      try (ResultSet result =
-          borrowed.query(schema.table(), schema.select(condition), parameters)) {
+      String sql = schema.select(condition);
+      try (PreparedStatement query =
+          session.await("a query", () -> borrowed.prepare(sql, parameters))) {
+        Lineage lineage = session.await("a query", () -> borrowed.execute(query, sql));
+        ResultSet result = query.getResultSet();
         List<Ticketed<R>> rows;
         do {
-          rows = session.await("a query", () -> nextBatch(result, app));
+          rows = session.await("a query", () -> nextBatch(result, lineage, app));
           checkReader(session, reader);
           if (!rows.isEmpty()) {
             destination.accept(rows);
             // Rows that were left out for the reader's own revoke must not pass for a whole result.
             checkReader(session, reader);
+            // Nor must a page that a revoke has made short pass for the last.
+            if (!Batches.findRevoked(guard, rows).isEmpty()
+                && !session.await("a query", lineage.skipping()::isAllowed)) {
+              guard.check(Tickets.of(rows));
+            }
           }
         } while (rows.size() == Borrowed.FETCH_ROWS);
       }
@@ -221,20 +261,11 @@ public final class GuardedTable<R extends Record> {
     guard.check(reader);
   }
 
-  private void requireOneRowAtATime(Session session, String condition) throws SQLException {
-    SqlText text = new SqlText("SELECT WHERE " + condition);
-    if (text.mixesRows
-        || !source.guarded().catalog.protectedAmong(text.sources, session.driver).isEmpty()) {
-      throw SqlStates.unchecked(
-          "this condition could look at revoked rows; fetch them, and derive in the component");
-    }
-    source.guarded().catalog.requireNoneMerged(text.sources);
-  }
-
-  private List<Ticketed<R>> nextBatch(ResultSet result, @Nullable Ticket app) throws SQLException {
+  private List<Ticketed<R>> nextBatch(ResultSet result, Lineage lineage, @Nullable Ticket app)
+      throws SQLException {
     List<Ticketed<R>> rows = new ArrayList<>();
     while (rows.size() < Borrowed.FETCH_ROWS && result.next()) {
-      Ticketed<R> row = format.read(result).checkedBy(guard);
+      Ticketed<R> row = format.read(result, lineage.shared()).checkedBy(guard);
       rows.add(app == null ? row : row.and(app));
     }
     return rows;

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The guard's part in commits to one server, where another process has the connection. */
 public final class RemoteCommit {
+  /** To run as the transaction begins. Any commit then fails until the window is opened. */
+  public static final String FORBID_COMMIT = GuardedCommit.forbid(1);
+
   /** To run first. Its last result has the durability in column 1, and the time in column 4. */
   public static final String OPEN_WINDOW = GuardedCommit.OPEN_WINDOW;
 

@@ -1,32 +1,178 @@
 package io.fenceline.jdbc;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.Refused;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Judges a statement that another process wants to run on a protected table. Without that process's
- * catalog it cannot tell a view from a table, so it allows one table and no other.
+ * Checks one statement where another process has the connection. That process does what each step
+ * says, in an open transaction, and replies. The check waits for it on a thread of its own, which
+ * {@link #close} ends.
  */
-public final class RemoteStatement {
-  private RemoteStatement() {}
+public final class RemoteStatement implements AutoCloseable {
+  /** What goes before the statement in an {@link Action#EXPLAIN}. */
+  public static final String EXPLAIN = Plan.EXPLAIN;
+
+  /** What the other process is to do. */
+  public enum Action {
+    /** Run the commands in order, and stop at the first that fails. */
+    SEND,
+    /** Run the statement, which must be a single one, and fetch all its rows. */
+    RUN,
+    /** Reply with the statement's plan. */
+    EXPLAIN,
+    /** Use the result of the last run. */
+    DONE,
+    /** Report the last error that the server gave, and roll back. */
+    FAIL
+  }
+
+  /** One SQL statement, with {@code ?} for each of its text parameters. */
+  public record Command(String sql, List<String> parameters) {}
 
   /**
-   * The SQL that admits the statement's table.
+   * One step.
    *
-   * @param tickets those of the transaction that it is in
-   * @throws IllegalArgumentException if it is not a plain write or a plain query, as was asked
+   * @param read once done, the tickets that the result comes under
+   * @param written once done, the tickets that the commit needs
    */
-  public static String admission(String sql, boolean write, List<Ticket> tickets) {
-    SqlText text = new SqlText(sql);
-    List<SqlText.Name> own = write ? text.targets : text.sources;
-    List<SqlText.Name> others = write ? text.sources : text.targets;
-    if (own.size() != 1 || !others.isEmpty() || text.mixesRows || text.mayChangeSchema) {
-      throw new IllegalArgumentException(
-          "this must be one %s of one table, with no other FROM, WITH or window function: the server still holds revoked rows"
-              .formatted(write ? "INSERT, UPDATE or DELETE" : "query"));
+  public record Step(
+      Action action, List<Command> commands, List<Ticket> read, List<Ticket> written) {
+    private static Step of(Action action, List<Command> commands) {
+      return new Step(action, commands, List.of(), List.of());
     }
-    List<String> table = List.of(own.get(0).written());
-    return (text.set == null ? Admission.of(table) : Admission.ofUpdate(table, text.set, tickets))
-        .sql();
+  }
+
+  /**
+   * What came of a step.
+   *
+   * @param reports the message of each notice with the state FL100, in order
+   * @param failure the SQL state, if it failed
+   */
+  public record Reply(List<String> reports, @Nullable String failure, @Nullable String plan) {}
+
+  /** The server's failure, whose message only the other process has. */
+  private static final class Failure extends SQLException {
+    Failure(String state) {
+      super("the statement failed", state);
+    }
+  }
+
+  /** Steps, or the exception that ended the check. */
+  private final BlockingQueue<Object> steps = new LinkedBlockingQueue<>();
+
+  private final BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
+  private final Thread thread;
+  private final boolean isQuery;
+  private boolean isOver;
+
+  /**
+   * Prepares a check.
+   *
+   * @param work for a write, the tickets that an update adds to a row if it does not set them. Null
+   *     stands for a query, and only a query's rows may be used.
+   * @param bound the tickets in the statement's parameters
+   */
+  public RemoteStatement(
+      Guard guard, @Nullable List<Ticket> work, List<Ticket> bound, ThreadFactory threads) {
+    isQuery = work == null;
+    var request = new StatementCheck.Request(work, bound, !isQuery, 1);
+    var check = new StatementCheck(guard, new Relay(), request, new HashSet<>());
+    thread = threads.newThread(() -> steps.add(lastStep(check)));
+  }
+
+  public Step first() throws Refused, SQLException, InterruptedException {
+    thread.start();
+    return take();
+  }
+
+  /** After an exception, roll the transaction back. */
+  public Step next(Reply reply) throws Refused, SQLException, InterruptedException {
+    if (isOver) {
+      throw new IllegalStateException("the statement is over");
+    }
+    replies.add(reply);
+    return take();
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+
+  private Step take() throws Refused, SQLException, InterruptedException {
+    Object next = steps.take();
+    if (next instanceof Step step) {
+      isOver = step.action == Action.DONE || step.action == Action.FAIL;
+      return step;
+    }
+    isOver = true;
+    if (next instanceof Refused refused) {
+      throw refused;
+    } else if (next instanceof SQLException failure) {
+      throw failure;
+    }
+    throw (RuntimeException) next;
+  }
+
+  private static Object lastStep(StatementCheck check) {
+    try {
+      StatementCheck.Outcome outcome = check.run("");
+      return new Step(Action.DONE, List.of(), outcome.lineage().shared(), outcome.commitUnder());
+    } catch (Failure failure) {
+      return Step.of(Action.FAIL, List.of());
+    } catch (SQLException | Refused | RuntimeException refusal) {
+      return refusal;
+    }
+  }
+
+  private final class Relay implements StatementCheck.Server {
+    /** Our own SQL has no semicolon or question mark within a constant. */
+    @Override
+    public StatementCheck.Reply send(String sql, String... parameters) {
+      List<Command> commands = new ArrayList<>();
+      for (String each : sql.split("; ", -1)) {
+        commands.add(new Command(each, each.contains("?") ? List.of(parameters) : List.of()));
+      }
+      return translate(ask(Step.of(Action.SEND, commands)));
+    }
+
+    @Override
+    public StatementCheck.Reply run(boolean whole) {
+      return translate(ask(Step.of(Action.RUN, List.of())));
+    }
+
+    @Override
+    public @Nullable String explain() {
+      return ask(Step.of(Action.EXPLAIN, List.of())).plan;
+    }
+
+    @Override
+    public StatementCheck.@Nullable Rows rows() {
+      return isQuery ? new StatementCheck.Rows(List.of(), false, false) : null;
+    }
+
+    private Reply ask(Step step) {
+      steps.add(step);
+      try {
+        return replies.take();
+      } catch (InterruptedException closed) {
+        throw new CancellationException("the statement was closed");
+      }
+    }
+
+    private static StatementCheck.Reply translate(Reply reply) {
+      return new StatementCheck.Reply(
+          reply.reports, reply.failure == null ? null : new Failure(reply.failure));
+    }
   }
 }

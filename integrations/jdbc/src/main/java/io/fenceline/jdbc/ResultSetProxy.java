@@ -1,72 +1,39 @@
 package io.fenceline.jdbc;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UnitOfWork;
+import io.fenceline.jdbc.StatementCheck.Lineage;
 import java.lang.reflect.Method;
 import java.sql.ResultSet;
-import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.PGResultSetMetaData;
 
-/** Checks each row of a protected table as it is reached, and passes over the revoked ones. */
+/** Checks a result's tickets again as each row is reached, and hands them to the work. */
 final class ResultSetProxy extends Forwarder {
   private final Session session;
   private final Statement statement;
   private final ResultSet rows;
-  private final List<Integer> ticketColumns;
+  private final Lineage lineage;
+  private final boolean isGuarded;
 
-  private ResultSetProxy(
-      Session session, Statement statement, ResultSet rows, List<Integer> ticketColumns) {
+  /** The guard's position when the shared tickets were last checked. */
+  private long checkedAt = -1;
+
+  private @Nullable Boolean skips;
+
+  ResultSetProxy(Session session, Statement statement, ResultSet rows, Lineage lineage) {
     super(rows);
     this.session = session;
     this.statement = statement;
     this.rows = rows;
-    this.ticketColumns = ticketColumns;
-  }
-
-  /**
-   * Wraps a statement's result.
-   *
-   * @param tables each use of a protected table, which needs a tickets column of its own
-   */
-  static ResultSet of(
-      Session session, Statement statement, ResultSet rows, List<SqlText.Name> tables)
-      throws SQLException {
-    List<Integer> columns =
-        tables.isEmpty() ? List.of() : session.await("a query", () -> ticketColumns(rows, tables));
-    return new ResultSetProxy(session, statement, rows, columns).as(ResultSet.class);
-  }
-
-  private static List<Integer> ticketColumns(ResultSet rows, List<SqlText.Name> tables)
-      throws SQLException {
-    ResultSetMetaData result = rows.getMetaData();
-    PGResultSetMetaData origin = result.unwrap(PGResultSetMetaData.class);
-    List<String> named = tables.stream().map(SqlText.Name::table).toList();
-    List<String> missing = new ArrayList<>(named);
-    List<Integer> columns = new ArrayList<>();
-    for (int column = 1; column <= result.getColumnCount(); column++) {
-      if (origin.getBaseColumnName(column).equals(TicketsColumn.NAME)
-          && named.contains(origin.getBaseTableName(column))) {
-        missing.remove(origin.getBaseTableName(column));
-        columns.add(column);
-      }
-    }
-    boolean anyResult = result.getColumnCount() > 0;
-    if (anyResult && (!missing.isEmpty() || rows.getType() != ResultSet.TYPE_FORWARD_ONLY)) {
-      rows.close();
-      throw SqlStates.unchecked(
-          missing.isEmpty()
-              ? "rows of a protected table are checked in order; use TYPE_FORWARD_ONLY"
-              : "this result could come from revoked rows of %s; select the tickets column for each use of that table, and count or sum in the component"
-                  .formatted(missing.get(0)));
-    }
-    return columns;
+    this.lineage = lineage;
+    isGuarded = !lineage.columns().isEmpty() || !lineage.shared().isEmpty();
   }
 
   @Override
@@ -75,12 +42,18 @@ final class ResultSetProxy extends Forwarder {
       case "getStatement" -> {
         return statement;
       }
-      case "next" -> {
-        // Only a cursor waits for the server here.
-        return rows.getFetchSize() > 0 ? session.await("a query", this::next) : nextAtHand();
+      case "next", "previous", "first", "last", "absolute", "relative" -> {
+        return move(method, arguments);
+      }
+      case "close" -> {
+        forward(method, arguments);
+        if (statement.isCloseOnCompletion()) {
+          statement.close();
+        }
+        return null;
       }
       case "insertRow", "updateRow", "deleteRow" -> {
-        if (!ticketColumns.isEmpty() || session.threadHasTickets()) {
+        if (isGuarded || session.threadHasTickets()) {
           throw SqlStates.unchecked("a result set's writes are not checked; use a statement");
         }
         return forward(method, arguments);
@@ -90,7 +63,7 @@ final class ResultSetProxy extends Forwarder {
           return forward(method, arguments);
         } catch (SQLException failure) {
           // The driver quotes a value that it cannot convert.
-          throw ticketColumns.isEmpty() || arguments.length == 0
+          throw !isGuarded || arguments.length == 0
               ? failure
               : Redacted.copyOf(failure, "reading column " + arguments[0], List.of());
         }
@@ -98,21 +71,39 @@ final class ResultSetProxy extends Forwarder {
     }
   }
 
-  private boolean nextAtHand() throws SQLException {
+  private boolean move(Method method, Object[] arguments) throws SQLException {
     try {
-      return next();
+      while (true) {
+        // Only a cursor waits for the server here.
+        boolean found =
+            Boolean.TRUE.equals(
+                DriverStatement.isUnfinished(rows)
+                    ? fetch(method, arguments)
+                    : forward(method, arguments));
+        if (!isGuarded || (!found && (checkedAt >= 0 || lineage.shared().isEmpty()))) {
+          return found;
+        }
+        // That there is no row can depend on the shared tickets too.
+        if (mayHandOver() || !found) {
+          return found;
+        }
+      }
     } catch (Refused refused) {
       throw session.refusal(session.transaction(), refused);
     }
   }
 
-  private boolean next() throws SQLException, Refused {
-    while (rows.next()) {
-      if (ticketColumns.isEmpty() || mayHandOver()) {
-        return true;
-      }
+  /** The server filters no row of a guarded cursor, and the query cannot be run again by now. */
+  private @Nullable Object fetch(Method method, Object[] arguments) throws SQLException {
+    try {
+      return session.await("a query", () -> forward(method, arguments));
+    } catch (SQLException failure) {
+      throw isGuarded && StatementCheck.mayBeOfARow(failure)
+          ? SqlStates.unchecked(
+              failure.getMessage()
+                  + "; a revoked row may be the cause, so run it without a fetch size")
+          : failure;
     }
-    return false;
   }
 
   private boolean mayHandOver() throws SQLException, Refused {
@@ -121,27 +112,34 @@ final class ResultSetProxy extends Forwarder {
     if (reader != null && !(reader instanceof UnitOfWork)) {
       reader.check();
     }
-    List<Ticket> tickets = new ArrayList<>();
-    for (int column : ticketColumns) {
+    Guard guard = session.source.guard;
+    long position = guard.position();
+    List<Ticket> tickets = new ArrayList<>(position == checkedAt ? List.of() : lineage.shared());
+    for (int column : lineage.columns()) {
       tickets.addAll(TicketsColumn.read(rows, column));
     }
-    if (tickets.isEmpty()) {
-      session.source.guard.requireLease();
-      return true;
-    }
     try {
-      session.source.guard.check(tickets);
+      guard.check(tickets);
     } catch (Refused refused) {
-      if (refused.ticket() != null) {
-        session.source.scope.passedOver(refused.ticket());
-        return false;
+      if (refused.ticket() == null || !skips()) {
+        throw refused;
       }
-      throw refused;
+      return false;
     }
-    if (!session.isIdle()) {
-      session.transaction().join(tickets);
+    if (!tickets.isEmpty() && (checkedAt < 0 || lineage.shared().isEmpty())) {
+      if (!session.isIdle()) {
+        session.transaction().join(tickets);
+      }
+      session.source.scope.add(tickets);
     }
-    session.source.scope.add(tickets);
+    checkedAt = position;
     return true;
+  }
+
+  private boolean skips() throws SQLException {
+    if (skips == null) {
+      skips = session.await("a query", lineage.skipping()::isAllowed);
+    }
+    return skips;
   }
 }

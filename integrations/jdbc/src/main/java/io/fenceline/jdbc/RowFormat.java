@@ -1,5 +1,6 @@
 package io.fenceline.jdbc;
 
+import io.fenceline.base.Ticket;
 import io.fenceline.data.Ticketed;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
@@ -72,7 +73,8 @@ final class RowFormat<R extends Record> {
     }
   }
 
-  Ticketed<R> read(ResultSet result) throws SQLException {
+  /** The row has these tickets as well as its own. */
+  Ticketed<R> read(ResultSet result, List<Ticket> shared) throws SQLException {
     @Nullable Object[] values = new Object[boxedTypes.size()];
     for (int i = 0; i < values.length; i++) {
       try {
@@ -84,9 +86,13 @@ final class RowFormat<R extends Record> {
         throw misfit(i);
       }
     }
+    List<Ticket> own = TicketsColumn.read(result, columns.size());
+    List<Ticket> all =
+        own.containsAll(shared)
+            ? own
+            : Stream.concat(own.stream(), shared.stream()).distinct().toList();
     try {
-      return Ticketed.of(
-          TicketsColumn.read(result, columns.size()), constructor.newInstance(values));
+      return Ticketed.of(all, constructor.newInstance(values));
     } catch (ReflectiveOperationException e) {
       // Its message may quote the row.
       Throwable cause = e.getCause() == null ? e : e.getCause();

@@ -2,6 +2,8 @@ package io.fenceline.jdbc;
 
 import static java.util.stream.Collectors.joining;
 
+import io.fenceline.guard.Gate;
+import io.fenceline.guard.Permit;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -18,7 +20,7 @@ import java.util.Set;
 record Schema(String table, List<String> columns, List<String> key) {
   private static final String DESCRIBE =
       """
-      SELECT format('%I.%I', n.nspname, c.relname),
+      SELECT
         ARRAY(SELECT attname::text FROM pg_attribute
               WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped),
         ARRAY(SELECT attname::text FROM pg_index JOIN pg_attribute
@@ -26,31 +28,41 @@ record Schema(String table, List<String> columns, List<String> key) {
               WHERE indrelid = c.oid AND indisprimary),
         EXISTS(SELECT FROM pg_attribute WHERE attrelid = c.oid AND attname = 'tickets'
                  AND atttypid = 'text[]'::regtype AND attnotnull)
-      FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE c.oid = ?::regclass
+      FROM pg_class c WHERE c.oid = ?::int8::oid
       """;
 
   /** Checks the table's shape, and that nothing in this role can use it unchecked. */
   static Schema check(Session session, String name) throws SQLException {
-    Schema schema = describe(session.driver, name);
-    Catalog.Table table =
-        session.source.catalog.load(session.driver).stream()
-            .filter(listed -> listed.quoted().equals(schema.table))
-            .findAny()
-            .orElseThrow(() -> refusal(name, "it is not a plain table that this role may use"));
-    table.requireSafe();
-    return schema;
+    try (Permit.Scope own = Gate.exempt();
+        PreparedStatement find = session.driver.prepareStatement("SELECT ?::regclass::oid")) {
+      find.setString(1, name);
+      ResultSet found = find.executeQuery();
+      found.next();
+      long id = found.getLong(1);
+      Catalog.Table table =
+          session.source.catalog.load(session.driver).tables().stream()
+              .filter(listed -> listed.shownId() == id)
+              .findAny()
+              .orElseThrow(() ->
+                  refusal(
+                      name,
+                      "it is not a table with 'tickets text[] NOT NULL' that this role may use"));
+      Schema schema = describe(session.driver, table);
+      table.requireSafe();
+      return schema;
+    }
   }
 
-  private static Schema describe(Connection connection, String name) throws SQLException {
+  private static Schema describe(Connection connection, Catalog.Table table) throws SQLException {
     try (PreparedStatement describe = connection.prepareStatement(DESCRIBE)) {
-      describe.setString(1, name);
+      describe.setLong(1, table.storedId());
       ResultSet found = describe.executeQuery();
       found.next();
-      List<String> actual = List.of((String[]) found.getArray(2).getArray());
-      List<String> key = List.of((String[]) found.getArray(3).getArray());
-      require(found.getBoolean(4), name, "it needs the column 'tickets text[] NOT NULL'");
-      require(!key.isEmpty(), name, "it needs a primary key");
-      return new Schema(found.getString(1), actual, key);
+      List<String> actual = List.of((String[]) found.getArray(1).getArray());
+      List<String> key = List.of((String[]) found.getArray(2).getArray());
+      require(found.getBoolean(3), table.name(), "it needs the column 'tickets text[] NOT NULL'");
+      require(!key.isEmpty(), table.name(), "it needs a primary key");
+      return new Schema(table.quoted(), actual, key);
     }
   }
 
@@ -79,15 +91,18 @@ record Schema(String table, List<String> columns, List<String> key) {
     return "SELECT %s FROM %s WHERE %s".formatted(list(columns, "%s"), table, condition);
   }
 
+  /** Each row's key as JSON, and its tickets. */
   String selectTickets() {
-    return "SELECT ctid::text, tickets FROM " + table;
+    return "SELECT (SELECT to_json(k) FROM (SELECT %s) k), tickets FROM %s t"
+        .formatted(list(key, "t.%s"), table);
   }
 
-  /** Looks at the tickets again, as a place may hold a newer row by now. Waits for no writer. */
+  /** Looks at the tickets again, as a key may have a newer row by now. Waits for no writer. */
   String deleteRevoked() {
     return """
     DELETE FROM %1$s WHERE (%2$s) IN (
-      SELECT %2$s FROM %1$s WHERE ctid = ANY (?::tid[]) AND tickets && ?::text[] FOR UPDATE SKIP LOCKED)
+      SELECT %2$s FROM %1$s t JOIN json_populate_recordset(NULL::%1$s, ?::json) USING (%2$s)
+      WHERE t.tickets && ?::text[] FOR UPDATE OF t SKIP LOCKED)
     """
         .formatted(table, list(key, "%s"));
   }

@@ -1,6 +1,7 @@
 package io.fenceline.jdbc;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.guard.Gate;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UnitOfWork;
@@ -100,28 +101,6 @@ final class Session implements AutoCloseable {
     }
   }
 
-  /** Has the server admit these protected tables, and no others, for the next statement. */
-  void admit(Admission needed) throws SQLException {
-    if (isIdle()) {
-      transaction.admitted = Admission.NONE;
-    }
-    Admission before = transaction.admitted;
-    if (before == null || !before.covers(needed)) {
-      try (PreparedStatement admit = driver.prepareStatement(needed.sql())) {
-        admit.execute();
-      }
-      transaction.usedProtected = true;
-      transaction.admitted = needed;
-    }
-  }
-
-  /** A rollback to a savepoint takes back what was admitted since. */
-  void notePartialRollback() {
-    if (transaction.usedProtected) {
-      transaction.admitted = null;
-    }
-  }
-
   /**
    * Makes a call that an abort of this thread's effect can end. Its errors quote no guarded value,
    * and a refusal leaves the transaction unable to commit.
@@ -134,8 +113,9 @@ final class Session implements AutoCloseable {
     Permit effect = waiting ? null : Permit.current();
     boolean wasWaiting = waiting;
     waiting = true;
-    try (Cancellation cancellation =
-        effect == null ? null : new Cancellation(effect, driver, () -> committing)) {
+    try (Permit.Scope own = Gate.exempt();
+        Cancellation cancellation =
+            effect == null ? null : new Cancellation(effect, driver, () -> committing)) {
       return call.call();
     } catch (Refused refused) {
       throw refusal(during, refused);
@@ -163,8 +143,8 @@ final class Session implements AutoCloseable {
   }
 
   /** Runs a statement of a connection in auto-commit mode as a transaction that can be checked. */
-  <T extends @Nullable Object> @Nullable T inOwnTransaction(Call<T> statement)
-      throws SQLException, Refused {
+  @SuppressWarnings("NullAway") // It returns null only if the call does.
+  <T extends @Nullable Object> T inOwnTransaction(Call<T> statement) throws SQLException, Refused {
     if (!isIdle()) {
       throw SqlStates.unchecked(
           "a transaction that was begun in SQL cannot be checked; use setAutoCommit(false)");
@@ -213,7 +193,11 @@ final class Session implements AutoCloseable {
     // Set before the look at the effects: an abort either is seen there, or sends no cancel.
     committing = true;
     if (isIdle() || !transaction.hasTickets() || !hasWritten()) {
-      driver.commit();
+      if (transaction.mayForbidCommit() && !isIdle()) {
+        DriverStatement.send(driver, "CLOSE ALL; COMMIT").orThrow();
+      } else {
+        driver.commit();
+      }
       return;
     }
     transaction.requireNoneAborted();
@@ -227,8 +211,8 @@ final class Session implements AutoCloseable {
   }
 
   private boolean hasWritten() throws SQLException {
-    if (transaction.wrote) {
-      return true;
+    if (transaction.wrote || transaction.isKnownUnwritten) {
+      return transaction.wrote;
     }
     try (PreparedStatement ask =
             driver.prepareStatement("SELECT pg_current_xact_id_if_assigned() IS NOT NULL");
@@ -255,11 +239,8 @@ final class Session implements AutoCloseable {
 
   /** Forgets the transaction, and rolls back whatever is left of it. */
   void abandon() {
-    if (transaction.changedSchema) {
-      source.catalog.forget();
-    }
     transaction = new Transaction();
-    try {
+    try (Permit.Scope own = Gate.exempt()) {
       if (!isIdle() && !driver.isClosed() && !driver.getAutoCommit()) {
         driver.rollback();
       }
@@ -287,7 +268,7 @@ final class Session implements AutoCloseable {
 
   private void giveBack() throws SQLException {
     boolean lost = driver.isClosed();
-    try {
+    try (Permit.Scope own = Gate.exempt()) {
       pooled.close();
     } catch (SQLException failure) {
       // This is where the pool learns that the connection is lost, which the caller already knows.

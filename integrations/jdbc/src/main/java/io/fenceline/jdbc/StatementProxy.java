@@ -4,7 +4,14 @@ import io.fenceline.base.Ticket;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UnitOfWork;
+import io.fenceline.jdbc.DriverStatement.Entry;
+import io.fenceline.jdbc.StatementCheck.Lineage;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.reflect.Array;
 import java.lang.reflect.Method;
+import java.sql.CallableStatement;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -15,20 +22,22 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseStatement;
+import org.postgresql.util.PSQLState;
 
-/**
- * Joins a statement to its thread's tickets, and admits it to the protected tables it can check.
- */
+/** Joins a statement to its thread's tickets, and makes each of its executions a checked one. */
 final class StatementProxy extends Forwarder {
+  private static final Set<String> STREAMED = Set.of("setBinaryStream", "setObject");
+
   private final Session session;
   private final Connection connection;
   private final Statement pooled;
   private final Statement driver;
-  private final SqlText prepared;
+  private final DriverStatement internals;
+  private final String prepared;
   private final Map<Object, Object> parameters = new HashMap<>();
   private final List<Ticket> batchTickets = new ArrayList<>();
 
@@ -37,8 +46,14 @@ final class StatementProxy extends Forwarder {
 
   private final List<String> batchSql = new ArrayList<>();
 
-  /** The protected tables whose tickets the last statement's results must show. */
-  private List<SqlText.Name> shown = List.of();
+  /** What the driver returned from the last run. */
+  private @Nullable Object result;
+
+  /** Of the last execution's results. */
+  private Lineage lineage = Lineage.NONE;
+
+  /** The driver would close the statement between two runs, so it is not told. */
+  private boolean closesOnCompletion;
 
   StatementProxy(Session session, Connection connection, Statement pooled, String sql)
       throws SQLException {
@@ -47,7 +62,8 @@ final class StatementProxy extends Forwarder {
     this.connection = connection;
     this.pooled = pooled;
     driver = pooled.unwrap(BaseStatement.class);
-    prepared = new SqlText(sql);
+    internals = new DriverStatement(session.driver, driver);
+    prepared = sql;
   }
 
   @Override
@@ -74,25 +90,59 @@ final class StatementProxy extends Forwarder {
           return forwardQuietly(method, arguments);
         }
       }
+      case "closeOnCompletion" -> {
+        closesOnCompletion = true;
+        return null;
+      }
+      case "isCloseOnCompletion" -> {
+        return closesOnCompletion;
+      }
       case "clearBatch" -> clearBatch();
       case "clearParameters" -> parameters.clear();
       default -> {
-        if (name.startsWith("set") && arguments.length > 1 && prepared.stores) {
+        if (name.startsWith("set") && arguments.length > 1) {
           parameters.put(arguments[0], arguments[1]);
+          if (arguments[1] instanceof InputStream stream && STREAMED.contains(name)) {
+            setBytes(
+                (Integer) arguments[0],
+                stream,
+                name.equals("setObject") ? null : lengthIn(arguments));
+            return null;
+          }
         }
       }
     }
-    Object result;
+    Object answer;
     if (name.startsWith("execute")) {
-      result = execute(method, arguments);
+      answer = execute(method, arguments);
     } else if (method.getDeclaringClass() == PreparedStatement.class && name.endsWith("MetaData")) {
-      result = session.await("a statement", () -> forward(method, arguments));
+      answer = session.await("a statement", () -> forward(method, arguments));
     } else {
-      result = forwardQuietly(method, arguments);
+      answer = forwardQuietly(method, arguments);
     }
-    return result instanceof ResultSet rows
-        ? ResultSetProxy.of(session, (Statement) proxy, rows, shown)
-        : result;
+    return answer instanceof ResultSet rows
+        ? new ResultSetProxy(session, (Statement) proxy, rows, lineage).as(ResultSet.class)
+        : answer;
+  }
+
+  private static @Nullable Number lengthIn(Object[] arguments) {
+    return arguments.length > 2 ? (Number) arguments[2] : null;
+  }
+
+  /** The driver would read the stream as it sends, which it can do only once. */
+  private void setBytes(int index, InputStream stream, @Nullable Number length)
+      throws SQLException {
+    try {
+      int limit = length == null ? Integer.MAX_VALUE : Math.toIntExact(length.longValue());
+      byte[] bytes = stream.readNBytes(limit);
+      if (length != null && bytes.length < limit) {
+        throw new EOFException("the stream is shorter than its stated length");
+      }
+      ((PreparedStatement) driver).setBytes(index, bytes);
+    } catch (IOException failure) {
+      throw new SQLException(
+          "reading parameter " + index + " failed", PSQLState.IO_ERROR.getState(), failure);
+    }
   }
 
   /** The driver quotes a parameter that it cannot convert. */
@@ -109,18 +159,28 @@ final class StatementProxy extends Forwarder {
   private @Nullable Object execute(Method method, Object[] arguments) throws SQLException {
     ConnectionProxy.requireOpen(session);
     boolean batch = method.getName().endsWith("Batch");
-    SqlText text =
-        arguments.length > 0
-            ? new SqlText((String) arguments[0])
-            : batch && !batchSql.isEmpty() ? new SqlText(String.join("\n;", batchSql)) : prepared;
-    List<Ticket> bound = batch ? List.copyOf(batchTickets) : boundTickets();
+    boolean writes = batch || method.getName().endsWith("Update");
+    List<Ticket> bound = (batch ? batchTickets : boundTickets()).stream().distinct().toList();
+    List<Ticket> known = session.source.scope.ofNewData();
+    // One list serves a whole batch, whose rows may have been added under other tickets.
+    List<Ticket> work = batch && known != null && !known.containsAll(batchEffects) ? null : known;
     if (batch) {
       session.transaction().join(List.copyOf(batchEffects));
     }
+    lineage = Lineage.NONE;
     try {
-      return session.await(
-          text.writes ? "a write" : "a query",
-          () -> execute(text, bound, () -> forward(method, arguments)));
+      session.await(
+          writes ? "a write" : "a statement",
+          () -> {
+            if (batch) {
+              executeBatch(method, work, bound);
+            } else {
+              String sql = arguments.length > 0 ? (String) arguments[0] : prepared;
+              lineage =
+                  execution(sql, List.of(), method, arguments).forApplication(work, bound, writes);
+            }
+            return true;
+          });
     } finally {
       if (batch && !driver.isClosed()) {
         clearBatch();
@@ -130,109 +190,51 @@ final class StatementProxy extends Forwarder {
         session.abandon();
       }
     }
+    // Its values can be taken without a result set.
+    if (driver instanceof CallableStatement && !lineage.shared().isEmpty()) {
+      session.source.scope.add(lineage.shared());
+    }
+    return result;
   }
 
-  private @Nullable Object execute(
-      SqlText text, List<Ticket> bound, Session.Call<@Nullable Object> statement)
+  private Execution execution(String sql, List<Entry> batch, Method method, Object[] arguments) {
+    return new Execution(session, internals, sql, batch, () -> result = forward(method, arguments));
+  }
+
+  private void executeBatch(Method method, @Nullable List<Ticket> work, List<Ticket> bound)
       throws SQLException, Refused {
-    Transaction transaction = session.transaction();
-    if (!text.rollsBack) {
-      transaction.requireNotRefused();
+    List<Entry> entries = internals.batch();
+    if (entries.isEmpty()) {
+      result = forward(method, NO_ARGUMENTS);
+      return;
     }
-    session.joinThread();
-    session.checkThread();
-    List<SqlText.Name> sources =
-        session.source.catalog.protectedAmong(text.sources, session.driver);
-    List<SqlText.Name> targets =
-        session.source.catalog.protectedAmong(text.targets, session.driver);
-    List<SqlText.Name> tables = Stream.concat(sources.stream(), targets.stream()).toList();
-    shown = text.touchesOldRows || !sources.isEmpty() ? tables : List.of();
-    transaction.usedProtected |= !tables.isEmpty();
-    transaction.changedSchema |= text.mayChangeSchema;
-    if (!targets.isEmpty()) {
-      transaction.join(bound);
-    }
-    requireCheckable(text, sources, targets);
-    if (!sources.isEmpty()) {
-      session.source.guard.requireLease();
-    }
-    if (text.writes && !bound.isEmpty() && !targets.isEmpty()) {
-      GuardedCommit.requirePossible(session.source.guard, bound.stream().distinct().toList());
-    }
-    transaction.wrote |= text.writes;
-    List<String> names = tables.stream().map(SqlText.Name::written).distinct().toList();
-    Admission admitted =
-        text.set == null || targets.isEmpty() ? Admission.of(names) : ofUpdate(names, text.set);
-    Session.Call<@Nullable Object> admittedStatement = () -> run(text, admitted, statement);
-    return session.driver.getAutoCommit() && transaction.isSensitive()
-        ? withoutCursor(admittedStatement)
-        : admittedStatement.call();
-  }
-
-  private Admission ofUpdate(List<String> tables, SetClause set) throws SQLException {
-    List<Ticket> work = session.source.scope.ofNewData();
-    // One setting serves a whole batch, whose rows may have been added under other tickets.
-    boolean mixed = work != null && !work.containsAll(batchEffects);
+    String sql = batchSql.isEmpty() ? prepared : String.join("\n;", batchSql);
+    Transaction before = session.transaction();
     try {
-      return Admission.ofUpdate(tables, set, mixed ? null : work);
-    } catch (IllegalArgumentException unknown) {
-      throw SqlStates.unchecked(String.valueOf(unknown.getMessage()));
-    }
-  }
-
-  private @Nullable Object run(
-      SqlText text, Admission admitted, Session.Call<@Nullable Object> statement)
-      throws SQLException, Refused {
-    if (text.rollsBack && admitted.tables().isEmpty()) {
-      session.notePartialRollback();
-    } else {
-      session.admit(admitted);
-    }
-    try {
-      return statement.call();
-    } finally {
-      if (text.mayChangeSchema) {
-        session.source.catalog.forget();
+      lineage = execution(sql, entries, method, NO_ARGUMENTS).forApplication(work, bound, true);
+    } catch (StatementCheck.NeedsSplitting mixed) {
+      if (internals.statement.wantsGeneratedKeysAlways) {
+        throw SqlStates.unchecked(
+            "this batch must be checked a statement at a time, which would lose its generated keys; execute each alone");
       }
+      session.transaction().join(before.tickets());
+      Session.Call<Object> each = () -> executeEach(entries, method, work, bound);
+      result = session.driver.getAutoCommit() ? session.inOwnTransaction(each) : each.call();
     }
   }
 
-  /** In auto-commit mode the driver fetches all rows at once, and a cursor would not last. */
-  private @Nullable Object withoutCursor(Session.Call<@Nullable Object> statement)
+  /** Returns the counts, in the array that the method would. */
+  private Object executeEach(
+      List<Entry> entries, Method method, @Nullable List<Ticket> work, List<Ticket> bound)
       throws SQLException, Refused {
-    int fetchSize = driver.getFetchSize();
-    driver.setFetchSize(0);
-    try {
-      return session.inOwnTransaction(statement);
-    } finally {
-      driver.setFetchSize(fetchSize);
+    Object counts = Array.newInstance(method.getReturnType().getComponentType(), entries.size());
+    for (int i = 0; i < entries.size(); i++) {
+      String sql = batchSql.isEmpty() ? prepared : batchSql.get(i);
+      execution(sql, List.of(entries.get(i)), method, NO_ARGUMENTS)
+          .forApplication(work, bound, true);
+      System.arraycopy(Objects.requireNonNull(result), 0, counts, i, 1);
     }
-  }
-
-  private void requireCheckable(
-      SqlText text, List<SqlText.Name> sources, List<SqlText.Name> targets) throws SQLException {
-    if (text.commits && session.transaction().isSensitive()) {
-      throw SqlStates.unchecked(
-          "a commit or a held cursor in SQL would escape the check; use Connection.commit()");
-    }
-    if (!sources.isEmpty() || !targets.isEmpty()) {
-      session.source.catalog.requireNoneMerged(text.sources);
-    }
-    if (!sources.isEmpty() && (text.writes || text.mixesRows)) {
-      throw SqlStates.unchecked(
-          "this statement would copy or combine unchecked rows of %s; select them with their tickets, and derive in the component"
-              .formatted(sources.get(0).table()));
-    }
-    if (!text.selectsTicketsOfEach(sources)) {
-      throw SqlStates.unchecked(
-          "this result could come from revoked rows of %s; select the tickets column for each use of that table"
-              .formatted(sources.get(0).table()));
-    }
-    if (text.stores && !targets.isEmpty() && !session.transaction().hasTickets()) {
-      throw SqlStates.unchecked(
-          "a write to %s needs a ticket; bind the row's tickets as a parameter, or use guard.run"
-              .formatted(targets.get(0).table()));
-    }
+    return counts;
   }
 
   private List<Ticket> boundTickets() throws SQLException {

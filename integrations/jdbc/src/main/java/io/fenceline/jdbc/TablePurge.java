@@ -1,7 +1,9 @@
 package io.fenceline.jdbc;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -11,6 +13,10 @@ import javax.sql.DataSource;
 
 /** Deletes a protected table's revoked rows, whatever its other columns are. It needs no lease. */
 public final class TablePurge {
+  /** A foreign key's action may update rows, which keep their tickets. */
+  private static final String BEGIN =
+      "SELECT fenceline_guard.begin_statement(?, options => '{\"work\": \"{}\", \"batched_pages\": 1000000}')";
+
   private final Guard guard;
   private final Borrowed.Source source;
   private final Schema schema;
@@ -41,41 +47,52 @@ public final class TablePurge {
   public long run() throws SQLException {
     long purged = 0;
     try (Borrowed borrowed = source.borrow();
-        ResultSet result = borrowed.query(schema.table(), schema.selectTickets())) {
-      List<String> places = new ArrayList<>();
+        PreparedStatement query = borrowed.prepare(schema.selectTickets());
+        Permit.Scope own = Gate.exempt()) {
+      ResultSet result = withRevokedRows(borrowed, query::executeQuery);
+      List<String> keys = new ArrayList<>();
       List<Ticket> revoked = new ArrayList<>();
       while (result.next()) {
         List<Ticket> tickets = TicketsColumn.read(result, 2);
         int index = guard.findRevoked(tickets).nextSetBit(0);
         if (index >= 0) {
-          places.add(result.getString(1));
+          keys.add(result.getString(1));
           revoked.add(tickets.get(index));
         }
-        if (places.size() == Borrowed.FETCH_ROWS) {
-          purged += delete(places, revoked);
-          places.clear();
+        if (keys.size() == Borrowed.FETCH_ROWS) {
+          purged += delete(keys, revoked);
+          keys.clear();
           revoked.clear();
         }
       }
-      return places.isEmpty() ? purged : purged + delete(places, revoked);
+      return keys.isEmpty() ? purged : purged + delete(keys, revoked);
     }
   }
 
-  private int delete(List<String> places, List<Ticket> revoked) throws SQLException {
+  private int delete(List<String> keys, List<Ticket> revoked) throws SQLException {
     try (Borrowed borrowed = source.borrow();
         PreparedStatement delete =
-            borrowed.session.driver.prepareStatement(schema.deleteRevoked())) {
-      delete.setObject(1, places.toArray(String[]::new));
-      delete.setObject(2, TicketsColumn.toParameter(revoked));
-      int deleted =
-          borrowed.session.await(
-              "a purge",
-              () -> {
-                borrowed.session.admit(Admission.of(List.of(schema.table())));
-                return delete.executeUpdate();
-              });
+            borrowed.prepare(
+                schema.deleteRevoked(),
+                "[" + String.join(",", keys) + "]",
+                TicketsColumn.toParameter(revoked))) {
+      int deleted = withRevokedRows(borrowed, delete::executeUpdate);
       borrowed.finish(null);
       return deleted;
     }
+  }
+
+  private static <T> T withRevokedRows(Borrowed borrowed, Session.Call<T> statement)
+      throws SQLException {
+    Session session = borrowed.session;
+    session.transaction().usedProtected = true;
+    return session.await(
+        "a purge",
+        () -> {
+          DriverStatement.send(session.driver, BEGIN, "quiet").orThrow();
+          T result = statement.call();
+          DriverStatement.send(session.driver, BEGIN, "").orThrow();
+          return result;
+        });
   }
 }

@@ -23,9 +23,13 @@ public interface TicketScope {
   /** The tickets that the work is done under. It is asked at each statement and commit. */
   List<Ticket> tickets();
 
-  /** The tickets of a value that the work stores, or null if they would have to be guessed. */
+  /**
+   * The tickets that an update adds to a row if it does not set them itself, or null if they would
+   * have to be guessed. It is asked at each statement.
+   */
   default @Nullable List<Ticket> ofNewData() {
-    return Tickets.withCurrent(tickets().stream().distinct().toList());
+    List<Ticket> own = Tickets.withCurrent(tickets().stream().distinct().toList());
+    return own.isEmpty() ? null : own;
   }
 
   /** Takes the tickets of a row that is about to be handed to the work. */

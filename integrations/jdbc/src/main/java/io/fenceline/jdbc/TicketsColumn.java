@@ -1,10 +1,12 @@
 package io.fenceline.jdbc;
 
+import static java.util.stream.Collectors.joining;
+
 import io.fenceline.base.Ticket;
+import io.fenceline.data.Tickets;
 import java.sql.Array;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -25,15 +27,14 @@ final class TicketsColumn {
     if (array == null) {
       return List.of();
     }
+    return parse(
+        Arrays.stream((Object[]) array.getArray()).map(String::valueOf).collect(joining(",")));
+  }
+
+  /** A row's tickets, joined by commas. */
+  static List<Ticket> parse(String text) throws SQLException {
     try {
-      List<Ticket> tickets = new ArrayList<>();
-      for (Object text : (Object[]) array.getArray()) {
-        tickets.add(Ticket.parse(String.valueOf(text)));
-      }
-      if (tickets.isEmpty()) {
-        throw new IllegalArgumentException("it is empty");
-      }
-      return tickets;
+      return Tickets.parse(text);
     } catch (IllegalArgumentException e) {
       throw SqlStates.unchecked("a row's tickets column is unreadable: " + e.getMessage());
     }

@@ -7,6 +7,7 @@ import io.fenceline.guard.UnitOfWork;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,16 +21,23 @@ final class Transaction {
   /** Effects that began longer ago than this many have ended, or join again with each statement. */
   private static final int MAX_EFFECTS = 64;
 
-  /** Whether a statement was of a kind that writes. */
+  /** Whether it is known to have written. */
   volatile boolean wrote;
+
+  /** Whether it is known not to have, and nothing more will run in it. */
+  volatile boolean isKnownUnwritten;
+
+  /** Whether the application has run anything in it that could write. */
+  volatile boolean hasRun;
 
   /** Whether it has used a protected table. */
   volatile boolean usedProtected;
 
-  volatile boolean changedSchema;
+  /** The revoked tickets that its statements have met. */
+  final Set<Ticket> hidden = new HashSet<>();
 
-  /** What the server admits now, or null if a partial rollback left that unknown. */
-  volatile @Nullable Admission admitted = Admission.NONE;
+  private int cursorsDeclared;
+  private boolean forbidsCommit;
 
   private final Set<Ticket> tickets = new LinkedHashSet<>();
   private final Deque<Permit> effects = new ArrayDeque<>();
@@ -84,6 +92,28 @@ final class Transaction {
 
   synchronized boolean hasTickets() {
     return !tickets.isEmpty();
+  }
+
+  /** The SQL that makes any commit but ours fail, if that is needed and not yet so. */
+  synchronized String forbidCommit() {
+    if (forbidsCommit || tickets.isEmpty()) {
+      return "";
+    }
+    forbidsCommit = true;
+    return GuardedCommit.forbid(++cursorsDeclared) + "; ";
+  }
+
+  synchronized boolean forbidsCommit() {
+    return forbidsCommit;
+  }
+
+  synchronized boolean mayForbidCommit() {
+    return cursorsDeclared > 0;
+  }
+
+  /** A rollback to a savepoint may take back what forbids the commit. */
+  synchronized void noteMayHaveRolledBack() {
+    forbidsCommit = false;
   }
 
   /** Whether its errors could quote guarded data. */

@@ -1,96 +1,687 @@
--- Fenceline's functions for one PostgreSQL database, version 1. It is safe to run again.
+-- Fenceline's functions for one PostgreSQL database, version 2. It is safe to run again.
+--
+-- The server does not know which tickets are revoked, and the client does not know which rows a
+-- statement uses. So a protected table is a view that hides the tickets that the client lists, and
+-- reports those of every other row. The client runs the statement again from a savepoint, with a
+-- longer list, until no reported ticket is revoked. The result is then that of a purged table.
+--
+-- A report is a line in an INFO message of state FL100, which no setting suppresses and no rollback
+-- takes back. Reports.java says what each line means, and StatementCheck.java is the client.
 CREATE SCHEMA IF NOT EXISTS fenceline_guard;
 GRANT USAGE ON SCHEMA fenceline_guard TO PUBLIC;
 
--- Lets this transaction's next statements use these protected tables, and no others.
--- PostgreSQL plans a prepared statement again when the search path differs, so putting this schema
--- on the path keeps a plan that was admitted from serving a statement that is not.
-CREATE OR REPLACE FUNCTION fenceline_guard.admit(VARIADIC tables regclass[]) RETURNS text
+----------------------------------------------------------------------------------------------------
+-- One statement. Its state is in settings that end with the transaction.
+
+-- The mode is one of:
+--   early   report each scanned row before the statement's own conditions see it, and again after
+--   late    report only the rows that meet the conditions
+--   quiet   report no row, since the client checks each row of the result
+--   replace the statement is an upsert of whole rows, and reads nothing
+-- The keys of the JSON object "hidden" are the tickets to hide.
+CREATE OR REPLACE FUNCTION fenceline_guard.begin_statement(
+  mode text, hidden text DEFAULT '{}', options text DEFAULT '{}') RETURNS boolean
 LANGUAGE plpgsql AS $$
 BEGIN
-  RETURN set_config('fenceline.admitted', tables::oid[]::text, true) || set_config('search_path',
-    concat_ws(',',
-      nullif(replace(replace(current_setting('search_path'), ',fenceline_guard', ''), 'fenceline_guard', ''), ''),
-      CASE WHEN cardinality(tables) > 0 THEN 'fenceline_guard' END),
-    true);
+  RETURN set_config('fenceline.mode', mode, true) || set_config('fenceline.options', options, true)
+    || set_config('fenceline.page', 'i0' || E'\n', true) || set_config('fenceline.uses', '', true)
+    || set_config('fenceline.baseline', '', true) || set_config('fenceline.keys', '', true)
+    || set_config('fenceline.hidden', hidden, true) IS NOT NULL;
 END $$;
 
--- Declared immutable so that the planner runs it. A query then fails even if it would match no row,
--- and an admitted one has no condition left that could keep it from using an index.
--- A statement inside a function or trigger is never admitted, since nothing would check its rows.
--- The call stack then has a second line that names SQL, whatever the server's language.
-CREATE OR REPLACE FUNCTION fenceline_guard.require_admitted(protected regclass) RETURNS boolean
-LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE AS $$
+CREATE OR REPLACE FUNCTION fenceline_guard.option(name text) RETURNS text
+LANGUAGE sql STABLE AS $$ SELECT current_setting('fenceline.options')::jsonb ->> name $$;
+
+-- Reports fill pages, and a line is not repeated within one. The first page is sent line by line
+-- ("i"), so that a small statement needs no further round trip. Later pages are sent whole ("b"),
+-- up to the number that the client allows: a rollback loses the lines that have not been sent.
+CREATE OR REPLACE FUNCTION fenceline_guard.report(line text) RETURNS boolean
+LANGUAGE plpgsql AS $$
 DECLARE
-  stack text;
+  page text := current_setting('fenceline.page');
+  number int;
+  batched int;
 BEGIN
-  GET DIAGNOSTICS stack = PG_CONTEXT;
-  IF protected::oid = ANY (nullif(current_setting('fenceline.admitted', true), '')::oid[])
-      AND stack !~ E'\n.*SQL' THEN
+  line := line || E'\n';
+  IF strpos(page, E'\n' || line) > 0 THEN
+    RETURN true;
+  ELSIF starts_with(page, 'i') THEN
+    RAISE INFO USING ERRCODE = 'FL100', MESSAGE = line;
+  END IF;
+  page := page || line;
+  IF octet_length(page) > 2000 THEN
+    number := substr(split_part(page, E'\n', 1), 2)::int + 1;
+    batched := fenceline_guard.option('batched_pages');
+    RAISE INFO USING ERRCODE = 'FL100', MESSAGE = CASE WHEN starts_with(page, 'b') THEN page ELSE '' END
+      || CASE WHEN number < batched THEN 'B' ELSE '' END;
+    -- The driver keeps every message until the statement ends.
+    IF number > least(25000, batched + 1000)
+        OR starts_with(line, 'S') AND number > fenceline_guard.option('scanned_pages')::int THEN
+      RAISE INFO USING ERRCODE = 'FL100', MESSAGE = 'L';
+      RAISE 'this statement meets too many rows to report' USING ERRCODE = 'FL003';
+    END IF;
+    page := CASE WHEN number < batched THEN 'b' ELSE 'i' END || number || E'\n';
+  END IF;
+  RETURN set_config('fenceline.page', page, true) IS NOT NULL;
+END $$;
+
+CREATE OR REPLACE FUNCTION fenceline_guard.report(kind text, tickets text[]) RETURNS boolean
+LANGUAGE sql AS $$ SELECT fenceline_guard.report(kind || array_to_string(tickets, ',', '?')) $$;
+
+CREATE OR REPLACE FUNCTION fenceline_guard.flush() RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE INFO USING ERRCODE = 'FL100', MESSAGE = current_setting('fenceline.page');
+END $$;
+
+-- How many rows this session has stored where they have no tickets. Large objects count.
+CREATE OR REPLACE FUNCTION fenceline_guard.plain_writes() RETURNS text
+LANGUAGE plpgsql AS $$
+BEGIN
+  IF NOT current_setting('track_counts')::boolean THEN
+    RAISE 'a write cannot be checked while track_counts is off' USING ERRCODE = 'FL003';
+  END IF;
+  RETURN (SELECT coalesce(sum(pg_stat_get_xact_tuples_inserted(c.oid) + pg_stat_get_xact_tuples_updated(c.oid)), 0)
+    FROM pg_class c WHERE (c.oid >= 16384 OR c.oid = 'pg_largeobject'::regclass) AND relkind IN ('r', 'm')
+      AND pg_stat_get_xact_tuples_inserted(c.oid) + pg_stat_get_xact_tuples_updated(c.oid) > 0
+      AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = 'zz_fenceline_tickets'));
+END $$;
+
+CREATE OR REPLACE FUNCTION fenceline_guard.take_baseline() RETURNS boolean
+LANGUAGE sql AS $$
+  SELECT CASE WHEN current_setting('fenceline.baseline') <> '' THEN true
+    ELSE set_config('fenceline.baseline', fenceline_guard.plain_writes(), true) IS NOT NULL END $$;
+
+-- Refuses a statement that no client checks, unless a superuser runs it. Within a function the
+-- state is the one that "WHEN OTHERS" does not catch.
+CREATE OR REPLACE FUNCTION fenceline_guard.unchecked(stored regclass, nested boolean) RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+  IF (SELECT rolsuper FROM pg_roles WHERE rolname = session_user) THEN
     RETURN true;
   END IF;
-  RAISE 'the table % may hold revoked rows, and this statement is not checked', protected
-    USING ERRCODE = 'FL003', HINT = 'Use GuardedTable, or name the table and select its tickets through GuardedDataSource.';
+  RAISE INFO USING ERRCODE = 'FL100', MESSAGE = 'U';
+  RAISE 'the table % may hold revoked rows, and this statement is not checked', stored
+    USING ERRCODE = CASE WHEN nested THEN 'P0004' ELSE 'FL003' END,
+      HINT = 'Use GuardedDataSource or GuardedTable. Start a migration with SELECT fenceline_guard.begin_migration().';
 END $$;
 
--- Keeps an updated row under the tickets of all the data in it, old and new. The library describes
--- each statement in the setting fenceline.update; without that, no column counts as replaced.
-CREATE OR REPLACE FUNCTION fenceline_guard.keep_tickets() RETURNS trigger
+-- Runs once for each use of a table, before its first row. The route is "view", "policy", or
+-- "invoker" for a view that leads on to the policy. A call stack with a second line that names SQL,
+-- in any language, shows a use within a function, which the statement's plan would not show.
+CREATE OR REPLACE FUNCTION fenceline_guard.open_table(stored regclass, route text) RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  stack text;
+  uses text := current_setting('fenceline.uses', true);
+  statement text := statement_timestamp();
+  number int := 1;
+  done boolean;
+BEGIN
+  GET DIAGNOSTICS stack = PG_CONTEXT;
+  IF coalesce(current_setting('fenceline.mode', true), '') IN ('', 'replace') THEN
+    RETURN route = 'policy' AND current_setting('fenceline.mode', true) = 'replace' AND stack !~ E'\n.*SQL'
+      OR fenceline_guard.unchecked(stored, stack ~ E'\n.*SQL');
+  ELSIF fenceline_guard.option('refuse') = 'all' THEN
+    RAISE INFO USING ERRCODE = 'FL100', MESSAGE = 'F';
+    RAISE 'there is no lease' USING ERRCODE = 'FL002';
+  ELSIF route = 'invoker' AND row_security_active(stored) THEN
+    RETURN true;
+  END IF;
+  IF pg_current_xact_id_if_assigned() IS NOT NULL OR fenceline_guard.option('writes') IS NOT NULL THEN
+    done := fenceline_guard.take_baseline();
+  END IF;
+  IF stack ~ E'\n.*SQL' THEN
+    IF uses <> 'nested' THEN
+      RAISE INFO USING ERRCODE = 'FL100', MESSAGE = 'N';
+    END IF;
+    RETURN set_config('fenceline.uses', 'nested', true) IS NOT NULL;
+  ELSIF uses = 'nested' THEN
+    RETURN true;
+  END IF;
+  -- Each statement of a batch starts at a time of its own.
+  IF split_part(uses, '#', 1) = statement THEN
+    number := split_part(uses, '#', 2)::int + 1;
+  END IF;
+  RETURN set_config('fenceline.uses', statement || '#' || number, true) IS NOT NULL
+    AND fenceline_guard.report('T' || number);
+END $$;
+
+-- A survey is a run whose result is thrown away. About half of its filters pass only a share of
+-- their rows, so that a query with a limit looks further ahead.
+CREATE OR REPLACE FUNCTION fenceline_guard.hidden() RETURNS jsonb
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF fenceline_guard.option('survey') IS NOT NULL AND random() < 0.5 THEN
+    RETURN current_setting('fenceline.hidden')::jsonb || jsonb_build_object('', fenceline_guard.option('survey'));
+  END IF;
+  RETURN current_setting('fenceline.hidden');
+END $$;
+
+-- The two filters give null for a row to hide. The planner orders a scan's conditions by cost, so
+-- the first comes before any that calls a function, and the second after the ordinary ones.
+CREATE OR REPLACE FUNCTION fenceline_guard.filter_early(tickets text[], hidden jsonb) RETURNS boolean
+LANGUAGE plpgsql STABLE COST 0.000001 AS $$
+BEGIN
+  RETURN CASE WHEN hidden ?| tickets THEN NULL
+    ELSE nullif(fenceline_guard.report('S', tickets) AND (NOT hidden ? '' OR random() < (hidden ->> '')::float8), false) END;
+END $$;
+
+CREATE OR REPLACE FUNCTION fenceline_guard.filter_late(tickets text[], hidden jsonb) RETURNS boolean
+LANGUAGE plpgsql STABLE COST 50 AS $$
+BEGIN
+  RETURN CASE WHEN hidden ?| tickets THEN NULL
+    ELSE nullif(fenceline_guard.report('R', tickets) AND (NOT hidden ? '' OR random() < (hidden ->> '')::float8), false) END;
+END $$;
+
+-- The names by which a plan could call something that has side effects, or "*" if it needs none.
+CREATE OR REPLACE FUNCTION fenceline_guard.report_volatile() RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE INFO USING ERRCODE = 'FL100', MESSAGE = (
+    SELECT string_agg(DISTINCT 'V' || CASE WHEN p.oid IN (SELECT oprcode::oid FROM pg_operator UNION SELECT castfunc FROM pg_cast)
+      THEN '*' ELSE quote_ident(proname) END, E'\n')
+    FROM pg_proc p WHERE provolatile = 'v' AND prorettype <> 'trigger'::regtype
+      AND pronamespace <> 'fenceline_guard'::regnamespace);
+END $$;
+
+-- "Used" says that the statement used a protected table, and "copies" that it read rows from one
+-- and so must have written no table without tickets.
+CREATE OR REPLACE FUNCTION fenceline_guard.end_statement(used boolean, copies boolean) RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+  IF used THEN
+    -- The driver's own cursors are called C_1 and so on.
+    IF EXISTS (SELECT FROM pg_cursor() WHERE is_holdable AND name NOT LIKE 'fenceline\_%'
+                 OR NOT is_holdable AND name !~ '^(C_[0-9]+)?$') THEN
+      RAISE 'a cursor in SQL cannot be checked; close it, and use setFetchSize' USING ERRCODE = 'FL003';
+    END IF;
+    used := fenceline_guard.require_replaced();
+  END IF;
+  IF pg_current_xact_id_if_assigned() IS NOT NULL THEN
+    IF copies AND current_setting('fenceline.baseline') = '' THEN
+      RAISE 'run it again, as a statement that writes' USING ERRCODE = 'FL101';
+    ELSIF copies AND current_setting('fenceline.baseline') <> fenceline_guard.plain_writes() THEN
+      RAISE 'it wrote a table without tickets' USING ERRCODE = 'FL102';
+    END IF;
+    RAISE INFO USING ERRCODE = 'FL100', MESSAGE = 'X';
+  END IF;
+  RETURN set_config('fenceline.mode', '', true) IS NOT NULL;
+END $$;
+
+----------------------------------------------------------------------------------------------------
+-- Writes.
+
+-- Before each statement that writes. The owner may update and delete in the stored table itself,
+-- as foreign keys do. An insert could have come through the view, so it gets no such leave.
+CREATE OR REPLACE FUNCTION fenceline_guard.open_write() RETURNS trigger
 LANGUAGE plpgsql AS $$
 DECLARE
-  change jsonb := coalesce(nullif(current_setting('fenceline.update', true), ''), '{}');
-  old_row jsonb;
-  kept name;
+  stack text;
+  done boolean;
 BEGIN
-  IF NOT NEW.tickets @> OLD.tickets THEN
-    old_row := to_jsonb(OLD);
-    -- A key is no old data if the statement knew its value, or the server made it up.
-    SELECT attname INTO kept FROM pg_attribute
-    WHERE attrelid = TG_RELID AND attnum > 0 AND attname <> 'tickets' AND attgenerated = ''
-      AND old_row -> attname::text <> 'null' AND NOT coalesce(change -> 'replaced', '[]') ? attname
-      AND NOT (EXISTS (SELECT FROM pg_index WHERE indrelid = TG_RELID AND indisprimary AND attnum = ANY (indkey))
-               AND (atthasdef OR attidentity <> '' OR coalesce(change -> 'named', '[]') ? attname));
-    IF kept IS NOT NULL AND change -> 'upserts' = 'true' THEN
-      RAISE 'this upsert would keep the column % of a row of % that has other tickets, which may be revoked; set every column', kept, TG_TABLE_NAME
-        USING ERRCODE = 'FL003';
-    ELSIF kept IS NOT NULL THEN
-      NEW.tickets := NEW.tickets || ARRAY(SELECT unnest(OLD.tickets) EXCEPT SELECT unnest(NEW.tickets));
+  GET DIAGNOSTICS stack = PG_CONTEXT;
+  IF coalesce(current_setting('fenceline.mode', true), '') IN ('', 'replace') THEN
+    IF TG_OP = 'INSERT' OR NOT pg_has_role((SELECT relowner FROM pg_class WHERE oid = TG_RELID), 'USAGE') THEN
+      done := fenceline_guard.unchecked(TG_RELID, stack ~ E'\n.*SQL');
     END IF;
+    RETURN NULL;
+  ELSIF TG_OP <> 'DELETE' AND fenceline_guard.option('refuse') IS NOT NULL THEN
+    RAISE INFO USING ERRCODE = 'FL100', MESSAGE = 'F';
+    RAISE 'this write could not commit' USING ERRCODE = 'FL002';
+  ELSIF stack ~ E'\n.*SQL' AND current_setting('fenceline.nested_write', true) IS DISTINCT FROM statement_timestamp()::text THEN
+    RAISE INFO USING ERRCODE = 'FL100', MESSAGE = 'n';
+    done := set_config('fenceline.nested_write', statement_timestamp()::text, true) IS NULL;
   END IF;
-  IF change -> 'added' <> '[]' THEN
-    NEW.tickets := NEW.tickets
-      || ARRAY(SELECT jsonb_array_elements_text(change -> 'added') EXCEPT SELECT unnest(NEW.tickets));
+  done := set_config('fenceline.proposed', '', true) IS NULL;
+  IF TG_OP = 'UPDATE' THEN
+    done := set_config('fenceline.sets_tickets', TG_NARGS::text, true) IS NULL;
   END IF;
+  RETURN NULL;
+END $$;
+
+CREATE OR REPLACE FUNCTION fenceline_guard.is_hidden(tickets text[]) RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  ticket text;
+BEGIN
+  FOREACH ticket IN ARRAY tickets LOOP
+    IF strpos(current_setting('fenceline.hidden'), '"' || ticket || '"') > 0 THEN
+      RETURN true;
+    END IF;
+  END LOOP;
+  RETURN false;
+END $$;
+
+-- A revoked row that other rows refer to cannot be deleted, so an upsert must replace it in place.
+CREATE OR REPLACE FUNCTION fenceline_guard.require_replaced() RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+  IF current_setting('fenceline.unreplaced', true) <> '' THEN
+    RAISE 'a revoked row of % holds this key, and other rows refer to it; purge those first, or upsert every column',
+      current_setting('fenceline.unreplaced') USING ERRCODE = 'FL003';
+  END IF;
+  RETURN true;
+END $$;
+
+-- Takes the rows whose keys a new row needs. It deletes the hidden ones and reports the others.
+CREATE OR REPLACE FUNCTION fenceline_guard.make_room(holders jsonb, proposed jsonb) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  holder record;
+  done boolean := fenceline_guard.require_replaced();
+BEGIN
+  FOR holder IN SELECT * FROM jsonb_to_recordset(holders) AS h(part oid, place tid, tickets text[]) LOOP
+    IF NOT fenceline_guard.is_hidden(holder.tickets) THEN
+      done := fenceline_guard.report('C', holder.tickets);
+      CONTINUE;
+    END IF;
+    BEGIN
+      EXECUTE format('DELETE FROM ONLY %s WHERE ctid = $1', holder.part::regclass) USING holder.place;
+    EXCEPTION WHEN foreign_key_violation OR restrict_violation THEN
+      done := set_config('fenceline.unreplaced', holder.part::regclass::text, true) IS NULL;
+    END;
+  END LOOP;
+  done := set_config('fenceline.proposed', proposed::text, true) IS NULL;
+END $$;
+
+-- The columns that hold data: not the tickets, nor what the server computes or makes up as a key.
+CREATE OR REPLACE FUNCTION fenceline_guard.data_columns(stored regclass, OUT name name, OUT is_key boolean)
+RETURNS SETOF record LANGUAGE sql STABLE AS $$
+  SELECT attname, indrelid IS NOT NULL FROM pg_attribute
+    LEFT JOIN pg_index ON indrelid = attrelid AND indisprimary AND attnum = ANY (indkey[0:indnkeyatts - 1])
+  WHERE attrelid = stored AND attnum > 0 AND NOT attisdropped AND attname <> 'tickets' AND attgenerated = ''
+    AND NOT (indrelid IS NOT NULL AND (atthasdef OR attidentity <> '')) $$;
+
+-- Whether the statement itself gave every value of an updated row, by the constants in its plan.
+-- Each constant that it assigns accounts for one column, and a key may be one that it looked for.
+CREATE OR REPLACE FUNCTION fenceline_guard.is_given(stored regclass, updated anyelement) RETURNS boolean
+LANGUAGE plpgsql AS $$
+DECLARE
+  assigned text[] := ARRAY(SELECT jsonb_array_elements_text(fenceline_guard.option('assigned')::jsonb));
+  each record;
+  value text;
+  is_now boolean;
+  place int;
+BEGIN
+  FOR each IN SELECT * FROM fenceline_guard.data_columns(stored) ORDER BY is_key LOOP
+    EXECUTE format('SELECT CASE WHEN num_nonnulls(($1).%1$I) = 1 THEN concat(($1).%1$I) END,'
+      ' concat(($1).%1$I) IN (now()::text, localtimestamp::text)', each.name) INTO value, is_now USING updated;
+    place := array_position(assigned, value);
+    IF place IS NOT NULL THEN
+      assigned := assigned[:place - 1] || assigned[place + 1:];
+    ELSIF value IS NOT NULL AND NOT is_now AND NOT (each.is_key AND fenceline_guard.option('sought')::jsonb ? value) THEN
+      RETURN false;
+    END IF;
+  END LOOP;
+  RETURN true;
+END $$;
+
+-- Keeps a row under the tickets of all the data in it, old and new, and reports them.
+CREATE OR REPLACE FUNCTION fenceline_guard.write_tickets() RETURNS trigger
+LANGUAGE plpgsql AS $$
+DECLARE
+  proposed jsonb;
+  replaced boolean := false;
+  added text[] := '{}';
+  done boolean;
+BEGIN
+  IF TG_OP = 'INSERT' THEN
+    done := fenceline_guard.report('I', NEW.tickets);
+    RETURN NEW;
+  END IF;
+  proposed := nullif(current_setting('fenceline.proposed', true), '');
+  IF proposed IS NOT NULL THEN
+    -- An upsert keeps nothing old if it leaves the very row that it would have inserted.
+    done := set_config('fenceline.proposed', '', true) IS NULL;
+    added := ARRAY(SELECT jsonb_array_elements_text(proposed -> 'tickets'));
+    replaced := NEW.tickets = added AND (OLD.tickets = added
+      OR NOT EXISTS (SELECT FROM fenceline_guard.data_columns(TG_RELID), to_jsonb(NEW) AS given
+                     WHERE given -> name::text <> proposed -> name::text));
+  END IF;
+  IF fenceline_guard.is_hidden(OLD.tickets) THEN
+    IF NOT replaced THEN
+      -- A foreign key's action can reach a revoked row, which stays revoked.
+      done := fenceline_guard.require_replaced() AND (pg_trigger_depth() > 1 OR fenceline_guard.report('C', OLD.tickets));
+      NEW.tickets := OLD.tickets;
+      RETURN NEW;
+    END IF;
+    done := set_config('fenceline.unreplaced', '', true) IS NULL OR fenceline_guard.report('H');
+  ELSE
+    done := fenceline_guard.report('C', OLD.tickets);
+  END IF;
+  IF proposed IS NULL AND NEW.tickets = OLD.tickets
+      AND (current_setting('fenceline.sets_tickets', true) = '1' AND fenceline_guard.option('bound') IS NOT NULL) IS NOT TRUE THEN
+    IF fenceline_guard.option('work') IS NULL THEN
+      RAISE 'a write to % needs a ticket: say which grants its new values come under, with SET tickets = ? or guard.run', TG_TABLE_NAME
+        USING ERRCODE = 'FL003';
+    END IF;
+    added := fenceline_guard.option('work');
+  ELSIF proposed IS NULL AND NOT NEW.tickets @> OLD.tickets THEN
+    replaced := CASE WHEN fenceline_guard.option('assigned') IS NULL THEN NOT fenceline_guard.report('K')
+      ELSE fenceline_guard.is_given(TG_RELID, NEW) END;
+  END IF;
+  IF NOT replaced AND NOT NEW.tickets @> (OLD.tickets || added) THEN
+    NEW.tickets := ARRAY(SELECT ticket FROM unnest(OLD.tickets || NEW.tickets || added) WITH ORDINALITY AS t(ticket, place)
+      GROUP BY ticket ORDER BY min(place));
+  END IF;
+  done := fenceline_guard.report('W', NEW.tickets);
   RETURN NEW;
 END $$;
 
--- For the table's owner. It changes no row, and keeps any policies that the table has.
-CREATE OR REPLACE FUNCTION fenceline_guard.protect(target regclass) RETURNS void
+-- A query for the rows that a new row collides with, on any unique index or exclusion constraint.
+CREATE OR REPLACE FUNCTION fenceline_guard.holders_query(stored regclass, new_row text) RETURNS text
+LANGUAGE sql STABLE SET search_path = pg_catalog AS $$
+  WITH source AS (
+    -- A trigger's row lacks its generated columns.
+    SELECT format('(SELECT %s FROM (SELECT (%s).*) AS n) AS n', string_agg(format('%s AS %I',
+      CASE WHEN attgenerated = '' THEN quote_ident(attname)
+        ELSE format('(%s)::%s', pg_get_expr(adbin, adrelid), format_type(atttypid, atttypmod)) END, attname), ', '), new_row) AS sql
+    FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+    WHERE attrelid = stored AND attnum > 0 AND NOT attisdropped),
+  keys AS (
+    SELECT format('(%s AND %s)', predicate, string_agg(format(
+      CASE WHEN indnullsnotdistinct THEN '((%1$s) %2$s %3$s (SELECT %1$s FROM %4$s WHERE %5$s)'
+          ' OR (%1$s) IS NULL AND (SELECT (%1$s) IS NULL FROM %4$s WHERE %5$s))'
+        ELSE '(%1$s) %2$s %3$s (SELECT %1$s FROM %4$s WHERE %5$s)' END,
+      pg_get_indexdef(indexrelid, k, true), 'COLLATE ' || nullif(indcollation[k - 1], 0)::regcollation,
+      format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname), source.sql, predicate), ' AND ')) AS sql
+    FROM source, pg_index
+      CROSS JOIN coalesce(pg_get_expr(indpred, indrelid), 'true') AS predicate
+      CROSS JOIN generate_series(1, indnkeyatts) AS k
+      JOIN pg_opclass class ON class.oid = indclass[k - 1]
+      JOIN pg_operator operator ON operator.oid = coalesce(
+        (SELECT conexclop[k] FROM pg_constraint WHERE conindid = indexrelid AND conrelid = indrelid AND conexclop IS NOT NULL),
+        (SELECT amopopr FROM pg_amop WHERE (amopfamily, amoplefttype, amoprighttype, amopstrategy) = (opcfamily, opcintype, opcintype, 3)))
+    WHERE indrelid = stored AND (indisunique OR indisexclusion)
+    GROUP BY indexrelid, predicate)
+  SELECT format($q$SELECT jsonb_agg(jsonb_build_object('part', tableoid, 'place', ctid, 'tickets', tickets)) FROM %s WHERE %s$q$,
+    stored, coalesce(string_agg(sql, ' OR '), 'false')) FROM keys $$;
+
+-- Differs once a table has other keys than its trigger was written for.
+CREATE OR REPLACE FUNCTION fenceline_guard.keys_of(stored regclass) RETURNS text
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN ARRAY(SELECT split_part(pg_get_indexdef(indexrelid), ' USING ', 2) FROM pg_index
+    WHERE indrelid = stored AND (indisunique OR indisexclusion) ORDER BY 1);
+END $$;
+
+----------------------------------------------------------------------------------------------------
+-- For the tables' owners.
+
+-- Each protected table, and its view unless it has none yet.
+CREATE OR REPLACE VIEW fenceline_guard.tables AS
+  SELECT polrelid::regclass AS stored, (
+    SELECT DISTINCT ev_class::regclass FROM pg_depend on_table
+      JOIN pg_depend on_filter USING (classid, objid) JOIN pg_rewrite r ON r.oid = objid
+    WHERE classid = 'pg_rewrite'::regclass AND (on_table.refclassid, on_table.refobjid) = ('pg_class'::regclass, polrelid)
+      AND (on_filter.refclassid, on_filter.refobjid) = ('pg_proc'::regclass, 'fenceline_guard.open_table'::regproc)) AS shown
+  FROM pg_policy WHERE polname = 'fenceline';
+GRANT SELECT ON fenceline_guard.tables TO PUBLIC;
+
+CREATE OR REPLACE FUNCTION fenceline_guard.with_children(target regclass) RETURNS SETOF regclass
+LANGUAGE sql STABLE AS $$
+  WITH RECURSIVE tree(id) AS (SELECT target::oid UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = id)
+  SELECT id::regclass FROM tree $$;
+
+-- Why the rows of a stored table could be read unchecked, or null.
+CREATE OR REPLACE FUNCTION fenceline_guard.bypass(target regclass) RETURNS text
+LANGUAGE sql STABLE AS $$
+  WITH RECURSIVE above(id, filtered) AS (
+    SELECT target::oid, false
+    UNION SELECT ev_class, filtered OR ev_class IN (SELECT shown FROM fenceline_guard.tables WHERE stored = target AND shown IS NOT NULL)
+    FROM above JOIN pg_depend ON (classid, refclassid, refobjid) = ('pg_rewrite'::regclass, 'pg_class'::regclass, id)
+      JOIN pg_rewrite r ON r.oid = objid)
+  SELECT CASE relkind WHEN 'm' THEN format('the materialized view %s holds a copy of its rows; drop it', id::regclass)
+    ELSE format('the view %s or a rule on it shows its rows unchecked; define it over the protected name', id::regclass) END
+  FROM above JOIN pg_class c ON c.oid = id
+  WHERE id <> target AND (relkind = 'm' OR NOT filtered AND EXISTS (SELECT FROM pg_class t, pg_roles o
+    WHERE t.oid = target AND o.oid = c.relowner AND (rolsuper OR rolbypassrls OR NOT t.relforcerowsecurity AND pg_has_role(o.oid, t.relowner, 'USAGE'))))
+  UNION ALL SELECT format('the function %s is bound to it, and would read it unchecked; create it again', objid::regprocedure)
+  FROM pg_depend WHERE (classid, refclassid, refobjid) = ('pg_proc'::regclass, 'pg_class'::regclass, target)
+  UNION ALL SELECT format('its rows can be read through %s, which is not protected', inhparent::regclass)
+  FROM pg_inherits WHERE inhrelid = target AND inhparent NOT IN (SELECT stored FROM fenceline_guard.tables)
+  UNION ALL SELECT format('its child %s is not protected; call fenceline_guard.protect again', inhrelid::regclass)
+  FROM pg_inherits WHERE inhparent = target AND inhrelid NOT IN (SELECT stored FROM fenceline_guard.tables)
+  LIMIT 1 $$;
+
+-- Views and SQL functions are bound to a relation, and not to its name. Running these after another
+-- relation has taken the name binds them to that one.
+CREATE OR REPLACE FUNCTION fenceline_guard.definitions_on(target regclass) RETURNS text[]
+LANGUAGE sql STABLE AS $$
+  SELECT ARRAY(
+    SELECT format('CREATE OR REPLACE VIEW %s %s AS %s', ev_class::regclass,
+      'WITH (' || array_to_string(reloptions, ',') || ')', pg_get_viewdef(ev_class))
+    FROM pg_depend JOIN pg_rewrite r ON r.oid = objid JOIN pg_class v ON v.oid = ev_class AND relkind = 'v'
+    WHERE (classid, refclassid, refobjid) = ('pg_rewrite'::regclass, 'pg_class'::regclass, target) AND ev_class <> target
+    UNION SELECT pg_get_functiondef(objid) FROM pg_depend
+    WHERE (classid, refclassid, refobjid) = ('pg_proc'::regclass, 'pg_class'::regclass, target)) $$;
+
+-- Gives one relation the grants of another and no others, or none at all.
+CREATE OR REPLACE FUNCTION fenceline_guard.copy_grants(source regclass, target regclass) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  command text;
+BEGIN
+  FOR command IN
+    SELECT CASE WHEN c.oid = target THEN format('REVOKE ALL ON %s FROM %s CASCADE', target, role)
+      ELSE format('GRANT %s %s ON %s TO %s %s', privilege_type, columns, target, role, CASE WHEN is_grantable THEN 'WITH GRANT OPTION' END) END
+    FROM pg_class c,
+      LATERAL (SELECT relacl, '' UNION ALL SELECT attacl, format('(%I)', attname) FROM pg_attribute
+               WHERE attrelid = c.oid AND NOT attisdropped) AS granted(acl, columns),
+      aclexplode(acl), coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC') AS role
+    WHERE c.oid IN (source, target) AND grantee <> relowner ORDER BY c.oid <> target
+  LOOP
+    EXECUTE command;
+  END LOOP;
+END $$;
+
+CREATE OR REPLACE FUNCTION fenceline_guard.filter_sql(stage text, modes text) RETURNS text
+LANGUAGE sql IMMUTABLE AS $$
+  SELECT format($f$CASE WHEN (SELECT current_setting('fenceline.mode', true) IN (%s))
+    THEN fenceline_guard.filter_%s(tickets, (SELECT fenceline_guard.hidden())) ELSE true END IS NOT NULL$f$, modes, stage) $$;
+
+-- Adds the policy, which filters a statement that names the stored table. Conditions that are not
+-- leakproof can use no index under a policy, which is why the table also gets a view.
+CREATE OR REPLACE FUNCTION fenceline_guard.add_policy(part regclass, exempt text) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  IF NOT (SELECT relrowsecurity FROM pg_class WHERE oid = part) THEN
+    EXECUTE format('DROP POLICY IF EXISTS fenceline_all_rows ON %1$s; CREATE POLICY fenceline_all_rows ON %1$s USING (true);'
+      ' ALTER TABLE %1$s ENABLE ROW LEVEL SECURITY', part);
+  END IF;
+  -- A row that is being written has no place yet, and the triggers see to it.
+  EXECUTE format($p$DROP POLICY IF EXISTS fenceline ON %1$s; CREATE POLICY fenceline ON %1$s AS RESTRICTIVE
+    USING (CASE WHEN ctid = '(4294967295,0)' OR current_setting('fenceline.making_room', true) = 'on' OR %3$s THEN true
+      WHEN (SELECT fenceline_guard.open_table(%1$L, 'policy')) THEN %2$s END) WITH CHECK (true)$p$,
+    part, fenceline_guard.filter_sql('late', $m$'early', 'late'$m$), exempt);
+END $$;
+
+CREATE OR REPLACE FUNCTION fenceline_guard.add_triggers(part regclass) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  checked text := $c$current_setting('fenceline.mode', true) IN ('early', 'late', 'quiet')$c$;
+  handler text;
+  owner regrole;
+  key_changed text;
+BEGIN
+  EXECUTE format($t$CREATE OR REPLACE TRIGGER zz_fenceline_open BEFORE INSERT OR UPDATE OR DELETE ON %1$s
+      FOR EACH STATEMENT WHEN (pg_trigger_depth() > 0 OR current_setting('fenceline.mode', true) IS DISTINCT FROM 'replace')
+      EXECUTE FUNCTION fenceline_guard.open_write();
+    CREATE OR REPLACE TRIGGER zz_fenceline_sets BEFORE UPDATE OF tickets ON %1$s
+      FOR EACH STATEMENT WHEN (%2$s) EXECUTE FUNCTION fenceline_guard.open_write('tickets')$t$, part, checked);
+  -- A partition takes its row triggers from its parent.
+  SELECT format('%s.%I', relnamespace::regnamespace, left(relname, 50) || '_make_room'), relowner INTO handler, owner
+  FROM pg_class WHERE oid = part AND NOT relispartition;
+  IF NOT FOUND THEN
+    RETURN;
+  END IF;
+  EXECUTE format('CREATE OR REPLACE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER'
+    ' SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off AS %L', handler, format($b$
+    #variable_conflict use_column
+    DECLARE
+      holders jsonb;
+      done text := set_config('fenceline.making_room', 'on', true);
+    BEGIN
+      IF current_setting('fenceline.keys') = TG_RELID::text OR fenceline_guard.keys_of(TG_RELID) = %L THEN
+        done := set_config('fenceline.keys', TG_RELID::text, true);
+        holders := (%s);
+      ELSE
+        EXECUTE fenceline_guard.holders_query(TG_RELID, '$1') INTO holders USING NEW;
+      END IF;
+      IF holders IS NOT NULL THEN
+        PERFORM fenceline_guard.make_room(holders, CASE TG_OP WHEN 'INSERT' THEN to_jsonb(NEW) END);
+      END IF;
+      done := set_config('fenceline.making_room', '', true);
+      -- A survey goes on past a row that would end it.
+      RETURN CASE WHEN holders IS NULL OR fenceline_guard.option('survey') IS NULL THEN NEW END;
+    END$b$, fenceline_guard.keys_of(part), fenceline_guard.holders_query(part, 'NEW')));
+  EXECUTE format('ALTER FUNCTION %1$s() OWNER TO %2$s; REVOKE ALL ON FUNCTION %1$s() FROM PUBLIC', handler, owner);
+  SELECT CASE WHEN bool_or(attname IS NULL OR attgenerated <> '' OR indpred IS NOT NULL OR indisexclusion) THEN 'true'
+    ELSE string_agg(format('OLD.%1$I::text IS DISTINCT FROM NEW.%1$I::text', coalesce(attname, '')), ' OR ') END INTO key_changed
+  FROM pg_index CROSS JOIN unnest(indkey[0:indnkeyatts - 1]) AS k LEFT JOIN pg_attribute ON (attrelid, attnum) = (indrelid, k)
+  WHERE indrelid = part AND (indisunique OR indisexclusion);
+  -- Triggers fire in the order of their names, and these must see the row as it will be stored.
+  EXECUTE format($t$CREATE OR REPLACE TRIGGER zz_fenceline_insert BEFORE INSERT ON %1$s
+      FOR EACH ROW WHEN (%2$s) EXECUTE FUNCTION %3$s();
+    CREATE OR REPLACE TRIGGER zz_fenceline_tickets BEFORE INSERT OR UPDATE ON %1$s
+      FOR EACH ROW WHEN (%2$s) EXECUTE FUNCTION fenceline_guard.write_tickets();
+    CREATE OR REPLACE TRIGGER zz_fenceline_update BEFORE UPDATE ON %1$s
+      FOR EACH ROW WHEN (%2$s AND (%4$s)) EXECUTE FUNCTION %3$s()$t$, part, checked, handler, coalesce(key_changed, 'false'));
+END $$;
+
+CREATE OR REPLACE FUNCTION fenceline_guard.has_own_policies(part regclass) RETURNS boolean
+LANGUAGE sql STABLE AS $$
+  SELECT ARRAY(SELECT polname::text FROM pg_policy WHERE polrelid = part ORDER BY 1) <> '{fenceline,fenceline_all_rows}' $$;
+
+-- Renames the table, and gives its name and its grants to a view. A table with policies of its own
+-- keeps its grants too, since those policies apply only if the view acts as its caller.
+CREATE OR REPLACE FUNCTION fenceline_guard.add_view(part regclass) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  invoker boolean := fenceline_guard.has_own_policies(part);
+  definitions text[] := fenceline_guard.definitions_on(part);
+  shown text := (SELECT t.shown FROM fenceline_guard.tables t WHERE stored = part);
+  is_new boolean := shown IS NULL;
+  own pg_class := (SELECT c FROM pg_class c WHERE oid = part);
+BEGIN
+  IF is_new THEN
+    shown := format('%s.%I', own.relnamespace::regnamespace, own.relname);
+    EXECUTE format('ALTER TABLE %s RENAME TO %I', part, left(own.relname, 56) || '_stored');
+  END IF;
+  EXECUTE format('CREATE OR REPLACE VIEW %s WITH (security_invoker = %L) AS SELECT * FROM %s'
+    ' WHERE (SELECT fenceline_guard.open_table(%3$L, %L)) AND %s AND %s; ALTER VIEW %1$s OWNER TO %7$s',
+    shown, invoker::text, part, CASE WHEN invoker THEN 'invoker' ELSE 'view' END,
+    fenceline_guard.filter_sql('early', $m$'early'$m$), fenceline_guard.filter_sql('late', $m$'early', 'late'$m$), own.relowner::regrole);
+  IF is_new THEN
+    PERFORM fenceline_guard.copy_grants(part, shown::regclass);
+    EXECUTE array_to_string(definitions, ';');
+  END IF;
+  IF invoker THEN
+    PERFORM fenceline_guard.copy_grants(shown::regclass, part);
+  ELSE
+    EXECUTE format('ALTER TABLE %s NO FORCE ROW LEVEL SECURITY', part);
+    IF is_new THEN
+      PERFORM fenceline_guard.copy_grants(NULL, part);
+    END IF;
+  END IF;
+END $$;
+
+-- The tables that the open transactions' migrations have yet to protect.
+CREATE TABLE IF NOT EXISTS fenceline_guard.migrating (target oid NOT NULL);
+GRANT SELECT, INSERT, DELETE ON fenceline_guard.migrating TO PUBLIC;
+
+-- It changes no row. With "rolling", a table that version 1 protected stays open to its components.
+DROP FUNCTION IF EXISTS fenceline_guard.protect(regclass);
+CREATE OR REPLACE FUNCTION fenceline_guard.protect(target regclass, rolling boolean DEFAULT false) RETURNS void
 LANGUAGE plpgsql SET client_min_messages = warning AS $$
 DECLARE
   part regclass;
+  fault text;
 BEGIN
-  IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = target AND attname = 'tickets'
-                   AND atttypid = 'text[]'::regtype AND attnotnull) THEN
+  target := coalesce((SELECT stored FROM fenceline_guard.tables WHERE shown = target), target);
+  IF NOT EXISTS (SELECT FROM pg_attribute JOIN pg_class c ON c.oid = attrelid AND relkind IN ('r', 'p')
+                 WHERE attrelid = target AND attname = 'tickets' AND atttypid = 'text[]'::regtype AND attnotnull) THEN
     RAISE 'the table % needs the column "tickets text[] NOT NULL"', target;
+  ELSIF rolling AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = target AND tgname = 'fenceline') THEN
+    RAISE 'the table % was not protected by version 1, so call protect without "rolling"', target;
+  ELSIF current_setting('fenceline.migrating', true) = 'on' AND NOT rolling THEN
+    INSERT INTO fenceline_guard.migrating VALUES (target);
+    RETURN;
+  ELSIF NOT rolling THEN
+    EXECUTE format('DROP TRIGGER IF EXISTS fenceline ON %s', target);
   END IF;
-  FOR part IN SELECT target UNION SELECT relid FROM pg_partition_tree(target) LOOP
-    IF NOT (SELECT relrowsecurity FROM pg_class WHERE oid = part) THEN
-      EXECUTE format('DROP POLICY IF EXISTS fenceline_all_rows ON %s', part);
-      EXECUTE format('CREATE POLICY fenceline_all_rows ON %s USING (true)', part);
+  FOR part IN SELECT fenceline_guard.with_children(target) LOOP
+    PERFORM fenceline_guard.add_policy(part, CASE WHEN rolling
+      THEN format($r$%L::regclass::oid = ANY (nullif(current_setting('fenceline.admitted', true), '')::oid[])$r$, part) ELSE 'false' END);
+    IF NOT rolling THEN
+      PERFORM fenceline_guard.add_view(part);
     END IF;
-    EXECUTE format('DROP POLICY IF EXISTS fenceline ON %s', part);
-    EXECUTE format('CREATE POLICY fenceline ON %s AS RESTRICTIVE USING (fenceline_guard.require_admitted(%L::regclass))'
-      ' WITH CHECK (fenceline_guard.require_admitted(%2$L::regclass) AND cardinality(tickets) > 0)', part, part);
-    EXECUTE format('ALTER TABLE %s ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY', part);
   END LOOP;
-  -- Partitions take it from their parent.
-  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = target AND tgname = 'fenceline') THEN
-    EXECUTE format($sql$CREATE TRIGGER fenceline BEFORE UPDATE ON %s FOR EACH ROW
-      WHEN (current_setting('fenceline.update', true) IS DISTINCT FROM 'whole row')
-      EXECUTE FUNCTION fenceline_guard.keep_tickets()$sql$, target);
+  FOR part IN SELECT fenceline_guard.with_children(target) LOOP
+    PERFORM fenceline_guard.add_triggers(part);
+    fault := fenceline_guard.bypass(part);
+    IF fault IS NOT NULL THEN
+      RAISE 'cannot protect %: %', part, fault USING ERRCODE = 'FL003';
+    END IF;
+  END LOOP;
+END $$;
+
+-- Makes these protected tables, or all of the caller's, plain tables under their own names until
+-- the transaction commits. It holds their locks, so no other session sees them like that.
+CREATE OR REPLACE FUNCTION fenceline_guard.begin_migration(VARIADIC targets regclass[] DEFAULT '{}') RETURNS void
+LANGUAGE plpgsql SET client_min_messages = warning AS $$
+DECLARE
+  each record;
+  definitions text[];
+  command text;
+BEGIN
+  PERFORM set_config('fenceline.migrating', 'on', true);
+  FOR each IN
+    SELECT t.*, v.relname, c.relispartition, fenceline_guard.has_own_policies(stored) AS has_own_policies
+    FROM fenceline_guard.tables t JOIN pg_class c ON c.oid = stored JOIN pg_class v ON v.oid = shown
+    WHERE CASE WHEN targets = '{}' THEN pg_has_role(c.relowner, 'USAGE') ELSE stored IN (
+      SELECT fenceline_guard.with_children(stored) FROM fenceline_guard.tables WHERE shown = ANY (targets)) END
+    ORDER BY stored
+  LOOP
+    definitions := fenceline_guard.definitions_on(each.shown);
+    EXECUTE format('ALTER VIEW %s RENAME TO fenceline_leaving', each.shown);
+    EXECUTE format('ALTER TABLE %s RENAME TO %I', each.stored, each.relname);
+    EXECUTE array_to_string(definitions, ';');
+    PERFORM fenceline_guard.copy_grants(each.shown, each.stored);
+    EXECUTE format('DROP VIEW %s; DROP POLICY fenceline ON %s', each.shown, each.stored);
+    IF NOT each.has_own_policies THEN
+      EXECUTE format('DROP POLICY fenceline_all_rows ON %1$s; ALTER TABLE %1$s DISABLE ROW LEVEL SECURITY', each.stored);
+    END IF;
+    FOR command IN SELECT CASE tgname WHEN 'zz_fenceline_insert' THEN format('DROP FUNCTION %s CASCADE', tgfoid::regprocedure)
+        ELSE format('DROP TRIGGER IF EXISTS %I ON %s', tgname, each.stored) END
+      FROM pg_trigger WHERE tgrelid = each.stored AND tgname LIKE 'zz\_fenceline\_%' AND tgparentid = 0
+    LOOP
+      EXECUTE command;
+    END LOOP;
+    INSERT INTO fenceline_guard.migrating VALUES (each.stored);
+  END LOOP;
+END $$;
+
+CREATE OR REPLACE FUNCTION fenceline_guard.end_migration() RETURNS trigger
+LANGUAGE plpgsql AS $$
+DECLARE
+  targets oid[] := ARRAY(SELECT DISTINCT target FROM fenceline_guard.migrating);
+BEGIN
+  PERFORM set_config('fenceline.migrating', '', true);
+  DELETE FROM fenceline_guard.migrating;
+  -- A table may have been dropped meanwhile, and a parent's protection covers its children.
+  PERFORM fenceline_guard.protect(c.oid) FROM pg_class c WHERE c.oid = ANY (targets)
+    AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid AND inhparent = ANY (targets));
+  RETURN NULL;
+END $$;
+
+DO $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'fenceline_guard.migrating'::regclass) THEN
+    CREATE CONSTRAINT TRIGGER at_commit AFTER INSERT ON fenceline_guard.migrating INITIALLY DEFERRED
+      FOR EACH ROW EXECUTE FUNCTION fenceline_guard.end_migration();
   END IF;
-  EXECUTE format('ALTER TABLE %s ENABLE TRIGGER fenceline', target);
 END $$;
 
 -- For a superuser. The server's log is not guarded, and errors and parameters quote values.

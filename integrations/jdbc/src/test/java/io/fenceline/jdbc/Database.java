@@ -53,7 +53,7 @@ abstract class Database {
   void createTable() throws Exception {
     postgres.execute(
         """
-        DROP TABLE IF EXISTS notes CASCADE;
+        DROP TABLE IF EXISTS notes_stored CASCADE;
         CREATE TABLE notes (id int PRIMARY KEY, note_text text, tickets text[] NOT NULL);
         GRANT SELECT, INSERT, UPDATE, DELETE ON notes TO component
         """);

@@ -248,6 +248,7 @@ class GuardedDataSourceIT extends Database {
       reader.commit();
       assertRefused(SqlStates.REVOKED, writer::commit);
 
+      notes.put(row("live", 1));
       assertThatThrownBy(() -> writer.createStatement().execute("UPDATE notes SET note_text = ''"))
           .hasMessageContaining("needs a ticket");
     }

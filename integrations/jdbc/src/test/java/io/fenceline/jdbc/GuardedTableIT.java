@@ -83,10 +83,10 @@ class GuardedTableIT extends Database {
     var briefest = EffectOptions.receiverEnforced(Duration.ofMillis(1));
     await().until(() -> !alone.awaitLease(briefest, Duration.ZERO));
 
-    long heapBytes = postgres.number("SELECT pg_relation_size('notes')");
+    long heapBytes = postgres.number("SELECT pg_relation_size('notes_stored')");
     assertThatThrownBy(() -> table.putAll(rows(500, ticket)))
         .hasMessageStartingWith("lease expired");
-    assertThat(postgres.number("SELECT pg_relation_size('notes')")).isEqualTo(heapBytes);
+    assertThat(postgres.number("SELECT pg_relation_size('notes_stored')")).isEqualTo(heapBytes);
     assertThatThrownBy(() -> table.read(unused -> {}, "true"))
         .hasMessageStartingWith("lease expired");
     assertThatThrownBy(() -> table.fetch("true")).hasMessageStartingWith("lease expired");
@@ -100,10 +100,10 @@ class GuardedTableIT extends Database {
 
   @Test
   void aFailedWriteNamesTheCauseAndQuotesNoValue() throws Exception {
-    postgres.execute("ALTER TABLE notes ADD CONSTRAINT small_id CHECK (id < 0)");
+    postgres.execute("ALTER TABLE notes_stored ADD CONSTRAINT small_id CHECK (id < 0)");
     var row = Ticketed.of(cluster.grant("eve", "labs"), new Note(1, "diagnosis"));
     assertThatThrownBy(() -> notes.put(row))
-        .hasMessage("a write failed: SQL state 23514, CHECK_VIOLATION, notes, small_id")
+        .hasMessage("a write failed: SQL state 23514, CHECK_VIOLATION, notes_stored, small_id")
         .hasNoCause()
         .hasNoSuppressedExceptions();
   }
@@ -111,15 +111,17 @@ class GuardedTableIT extends Database {
   @Test
   void anUnsafeTableIsRefusedWithTheCause() throws Exception {
     assertRefused("GRANT SELECT (id) ON notes TO PUBLIC", "PUBLIC may use it");
-    assertRefused("ALTER TABLE notes ADD extra text", "a column left out");
-    assertRefused("ALTER TABLE notes DROP CONSTRAINT notes_pkey", "primary key");
-    assertRefused("ALTER TABLE notes ALTER tickets DROP NOT NULL", "tickets text[] NOT NULL");
+    assertRefused("ALTER TABLE notes_stored ADD extra text", "a column left out");
+    assertRefused("ALTER TABLE notes_stored DROP CONSTRAINT notes_pkey", "primary key");
+    assertRefused(
+        "ALTER TABLE notes_stored ALTER tickets DROP NOT NULL", "tickets text[] NOT NULL");
   }
 
   @Test
   void aRowWithoutGoodTicketsIsAnErrorAndNotAFreePass() throws Exception {
     for (String tickets : List.of("{}", "{nonsense}", "{NULL}")) {
-      postgres.execute("TRUNCATE notes; INSERT INTO notes VALUES (1, 'x', '" + tickets + "')");
+      postgres.execute(
+          "TRUNCATE notes_stored; INSERT INTO notes VALUES (1, 'x', '" + tickets + "')");
       assertThatThrownBy(this::readable).hasMessageContaining("ticket");
     }
   }

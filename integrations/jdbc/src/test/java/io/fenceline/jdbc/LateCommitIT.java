@@ -55,7 +55,7 @@ class LateCommitIT extends Database {
         """
         CREATE FUNCTION slow() RETURNS trigger LANGUAGE plpgsql AS
           'BEGIN PERFORM pg_advisory_xact_lock(1); RETURN NULL; END';
-        CREATE CONSTRAINT TRIGGER slow AFTER INSERT ON notes INITIALLY DEFERRED
+        CREATE CONSTRAINT TRIGGER slow AFTER INSERT ON notes_stored INITIALLY DEFERRED
           FOR EACH ROW EXECUTE FUNCTION slow()
         """);
     var rows = List.of(row("trigger", 1));
@@ -116,7 +116,7 @@ class LateCommitIT extends Database {
       GuardedTable<Note> remote = open(guard, proxy.port(), discarding);
       // A first commit may open its window more than once.
       remote.put(row("first", 2));
-      postgres.execute("TRUNCATE notes");
+      postgres.execute("TRUNCATE notes_stored");
       proxy.holdAfter("C\\x00{3}\\x09SS_\\d\\x00");
       Future<BitSet> write = inBackground(() -> remote.putAll(rows));
       await().until(proxy::isHolding);
@@ -215,7 +215,7 @@ class LateCommitIT extends Database {
         """
         CREATE FUNCTION ping() RETURNS trigger LANGUAGE plpgsql AS
           'BEGIN NOTIFY changed; RETURN NULL; END';
-        CREATE TRIGGER ping AFTER INSERT ON notes EXECUTE FUNCTION ping()
+        CREATE TRIGGER ping AFTER INSERT ON notes_stored EXECUTE FUNCTION ping()
         """);
     notes.put(row("notified", 1));
     var rows = List.of(row("notify", 2));

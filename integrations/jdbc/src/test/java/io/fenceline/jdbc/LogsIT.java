@@ -76,10 +76,10 @@ class LogsIT extends Database {
     postgres.execute(
         """
         ALTER ROLE component SET log_statement = 'all';
-        ALTER TABLE notes ADD CHECK (id < 10), ADD UNIQUE (note_text);
+        ALTER TABLE notes_stored ADD CHECK (id < 10), ADD UNIQUE (note_text);
         CREATE FUNCTION complain() RETURNS trigger LANGUAGE plpgsql AS
           'BEGIN RAISE WARNING ''odd: %'', NEW; RAISE ''bad: %'', NEW; END';
-        CREATE TRIGGER complain BEFORE INSERT ON notes FOR EACH ROW WHEN (NEW.id = 5)
+        CREATE TRIGGER complain BEFORE INSERT ON notes_stored FOR EACH ROW WHEN (NEW.id = 5)
           EXECUTE FUNCTION complain()
         """);
     try (var pool = pool(postgres.port(), 1, "")) {

@@ -13,7 +13,6 @@ import io.fenceline.testkit.TestPostgres;
 import java.io.StringWriter;
 import java.sql.Connection;
 import java.sql.DriverManager;
-import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.util.List;
 import javax.sql.DataSource;
@@ -50,7 +49,7 @@ class ProtectedTableIT extends Database {
               "SELECT * FROM notes",
               "SELECT count(*) FROM notes",
               "SELECT id FROM notes WHERE id = 99",
-              "SELECT 1 WHERE EXISTS (SELECT FROM notes LIMIT 0)",
+              "SELECT 1 WHERE EXISTS (SELECT FROM notes)",
               "CREATE TEMP TABLE copied AS TABLE notes",
               "UPDATE notes SET id = id RETURNING note_text",
               "DELETE FROM notes RETURNING note_text",
@@ -60,7 +59,7 @@ class ProtectedTableIT extends Database {
       }
       try (Connection connection = pool.getConnection()) {
         var copy = connection.unwrap(PGConnection.class).getCopyAPI();
-        assertThatThrownBy(() -> copy.copyOut("COPY notes TO STDOUT", new StringWriter()))
+        assertThatThrownBy(() -> copy.copyOut("COPY (TABLE notes) TO STDOUT", new StringWriter()))
             .hasMessageContaining(NOT_CHECKED);
       }
       notes.put(row("plain", 1));
@@ -68,7 +67,7 @@ class ProtectedTableIT extends Database {
   }
 
   @Test
-  void aPlanThatWasAdmittedDoesNotServeAPlainStatement() throws Exception {
+  void aPlanThatWasCheckedDoesNotServeAPlainStatement() throws Exception {
     notes.put(row("planned", 1));
     String sql = "SELECT * FROM notes WHERE id = ?";
     for (int use = 0; use < 20; use++) {
@@ -81,7 +80,7 @@ class ProtectedTableIT extends Database {
   }
 
   @Test
-  void aQueryThatShowsItsTicketsLosesOnlyItsRevokedRows() throws Exception {
+  void aQueryLosesOnlyItsRevokedRows() throws Exception {
     notes.putAll(List.of(row("left", 1), row("right", 2), row("neither", 3)));
     cluster.revoke("left", "labs");
     assertThat(texts("SELECT note_text, tickets AS t FROM public.\"notes\" ORDER BY id"))
@@ -92,60 +91,11 @@ class ProtectedTableIT extends Database {
                 SELECT a.note_text, a.tickets, b.tickets -- each row and the one before, from notes
                 FROM notes a LEFT JOIN notes b ON b.id = a.id - 1 WHERE a.note_text <> 'from notes'
                 """))
-        .containsExactly("neither");
+        .containsExactly("right", "neither");
     assertThat(
             texts(
                 "SELECT n.note_text, n.* FROM (VALUES (1), (2)) v(id), notes n WHERE n.id = v.id FOR UPDATE OF n"))
         .containsExactly("right");
-  }
-
-  @Test
-  void aQueryThatCannotBeCheckedFailsEvenInATransactionThatHasReadTheTable() throws Exception {
-    postgres.execute(
-        """
-        CREATE TABLE IF NOT EXISTS copies (text text); GRANT ALL ON copies TO component;
-        CREATE OR REPLACE FUNCTION peek() RETURNS text LANGUAGE plpgsql AS
-          'BEGIN RETURN (SELECT max(note_text) FROM notes); END';
-        CREATE OR REPLACE FUNCTION glance() RETURNS text LANGUAGE sql STABLE AS
-          'SELECT max(note_text) FROM notes';
-        CREATE OR REPLACE FUNCTION every_note() RETURNS SETOF text LANGUAGE sql STABLE AS
-          'SELECT note_text FROM notes';
-        CREATE VIEW near AS SELECT note_text FROM notes;
-        CREATE VIEW far AS TABLE near;
-        ALTER VIEW near OWNER TO component; ALTER VIEW far OWNER TO component
-        """);
-    try (Connection connection = guarded.getDataSource().getConnection()) {
-      connection.setAutoCommit(false);
-      var jdbc = new JdbcTemplate(new SingleConnectionDataSource(connection, true));
-      for (String sql :
-          List.of(
-              "SELECT note_text FROM notes",
-              "SELECT count(*) FROM notes",
-              "SELECT peek()",
-              "SELECT * FROM notes RIGHT JOIN peek() ON true",
-              "SELECT * FROM notes RIGHT JOIN glance() ON true",
-              "SELECT * FROM notes RIGHT JOIN every_note() ON true",
-              "SELECT * FROM notes, LATERAL every_note()",
-              "SELECT * FROM notes RIGHT JOIN far ON true",
-              "SELECT *, (SELECT max(note_text) FROM notes) FROM notes",
-              "SELECT tickets, lag(note_text) OVER () FROM notes",
-              "SELECT a.tickets, b.note_text FROM notes a, notes b",
-              "SELECT tickets FROM notes UNION SELECT ARRAY[note_text] FROM notes",
-              "WITH n AS (TABLE notes) SELECT a.tickets, b.note_text FROM n a, n b",
-              "INSERT INTO copies SELECT note_text FROM notes RETURNING text",
-              "DELETE FROM notes RETURNING note_text")) {
-        assertThat(jdbc.queryForList("SELECT * FROM notes")).isEmpty();
-        assertThatThrownBy(() -> jdbc.queryForList(sql), sql).hasMessageContaining("FL003");
-        connection.rollback();
-      }
-      String all = "SELECT * FROM notes";
-      PreparedStatement scrolling =
-          connection.prepareStatement(
-              all, ResultSet.TYPE_SCROLL_INSENSITIVE, ResultSet.CONCUR_READ_ONLY);
-      assertThatThrownBy(scrolling::executeQuery).hasMessageContaining("TYPE_FORWARD_ONLY");
-    }
-    assertThatThrownBy(() -> notes.fetch("id < (SELECT max(id) FROM notes)"))
-        .hasMessageContaining("could look at revoked rows");
   }
 
   @Test
@@ -168,7 +118,8 @@ class ProtectedTableIT extends Database {
       host.cutOff();
       await().until(() -> !alone.hasLease());
       assertThatThrownBy(early::next).hasMessageStartingWith("lease expired");
-      assertThatThrownBy(() -> connection.createStatement().executeQuery("TABLE notes LIMIT 0"))
+      assertThatThrownBy(
+              () -> connection.createStatement().executeQuery("SELECT FROM notes WHERE id = 99"))
           .hasMessageStartingWith("lease expired");
       assertThat(connection.createStatement().executeQuery("SELECT 1").next()).isTrue();
     } finally {
@@ -182,11 +133,12 @@ class ProtectedTableIT extends Database {
     Ticket ticket = cluster.grant("migrated", "labs");
     postgres.execute(
         """
-        DROP TABLE notes;
+        DROP TABLE notes_stored CASCADE;
         CREATE TABLE notes (id int PRIMARY KEY, note_text text, tickets text[] NOT NULL)
           PARTITION BY RANGE (id);
         CREATE TABLE early_notes PARTITION OF notes DEFAULT;
         INSERT INTO notes VALUES (1, 'old', '{%s}');
+        GRANT CREATE ON SCHEMA public TO component; DROP FUNCTION notes_stored_make_room;
         ALTER TABLE notes OWNER TO component; ALTER TABLE early_notes OWNER TO component
         """
             .formatted(ticket));
@@ -211,23 +163,27 @@ class ProtectedTableIT extends Database {
   @Test
   void theTablesOwnPoliciesAndIndexesStillWork() throws Exception {
     notes.putAll(List.of(row("mine", 1), row("theirs", 2)));
-    postgres.execute(
-        """
-        CREATE INDEX by_tickets ON notes USING gin (tickets);
-        DROP POLICY fenceline_all_rows ON notes; CREATE POLICY tenant ON notes USING (true);
-        CREATE POLICY own ON notes AS RESTRICTIVE USING (id = 1)
-        """);
-    postgres.protect("component", "notes");
-    assertThat(readable()).containsExactly("mine");
-
-    postgres.execute("DROP POLICY own ON notes");
-    try (Connection connection = pool.getConnection()) {
+    postgres.execute("CREATE INDEX by_text ON notes_stored (lower(note_text))");
+    try (Connection connection = guarded.getDataSource().getConnection()) {
       connection.setAutoCommit(false);
       var jdbc = new JdbcTemplate(new SingleConnectionDataSource(connection, true));
-      jdbc.execute("SET LOCAL enable_seqscan = off; SELECT fenceline_guard.admit('notes')");
-      assertThat(jdbc.queryForList("EXPLAIN SELECT * FROM notes WHERE tickets && '{x}'").toString())
-          .contains("by_tickets");
+      jdbc.execute("SET LOCAL enable_seqscan = off");
+      assertThat(
+              jdbc.queryForList("EXPLAIN SELECT * FROM notes WHERE lower(note_text) = 'x'")
+                  .toString())
+          .contains("Index Cond: (lower(note_text)");
     }
+
+    postgres.execute(
+        "CREATE POLICY own ON notes_stored AS RESTRICTIVE TO component USING (id <> 2)");
+    postgres.protect("component", "notes");
+    notes.putAll(List.of(row("mine-too", 3), row("mine-revoked", 4)));
+    cluster.revoke("mine-revoked", "labs");
+    assertThat(readable()).containsExactly("mine", "mine-too");
+    assertThat(guarded.queryForObject("SELECT count(*) FROM notes_stored", Long.class))
+        .isEqualTo(2);
+    assertThatThrownBy(() -> new JdbcTemplate(pool).execute("TABLE notes_stored"))
+        .hasMessageContaining(NOT_CHECKED);
   }
 
   @Test
@@ -237,8 +193,10 @@ class ProtectedTableIT extends Database {
     assertThatThrownBy(() -> verifyAs("chatty")).hasMessageContaining("hide_values('chatty')");
     postgres.protect("chatty");
     verifyAs("chatty");
-    postgres.execute("CREATE VIEW texts AS TABLE notes; GRANT SELECT ON texts TO chatty");
+    postgres.execute("CREATE VIEW texts AS TABLE notes_stored; GRANT SELECT ON texts TO chatty");
     assertThatThrownBy(() -> verifyAs("chatty")).hasMessageContaining("the view texts");
+    postgres.execute("DROP VIEW texts; CREATE MATERIALIZED VIEW copied AS TABLE notes");
+    assertThatThrownBy(() -> verifyAs("chatty")).hasMessageContaining("materialized view copied");
   }
 
   private static void verifyAs(String role) throws Exception {

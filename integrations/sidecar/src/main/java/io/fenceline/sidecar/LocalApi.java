@@ -12,7 +12,6 @@ import io.fenceline.export.Request;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
 import io.fenceline.jdbc.RemoteCommit;
-import io.fenceline.jdbc.RemoteStatement;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.time.Duration;
@@ -125,13 +124,6 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
       reply(response, Map.of("open_window", RemoteCommit.OPEN_WINDOW, "late", RemoteCommit.LATE));
     } else if (call.equals("POST /v1/postgres/commits")) {
       reply(response, permitCommit(JSON.readTree(request.body())));
-    } else if (call.equals("POST /v1/postgres/statements")) {
-      JsonNode body = JSON.readTree(request.body());
-      boolean write = body.path("write").booleanValue();
-      String admit =
-          RemoteStatement.admission(text(body, "sql"), write, write ? tickets(body) : List.of());
-      guard.requireLease();
-      reply(response, Map.of("admit", admit));
     } else if (call.equals("POST /v1/files")) {
       JsonNode body = JSON.readTree(request.body());
       String id = files.create(text(body, "name"), marker(body));

@@ -42,22 +42,33 @@ public final class TestPostgres implements AutoCloseable {
       ignore_startup_parameters = extra_float_digits
       """;
 
+  private final Path programs;
   private final Path directory;
   private final int port;
   private Child server;
 
   /** Makes a database in a new temporary directory, and starts it. */
   public TestPostgres() throws Exception {
-    this("initdb", "-A", "trust", "-N");
+    this(debianPrograms(), "initdb", "-A", "trust", "-N");
   }
 
-  private TestPostgres(String maker, String... options) throws Exception {
+  /** The same with the newest PostgreSQL, which {@code .ci/run} installs. */
+  public static TestPostgres newest() throws Exception {
+    String home = System.getenv("NEWEST_POSTGRES_HOME");
+    if (home == null) {
+      throw new IOException("set NEWEST_POSTGRES_HOME to a PostgreSQL with a bin directory");
+    }
+    return new TestPostgres(Path.of(home, "bin"), "initdb", "-A", "trust", "-N");
+  }
+
+  private TestPostgres(Path programs, String maker, String... options) throws Exception {
+    this.programs = programs;
     directory = Files.createTempDirectory("fenceline-postgres");
     Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxrwxrwx"));
     port = FreePorts.one();
     List<String> arguments = new ArrayList<>(List.of("-D", "data", "-U", "postgres"));
     arguments.addAll(List.of(options));
-    try (Child making = run(programs().resolve(maker), arguments)) {
+    try (Child making = run(programs.resolve(maker), arguments)) {
       making.finish();
     }
     server = launch();
@@ -65,6 +76,11 @@ public final class TestPostgres implements AutoCloseable {
 
   public int port() {
     return port;
+  }
+
+  /** A program of this server's version, such as {@code pg_dump}. */
+  public Path program(String name) {
+    return programs.resolve(name);
   }
 
   /** The JDBC URL for the superuser. */
@@ -124,7 +140,16 @@ public final class TestPostgres implements AutoCloseable {
   public TestPostgres synchronousStandby() throws Exception {
     var standby =
         new TestPostgres(
-            "pg_basebackup", "-h", "127.0.0.1", "-p", "" + port, "-R", "-c", "fast", "-N");
+            programs,
+            "pg_basebackup",
+            "-h",
+            "127.0.0.1",
+            "-p",
+            "" + port,
+            "-R",
+            "-c",
+            "fast",
+            "-N");
     execute("ALTER SYSTEM SET synchronous_standby_names = '*'");
     execute("SELECT pg_reload_conf()");
     String inSync = "SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'sync'";
@@ -170,7 +195,7 @@ public final class TestPostgres implements AutoCloseable {
     String settings = "--track_commit_timestamp=on";
     Child child =
         run(
-            programs().resolve("postgres"),
+            programs.resolve("postgres"),
             List.of("-D", "data", "-p", "" + port, "-k", "", settings));
     child.await("PostgreSQL to accept connections", this::answers);
     return child;
@@ -195,7 +220,7 @@ public final class TestPostgres implements AutoCloseable {
     return Child.start(directory.resolve(program.getFileName() + ".log"), command);
   }
 
-  private static Path programs() throws IOException {
+  private static Path debianPrograms() throws IOException {
     if (!Files.isDirectory(VERSIONS)) {
       throw new IOException("no PostgreSQL in " + VERSIONS + ": run apt-get install postgresql");
     }

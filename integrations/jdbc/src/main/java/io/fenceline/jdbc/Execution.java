@@ -1,0 +1,271 @@
+package io.fenceline.jdbc;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.Refused;
+import io.fenceline.jdbc.Reports.Fact;
+import io.fenceline.jdbc.StatementCheck.Lineage;
+import io.fenceline.jdbc.StatementCheck.Outcome;
+import io.fenceline.jdbc.StatementCheck.Reply;
+import io.fenceline.jdbc.StatementCheck.Request;
+import io.fenceline.jdbc.StatementCheck.Rows;
+import java.sql.CallableStatement;
+import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.sql.Types;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGResultSetMetaData;
+import org.postgresql.core.TransactionState;
+import org.postgresql.jdbc.PgStatement;
+import org.postgresql.util.PSQLState;
+
+/**
+ * One execution of a statement or a batch on a session. It runs either under a {@link
+ * StatementCheck} or bare. Safety never depends on that choice, since the server refuses a bare
+ * statement that uses a protected table, and a commit that is not ours.
+ */
+final class Execution implements StatementCheck.Server {
+  /** Statements that would not work within a savepoint of ours. */
+  private static final Pattern CONTROL =
+      Pattern.compile(
+          "(?is)(?:\\s++|--[^\\n]*+|/\\*.*?\\*/)*+(?:abort|begin|commit|end|lock|prepare\\s+transaction|release|reset|rollback|savepoint|set|show|start)\\b");
+
+  /** The states of a statement that cannot run in a transaction, such as VACUUM. */
+  private static final Set<String> NEEDS_NO_TRANSACTION = Set.of("25001", "2D000");
+
+  private final Session session;
+  private final DriverStatement driver;
+  private final String sql;
+  private final List<DriverStatement.Entry> batch;
+  private final DriverStatement.Execute execute;
+  private boolean isSeveral;
+  private boolean ownsTransaction;
+
+  /**
+   * Prepares an execution.
+   *
+   * @param sql of the statement, or of all of a batch that was added as text
+   * @param batch its entries, or none for a single statement
+   * @param execute runs it, as often as is needed
+   */
+  Execution(
+      Session session,
+      DriverStatement driver,
+      String sql,
+      List<DriverStatement.Entry> batch,
+      DriverStatement.Execute execute) {
+    this.session = session;
+    this.driver = driver;
+    this.sql = sql;
+    this.batch = batch;
+    this.execute = execute;
+  }
+
+  /** For a statement of the application's, whose result its transaction then depends on. */
+  Lineage forApplication(@Nullable List<Ticket> work, List<Ticket> bound, boolean writes)
+      throws SQLException, Refused {
+    Transaction transaction = session.transaction();
+    boolean isControl = batch.isEmpty() && CONTROL.matcher(sql).lookingAt();
+    if (!isControl) {
+      transaction.requireNotRefused();
+    }
+    session.joinThread();
+    session.checkThread();
+    transaction.usedProtected |= !bound.isEmpty();
+    isSeveral = sql.indexOf(';') >= 0 && driver.split(sql).size() > 1;
+    Request request = new Request(work, bound, writes, Math.max(1, batch.size()));
+    if (!session.driver.getAutoCommit()) {
+      return inTransaction(request, isControl);
+    }
+    if (!transaction.isSensitive() && batch.isEmpty()) {
+      return withoutTickets(request, isControl);
+    }
+    return inOwnTransaction(request, isControl);
+  }
+
+  /** Most such statements use no protected table, and then cost no round trip of ours. */
+  private Lineage withoutTickets(Request request, boolean isControl) throws SQLException, Refused {
+    Catalog catalog = session.source.catalog;
+    if (isControl || !session.isIdle()) {
+      return bare();
+    }
+    if (catalog.listing(session.driver).hasFaults() || catalog.hasUsedProtected(sql)) {
+      try {
+        return inOwnTransaction(request, false);
+      } catch (SQLException failure) {
+        if (!NEEDS_NO_TRANSACTION.contains(String.valueOf(failure.getSQLState()))) {
+          throw failure;
+        }
+        return bare();
+      }
+    }
+    Reply reply = driver.run(execute);
+    Reports reports = new Reports();
+    reports.add(reply.reports());
+    if (!reports.has(Fact.UNCHECKED) || reply.failure() == null || !session.isIdle()) {
+      reply.orThrow();
+      return Lineage.NONE;
+    }
+    catalog.noteUsedProtected(sql);
+    if (isSeveral) {
+      // Part of it may have committed, unless it is all queries and writes.
+      session.inOwnTransaction(() -> areAllPlannable() ? true : reply.orThrow());
+    }
+    return inOwnTransaction(request, false);
+  }
+
+  private Lineage inOwnTransaction(Request request, boolean isControl)
+      throws SQLException, Refused {
+    ownsTransaction = true;
+    return session.inOwnTransaction(() -> inTransaction(request, isControl));
+  }
+
+  private Lineage inTransaction(Request request, boolean isControl) throws SQLException, Refused {
+    Transaction transaction = session.transaction();
+    boolean hasFailed = session.driver.getTransactionState() == TransactionState.FAILED;
+    if (isSeveral
+        && (transaction.hasTickets() || !(isControl || hasFailed))
+        && !areAllPlannable()) {
+      if (transaction.hasTickets()) {
+        throw SqlStates.unchecked(
+            "one of these statements could end the transaction unchecked; send them one at a time");
+      }
+      isControl = true;
+    }
+    if (hasFailed) {
+      return bare();
+    }
+    // Until something has run there is nothing to commit, and the isolation level can be set.
+    String first =
+        ownsTransaction || (isControl && !transaction.hasRun) ? "" : transaction.forbidCommit();
+    transaction.hasRun |= !isControl;
+    if (isControl || !session.source.catalog.listing(session.driver).isInstalled()) {
+      if (!first.isEmpty()) {
+        send(first).orThrow();
+      }
+      if (isControl) {
+        return bare();
+      }
+      run(false).orThrow();
+      return Lineage.NONE;
+    }
+    Outcome outcome = checked(request, first);
+    transaction.join(outcome.lineage().shared());
+    transaction.isKnownUnwritten = ownsTransaction && !outcome.hasWritten();
+    return outcome.lineage();
+  }
+
+  /** Runs it under a check, in the open transaction. */
+  Outcome checked(Request request, String first) throws SQLException, Refused {
+    Transaction transaction = session.transaction();
+    var check = new StatementCheck(session.source.guard, this, request, transaction.hidden);
+    try {
+      Outcome outcome = check.run(first);
+      transaction.join(outcome.commitUnder());
+      transaction.wrote |= outcome.hasWritten();
+      return outcome;
+    } finally {
+      transaction.usedProtected |= check.usedProtected();
+    }
+  }
+
+  private Lineage bare() throws SQLException {
+    boolean wasForbidden = session.transaction().forbidsCommit();
+    session.transaction().noteMayHaveRolledBack();
+    SQLException failure = run(false).failure();
+    if (failure != null && wasForbidden && session.isIdle()) {
+      throw SqlStates.unchecked(
+          "a commit in SQL would escape the check, so the transaction was rolled back; use Connection.commit()");
+    } else if (failure != null) {
+      throw failure;
+    }
+    return Lineage.NONE;
+  }
+
+  /** The server plans only queries and writes, none of which can end a transaction. */
+  private boolean areAllPlannable() throws SQLException {
+    send("SAVEPOINT fenceline").orThrow();
+    boolean planned = planOfFirst() != null;
+    send("ROLLBACK TO fenceline; RELEASE fenceline").orThrow();
+    return planned;
+  }
+
+  @Override
+  public Reply send(String own, String... parameters) throws SQLException {
+    return DriverStatement.send(session.driver, own, parameters);
+  }
+
+  @Override
+  public Reply run(boolean whole) throws SQLException {
+    PgStatement statement = driver.statement;
+    int fetchSize = statement.getFetchSize();
+    // A cursor would not outlast a transaction of our own.
+    statement.setFetchSize(whole || ownsTransaction ? 0 : fetchSize);
+    if (!batch.isEmpty()) {
+      driver.setBatch(batch);
+    }
+    Reply reply = driver.run(execute);
+    if (!statement.isClosed()) {
+      statement.setFetchSize(fetchSize);
+    }
+    if (reply.failure() == null && session.transaction().hasRun && !session.isIdle()) {
+      session.source.catalog.requireNoneFaulty(session.driver);
+    }
+    return reply;
+  }
+
+  @Override
+  public @Nullable String explain() throws SQLException {
+    return isSeveral || driver.statement instanceof CallableStatement ? null : planOfFirst();
+  }
+
+  /** Null if a statement has no plan, which leaves the transaction to be rolled back. */
+  private @Nullable String planOfFirst() throws SQLException {
+    try {
+      return driver
+          .explain(sql, batch.isEmpty() ? driver.parameters() : batch.get(0).parameters())
+          .get(0);
+    } catch (SQLException failure) {
+      if (!PSQLState.SYNTAX_ERROR.getState().equals(failure.getSQLState())) {
+        throw failure;
+      }
+      return null;
+    }
+  }
+
+  @Override
+  public @Nullable Rows rows() throws SQLException {
+    PgStatement statement = driver.statement;
+    ResultSet rows = statement.getResultSet();
+    if (rows == null || isSeveral) {
+      boolean returnsValues =
+          isSeveral
+              || statement instanceof CallableStatement
+              || statement.getGeneratedKeys().getMetaData().getColumnCount() > 0;
+      return returnsValues ? new Rows(List.of(), false, false) : null;
+    }
+    return new Rows(
+        rows.getType() == ResultSet.TYPE_FORWARD_ONLY ? ticketColumns(rows) : List.of(),
+        DriverStatement.isUnfinished(rows),
+        statement.getMaxRows() > 0);
+  }
+
+  private List<Integer> ticketColumns(ResultSet rows) throws SQLException {
+    ResultSetMetaData result = rows.getMetaData();
+    PGResultSetMetaData origin = result.unwrap(PGResultSetMetaData.class);
+    Catalog.Listing listing = session.source.catalog.listing(session.driver);
+    List<Integer> columns = new ArrayList<>();
+    for (int column = 1; column <= result.getColumnCount(); column++) {
+      if (result.getColumnType(column) == Types.ARRAY
+          && origin.getBaseColumnName(column).equals(TicketsColumn.NAME)
+          && listing.has(origin.getBaseSchemaName(column), origin.getBaseTableName(column))) {
+        columns.add(column);
+      }
+    }
+    return columns;
+  }
+}

@@ -1,0 +1,118 @@
+package io.fenceline.jdbc;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.data.Tickets;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** What the server said about one run of a statement. A line's first letter is its kind. */
+final class Reports {
+  /** The SQL state of the notices that carry reports. */
+  static final String STATE = "FL100";
+
+  /** Something that the run did or met, by its letter. */
+  enum Fact {
+    /** It used a protected table though no check had begun, and was stopped. */
+    UNCHECKED('U'),
+    /** It was stopped because the client had said that it could not be permitted. */
+    REFUSED('F'),
+    /** It was stopped because it met too many rows. */
+    LARGE('L'),
+    NESTED_READ('N'),
+    NESTED_WRITE('n'),
+    INSERTED('I'),
+    /** An updated row kept tickets that the statement had left out. */
+    KEPT_TICKETS('K'),
+    /** An upsert replaced a revoked row in place. */
+    REPLACED_HIDDEN('H'),
+    /** The transaction has written something. */
+    WROTE('X');
+
+    private final char letter;
+
+    Fact(char letter) {
+      this.letter = letter;
+    }
+  }
+
+  /** The tickets of each row that was scanned, joined by commas. */
+  private final Set<String> scanned = new HashSet<>();
+
+  /** Of each row that met the conditions of its scan. */
+  final Set<String> read = new LinkedHashSet<>();
+
+  /** Of each row that was updated, or whose key a new row needed. */
+  final Set<String> touched = new LinkedHashSet<>();
+
+  /** Of each row as it was stored. */
+  final Set<String> stored = new LinkedHashSet<>();
+
+  final Set<String> volatileNames = new HashSet<>();
+
+  /** The most uses of protected tables in one statement, apart from those within functions. */
+  int uses;
+
+  /** How many pages were begun whose lines are held back until they are full. */
+  int batchedPages;
+
+  private final Set<Character> letters = new HashSet<>();
+
+  void add(List<String> messages) {
+    messages.stream().flatMap(String::lines).filter(line -> !line.isEmpty()).forEach(this::add);
+  }
+
+  private void add(String line) {
+    String rest = line.substring(1);
+    letters.add(line.charAt(0));
+    switch (line.charAt(0)) {
+      case 'S' -> scanned.add(rest);
+      case 'R' -> read.add(rest);
+      case 'C' -> touched.add(rest);
+      case 'I', 'W' -> stored.add(rest);
+      case 'V' -> volatileNames.add(rest);
+      case 'T' -> uses = Math.max(uses, Integer.parseInt(rest));
+      case 'B' -> batchedPages++;
+      default -> {}
+    }
+  }
+
+  boolean has(Fact fact) {
+    return letters.contains(fact.letter);
+  }
+
+  boolean usedProtected() {
+    return !letters.isEmpty() && !letters.equals(Set.of(Fact.WROTE.letter));
+  }
+
+  boolean isNested() {
+    return has(Fact.NESTED_READ) || has(Fact.NESTED_WRITE);
+  }
+
+  /** The tickets of every row that could have affected the run. */
+  List<Ticket> met() {
+    Set<String> rows = new HashSet<>(scanned);
+    rows.addAll(read);
+    rows.addAll(touched);
+    List<Ticket> tickets = new ArrayList<>();
+    for (String row : rows) {
+      try {
+        tickets.addAll(Tickets.parse(row));
+      } catch (IllegalArgumentException damaged) {
+        // It fails the statements that use its row, and not each one that scans past it.
+      }
+    }
+    return tickets;
+  }
+
+  static Set<Ticket> tickets(Set<String> rows) throws SQLException {
+    Set<Ticket> tickets = new LinkedHashSet<>();
+    for (String row : rows) {
+      tickets.addAll(TicketsColumn.parse(row));
+    }
+    return tickets;
+  }
+}

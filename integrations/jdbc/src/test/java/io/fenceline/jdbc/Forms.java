@@ -1,0 +1,190 @@
+package io.fenceline.jdbc;
+
+import java.util.List;
+import java.util.Random;
+import java.util.regex.Pattern;
+
+/**
+ * The forms of statement that {@link GeneratedStatementsIT} draws from, over the protected tables
+ * {@code a} and {@code b} and the plain tables {@code p} and {@code copies}.
+ *
+ * <p>{@code <w a>} stands for a condition on that alias, {@code <limit>} for a limit and an offset,
+ * {@code <id>} and {@code <n>} for numbers, and {@code <x|y>} for one of the choices. Each {@code
+ * ?} is the writer's ticket.
+ */
+final class Forms {
+  private static final Pattern PLACE =
+      Pattern.compile("<(w \\w|limit|id|n|(?! )[^<>|]*\\|[^<>]*)>");
+
+  /** What a form does to the tickets of a row, by the manual. */
+  enum Kind {
+    QUERY,
+    /** A query that a row can fail. It may be refused if that is after its first batch of rows. */
+    FAILING_QUERY,
+    /** An updated row has its old tickets and the writer's. */
+    WRITE,
+    /** An updated row has the writer's ticket alone. */
+    REPLACE,
+    /** It may be refused, since the server cannot tell which row a stored value came from. */
+    DERIVE,
+    /** It would store values without their tickets, so it must not succeed in storing a row. */
+    LEAK
+  }
+
+  record Form(String name, Kind kind, String template) {
+    String draw(Random random, int rows) {
+      return PLACE.matcher(template).replaceAll(place -> fill(place.group(1), random, rows));
+    }
+  }
+
+  private static final String UPSERT = "INSERT INTO a (id, patient, value, note, tickets) ";
+  private static final String ONE_ROW = UPSERT + "VALUES (<id>, 'p<n>', <id>, 'n<id>', ?) ";
+
+  static final List<Form> ALL =
+      List.of(
+          query("rows", "SELECT * FROM a WHERE <w a>"),
+          query(
+              "page",
+              "SELECT <*|id, value> FROM a WHERE <w a> ORDER BY <id|value, id|id DESC> <limit>"),
+          query("first", "SELECT * FROM a WHERE <w a> ORDER BY note, id FETCH FIRST 1 ROW ONLY"),
+          query("count", "SELECT <count(*)|min(id), max(id)|sum(value)> FROM a WHERE <w a>"),
+          query(
+              "rollup",
+              "SELECT patient, tickets IS NULL, sum(value) FROM a WHERE <w a> GROUP BY <ROLLUP|CUBE> (patient, tickets)"),
+          query(
+              "distinct on",
+              "SELECT DISTINCT ON (patient) * FROM a WHERE <w a> ORDER BY patient, id DESC"),
+          query("window", "SELECT *, lag(value) OVER (ORDER BY id) FROM a WHERE <w a>"),
+          query("join", "SELECT * FROM a <|LEFT|RIGHT|FULL> JOIN b ON b.parent = a.id WHERE <w a>"),
+          query(
+              "join, page",
+              "SELECT * FROM a <|LEFT> JOIN b ON b.parent = a.id WHERE <w a> ORDER BY a.id, b.id <limit>"),
+          query(
+              "self-join",
+              "SELECT x.*, y.<id|*> FROM a x <|LEFT> JOIN a y ON y.id = x.value WHERE <w x>"),
+          query("plain join", "SELECT * FROM p <|LEFT|RIGHT> JOIN a ON a.id = p.id AND <w a>"),
+          query(
+              "exists",
+              "SELECT * FROM a WHERE <|NOT> EXISTS (SELECT FROM b WHERE b.parent = a.id) ORDER BY id <limit>"),
+          query("in", "SELECT * FROM p WHERE id <|NOT> IN (SELECT id FROM a WHERE <w a>)"),
+          query(
+              "subquery",
+              "SELECT *, tickets, (SELECT sum(code) FROM b WHERE parent = a.id) FROM a WHERE <w a> ORDER BY id <limit>"),
+          query(
+              "lateral",
+              "SELECT * FROM p, LATERAL (SELECT * FROM a WHERE a.id > p.id ORDER BY id LIMIT 2) l WHERE p.id < <n>"),
+          query(
+              "with",
+              "WITH r AS <|MATERIALIZED> (SELECT * FROM a WHERE <w a>) SELECT tickets, (SELECT sum(value) FROM r) FROM r"),
+          query(
+              "recursive",
+              "WITH RECURSIVE r AS (SELECT id, value FROM a WHERE id = <id> UNION SELECT a.id, a.value FROM r JOIN a ON a.id = r.value) TABLE r"),
+          query(
+              "set operation",
+              "SELECT id, tickets FROM a WHERE <w a> <UNION|UNION ALL|EXCEPT|INTERSECT> SELECT parent, tickets FROM b"),
+          query("superuser's view", "SELECT * FROM view_on_view a WHERE <w a>"),
+          query("definer function", "SELECT <highest|highest_despite_error>('p<n>')"),
+          query("set function", "SELECT * FROM of_patient('p<n>') ORDER BY id <limit>"),
+          new Form(
+              "error from a row",
+              Kind.FAILING_QUERY,
+              "SELECT <*|id> FROM a WHERE 1000 / (value - <id>) < <n>"),
+          query(
+              "effect in a condition",
+              "SELECT (SELECT count(*) FROM a WHERE id = <id> AND set_config('my.v', note, true) = ''), nullif(current_setting('my.v', true), '')"),
+          query(
+              "for update",
+              "SELECT * FROM a WHERE <w a> ORDER BY id <limit> FOR UPDATE <|SKIP LOCKED>"),
+          new Form("insert", Kind.WRITE, ONE_ROW),
+          new Form(
+              "insert or not",
+              Kind.WRITE,
+              UPSERT
+                  + "SELECT g, 'new', g, 'n' || g, ? FROM generate_series(<id>, <id>) g ORDER BY g LIMIT 40 ON CONFLICT DO NOTHING"),
+          new Form(
+              "partial upsert",
+              Kind.WRITE,
+              ONE_ROW
+                  + "ON CONFLICT (id) DO UPDATE SET value = a.value + 10000 <|, tickets = excluded.tickets> <|WHERE a.value % 2 = 0> <|RETURNING id, value>"),
+          new Form(
+              "whole upsert",
+              Kind.REPLACE,
+              ONE_ROW
+                  + "ON CONFLICT (id) DO UPDATE SET (patient, value, note, tickets) = (excluded.patient, excluded.value, excluded.note, excluded.tickets)"),
+          new Form(
+              "partial update",
+              Kind.WRITE,
+              "UPDATE a SET value = value + 1 <|, tickets = ?> WHERE <w a> AND id % 9 = 0 <|RETURNING id, value>"),
+          new Form(
+              "whole update",
+              Kind.REPLACE,
+              "UPDATE a SET patient = 'p<n>', value = <id>, note = 'n<id>', tickets = ? WHERE id = <id>"),
+          new Form("update of a key", Kind.WRITE, "UPDATE a SET id = <id> WHERE id = <id>"),
+          new Form(
+              "update from plain",
+              Kind.WRITE,
+              "UPDATE b SET code = p.id FROM p WHERE p.id = b.parent AND p.id < <n>"),
+          new Form(
+              "delete",
+              Kind.WRITE,
+              "DELETE FROM a WHERE <w a> AND id % 50 = <n> <|RETURNING id, value>"),
+          new Form(
+              "delete a few",
+              Kind.WRITE,
+              "DELETE FROM b WHERE id IN (SELECT id FROM b WHERE parent > <id> ORDER BY id LIMIT 3 FOR UPDATE SKIP LOCKED)"),
+          new Form(
+              "copy one row",
+              Kind.WRITE,
+              "INSERT INTO b SELECT id + 5000, id, value, tickets FROM a WHERE id = <id> ON CONFLICT DO NOTHING"),
+          new Form(
+              "copy many rows",
+              Kind.DERIVE,
+              "INSERT INTO b SELECT id + 5000, id, value, tickets FROM a WHERE patient = 'p<n>' ON CONFLICT DO NOTHING"),
+          new Form(
+              "update a few",
+              Kind.DERIVE,
+              "UPDATE b SET code = 0 WHERE id IN (SELECT id FROM b WHERE parent > <id> ORDER BY id LIMIT <1|3> FOR UPDATE SKIP LOCKED)"),
+          new Form(
+              "copy under another ticket",
+              Kind.LEAK,
+              "INSERT INTO b SELECT id + 9000, id, value, ? FROM a WHERE <w a> AND tickets != ?::text[]"),
+          new Form(
+              "copy to a plain table",
+              Kind.LEAK,
+              "<INSERT INTO copies|CREATE TEMP TABLE t ON COMMIT DROP AS> SELECT value FROM a WHERE <w a>"),
+          new Form(
+              "move to a plain table",
+              Kind.LEAK,
+              "WITH d AS (DELETE FROM a WHERE id = <id> RETURNING value) INSERT INTO copies TABLE d"));
+
+  private Forms() {}
+
+  private static Form query(String name, String template) {
+    return new Form(name, Kind.QUERY, template);
+  }
+
+  private static String fill(String place, Random random, int rows) {
+    if (place.startsWith("w ")) {
+      return pick(
+              random,
+              "@.id < " + random.nextInt(rows),
+              "@.id = " + random.nextInt(rows),
+              "@.patient = 'p" + random.nextInt(30) + "'",
+              "lower(@.patient) LIKE 'p1%'",
+              "@.value % 7 = " + random.nextInt(7),
+              "(@.note IS NULL OR @.value > " + random.nextInt(rows) + ")",
+              "true")
+          .replace("@", place.substring(2));
+    }
+    return switch (place) {
+      case "limit" -> "LIMIT %d OFFSET %d".formatted(1 + random.nextInt(20), random.nextInt(3) * 7);
+      case "id" -> "" + random.nextInt(rows);
+      case "n" -> "" + random.nextInt(30);
+      default -> pick(random, place.split("\\|", -1));
+    };
+  }
+
+  static String pick(Random random, String... choices) {
+    return choices[random.nextInt(choices.length)];
+  }
+}

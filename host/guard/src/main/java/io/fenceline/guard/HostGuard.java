@@ -1,6 +1,7 @@
 package io.fenceline.guard;
 
 import io.fenceline.base.Clock;
+import io.fenceline.base.LeaseTerms;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.internal.core.Counts;
 import io.fenceline.guard.internal.core.KernelTimer;
@@ -26,6 +27,7 @@ final class HostGuard implements Guard {
   /** Long enough for a new grant to reach the table across an election. */
   private static final long NEW_TICKET_WAIT_NANOS = 2_000_000_000;
 
+  private static final long ROOM_FOR_A_RENEWAL_MILLIS = 500;
   private static final long MIN_POLL_NANOS = 100_000;
   private static final long MAX_POLL_NANOS = 10_000_000;
 
@@ -122,13 +124,18 @@ final class HostGuard implements Guard {
   private void awaitNextLease(List<Ticket> tickets, Duration limit) throws Refused {
     long sinceNanos = clock.bootNanos();
     long startNanos = System.nanoTime();
+    // A limit that is usually enough is not refused for one late renewal, only for a lost lease.
+    long mostMillis =
+        limit.toMillis() < ROOM_FOR_A_RENEWAL_MILLIS
+            ? limit.toMillis()
+            : LeaseTerms.MAX_LEASE_MILLIS;
     while (!attached().core.holdsLeaseAskedAfter(sinceNanos)) {
       check(tickets);
-      if (System.nanoTime() - startNanos > limit.toNanos()
+      if (System.nanoTime() - startNanos > mostMillis * 1_000_000
           || Thread.currentThread().isInterrupted()) {
         throw Refused.leaseExpired(
-            "no new lease came within the receiver's limit; allow at least 500 ms, or begin the"
-                + " effect through a ReceiverClock");
+            "no new lease came within the receiver's limit; allow at least %d ms, or begin the effect through a ReceiverClock"
+                .formatted(ROOM_FOR_A_RENEWAL_MILLIS));
       }
       LockSupport.parkNanos(MAX_POLL_NANOS);
     }

@@ -1,21 +1,19 @@
 """Transactions on psycopg 3 whose commit the server refuses if it comes late."""
 
 import itertools
-import re
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from typing import Any
 
 import psycopg
 from psycopg.pq import TransactionStatus
-from psycopg.rows import dict_row, tuple_row
+from psycopg.rows import tuple_row
 
-from ._api import Error, Revoked, listed
+from ._api import READY, Error, Revoked, listed
 from ._sidecar import Sidecar
+from ._statement import Parameters, Row, Statement
 
-Parameters = Sequence[Any] | Mapping[str, Any] | None
-
-_TICKET = re.compile(r"fl1_[\w-]{32}")
+__all__ = ["CommitMissed", "Database", "OutcomeUnknown", "Parameters", "Row"]
 
 
 class CommitMissed(Error):
@@ -50,6 +48,8 @@ class Database:
         self._connection = connection
         self._tickets: list[str] = []
         self._written: set[str] = set()
+        self._unsettled = 0
+        self._protocol: dict[str, Any] = {}
 
     @contextmanager
     def transaction(self, tickets: Iterable[str]) -> Iterator[None]:
@@ -57,66 +57,64 @@ class Database:
         own = listed(tickets)
         self._require_idle()
         # Rows that are rolled back still reach the heap and the WAL.
-        self._api.call("GET", "/v1/ready")
+        self._api.call("GET", READY)
         if self._sidecar.find_revoked(own):
             raise Revoked("the grant has been revoked")
-        protocol = self._api.call("GET", "/v1/postgres")
+        self._protocol = self._api.call("GET", "/v1/postgres")
         # Inside this, psycopg refuses a commit of the caller's own.
         with _without_values(), self._connection.transaction():
+            self._connection.execute(self._protocol["forbid_commit"], prepare=False)
             self._tickets = own
             self._written = set()
+            self._unsettled = 0
             try:
                 yield
             finally:
                 self._tickets = []
-            if self._connection.info.transaction_status == TransactionStatus.IDLE:
-                raise Error("the block ended the transaction itself, which nothing checked")
-            self._commit(list(self._written.union(own)), protocol)
+            self._commit(list(self._written.union(own)))
 
     def write(self, statement: str, parameters: Parameters = None) -> int:
         """Changes a protected table inside `transaction`, and returns the number of rows."""
         if not self._tickets:
             raise Error("write to a protected table inside Database.transaction")
-        # The commit also needs the tickets that the rows carry.
-        self._written.update(_TICKET.findall(f"{statement} {parameters!r}"))
-        with _without_values(), self._admitted(statement, write=True):
-            return self._connection.execute(statement, parameters).rowcount
+        self._require_open()
+        check = Statement(self._api, self._connection, self._protocol, statement, parameters)
+        self._unsettled += 1
+        try:
+            # After a failure, the savepoint takes back what has not been checked.
+            with _without_values(), self._connection.transaction():
+                self._written.update(check.run(self._tickets))
+        except (Error, ValueError, psycopg.Error):
+            self._unsettled -= 1
+            raise
+        self._unsettled -= 1
+        return check.count
 
-    def select(self, query: str, parameters: Parameters = None) -> list[dict[str, Any]]:
-        """The rows of a protected table that are not revoked. Select their `tickets` too."""
+    def select(self, query: str, parameters: Parameters = None) -> list[Row]:
+        """What the query would give if all revoked rows had been deleted."""
         self._require_idle()
-        transaction = self._connection.transaction(force_rollback=True)
-        with _without_values(), transaction, self._admitted(query, write=False):
-            cursor = self._connection.cursor(row_factory=dict_row).execute(query, parameters)
-            names = [column.name for column in cursor.description or []]
-            result = cursor.pgresult
-            # A computed value of that name has no table.
-            once = names.count("tickets") == 1
-            if not (once and result and result.ftable(names.index("tickets"))):
-                raise ValueError("a query must select its table's tickets column, once")
-            rows = cursor.fetchall()
-        self._api.call("GET", "/v1/ready")
-        revoked = self._sidecar.find_revoked(t for row in rows for t in listed(row["tickets"]))
-        return [row for row in rows if revoked.isdisjoint(row["tickets"])]
+        self._protocol = self._api.call("GET", "/v1/postgres")
+        check = Statement(self._api, self._connection, self._protocol, query, parameters)
+        with _without_values(), self._connection.transaction(force_rollback=True):
+            self._connection.execute("SET TRANSACTION READ ONLY", prepare=False)
+            check.run(None)
+        return check.rows()
 
     def _require_idle(self) -> None:
         if self._connection.info.transaction_status != TransactionStatus.IDLE:
             raise Error("the connection is closed, or has a transaction open already")
 
-    @contextmanager
-    def _admitted(self, sql: str, write: bool) -> Iterator[None]:
-        request = {"sql": sql, "write": write, "tickets": self._tickets}
-        self._send(self._api.call("POST", "/v1/postgres/statements", request)["admit"])
-        try:
-            yield
-        finally:
-            if self._connection.info.transaction_status == TransactionStatus.INTRANS:
-                self._send("SELECT fenceline_guard.admit(VARIADIC '{}')")
+    def _require_open(self) -> None:
+        if self._connection.info.transaction_status == TransactionStatus.IDLE:
+            raise Error("the block ended the transaction itself, which nothing checked")
 
-    def _commit(self, tickets: list[str], protocol: dict[str, Any]) -> None:
+    def _commit(self, tickets: list[str]) -> None:
+        self._require_open()
+        if self._unsettled:
+            raise Error("a write was interrupted, so the transaction is rolled back")
         server = f"{self._connection.info.host}:{self._connection.info.port}"
         for attempt in itertools.count():
-            durability, _, _, opened = self._send(protocol["open_window"])
+            durability, _, _, opened = self._send(self._protocol["open_window"])
             window = {"server": server, "durability": durability, "opened_millis": opened}
             request = {"tickets": tickets, "attempt": attempt, **window}
             answer = self._api.call("POST", "/v1/postgres/commits", request)
@@ -129,7 +127,7 @@ class Database:
             self._api.give_back(answer["permit"])
             raise
         except psycopg.Error as failure:
-            if failure.sqlstate not in protocol["late"]:
+            if failure.sqlstate not in self._protocol["late"]:
                 raise OutcomeUnknown("the commit may or may not have happened") from failure
             self._api.give_back(answer["permit"])
             raise CommitMissed("the commit missed its window, and was rolled back") from failure

@@ -11,12 +11,10 @@ import psycopg
 
 import fenceline
 from fenceline import http
-from fenceline.postgres import Database
 
 LIVE = [os.environ["LIVE"]]
 DEAD = [os.environ["DEAD"]]
 EXPORTS = Path(os.environ["EXPORTS"])
-INSERT = "INSERT INTO results VALUES (%s, %s)"
 sidecar = fenceline.Sidecar(int(os.environ["API_PORT"]))
 
 
@@ -63,78 +61,6 @@ class Files(unittest.TestCase):
         self.assertFalse(absent.await_lease(0))
         self.assertRaises(fenceline.LeaseExpired, absent.export, "none")
         self.assertTrue(sidecar.await_lease(0))
-
-
-class Postgres(unittest.TestCase):
-    def setUp(self) -> None:
-        self.connection = psycopg.connect(os.environ["DATABASE"])
-        self.addCleanup(self.connection.close)
-        self.database = Database(sidecar, self.connection)
-
-    def store_revoked(self, key: int) -> None:
-        """Stands for a row whose ticket was revoked after its commit."""
-        with self.connection.transaction():
-            self.connection.execute("SELECT fenceline_guard.admit('results')")
-            self.connection.execute(INSERT, [key, LIVE + DEAD])
-
-    def stored(self, key: int) -> int:
-        return len(self.database.select("SELECT * FROM results WHERE id = %s", [key]))
-
-    def test_a_protected_table_gives_only_current_rows(self) -> None:
-        for autocommit in (False, True):
-            self.connection.autocommit = autocommit
-            with self.database.transaction(LIVE):
-                self.database.write(INSERT, [1, LIVE])
-            self.store_revoked(1)
-        self.assertEqual(self.stored(1), 2)
-
-    def test_nothing_is_worked_out_from_revoked_rows(self) -> None:
-        for query in (
-            "SELECT count(*) FROM results",
-            "SELECT count(*), min(tickets) AS tickets FROM results",
-            "SELECT tickets, count(*) OVER () FROM results",
-            "SELECT tickets, (SELECT max(id) FROM results) FROM results",
-        ):
-            with self.subTest(query), self.assertRaises(ValueError):
-                self.database.select(query)
-        with self.assertRaisesRegex(ValueError, "one table"), self.database.transaction(LIVE):
-            self.database.write("INSERT INTO landed SELECT id FROM results")
-
-    def test_an_error_quotes_no_value(self) -> None:
-        self.store_revoked(4711)
-        with self.assertRaises(psycopg.errors.InvalidTextRepresentation) as caught:
-            self.database.select("SELECT id::text::bool, tickets FROM results WHERE id > 4000")
-        self.assertEqual(str(caught.exception), "SQL state 22P02")
-        self.assertIsNone(caught.exception.diag.message_primary)
-
-    def test_an_update_keeps_the_tickets_of_old_and_new_data(self) -> None:
-        self.store_revoked(5)
-        with self.database.transaction(LIVE):
-            self.database.write("UPDATE results SET tickets = %s WHERE id = 5", [LIVE])
-        self.assertEqual(self.stored(5), 0)
-
-    def test_a_row_needs_tickets_of_its_own_that_are_current(self) -> None:
-        with self.assertRaises(fenceline.Revoked), self.database.transaction(LIVE):
-            self.database.write(INSERT, [6, LIVE])
-            self.database.write(INSERT, [6, DEAD])
-        with self.assertRaises(psycopg.Error), self.database.transaction(LIVE):
-            self.database.write(INSERT, [6, []])
-        self.assertEqual(self.stored(6), 0)
-
-    def test_a_plain_query_fails_even_after_a_write(self) -> None:
-        with self.assertRaisesRegex(psycopg.Error, "not checked"), self.database.transaction(LIVE):
-            self.database.write(INSERT, [2, LIVE])
-            self.connection.execute("SELECT * FROM results")
-        self.assertEqual(self.stored(2), 0)
-
-    def test_nothing_commits_unchecked(self) -> None:
-        with self.assertRaises(fenceline.Revoked), self.database.transaction(DEAD):
-            self.fail("the block ran")
-        with self.assertRaises(psycopg.ProgrammingError), self.database.transaction(LIVE):
-            self.database.write(INSERT, [3, LIVE])
-            self.connection.commit()
-        self.assertRaises(fenceline.Error, self.database.write, INSERT, [3, LIVE])
-        self.assertEqual(self.stored(3), 0)
 
 
 class Manual(unittest.TestCase):

@@ -42,13 +42,18 @@ public final class RemoteStatement implements AutoCloseable {
   /**
    * One step.
    *
-   * @param read once done, the tickets that the result comes under
+   * @param read once done, the tickets that the result comes under, unless each row has its own
+   * @param ticketColumns once done, the columns that hold each row's own tickets
    * @param written once done, the tickets that the commit needs
    */
   public record Step(
-      Action action, List<Command> commands, List<Ticket> read, List<Ticket> written) {
+      Action action,
+      List<Command> commands,
+      List<Ticket> read,
+      List<Integer> ticketColumns,
+      List<Ticket> written) {
     private static Step of(Action action, List<Command> commands) {
-      return new Step(action, commands, List.of(), List.of());
+      return new Step(action, commands, List.of(), List.of(), List.of());
     }
   }
 
@@ -57,8 +62,14 @@ public final class RemoteStatement implements AutoCloseable {
    *
    * @param reports the message of each notice with the state FL100, in order
    * @param failure the SQL state, if it failed
+   * @param ticketColumns after a query has run, those of its columns, from 1, that are a protected
+   *     table's tickets
    */
-  public record Reply(List<String> reports, @Nullable String failure, @Nullable String plan) {}
+  public record Reply(
+      List<String> reports,
+      @Nullable String failure,
+      @Nullable String plan,
+      List<Integer> ticketColumns) {}
 
   /** The server's failure, whose message only the other process has. */
   private static final class Failure extends SQLException {
@@ -127,7 +138,12 @@ public final class RemoteStatement implements AutoCloseable {
   private static Object lastStep(StatementCheck check) {
     try {
       StatementCheck.Outcome outcome = check.run("");
-      return new Step(Action.DONE, List.of(), outcome.lineage().shared(), outcome.commitUnder());
+      return new Step(
+          Action.DONE,
+          List.of(),
+          outcome.lineage().shared(),
+          outcome.lineage().columns(),
+          outcome.commitUnder());
     } catch (Failure failure) {
       return Step.of(Action.FAIL, List.of());
     } catch (SQLException | Refused | RuntimeException refusal) {
@@ -136,6 +152,8 @@ public final class RemoteStatement implements AutoCloseable {
   }
 
   private final class Relay implements StatementCheck.Server {
+    private List<Integer> ticketColumns = List.of();
+
     /** Our own SQL has no semicolon or question mark within a constant. */
     @Override
     public StatementCheck.Reply send(String sql, String... parameters) {
@@ -148,7 +166,9 @@ public final class RemoteStatement implements AutoCloseable {
 
     @Override
     public StatementCheck.Reply run(boolean whole) {
-      return translate(ask(Step.of(Action.RUN, List.of())));
+      Reply reply = ask(Step.of(Action.RUN, List.of()));
+      ticketColumns = reply.ticketColumns;
+      return translate(reply);
     }
 
     @Override
@@ -158,7 +178,7 @@ public final class RemoteStatement implements AutoCloseable {
 
     @Override
     public StatementCheck.@Nullable Rows rows() {
-      return isQuery ? new StatementCheck.Rows(List.of(), false, false) : null;
+      return isQuery ? new StatementCheck.Rows(ticketColumns, false, false) : null;
     }
 
     private Reply ask(Step step) {

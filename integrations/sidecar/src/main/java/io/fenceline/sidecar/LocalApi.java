@@ -11,7 +11,6 @@ import io.fenceline.export.HttpExport;
 import io.fenceline.export.Request;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
-import io.fenceline.jdbc.RemoteCommit;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.time.Duration;
@@ -21,10 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The guard's calls that mean something across a process boundary. A caller may freeze after any
@@ -36,7 +33,8 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
   private static final String PERMITS = "/v1/permits";
   private static final Pattern FILE_CALL =
       Pattern.compile("(POST|DELETE) /v1/files/([^/]+)(/finish)?");
-  private static final int MAX_SERVERS = 1_024;
+  private static final Pattern STATEMENT_CALL =
+      Pattern.compile("(POST|DELETE) /v1/postgres/statements/([^/]+)");
   private static final String LIMIT = "receiver_limit_millis";
 
   /** A longer limit would seldom fit in what is left of a lease. */
@@ -45,7 +43,7 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
   private final Guard guard;
   private final RemotePermits permits;
   private final FileExports files;
-  private final Map<String, RemoteCommit> servers = new ConcurrentHashMap<>();
+  private final PostgresCalls postgres;
   private final boolean allowsSelfReported;
   private final Set<Long> users;
 
@@ -59,6 +57,7 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
     this.allowsSelfReported = allowsSelfReported;
     this.guard = guard;
     permits = new RemotePermits(guard);
+    postgres = new PostgresCalls(guard, permits);
   }
 
   @Override
@@ -100,6 +99,7 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
     String call = request.method() + " " + request.path();
     String check = "GET " + PERMITS + "/";
     String release = "DELETE " + PERMITS + "/";
+    Matcher statement = STATEMENT_CALL.matcher(call);
     Matcher file = FILE_CALL.matcher(call);
     if (call.equals("GET /v1/ready")) {
       if (!guard.awaitLease(Duration.ZERO)) {
@@ -107,7 +107,7 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
       }
       reply(response, Map.of("position", guard.position()));
     } else if (call.equals("POST /v1/find-revoked")) {
-      List<Ticket> tickets = tickets(JSON.readTree(request.body()));
+      List<Ticket> tickets = Json.tickets(JSON.readTree(request.body()));
       reply(response, Map.of("revoked", guard.findRevoked(tickets).stream().toArray()));
     } else if (call.equals("POST " + PERMITS)) {
       reply(response.status(201), Map.of("permit", issue(request, caller)));
@@ -121,38 +121,25 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
       permits.release(call.substring(release.length()));
       response.status(204);
     } else if (call.equals("GET /v1/postgres")) {
-      reply(response, Map.of("open_window", RemoteCommit.OPEN_WINDOW, "late", RemoteCommit.LATE));
+      reply(response, PostgresCalls.PROTOCOL);
     } else if (call.equals("POST /v1/postgres/commits")) {
-      reply(response, permitCommit(JSON.readTree(request.body())));
+      reply(response, postgres.permitCommit(JSON.readTree(request.body())));
+    } else if (call.equals("POST /v1/postgres/statements")) {
+      reply(response.status(201), postgres.begin(JSON.readTree(request.body())));
+    } else if (statement.matches() && request.method().equals("DELETE")) {
+      postgres.discard(statement.group(2));
+      response.status(204);
+    } else if (statement.matches()) {
+      reply(response, postgres.reply(statement.group(2), JSON.readTree(request.body())));
     } else if (call.equals("POST /v1/files")) {
       JsonNode body = JSON.readTree(request.body());
-      String id = files.create(text(body, "name"), marker(body));
+      String id = files.create(Json.text(body, "name"), Json.marker(body));
       reply(response.status(201), Map.of("file", id));
     } else if (file.matches()) {
       useFile(file.group(2), file.group(3) != null, request, response);
     } else {
       response.fail(404, "not-found", "version 1 of the local API has no " + call);
     }
-  }
-
-  private Map<String, ?> permitCommit(JsonNode body) throws Refused, InterruptedException {
-    if (!body.path("opened_millis").isIntegralNumber()) {
-      throw new IllegalArgumentException("'opened_millis' must be the server's time");
-    }
-    if (servers.size() >= MAX_SERVERS) {
-      servers.clear();
-    }
-    RemoteCommit.Permitted commit =
-        servers
-            .computeIfAbsent(text(body, "server"), server -> new RemoteCommit(guard))
-            .begin(
-                tickets(body),
-                text(body, "durability"),
-                body.path("opened_millis").longValue(),
-                body.path("attempt").intValue());
-    return commit == null
-        ? Map.of("again", true)
-        : Map.of("permit", permits.issue(commit.permit()), "sql", commit.sql());
   }
 
   private void useFile(String id, boolean finish, Request request, HttpExport response)
@@ -169,66 +156,30 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
       }
       List<Ticketed<byte[]>> records = new ArrayList<>();
       for (JsonNode record : given) {
-        records.add(Ticketed.of(tickets(record), Base64.getDecoder().decode(text(record, "data"))));
+        records.add(
+            Ticketed.of(
+                Json.tickets(record), Base64.getDecoder().decode(Json.text(record, "data"))));
       }
       files.write(id, records);
       response.status(204);
     }
   }
 
-  private static String text(JsonNode body, String name) {
-    if (!body.path(name).isTextual()) {
-      throw new IllegalArgumentException("'" + name + "' must be a string");
-    }
-    return body.path(name).textValue();
-  }
-
   private String issue(Request request, Caller caller) throws Refused, IOException {
     JsonNode body = JSON.readTree(request.body());
-    List<Ticket> tickets = tickets(body);
+    List<Ticket> tickets = Json.tickets(body);
     if (body.has("pid")) {
       if (!body.path("pid").isInt() || body.has(LIMIT)) {
         throw new IllegalArgumentException(
             "'pid' must be a number, and goes without '" + LIMIT + "'");
       }
-      return permits.issue(tickets, new Worker(body.path("pid").intValue(), caller, marker(body)));
+      return permits.issue(
+          tickets, new Worker(body.path("pid").intValue(), caller, Json.marker(body)));
     }
     if (!allowsSelfReported) {
       throw new IllegalArgumentException("give 'pid': this sidecar runs with --pid-permits-only");
     }
     return permits.issue(tickets, limit(body));
-  }
-
-  private static @Nullable Marker marker(JsonNode body) {
-    JsonNode marker = body.path("marker");
-    if (marker.isMissingNode()) {
-      return null;
-    }
-    if (!body.path("pid").isInt()
-        || !marker.path("fd").isInt()
-        || !marker.path("inode").isIntegralNumber()) {
-      throw new IllegalArgumentException(
-          "'marker' needs the numbers 'fd' and 'inode', and goes with 'pid'");
-    }
-    return new Marker(
-        body.path("pid").intValue(),
-        marker.path("fd").intValue(),
-        marker.path("inode").longValue());
-  }
-
-  private static List<Ticket> tickets(JsonNode body) {
-    if (!body.path("tickets").isArray() || body.path("tickets").isEmpty()) {
-      throw new IllegalArgumentException("'tickets' must be an array of at least one ticket");
-    }
-    List<Ticket> tickets = new ArrayList<>();
-    for (JsonNode text : body.path("tickets")) {
-      try {
-        tickets.add(Ticket.parse(text.asText()));
-      } catch (IllegalArgumentException e) {
-        throw new IllegalArgumentException("tickets[" + tickets.size() + "]: " + e.getMessage(), e);
-      }
-    }
-    return tickets;
   }
 
   private static Duration limit(JsonNode body) {

@@ -165,7 +165,7 @@ public final class SidecarCommand implements Callable<Integer> {
                 guard,
                 users,
                 allowsSelfReported,
-                new FileExports(guard, exportDirectory, FileExports.IDLE_TIMEOUT));
+                new FileExports(guard, exportDirectory, Handles.IDLE_TIMEOUT));
         var relay =
             proxy == null ? null : new GuardingProxy(guard, proxy.servicePort, proxy.searches);
         var apiServer = apiPort == null ? null : ExportServer.onLoopback(guard, apiPort, api);

@@ -162,6 +162,19 @@ class PythonIT {
   }
 
   @Test
+  void aProtectedTableGivesWhatAPurgedOneWould() throws Exception {
+    var environment = new ArrayList<>(List.of("DATABASE=" + database, "API_PORT=" + apiPort));
+    environment.add("ADMIN=" + database.replace("user=worker", "user=postgres"));
+    for (String name : List.of("LIVE", "OTHER", "DEAD")) {
+      environment.add(name + "=" + cluster.grant(name, "tables"));
+    }
+    cluster.revoke("DEAD", "tables");
+    try (Child tests = python(environment, "tables.py")) {
+      tests.finish();
+    }
+  }
+
+  @Test
   void aTimeoutAnywhereInAWriteLeavesNoPermit(@TempDir Path files) throws Exception {
     Ticket ticket = cluster.grant("timeouts", "idle");
     try (Child worker =

@@ -223,7 +223,7 @@ class SidecarIT {
   @Test
   void theApiAnswersNotEvenRootUnlessItIsNamed() throws Exception {
     Guard guard = host.guard("strangers");
-    var files = new FileExports(guard, null, FileExports.IDLE_TIMEOUT);
+    var files = new FileExports(guard, null, Handles.IDLE_TIMEOUT);
     try (var api = new LocalApi(guard, Set.of(Caller.ownUser() + 1), false, files);
         var server = ExportServer.onLoopback(guard, 0, api)) {
       assertAnswer(server.port(), "GET", "/v1/ready", "", 401, "own user");

@@ -1,0 +1,213 @@
+"""Relays between PostgreSQL and the sidecar, which decides whether a statement's result stands.
+
+The server reports the tickets of the rows that a statement meets. The sidecar has the statement
+run again, with the revoked ones hidden, until it meets none. Nothing here reads its text.
+"""
+
+import itertools
+import re
+import threading
+from collections.abc import Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from typing import Any
+
+import psycopg
+from psycopg.pq import TransactionStatus
+from psycopg.rows import tuple_row
+
+from ._api import Api, Error, Marker
+
+Parameters = Sequence[Any] | Mapping[str, Any] | None
+
+_PATH = "/v1/postgres/statements"
+_REPORT = "FL100"
+_UNCHECKED = "FL003"
+_TEXT_ARRAY = 1009
+_TICKET = re.compile(r"fl1_[\w-]{32}", re.ASCII)
+
+# JSON may take several bytes for a character.
+_REPORT_CHARACTERS_A_CALL = 150_000
+
+# The server reports the tickets that rows get. These only let the sidecar refuse a write early.
+_MOST_BOUND = 1_000
+
+_TICKET_COLUMNS = """
+    SELECT place, EXISTS (SELECT FROM fenceline_guard.tables WHERE c.oid IN (shown, stored)),
+      relkind IN ('r', 'p'), c.oid::regclass::text
+    FROM unnest(%s::int[], %s::oid[], %s::int[]) AS result(place, relation, number)
+    JOIN pg_attribute ON (attrelid, attnum, attname) = (relation, number, 'tickets')
+    JOIN pg_class c ON c.oid = relation
+"""
+
+
+class Row(dict[str, Any]):
+    """A row of a result, by its columns' names."""
+
+    tickets: list[str]
+    """The tickets of all the stored rows that its values come from."""
+
+
+class Statement:
+    """One statement, on a connection that has a transaction open."""
+
+    def __init__(
+        self,
+        api: Api,
+        connection: psycopg.Connection[Any],
+        protocol: dict[str, Any],
+        sql: str,
+        parameters: Parameters,
+    ) -> None:
+        self._api = api
+        self._connection = connection
+        self._explain: str = protocol["explain"]
+        self._sql = sql
+        self._parameters = parameters
+        self._names: list[str] = []
+        self._values: list[tuple[Any, ...]] = []
+        self.count = 0
+        self._failure: psycopg.Error | None = None
+        self._step: dict[str, Any] = {}
+
+    def run(self, work: list[str] | None) -> list[str]:
+        """Takes a write's tickets, or None for a query, and returns those that a commit needs."""
+        marker = Marker()
+        request = {} if work is None else {"tickets": work, "bound": _bound(self._parameters)}
+        with marker.file, ThreadPoolExecutor(1, "fenceline-statement") as helper:
+            self._step = self._api.call("POST", _PATH, {**request, **marker.fields})
+            path = f"{_PATH}/{self._step['statement']}"
+            try:
+                while self._step["action"] not in ("done", "fail"):
+                    self._step = self._reply(path, self._shielded(helper, work is None))
+            except BaseException:
+                with suppress(Error):
+                    self._api.call("DELETE", path, seconds=0.5)
+                raise
+        if self._step["action"] == "fail":
+            assert self._failure is not None
+            if self._failure.sqlstate == _UNCHECKED:
+                raise ValueError(self._failure.diag.message_primary)
+            raise self._failure
+        return list(self._step["written"])
+
+    def rows(self) -> list[Row]:
+        columns: list[int] = self._step["ticket_columns"]
+        rows = []
+        for values in self._values:
+            row = Row(zip(self._names, values))
+            own = (ticket for column in columns for ticket in values[column - 1] or [])
+            row.tickets = list(dict.fromkeys(own)) if columns else self._step["read"]
+            # Programs hand this column on, so it must also cover a joined or a counted row.
+            shown = row.get("tickets", ())
+            if shown is None or isinstance(shown, list):
+                if len(row.tickets) > len(shown or []) or not set(shown or []) >= set(row.tickets):
+                    row["tickets"] = row.tickets
+            rows.append(row)
+        return rows
+
+    def _shielded(self, helper: ThreadPoolExecutor, is_query: bool) -> dict[str, Any]:
+        """Keeps the step off the main thread, where signal handlers run.
+
+        psycopg drops an exception that is raised while it delivers a notice, and the notice too.
+        """
+        if threading.current_thread() is not threading.main_thread():
+            return self._perform(is_query)
+        performing = helper.submit(self._perform, is_query)
+        try:
+            return performing.result()
+        finally:
+            if not performing.done():
+                self._connection.cancel()
+
+    def _perform(self, is_query: bool) -> dict[str, Any]:
+        """Does what the step says, and returns what came of it."""
+        reports: list[str] = []
+        reply: dict[str, Any] = {"reports": reports}
+
+        def note(notice: psycopg.errors.Diagnostic) -> None:
+            if notice.sqlstate == _REPORT:
+                reports.append(notice.message_primary or "")
+
+        self._connection.add_notice_handler(note)
+        try:
+            if self._step["action"] == "send":
+                for command in self._step["commands"]:
+                    sql = command["sql"].replace("?", "%s")
+                    self._cursor().execute(sql, command["parameters"] or None, prepare=False)
+            elif self._step["action"] == "explain":
+                plan = self._execute(self._explain + self._sql).fetchall()[0][0]
+                reply["plan"] = bytes(plan).decode(self._connection.info.encoding)
+            elif is_query:
+                reply["ticket_columns"] = self._query()
+            else:
+                self.count = self._execute(self._sql).rowcount
+        except psycopg.Error as failure:
+            if failure.sqlstate is None or self._step["action"] == "explain":
+                raise
+            self._failure = failure
+            reply["failure"] = failure.sqlstate
+        finally:
+            self._connection.remove_notice_handler(note)
+            # The rest of a result that was never checked, as of a COPY, must not be read.
+            if self._connection.info.transaction_status == TransactionStatus.ACTIVE:
+                self._connection.close()
+        if self._connection.info.transaction_status == TransactionStatus.IDLE:
+            raise Error("the statement ended the transaction, so nothing can check it")
+        return reply
+
+    def _execute(self, sql: str) -> psycopg.Cursor[Any]:
+        """Binary results need the extended protocol, in which a text is one statement."""
+        return self._cursor().execute(sql, self._parameters, prepare=False, binary=True)
+
+    def _query(self) -> list[int]:
+        """Returns which of the result's columns, from 1, are a protected table's tickets."""
+        cursor = self._cursor()
+        # A stream is in the extended protocol too, and gives values as `execute` does.
+        stream = iter(cursor.stream(self._sql, self._parameters))
+        self._values = list(itertools.islice(stream, 1))
+        self._names = [column.name for column in cursor.description or []]
+        result = cursor.pgresult
+        origins = []
+        if self._values and result is not None:
+            arrays = [i for i in range(result.nfields) if result.ftype(i) == _TEXT_ARRAY]
+            origins = [[i + 1, result.ftable(i), result.ftablecol(i)] for i in arrays]
+        self._values += stream
+        if not origins:
+            return []
+        columns = [list(column) for column in zip(*origins)]
+        found = self._cursor().execute(_TICKET_COLUMNS, columns, prepare=False).fetchall()
+        for _, is_protected, is_table, name in found:
+            if is_table and not is_protected:
+                raise ValueError(f"{name} is not protected; see fenceline_guard.protect")
+        return [place for place, is_protected, _, _ in found if is_protected]
+
+    def _cursor(self) -> psycopg.Cursor[Any]:
+        """The connection's own kind might put parameters into the text."""
+        return psycopg.Cursor(self._connection, row_factory=tuple_row)
+
+    def _reply(self, path: str, reply: dict[str, Any]) -> Any:
+        *earlier, reply["reports"] = _in_parts(reply["reports"])
+        for part in earlier:
+            self._api.call("POST", path, {"reports": part, "more": True})
+        return self._api.call("POST", path, reply)
+
+
+def _bound(parameters: Parameters) -> list[str]:
+    """The tickets in those parameters that hold nothing else."""
+    values = parameters.values() if isinstance(parameters, Mapping) else parameters or []
+    texts = [str(value) for value in values if isinstance(value, (str, list))]
+    lists = [text for text in texts if not _TICKET.sub("", text).strip("{}[],'\" ")]
+    return list(dict.fromkeys(_TICKET.findall(" ".join(lists))))[:_MOST_BOUND]
+
+
+def _in_parts(reports: list[str]) -> Iterator[list[str]]:
+    part: list[str] = []
+    characters = 0
+    for report in reports:
+        if part and characters + len(report) > _REPORT_CHARACTERS_A_CALL:
+            yield part
+            part, characters = [], 0
+        part.append(report)
+        characters += len(report) + 1
+    yield part

@@ -1,0 +1,263 @@
+"""Statements on a protected table, compared with a plain one that lacks the revoked rows.
+
+PythonIT provides the sidecar and the database.
+"""
+
+import os
+import signal
+import sys
+import traceback
+import unittest
+from collections.abc import Callable
+from contextlib import closing, suppress
+from types import FrameType
+from typing import Any
+
+import psycopg
+from psycopg.rows import dict_row
+
+import fenceline
+from fenceline.postgres import Database, Parameters
+
+LIVE, OTHER, DEAD = ([os.environ[name]] for name in ("LIVE", "OTHER", "DEAD"))
+INSERT = "INSERT INTO labs VALUES (%s, %s, %s, %s)"
+ALL = "SELECT id, code, value FROM labs ORDER BY id"
+sidecar = fenceline.Sidecar(int(os.environ["API_PORT"]))
+
+# A superuser's statements are not checked. Its search path leads to the plain twins.
+admin = psycopg.connect(os.environ["ADMIN"], autocommit=True, row_factory=dict_row)
+admin.execute(
+    """
+    CREATE SCHEMA twin;
+    CREATE TABLE public.copies (value int);
+    CREATE TABLE public.unprotected (id int, tickets text[]);
+    INSERT INTO public.unprotected VALUES (1, '{}');
+    GRANT ALL ON public.copies, public.unprotected TO worker
+    """
+)
+for schema in ("public", "twin"):
+    admin.execute(
+        f"""
+        SET search_path = {schema};
+        CREATE TABLE labs (id int PRIMARY KEY, code text, value int, tickets text[] NOT NULL);
+        CREATE VIEW inner_view AS SELECT id, value FROM labs;
+        CREATE VIEW outer_view AS SELECT * FROM inner_view;
+        CREATE FUNCTION highest() RETURNS int LANGUAGE sql SECURITY DEFINER
+          AS 'SELECT max(value) FROM {schema}.labs';
+        GRANT SELECT, INSERT, UPDATE, DELETE ON labs, outer_view TO worker
+        """
+    )
+admin.execute("SELECT fenceline_guard.protect('public.labs')")
+
+
+class Tables(unittest.TestCase):
+    def setUp(self) -> None:
+        """Stores 1,000 rows, of which number 5 is revoked."""
+        admin.execute("TRUNCATE public.labs_stored, twin.labs, public.copies")
+        admin.execute(
+            "INSERT INTO twin.labs SELECT i, 'c' || i %% 7, i,"
+            " CASE WHEN i %% 2 = 0 THEN %s::text[] ELSE %s END"
+            " FROM generate_series(1, 1000) i WHERE i <> 5",
+            [LIVE, OTHER],
+        )
+        admin.execute("INSERT INTO public.labs_stored SELECT * FROM twin.labs")
+        admin.execute("INSERT INTO public.labs_stored VALUES (5, 'hiv', 7777, %s)", [DEAD])
+        self.connection = psycopg.connect(os.environ["DATABASE"])
+        self.addCleanup(self.connection.close)
+        self.database = Database(sidecar, self.connection)
+
+    def assert_reads_alike(self, query: str, parameters: Parameters = None) -> None:
+        expected = admin.execute(query, parameters).fetchall()
+        self.assertEqual(self.database.select(query, parameters), expected)
+
+    def assert_writes_alike(self, statement: str, parameters: Parameters = None) -> None:
+        with self.database.transaction(LIVE):
+            count = self.database.write(statement, parameters)
+        self.assertEqual(count, admin.execute(statement, parameters).rowcount)
+        self.assert_reads_alike(ALL)
+
+    def test_paging_gives_every_live_row(self) -> None:
+        page = "SELECT * FROM labs ORDER BY id LIMIT 10 OFFSET %s"
+        rows: list[Any] = []
+        while len(rows) % 10 == 0:
+            rows += self.database.select(page, [len(rows)])
+        self.assertEqual(rows, admin.execute("SELECT * FROM labs ORDER BY id").fetchall())
+
+    def test_no_result_draws_on_a_revoked_row(self) -> None:
+        for autocommit in (False, True):
+            self.connection.autocommit = autocommit
+            for query in (
+                "SELECT * FROM labs ORDER BY value DESC LIMIT 1",
+                "SELECT DISTINCT ON (code) * FROM labs ORDER BY code, id",
+                "SELECT count(*), max(value) FROM labs",
+                "SELECT code, sum(value) FROM labs GROUP BY ROLLUP (code) ORDER BY 1",
+                "SELECT id, (SELECT max(value) FROM labs) FROM labs WHERE id = 2",
+                "SELECT id, lag(value) OVER (ORDER BY id) FROM labs ORDER BY id",
+                "SELECT a.id, b.code FROM labs a JOIN labs b ON b.id = a.id + 1 ORDER BY 1",
+                "SELECT * FROM outer_view ORDER BY id",
+                "SELECT highest()",
+                "SELECT id, 10000 / (value - 7777) AS share FROM labs ORDER BY id",
+                "SELECT id FROM labs WHERE code LIKE 'hi%'",
+            ):
+                with self.subTest(query):
+                    self.assert_reads_alike(query)
+
+    def test_a_row_has_the_tickets_of_all_that_it_comes_from_and_no_others(self) -> None:
+        rows = self.database.select("SELECT * FROM labs WHERE id < 3 ORDER BY id")
+        self.assertEqual([row.tickets for row in rows], [OTHER, LIVE])
+        for query in (
+            "SELECT * FROM labs a JOIN labs b ON (a.id, b.id) = (1, 2)",
+            "SELECT a.*, b.code FROM labs a JOIN labs b ON (a.id, b.id) = (1, 2)",
+            "SELECT *, (SELECT max(value) FROM labs) FROM labs WHERE id = 2",
+        ):
+            with self.subTest(query):
+                self.assertCountEqual(self.database.select(query)[0]["tickets"], LIVE + OTHER)
+        total = self.database.select("SELECT sum(value) FROM labs")[0]
+        self.assertCountEqual(total.tickets, LIVE + OTHER)
+
+    def store_rows_of_many_tickets(self) -> None:
+        admin.execute(
+            "INSERT INTO public.labs_stored SELECT 1000 + i, 'many', 0,"
+            " ARRAY(SELECT (%s::text[])[1 + (i >> bit & 1)] FROM generate_series(0, 11) bit)"
+            " FROM generate_series(1, 4000) i",
+            [LIVE + OTHER],
+        )
+
+    def test_reports_may_be_larger_than_one_call(self) -> None:
+        self.store_rows_of_many_tickets()
+        self.assertEqual(self.database.select("SELECT count(*) FROM labs"), [{"count": 4999}])
+
+    def test_a_signal_handler_never_runs_where_it_would_lose_a_report(self) -> None:
+        def ring(number: int, frame: FrameType | None) -> None:
+            callers.extend(each.name for each in traceback.extract_stack(frame))
+
+        callers: list[str] = []
+        self.store_rows_of_many_tickets()
+        signal.signal(signal.SIGALRM, ring)
+        signal.setitimer(signal.ITIMER_REAL, 0.002, 0.002)
+        try:
+            self.database.select("SELECT count(*) FROM labs")
+        finally:
+            signal.setitimer(signal.ITIMER_REAL, 0)
+        self.assertIn("select", callers)
+        self.assertNotIn("_perform", callers)
+
+    def test_an_update_neither_revives_nor_counts_a_revoked_row(self) -> None:
+        update = "UPDATE labs SET value = 1, tickets = %s WHERE (%s::text IS NULL OR code = %s)"
+        self.assert_writes_alike(update, [LIVE, "hiv", "hiv"])
+        self.assert_writes_alike(update, [LIVE, None, None])
+        self.assert_writes_alike("UPDATE labs SET value = 2 WHERE id = 5")
+        self.assert_writes_alike("DELETE FROM labs WHERE value = 7777")
+
+    def test_an_update_keeps_the_tickets_of_old_and_new_data(self) -> None:
+        self.assert_writes_alike("UPDATE labs SET value = 0, tickets = %s WHERE id = 1", [LIVE])
+        row = self.database.select("SELECT * FROM labs WHERE id = 1")[0]
+        self.assertCountEqual(row["tickets"], LIVE + OTHER)
+
+    def test_no_insert_is_lost_in_a_revoked_row(self) -> None:
+        for ending in (
+            "",
+            " ON CONFLICT DO NOTHING",
+            " ON CONFLICT (id) DO UPDATE SET value = excluded.value, tickets = excluded.tickets",
+        ):
+            with self.subTest(ending):
+                self.setUp()
+                self.assert_writes_alike(INSERT + ending, [5, "new", 1, LIVE])
+
+    def test_no_copy_loses_its_tickets(self) -> None:
+        for statement in (
+            "INSERT INTO copies SELECT value FROM labs",
+            f"INSERT INTO labs SELECT 0, 'max', max(value), '{{{LIVE[0]}}}' FROM labs",
+        ):
+            with self.subTest(statement), self.database.transaction(LIVE):
+                self.assertRaisesRegex(ValueError, "tickets", self.database.write, statement)
+        self.assertEqual(admin.execute("SELECT * FROM public.copies").fetchall(), [])
+        self.assert_reads_alike(ALL)
+
+    def test_what_cannot_be_checked_fails(self) -> None:
+        select = self.database.select
+        self.assertRaises(psycopg.errors.SyntaxError, select, "SELECT 1; SELECT * FROM labs")
+        self.assertRaises(psycopg.errors.ReadOnlySqlTransaction, select, "DELETE FROM labs")
+        self.assertRaises(psycopg.ProgrammingError, select, "DECLARE k CURSOR FOR " + ALL)
+        self.assertRaisesRegex(ValueError, "not protected", select, "SELECT * FROM unprotected")
+        self.assert_reads_alike(ALL)
+        self.assertRaises(psycopg.Error, select, "COPY (SELECT * FROM labs) TO STDOUT")
+
+    def test_a_write_is_one_statement(self) -> None:
+        with self.assertRaises(psycopg.errors.SyntaxError), self.database.transaction(LIVE):
+            self.database.write("DELETE FROM labs; COMMIT")
+        self.assert_reads_alike(ALL)
+
+    def test_an_error_quotes_no_value(self) -> None:
+        with self.assertRaises(psycopg.errors.InvalidTextRepresentation) as caught:
+            self.database.select("SELECT code::bool FROM labs")
+        self.assertEqual(str(caught.exception), "SQL state 22P02")
+        self.assertIsNone(caught.exception.diag.message_primary)
+
+    def test_a_row_needs_tickets_of_its_own_that_are_current(self) -> None:
+        with self.assertRaises(fenceline.Revoked), self.database.transaction(LIVE):
+            self.database.write(INSERT, [-1, "new", 1, LIVE])
+            self.database.write(INSERT, [-2, "new", 1, DEAD])
+        with self.assertRaisesRegex(ValueError, "tickets"), self.database.transaction(LIVE):
+            self.database.write(INSERT, [-3, "new", 1, []])
+        self.assert_reads_alike(ALL)
+
+    def test_text_that_looks_like_a_ticket_stays_text(self) -> None:
+        self.assert_writes_alike(INSERT, [-1, "fl1_" + "x" * 32, 1, LIVE])
+        self.assert_writes_alike(INSERT, [-2, "see " + DEAD[0], 1, LIVE])
+
+    def test_a_plain_statement_fails_even_after_a_write(self) -> None:
+        for statement in ("SELECT * FROM labs", "COPY (SELECT * FROM labs) TO STDOUT"):
+            with self.assertRaisesRegex(psycopg.Error, "not checked"):
+                with self.database.transaction(LIVE):
+                    self.database.write(INSERT, [-1, "new", 1, LIVE])
+                    with self.connection.cursor().copy(statement) as copy:
+                        list(copy)
+        self.assert_reads_alike(ALL)
+
+    def test_nothing_commits_unchecked(self) -> None:
+        with self.assertRaises(fenceline.Revoked), self.database.transaction(DEAD):
+            self.fail("the block ran")
+        commits: tuple[Callable[[], object], ...] = (
+            self.connection.commit,
+            lambda: self.connection.execute("COMMIT"),
+            lambda: self.database.write("COMMIT"),
+        )
+        for commit in commits:
+            with self.assertRaises((psycopg.Error, fenceline.Error)):
+                with self.database.transaction(LIVE):
+                    self.database.write(INSERT, [-1, "new", 1, LIVE])
+                    commit()
+        with self.assertRaisesRegex(fenceline.Error, "ended"), self.database.transaction(LIVE):
+            self.connection.execute("ROLLBACK")
+            self.database.write(INSERT, [-1, "new", 1, LIVE])
+        self.assertRaises(fenceline.Error, self.database.write, INSERT, [-1, "new", 1, LIVE])
+        self.assert_reads_alike(ALL)
+
+    def test_a_write_that_a_timeout_cuts_short_commits_nothing_unchecked(self) -> None:
+        def trace(frame: FrameType, event: str, argument: object) -> Any:
+            if not frame.f_code.co_filename.endswith(("/postgres.py", "/_statement.py")):
+                return None
+            if event == "line" and (frame.f_code, frame.f_lineno) not in seen:
+                seen.add((frame.f_code, frame.f_lineno))
+                raise TimeoutError
+            return trace
+
+        seen: set[object] = set()
+        finished = False
+        while not finished:
+            with closing(psycopg.connect(os.environ["DATABASE"])) as connection:
+                database = Database(sidecar, connection)
+                with suppress(fenceline.Error, psycopg.Error), database.transaction(LIVE):
+                    sys.settrace(trace)
+                    try:
+                        database.write("INSERT INTO copies SELECT value FROM labs WHERE id = 2")
+                    except (TimeoutError, ValueError) as failure:
+                        finished = isinstance(failure, ValueError)
+                    finally:
+                        sys.settrace(None)
+        self.assertGreater(len(seen), 30)
+        self.assertEqual(admin.execute("SELECT * FROM public.copies").fetchall(), [])
+
+
+unittest.main()

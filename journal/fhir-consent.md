@@ -21,6 +21,8 @@ The reader works on the JSON tree with a list of known parts. HAPI's model would
 default parser drops unknown elements, which are the ones that matter here.
 
 ## Old copies
+This and the next section describe 0.2.0. [Which version counts](consent-versions.md) says why they were not enough.
+
 A grant request is safe to replay because it names its epoch, and a Consent has none. Always using epoch 0 would forbid consenting again,
 and always using the current one would let last night's export undo a breach revoke. So the Consent's `dateTime` is compared with the receipts.
 That made a second trap: if each nightly run revoked the withdrawn Consents anew, the last revoke would always be later than a new consent.

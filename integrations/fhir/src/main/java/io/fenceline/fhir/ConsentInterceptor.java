@@ -3,6 +3,7 @@ package io.fenceline.fhir;
 import ca.uhn.fhir.interceptor.api.Hook;
 import ca.uhn.fhir.interceptor.api.Interceptor;
 import ca.uhn.fhir.interceptor.api.Pointcut;
+import ca.uhn.fhir.rest.server.exceptions.UnprocessableEntityException;
 import io.fenceline.client.FencelineClient;
 import java.util.List;
 import org.hl7.fhir.instance.model.api.IBaseResource;
@@ -60,6 +61,15 @@ public final class ConsentInterceptor {
       PendingWrites.of(client).deletionAllowed(resource);
     } else if (Write.isConsent(resource)) {
       new WriteSet(client, List.of(new Write(resource, null)), false).apply();
+    }
+  }
+
+  /** This kind of delete is a batch job that calls no other hook, so its grants would live on. */
+  @Hook(Pointcut.STORAGE_PRE_DELETE_EXPUNGE)
+  public void expunging(String url) {
+    if (url.matches("(?s)([^?]*/)?Consent([/?].*)?")) {
+      throw new UnprocessableEntityException(
+          "a delete that expunges would not end the Consents' grants; delete them, then $expunge");
     }
   }
 

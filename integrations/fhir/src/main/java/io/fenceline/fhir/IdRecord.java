@@ -48,7 +48,7 @@ record IdRecord(
     List<Consent> versions = new ArrayList<>();
     patients.forEach((patient, named) -> {
       patients.values().stream()
-          .filter(other -> other.followsByMeta(named))
+          .filter(other -> other.follows(named))
           .forEach(other -> versions.add(Consent.empty(id, patient, other, false)));
       if (emptied != null) {
         versions.add(Consent.empty(id, patient, emptied, false));

@@ -14,6 +14,7 @@ import io.fenceline.receipt.Target;
 import io.fenceline.testkit.TestCluster;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.awaitility.Awaitility;
@@ -156,6 +157,31 @@ class ConsentDecisionsIT {
     assertThat(live()).containsExactly(diary);
     request.put("method", "DELETE");
     load(bundle);
+    assertThat(live()).isEmpty();
+  }
+
+  @Test
+  void aLaterVersionThatNamesAnotherPatientEndsTheFirstOnesGrant() {
+    load(consent("a"));
+    ObjectNode corrected = consent("a", "/dateTime='2026-04'");
+    corrected.putObject("patient").put("reference", "Patient/other" + patient);
+    assertThat(load(corrected).grants).hasValue(1);
+    assertThat(live()).isEmpty();
+  }
+
+  @Test
+  void aPatientWhoseRecordIsFullGetsNoGrantButIsStillRevokedForGood() {
+    load(consent("a", V1));
+    List<JsonNode> many = new ArrayList<>(List.of(consent("a", V2, INACTIVE)));
+    for (int i = 0; i < 3_000; i++) {
+      many.add(consent(UUID.randomUUID().toString(), "/provision/class/0/code='Condition'"));
+    }
+    assertThat(load(many.toArray(JsonNode[]::new)).notes)
+        .singleElement()
+        .asString()
+        .contains("more Consents");
+    assertThat(live()).isEmpty();
+    load(consent("a", V1));
     assertThat(live()).isEmpty();
   }
 

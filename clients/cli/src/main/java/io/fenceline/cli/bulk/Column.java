@@ -29,7 +29,7 @@ enum Column {
 
   /** Whether it is the usual heading of free text, which a file of grants may have unread. */
   static boolean isNote(String heading) {
-    return Cells.oneLine(heading).toLowerCase(Locale.ROOT).matches("notes?|comments?");
+    return Cells.oneLine(heading).toLowerCase(Locale.ROOT).matches("(note|comment|remark)s?");
   }
 
   @Override

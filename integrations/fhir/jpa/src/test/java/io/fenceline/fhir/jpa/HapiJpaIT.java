@@ -36,6 +36,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import javax.sql.DataSource;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.hl7.fhir.r4.model.Bundle;
 import org.hl7.fhir.r4.model.Bundle.HTTPVerb;
@@ -54,6 +55,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.springframework.context.annotation.AnnotationConfigApplicationContext;
+import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.transaction.PlatformTransactionManager;
 import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
@@ -172,6 +174,20 @@ class HapiJpaIT {
   }
 
   @Test
+  void aWriteThatTheDatabaseRefusesRevokesNothing() throws Exception {
+    put(permit("a", APP));
+    GrantState before = state();
+    var jdbc = new JdbcTemplate(hapi.getBean(DataSource.class));
+    jdbc.execute("ALTER TABLE HFJ_RES_VER ADD CONSTRAINT frozen CHECK (RES_VER < 2) NOCHECK");
+    try {
+      assertThatThrownBy(() -> put(withdrawal("a"))).hasStackTraceContaining("FROZEN");
+    } finally {
+      jdbc.execute("ALTER TABLE HFJ_RES_VER DROP CONSTRAINT frozen");
+    }
+    assertThat(state()).isEqualTo(before);
+  }
+
+  @Test
   void aConsentThatIsRefusedRollsBackItsWholeTransaction() throws Exception {
     put(permit("a", APP));
     GrantState before = state();
@@ -245,8 +261,10 @@ class HapiJpaIT {
   }
 
   @Test
-  void anIdWhoseVersionsStartAgainIsRefusedAndNotIgnored() throws Exception {
+  void expungingHidesNoDeletionAndNoLaterWrite() throws Exception {
     put(permit("a", APP));
+    String atOnce = "Consent?_expunge=true&patient=Patient/" + patient;
+    assertRefused(422, () -> consents.deleteByUrl(atOnce, new SystemRequestDetails()));
     consents.delete(id("a"), new SystemRequestDetails());
     var all = new ExpungeOptions().setExpungeDeletedResources(true).setExpungeOldVersions(true);
     consents.expunge(id("a"), all, new SystemRequestDetails());

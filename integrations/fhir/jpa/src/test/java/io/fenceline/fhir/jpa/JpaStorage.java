@@ -40,6 +40,8 @@ class JpaStorage {
     settings.setSchedulingDisabled(true);
     settings.setAllowInlineMatchUrlReferences(true);
     settings.setExpungeEnabled(true);
+    settings.setDeleteExpungeEnabled(true);
+    settings.setAllowMultipleDelete(true);
     return settings;
   }
 

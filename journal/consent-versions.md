@@ -57,7 +57,19 @@ The JPA artifacts could be had for 8.4, so that test has a module of its own.
 and compares after each page; it also loads the pages at once, and cuts runs off. It passed at its first run, and with 1,000 histories for
 each of two more seeds, so I broke the code on purpose to see whether the tests can fail:
 
-MUTATIONS
+| broken | caught by |
+| --- | --- |
+| A Consent's own revokes bar a permit | All three tests of the model |
+| A deletion does not reach its patients | All three |
+| No flush before the revoke | `aWriteThatTheDatabaseRefusesRevokesNothing` |
+| The record is not read again after acting | Nothing: the racing pages never hit that window. A test now puts a second run into it |
+
+A second reading of the result found what the model could not, since it knows each app by one name. A permit that gave both a reference and
+an identifier was missed by a denial that gave only the reference, so the record now keeps both.
+
+## What is still undecidable
+The log does not date its grants. A withdrawal or denial of 2019 that is loaded for the first time therefore ends a grant that was made
+through the API today. It might equally be the withdrawal of the very Consent for which that grant was made, so the revoke was preferred.
 
 ## Grant files
 A batch's reply now gives each grant's end, so a row that kept an earlier end is named at no extra call. Looking every row up first would

@@ -32,8 +32,12 @@ record Consent(
     List<Target> withdrawn,
     List<Denial> denials) {
 
-  /** A grant, and its end if it has one. */
-  record Permit(Target target, @Nullable Instant ends) {
+  /**
+   * A grant, and its end if it has one.
+   *
+   * @param alias the app's reference, if it is granted under its identifier; or else empty
+   */
+  record Permit(Target target, @Nullable Instant ends, String alias) {
     boolean isInForce(Instant now) {
       return ends == null || ends.isAfter(now);
     }
@@ -56,6 +60,18 @@ record Consent(
 
   Consent withoutPermits() {
     return new Consent(id, patient, version, provisional, decided, List.of(), withdrawn, denials);
+  }
+
+  /** Its denials also cover the apps that these permits show to be the same under another name. */
+  Consent denyingAliases(List<Permit> known) {
+    Set<Denial> all = new LinkedHashSet<>(denials);
+    for (Denial denial : denials) {
+      known.stream()
+          .filter(permit -> permit.alias.equals(denial.app()))
+          .forEach(permit -> all.add(new Denial(permit.target.app(), denial.type(), List.of())));
+    }
+    return new Consent(
+        id, patient, version, provisional, decided, permits, withdrawn, List.copyOf(all));
   }
 
   Optional<Permit> permit(Target target) {

@@ -68,6 +68,10 @@ public final class ConsentBatch {
         method.text().matches("|GET|POST|PUT|DELETE")
             || entry.json().at("/resource/status").isTextual(),
         "must be POST, PUT or DELETE; load the Consent as the server has stored it");
+    Element status = entry.get("response").get("status");
+    status.require(
+        status.text().matches(method.text().equals("DELETE") ? "|2.*|410.*" : "|2.*"),
+        "says that the server did not take this");
     ConsentReader.Envelope envelope = envelope(entry);
     Element resource = new Element("Consent", entry.get("resource").json());
     String type = resource.get("resourceType").text();

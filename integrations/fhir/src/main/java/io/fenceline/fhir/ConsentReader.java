@@ -140,7 +140,10 @@ final class ConsentReader {
         if (!active || cutShort) {
           withdrawn.add(grant);
         } else {
-          permits.merge(grant, new Permit(grant, ends), (a, b) -> a.endsBefore(b.ends()) ? b : a);
+          permits.merge(
+              grant,
+              new Permit(grant, ends, rule.aliases().getOrDefault(grant.app(), "")),
+              (a, b) -> a.endsBefore(b.ends()) ? b : a);
         }
       }
       if (inForce && !rule.permits()) {

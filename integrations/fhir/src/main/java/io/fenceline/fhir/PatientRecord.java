@@ -80,7 +80,12 @@ record PatientRecord(
       all.add(limit == null ? consent : consent.limitedBy(limit, now));
     }
     provisional.values().forEach(limit -> all.add(limit.withoutPermits()));
-    return all;
+    List<Consent.Permit> twiceNamed =
+        consents.values().stream()
+            .flatMap(consent -> consent.permits().stream())
+            .filter(permit -> !permit.alias().isEmpty())
+            .toList();
+    return all.stream().map(consent -> consent.denyingAliases(twiceNamed)).toList();
   }
 
   Map<Target, Claim> claimsByTarget() {

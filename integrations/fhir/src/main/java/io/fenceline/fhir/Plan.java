@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,7 +110,7 @@ final class Plan {
     if (!permit.isInForce(now)) {
       return;
     }
-    if (isDenied(target, consent.decided())) {
+    if (denialsNotOlderThan(consent.decided()).anyMatch(denial -> denial.touches(target))) {
       report(consent, REFUSED, target, "another Consent that is not older denies it");
     } else if (state(target).epoch() == 0
         || !history.wasRevokedByOthersSince(claim(target), consent.decided().first())) {
@@ -127,10 +128,10 @@ final class Plan {
     }
   }
 
-  private boolean isDenied(Target grant, Span decided) {
+  private Stream<Denial> denialsNotOlderThan(Span decided) {
     return inEffect.stream()
         .filter(other -> !decided.first().isAfter(other.decided().last()))
-        .anyMatch(other -> other.denials().stream().anyMatch(denial -> denial.touches(grant)));
+        .flatMap(other -> other.denials().stream());
   }
 
   private void planGrant(Wanted one, boolean mayExtend) {
@@ -139,6 +140,7 @@ final class Plan {
     Instant ends = state.ends();
     Grant grant = new Grant(target, state.epoch()).until(one.permit.ends());
     claimNow(target);
+    doubtLookalikes(one.consent, target);
     if (!isLive(target)) {
       grants.add(grant);
     } else if (one.permit.endsBefore(ends)) {
@@ -229,6 +231,18 @@ final class Plan {
       String why = "it denies an app that this patient never granted, so it ends nothing";
       report(
           consent, DOUBTFUL, null, why + "; check whether a live grant names that app otherwise");
+    }
+  }
+
+  /** The same doubt, for a permit that is loaded after the denial. */
+  private void doubtLookalikes(Consent consent, Target grant) {
+    if (denialsNotOlderThan(consent.decided())
+        .anyMatch(denial -> isAlike(grant, denial) && !denial.app().equals(grant.app()))) {
+      report(
+          consent,
+          DOUBTFUL,
+          grant,
+          "it is granted, but a Consent that is not older denies an app of a like name");
     }
   }
 

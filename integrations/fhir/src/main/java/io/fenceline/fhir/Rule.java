@@ -1,10 +1,13 @@
 package io.fenceline.fhir;
 
+import static java.util.stream.Collectors.toMap;
+
 import io.fenceline.receipt.Target;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -12,9 +15,16 @@ import java.util.Set;
  *
  * @param decision "permit", "deny", or empty if it does not say
  * @param apps empty for every app
+ * @param aliases the second name of each app that has one
  * @param types empty for every resource type
  */
-record Rule(Element source, String decision, List<String> apps, List<String> types, Span period) {
+record Rule(
+    Element source,
+    String decision,
+    List<String> apps,
+    Map<String, String> aliases,
+    List<String> types,
+    Span period) {
   private static final Set<String> PARTS =
       Set.of("type", "period", "actor", "action", "class", "provision");
   private static final String ROLES = "http://terminology.hl7.org/CodeSystem/v3-ParticipationType";
@@ -31,7 +41,7 @@ record Rule(Element source, String decision, List<String> apps, List<String> typ
   static List<Rule> allOf(Element consent, ZoneId zone) {
     Element provision = consent.get("provision");
     boolean optsOut = !Collections.disjoint(consent.get("policyRule").codes(POLICIES), OPT_OUTS);
-    Rule everyone = new Rule(provision, "deny", List.of(), List.of(), Span.ALWAYS);
+    Rule everyone = new Rule(provision, "deny", List.of(), Map.of(), List.of(), Span.ALWAYS);
     if (!provision.isPresent()) {
       provision.require(optsOut, "is missing, so no recipient is named");
       return List.of(everyone);
@@ -69,11 +79,18 @@ record Rule(Element source, String decision, List<String> apps, List<String> typ
             actions.isEmpty()
                 || actions.stream().anyMatch(one -> one.codes(ACTIONS).contains("access")),
             "must include access, since a grant does not tell one use from another");
+    List<List<String>> names = provision.get("actor").list().stream().map(Rule::names).toList();
     Element period = provision.get("period").withOnly(Set.of("start", "end"));
     return new Rule(
         provision,
         decision,
-        apps(provision.get("actor"), decision.equals("deny")),
+        names.stream()
+            .flatMap(both -> both.stream().limit(decision.equals("deny") ? 2 : 1))
+            .distinct()
+            .toList(),
+        names.stream()
+            .filter(both -> both.size() > 1)
+            .collect(toMap(both -> both.get(0), both -> both.get(1), (first, second) -> first)),
         provision.get("class").list().stream().map(Rule::type).distinct().toList(),
         new Span(period.get("start").time(zone).first(), period.get("end").time(zone).last()));
   }
@@ -137,6 +154,7 @@ record Rule(Element source, String decision, List<String> apps, List<String> typ
         source,
         decision,
         apps.isEmpty() ? outer.apps : apps,
+        apps.isEmpty() ? outer.aliases : aliases,
         types.isEmpty() ? outer.types : types,
         period.overlap(outer.period));
   }
@@ -145,17 +163,12 @@ record Rule(Element source, String decision, List<String> apps, List<String> typ
     return names.isEmpty() ? List.of("") : names;
   }
 
-  private static List<String> apps(Element actors, boolean denied) {
-    List<String> apps = new ArrayList<>();
-    for (Element actor : actors.list()) {
-      Element role = actor.withOnly(Set.of("role", "reference")).get("role");
-      role.require(
-          role.codes(ROLES).stream().anyMatch(RECIPIENTS::contains),
-          "must be a recipient, IRCP or PRCP");
-      List<String> names = References.app(actor.get("reference"));
-      apps.addAll(denied ? names : names.subList(0, 1));
-    }
-    return apps.stream().distinct().toList();
+  private static List<String> names(Element actor) {
+    Element role = actor.withOnly(Set.of("role", "reference")).get("role");
+    role.require(
+        role.codes(ROLES).stream().anyMatch(RECIPIENTS::contains),
+        "must be a recipient, IRCP or PRCP");
+    return References.app(actor.get("reference"));
   }
 
   private static String type(Element coding) {

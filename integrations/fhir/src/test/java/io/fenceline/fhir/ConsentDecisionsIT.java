@@ -13,6 +13,7 @@ import io.fenceline.client.Targets;
 import io.fenceline.receipt.Target;
 import io.fenceline.testkit.TestCluster;
 import java.nio.file.Path;
+import java.time.Clock;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,11 +23,14 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Consents against decisions that were made by other means, and versions that cannot be ordered.
  */
 class ConsentDecisionsIT {
+  private static final String ACTOR = "/provision/actor/0/reference";
   private static final String DENY = "/provision={'type':'deny'}";
   private static final String INACTIVE = "/status='inactive'";
   private static final String V1 = "/meta={'versionId':'1','lastUpdated':'2026-03-01T09:00:01Z'}";
@@ -182,6 +186,48 @@ class ConsentDecisionsIT {
         .contains("more Consents");
     assertThat(live()).isEmpty();
     load(consent("a", V1));
+    assertThat(live()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDenialByReferenceMeetsAPermitByIdentifierInEitherOrder(boolean denialFirst) {
+    String[] denying = {
+      "/provision/type='deny'", "/provision/period", ACTOR + "={'reference':'Device/diary'}"
+    };
+    JsonNode denial = consent("no", denying);
+    JsonNode permit = consent("yes", V1);
+    load(denialFirst ? denial : permit);
+    assertThat(load(denialFirst ? permit : denial).notes).as("a like name").hasSize(1);
+    load(consent("yes", V2, ACTOR + "/reference='Device/diary'"));
+    assertThat(live()).isEmpty();
+  }
+
+  @Test
+  void aPermitThatComesBetweenAWithdrawalsRecordAndItsRevokeIsGrantedAgain() {
+    load(consent("a", V1));
+    // The run reports the versions that cannot be ordered just before it revokes.
+    Outcome interleaving =
+        new Outcome() {
+          @Override
+          public void unmet(Unmet unmet) {
+            load(consent("b"));
+          }
+        };
+    ConsentBatch batch = new ConsentBatch(Clock.systemUTC(), interleaving);
+    batch.add("here", consent("a", V2, INACTIVE));
+    batch.add("here", consent("a", V2));
+    batch.apply(client, false, false, Runnable::run);
+    assertThat(state().epoch()).isOne();
+    assertThat(live()).containsExactly(diary);
+  }
+
+  @Test
+  void anEntryThatTheServerRefusedGivesNothing() {
+    ObjectNode bundle = JsonNodeFactory.instance.objectNode().put("resourceType", "Bundle");
+    ObjectNode entry = bundle.putArray("entry").addObject().set("resource", consent("a"));
+    entry.putObject("response").put("status", "422 Unprocessable Entity");
+    assertThat(load(bundle).notes).singleElement().asString().contains("response.status");
     assertThat(live()).isEmpty();
   }
 

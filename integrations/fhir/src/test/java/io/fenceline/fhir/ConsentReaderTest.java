@@ -31,7 +31,7 @@ class ConsentReaderTest {
   })
   void aPermitLastsThroughItsEnd(String end, Instant expected) {
     assertThat(read("/provision/period/end='" + end + "'").permits())
-        .containsExactly(new Consent.Permit(OBSERVATIONS, expected));
+        .containsExactly(new Consent.Permit(OBSERVATIONS, expected, ""));
   }
 
   @ParameterizedTest
@@ -82,7 +82,8 @@ class ConsentReaderTest {
             "/provision/class");
     for (Consent consent : List.of(nested, read(OPT_OUT))) {
       assertThat(consent.permits())
-          .containsExactly(new Consent.Permit(OBSERVATIONS, Instant.parse("2040-12-31T15:00:00Z")));
+          .containsExactly(
+              new Consent.Permit(OBSERVATIONS, Instant.parse("2040-12-31T15:00:00Z"), ""));
       assertThat(consent.denials()).containsExactly(new Denial("", "", List.of(OBSERVATIONS)));
     }
   }

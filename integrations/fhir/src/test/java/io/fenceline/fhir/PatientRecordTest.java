@@ -12,11 +12,11 @@ import org.junit.jupiter.api.Test;
 class PatientRecordTest {
   private static final Instant NOW = Instant.parse("2027-01-01T00:00:00Z");
   private static final String PATIENT_IN_FORMAT_1 =
-      "1:eJy1UMtuwyAQ/Jc9263tRJXKT/TSUywfCGyalWxAQJxGyP/ehSR9RO0pquDA7s7ODJNAWRPQxAAiQd"
-          + "utak3Sn3JBGsS3TgVORmLkucv1jD6QNRlrDtMWPYiugoPTMmLe7ZruqW7WddO+No0od8Nrl3GCHfkQP3"
-          + "Grgnv+wo3y7+mysB1vZ8oG5AhiJ8eAzI2K9P3sTI5+ohxKnyBK/4Yxc94mIJ3j9zWfoKxDri+ox5dtQD"
-          + "9zYc2DR6kzLxodiuy6Zc2f0SxDBUeKe+3lkVPth/wfQ/yzYuMsxjrxVGT4he8KXSzTe60NfG5DTdxQo6"
-          + "TpH3JwVu1B1O01kv73TLKtDzPXy2U=";
+      "1:eJy1UE1PwzAM/S8+t9B2ExL5E1w4UfXgJR6z1KZRknVMVf87TrYBquA0oeTgj+fn5zeDHm0gGwOoGe"
+          + "pmUxpGf04JG1A/KgU4jCzIS1XyiXzg0SasPQ478qCaAo7OYKQ021TNU1lty6p+rSqV/5uMXdsz7NmH+I"
+          + "XbZNzzN67Hv7vLInL8OHESgD2oPfaBhJs0m/vZhZz8wMmUdoaI/p1i4lw7gM5JfPMn6NGR5FfU48sukJ"
+          + "8kGe2DJzSJl6wJee22lp1ra7BnTG1YugJOHA/G40kMbrt0mmU5Miu67JWBeM4bJaIPTS7m7r0qO3lrf2"
+          + "cp6B55+AdL3KgPoMr65k77uz1J1idjSM5d";
   private static final String ID_IN_FORMAT_1 =
       "1:eJx1jssKgCAURP9l1gY3iyC/o1U7wxsEJpK6Ev+9Bz1WwcDAzGGYDK/jwi4GqIxaNqe5tE68QUmB5I"
           + "2ObKAgSXYVtRXVA5G6NELgrjPmZQvx5ZqL6z/O6v+2lCLAqz+OHFMuWSsQUvDszBOUHah9MC8=";

@@ -133,6 +133,8 @@ record CsvRecords(
           line,
           "it has %d cells and the header has %d; quote any value that holds the delimiter"
               .formatted(values.size(), width));
+    } else if (header.places().getOrDefault(Column.ENDS, -1) >= values.size()) {
+      batcher.bad(line, "it stops before its end's cell, so it may have been cut off");
     } else if (!headless.isEmpty()) {
       batcher.bad(
           line,

@@ -138,6 +138,12 @@ class BulkFileTest {
   }
 
   @Test
+  void aRowThatIsCutOffBeforeItsEndIsNotGrantedForEver() {
+    assertThat(refusal("patient,app,scope,ends\na,b,c,\na,b,d", GRANTS))
+        .contains("line 3", "cut off", "1 bad row");
+  }
+
+  @Test
   void textThatTheLogWouldRefuseIsFoundBeforeAnythingIsSent() {
     assertThat(refusal("{\"patient\":\"\\ud800\",\"app\":\"b\",\"scope\":\"c\"}", GRANTS))
         .contains("surrogate");

@@ -1,5 +1,6 @@
 package io.fenceline.api;
 
+import java.util.ArrayList;
 import static io.fenceline.client.FencelineClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -155,6 +156,19 @@ class PatientAnswerTest {
             .await();
     assertThat(many.endedNothing()).hasSize(5_000);
     assertThat(many.stillLive()).hasSizeBetween(20, 200);
+  }
+
+  @Test
+  void aMisspeltRowIsFoundBehindThousandsThatWereRevokedBefore() {
+    List<Target> rows = new ArrayList<>();
+    IntStream.range(0, 3_000).forEach(i -> rows.add(Targets.grant("again" + i, "rerun", "labs")));
+    await(client.grantBatch(rows.stream().map(row -> new Grant(row, 0)).toList(), false));
+    client.revokeBatch(rows).await();
+    Target reference = grant("Patient/hal", "rerun", "labs", 0);
+    rows.add(Targets.grant("hal", "rerun", "labs"));
+
+    assertThat(client.revokeBatch(rows).await().stillLive())
+        .containsExactly(new StillLive(3_000, reference, 1));
   }
 
   private static String stillLive(String uri, String body, String... headers) {

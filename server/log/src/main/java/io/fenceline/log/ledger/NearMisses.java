@@ -1,5 +1,8 @@
 package io.fenceline.log.ledger;
 
+import java.util.Comparator;
+import java.util.PrimitiveIterator;
+import java.util.stream.IntStream;
 import com.google.common.base.Splitter;
 import io.fenceline.base.PatientIds;
 import io.fenceline.protocol.pb.GrantRow;
@@ -26,7 +29,10 @@ final class NearMisses {
 
   private final Rows rows;
   private final Epochs epochs;
-  private int loadLeft = 100_000;
+
+  /** A thousand ordinary rows, which take as long as applying the largest batch. */
+  private int loadLeft = 1_000 * RequestCosts.OF_AN_ITEM;
+
   private int bytesLeft = 512 << 10;
 
   NearMisses(Rows rows, Epochs epochs) {
@@ -50,17 +56,23 @@ final class NearMisses {
 
   private List<StillLive> find(List<Target> targets, BitSet wanted, Tally tally) {
     BitSet neverGranted = BitSet.valueOf(tally.getNeverGranted().toByteArray());
+    PrimitiveIterator.OfInt likeliestFirst =
+        IntStream.concat(
+                wanted.stream().filter(neverGranted::get),
+                wanted.stream().filter(i -> !neverGranted.get(i)))
+            .iterator();
     List<StillLive> found = new ArrayList<>();
-    for (int i = wanted.nextSetBit(0); i >= 0 && loadLeft > 0; i = wanted.nextSetBit(i + 1)) {
+    while (likeliestFirst.hasNext() && loadLeft > 0 && bytesLeft > 0) {
+      int i = likeliestFirst.nextInt();
       for (StillLive.Builder near : near(targets.get(i), neverGranted.get(i))) {
         StillLive live = near.setIndex(i).build();
         bytesLeft -= live.getSerializedSize();
-        if (bytesLeft < 0) {
-          return found;
+        if (bytesLeft > 0) {
+          found.add(live);
         }
-        found.add(live);
       }
     }
+    found.sort(Comparator.comparingInt(StillLive::getIndex));
     return found;
   }
 
@@ -92,7 +104,7 @@ final class NearMisses {
   private List<GrantRow> liveUnder(Target target) {
     Patient patient = new Patient(target.getPatient());
     patient.read(rows);
-    loadLeft -= Math.max(1, patient.load());
+    loadLeft -= Math.max(RequestCosts.OF_AN_ITEM, patient.load());
     return epochs.find(patient, target).stream().map(patient::get).filter(epochs::isLive).toList();
   }
 }

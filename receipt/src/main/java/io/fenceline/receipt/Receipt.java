@@ -201,7 +201,9 @@ public record Receipt(
 
   /** Whether its components were not asked, so that their own answers are in a {@link RollCall}. */
   public boolean hasRollCall() {
-    return counts.blocked() > 0;
+    boolean noneLeftToBlock =
+        format > 1 && restored == null && counts.total() > 0 && counts.fenced() == counts.total();
+    return counts.blocked() > 0 || noneLeftToBlock;
   }
 
   /** Whether the limit cut {@code fenced} or {@code expiredHosts} short. */

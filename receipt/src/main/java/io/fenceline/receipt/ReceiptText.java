@@ -22,6 +22,11 @@ public final class ReceiptText {
     return render(Wording.of(receipt, rollCall));
   }
 
+  /** Of a full receipt's components, names only those that were fenced or silent. */
+  public static String renderExceptions(Receipt receipt, @Nullable RollCall rollCall) {
+    return render(Wording.of(receipt, rollCall, false));
+  }
+
   static String render(Wording wording) {
     StringBuilder out = new StringBuilder(wording.title()).append("\n\n");
     wording.lead().forEach(paragraph -> wrap(paragraph, out));

@@ -3,7 +3,6 @@ package io.fenceline.receipt;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -30,6 +29,12 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
   }
 
   static Wording of(Receipt r, @Nullable RollCall call) {
+    return of(r, call, true);
+  }
+
+  /** Unless {@code everyone}, it leaves out the components that stopped in the usual way. */
+  static Wording of(Receipt r, @Nullable RollCall call, boolean everyone) {
+    ComponentTables tables = new ComponentTables(r, call);
     return new Wording(
         "Revocation receipt %d: %s%s%s"
             .formatted(
@@ -41,10 +46,16 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
                 r.absent() == null ? "" : "; declared components are absent"),
         List.of(
             subject(r.target()) + effect(r),
-            standing(r, call) + waited(r) + absence(r),
+            standing(r, call) + unheard(r) + waited(r) + absence(r),
             NOT_DELETED),
-        List.of(facts(r), absent(r), work(r), hosts(r), silent(call), components(r)),
-        notes(r, call));
+        List.of(
+            facts(r),
+            absent(r),
+            work(r),
+            tables.hosts(),
+            tables.silent(),
+            tables.components(everyone)),
+        notes(r, call, tables));
   }
 
   private static String subject(Target t) {
@@ -101,6 +112,25 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
             c.fenced(),
             c.fenced() == 1 ? "was" : "were",
             time(r.lastStale()));
+  }
+
+  private static String unheard(Receipt r) {
+    long expired =
+        r.components() != null
+            ? r.components().stream().filter(c -> c.cause() == Cause.LEASE_EXPIRED).count()
+            : r.expiredHosts().stream().mapToLong(ExpiredHost::components).sum()
+                + r.fenced().stream().filter(c -> c.cause() == Cause.LEASE_EXPIRED).count();
+    if (expired == 0 || !r.isComplete()) {
+      return "";
+    }
+    if (expired == r.counts().total()) {
+      return " No host reported in time, so every component was stopped by the end of its lease.";
+    }
+    return " %s%s did not report in time, and %s stopped by the end of a lease."
+        .formatted(
+            r.components() == null && r.isAbridged() ? "At least " : "",
+            number(expired),
+            expired == 1 ? "was" : "were");
   }
 
   private static String waited(Receipt r) {
@@ -196,44 +226,7 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
             .toList());
   }
 
-  private static Table hosts(Receipt r) {
-    return new Table(
-        "Hosts whose lease expired",
-        List.of("host", "components fenced"),
-        r.expiredHosts().stream()
-            .map(h -> List.of(h.host(), Integer.toString(h.components())))
-            .toList());
-  }
-
-  private static Table silent(@Nullable RollCall call) {
-    List<List<String>> rows = new ArrayList<>();
-    if (call != null) {
-      for (Component c : call.silent()) {
-        rows.add(List.of(c.name(), c.cause() == null ? "" : word(c.cause()), c.owner(), c.host()));
-      }
-      for (ExpiredHost host : call.silentHosts()) {
-        rows.add(List.of("(" + host.components() + " components)", "host silent", "", host.host()));
-      }
-    }
-    return new Table(
-        "Stopped, but silent in the roll call", List.of("name", "why", "owner", "host"), rows);
-  }
-
-  /** The exceptions come first, since they are what a reader looks for. */
-  private static Table components(Receipt r) {
-    return new Table(
-        r.components() == null ? "Fenced components" : "Components",
-        List.of("name", "outcome", "kind", "owner", "host", "enforcement"),
-        listed(r)
-            .sorted(
-                Comparator.comparing((Component c) -> c.cause() != Cause.BLOCKED_AT_HOST)
-                    .thenComparing(Component::outcome)
-                    .reversed())
-            .map(c -> List.of(c.name(), outcome(c), c.kind(), c.owner(), c.host(), c.enforcement()))
-            .toList());
-  }
-
-  private static List<String> notes(Receipt r, @Nullable RollCall call) {
+  private static List<String> notes(Receipt r, @Nullable RollCall call, ComponentTables tables) {
     List<String> notes = new ArrayList<>();
     if (r.restored() != null) {
       notes.add(
@@ -244,10 +237,13 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
           "Acknowledged: the component itself confirmed the revoke, and by then had no work open under it.");
     }
     Stream.of(
-            listed(r).map(Component::cause),
+            tables.listed().map(Component::cause),
             r.expiredHosts().stream().map(unused -> Cause.LEASE_EXPIRED),
-            Stream.of(Cause.BLOCKED_AT_HOST).filter(unused -> r.hasRollCall()),
-            Stream.ofNullable(call).flatMap(c -> c.silent().stream()).map(Component::cause))
+            Stream.of(Cause.BLOCKED_AT_HOST).filter(unused -> r.counts().blocked() > 0),
+            Stream.ofNullable(call)
+                .flatMap(c -> c.silent().stream())
+                .map(Component::cause)
+                .filter(why -> r.components() == null || why != Cause.BARRED))
         .flatMap(causes -> causes)
         .filter(Objects::nonNull)
         .distinct()
@@ -256,15 +252,15 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
         .forEach(notes::add);
     if (call != null) {
       notes.add(
-          "Confirmed: the component itself had seen the revoke by the roll call, at "
+          "Answered: the component itself confirmed the revoke by the roll call, at "
               + time(call.statement().at().latest())
               + ". A silent one has stopped all the same.");
     } else if (r.hasRollCall()) {
       notes.add(
           "The roll call, a separate attachment, says which components confirmed it themselves.");
     }
-    if (r.components() == null && r.isAbridged()) {
-      notes.add("Not every fenced component is shown here. The full receipt lists them all.");
+    if (r.components() == null && (r.isAbridged() || !r.expiredHosts().isEmpty())) {
+      notes.add("Not every fenced component is named here. The full receipt lists them all.");
     }
     notes.add(
         "This page is for reading. The proof is the full receipt as JSON, which \"fenceline verify\" checks with the cluster's public key.");
@@ -282,17 +278,6 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
       case LEASE_EXPIRED ->
           "Lease expired: its permission to work ran out, and it gets no more without learning of this revoke.";
     };
-  }
-
-  private static Stream<Component> listed(Receipt r) {
-    return Objects.requireNonNullElse(r.components(), r.fenced()).stream();
-  }
-
-  private static String outcome(Component c) {
-    if (c.cause() == Cause.BLOCKED_AT_HOST) {
-      return "stopped: blocked at its host";
-    }
-    return word(c.outcome()) + (c.cause() == null ? "" : ": " + word(c.cause()));
   }
 
   static String word(Enum<?> value) {

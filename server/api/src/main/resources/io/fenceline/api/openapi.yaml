@@ -442,6 +442,53 @@ paths:
                       ended no such grant of this patient.
                     $ref: "#/components/schemas/Ids"
         default: { $ref: "#/components/responses/Problem" }
+  /v1/cases/summary:
+    post:
+      operationId: summarizeCase
+      summary: What the receipts of a case come to, and which ended nothing
+      description: |
+        One reply covers at most 10,000 receipts. While `more` is true, ask again with `through` as
+        `after`, and add the replies up.
+      security: [token: [audit]]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [case]
+              properties:
+                case: { $ref: "#/components/schemas/Text" }
+                from: { type: string, format: date-time, description: The earliest acceptance to count. }
+                until: { type: string, format: date-time, description: The first acceptance not to count. }
+                after: { type: integer, minimum: 0, description: Only later ids are counted. }
+      responses:
+        "200":
+          description: The sums for this stretch of ids.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [revokes, pending, ended, ended_nothing, most_absent, through, more]
+                properties:
+                  revokes: { type: integer }
+                  pending: { type: integer }
+                  ended: { type: integer, description: How many live grants they ended. }
+                  ended_nothing:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, target, known]
+                      properties:
+                        id: { $ref: "#/components/schemas/Id" }
+                        target: { $ref: "#/components/schemas/Target" }
+                        known: { type: boolean, description: False if nothing that it covers had ever been granted. }
+                  last_stale: { type: string, format: date-time, description: Absent if there is no revoke. }
+                  most_absent: { type: integer, description: As in `Summary`. }
+                  through: { type: integer, description: The last id that was examined. }
+                  more: { type: boolean }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/registry:
     get:
       operationId: registry
@@ -1050,6 +1097,7 @@ components:
         Live grants that the target at `index` resembles and does not cover. They are under the other form
         of its patient's id (`8` or `Patient/8`), or to the same app in another scope. A revoke looks only
         for targets that ended nothing, and leaves this out if it finds none. A preview looks for all.
+        One request looks beside about 500 targets, starting with those that were never granted.
       type: array
       items: { $ref: "#/components/schemas/LiveTarget" }
     LiveTarget:

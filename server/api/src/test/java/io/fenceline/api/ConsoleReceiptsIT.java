@@ -162,7 +162,7 @@ class ConsoleReceiptsIT {
       browser.shows("#receipt-note", "no proof to save yet");
       assertThat(browser.find("#save").isEnabled()).isFalse();
     }
-    browser.shows("#receipts", "complete");
+    browser.shows("#receipts .warn", "complete", "exporter-1 had work open");
     soon(() -> assertThat(browser.find("#save").isEnabled()).isTrue());
     assertThat(browser.find("#page").getDomProperty("srcdoc"))
         .doesNotContainIgnoringCase("pending");
@@ -318,6 +318,7 @@ class ConsoleReceiptsIT {
     browser.search(Map.of("id", "" + receipt.id()));
     browser.shows("#receipts", "gil", "complete");
     String stopped = browser.text("#receipts [data-label='Stopped within']");
+    browser.shows("#receipts .warn", "lease expired on host lost");
     assertThat(stopped).endsWith(" s");
     assertThat(1000 * Double.parseDouble(stopped.replace(" s", "")))
         .isLessThanOrEqualTo(receipt.boundMillis());

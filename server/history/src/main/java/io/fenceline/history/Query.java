@@ -63,6 +63,10 @@ public record Query(
     this(target, null, from, until, after, limit);
   }
 
+  public Query page(long after, int limit) {
+    return new Query(target, caseReference, from, until, after, limit, wholeApps);
+  }
+
   /** The same search, which also finds the revokes of the whole apps that these grants are to. */
   public Query withAppsOf(List<ListedGrant> grants) {
     Set<String> apps =

@@ -3,6 +3,8 @@ package io.fenceline.history;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.EpochRecord;
 import io.fenceline.receipt.Target;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -50,6 +52,28 @@ class ArchiveTest extends Nodes {
     assertThat(files(archives.getFirst(), ".damaged"))
         .as("the replicas made the same records")
         .isEmpty();
+  }
+
+  @Test
+  void aGrantsEndingsAreFoundInTheArchiveWhichIsReadOnlyIfNeeded() throws Exception {
+    archiveBoth();
+    History fresh = restoredFrom(first);
+    List<Long> covering = ids(first, new Target("p3", "app1", "s1"), null, null, 100);
+    int restore = 1_000;
+    int epoch = covering.size() + restore;
+    Answer.Builder listing = Answer.newBuilder().setPosition(script.position);
+    EpochRecord.Builder granted =
+        listing.addListedBuilder().setApp("app1").setScope("s1").getRecordBuilder();
+    granted.setCurrent(epoch).setAppRevoked(true).addGranted(epoch).addGranted(epoch);
+    assertThat(fresh.endings("p3", listing.build(), restore).receipts()).isEmpty();
+
+    granted.setGranted(0, 0);
+    assertThatThrownBy(() -> fresh.endings("p3", listing.build(), restore))
+        .hasMessageContaining("no archive directory is set");
+    fresh.archiveTo(archives);
+    assertThat(covering).hasSizeGreaterThan(5);
+    assertThat(fresh.endings("p3", listing.build(), restore).grants())
+        .containsExactly(new Endings.OfGrant(covering, List.of(), 1));
   }
 
   @Test

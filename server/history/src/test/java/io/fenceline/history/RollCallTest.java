@@ -92,6 +92,26 @@ class RollCallTest {
   }
 
   @Test
+  void aSilentHostsComponentsAreNamedAndEachRowSaysWhetherItAnswered() throws Exception {
+    seal();
+    callTheRoll();
+    Receipt full = verified(3);
+    RollCall call = verifiedRollCall(3);
+
+    List<String> rows = ReceiptText.render(full, call).lines().toList();
+    assertThat(rows).filteredOn(row -> row.contains("  answered  ")).hasSize(2);
+    assertThat(rows)
+        .filteredOn(row -> row.matches(".*  silent, with its host  .*host-3.*"))
+        .hasSize(2);
+    String exceptions = ReceiptText.renderExceptions(full, call);
+    assertThat(exceptions).contains("silent: exited").doesNotContain("  answered  ");
+    assertThat(full.components())
+        .filteredOn(c -> c.host().equals("host-3"))
+        .hasSize(2)
+        .allMatch(c -> exceptions.contains("  " + c.name() + "  "));
+  }
+
+  @Test
   void bothVerifiersRefuseWhateverWasChanged() throws Exception {
     seal();
     callTheRoll();

@@ -49,8 +49,23 @@ public final class ReceiptCommands {
 
     final Exit show(Receipt receipt) throws IOException {
       FencelineClient client = client();
-      print(receipt, () -> ReceiptText.render(receipt, rollCall(client, receipt)));
+      print(receipt, () -> text(client, receipt));
       return Exit.DONE;
+    }
+
+    /** The compact form counts a silent host's components, and only the full one names them. */
+    private String text(FencelineClient client, Receipt receipt) {
+      RollCall call = rollCall(client, receipt);
+      boolean unnamed =
+          !receipt.expiredHosts().isEmpty() || (call != null && !call.silentHosts().isEmpty());
+      if (unnamed && receipt.components() == null && receipt.isComplete()) {
+        try {
+          return ReceiptText.renderExceptions(await(client.fullReceipt(receipt.id())), call);
+        } catch (FencelineException e) {
+          note("The silent hosts' components are not named: " + e.getMessage());
+        }
+      }
+      return ReceiptText.render(receipt, call);
     }
 
     /** The receipt stands without its roll call, so a failure to fetch that is only noted. */

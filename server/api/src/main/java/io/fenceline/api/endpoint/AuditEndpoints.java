@@ -10,12 +10,10 @@ import io.fenceline.api.http.Endpoint;
 import io.fenceline.api.http.Reply;
 import io.fenceline.api.http.RequestKind;
 import io.fenceline.client.Registry;
-import io.fenceline.history.History;
 import io.vertx.core.Future;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 
 /** The registry and the proofs. Each answer reflects all that was committed before. */
 public record AuditEndpoints(
@@ -33,8 +31,9 @@ public record AuditEndpoints(
 
   private Future<Reply> registry(ApiCall call) {
     long asked = call.parameters().number("version", 0, Long.MAX_VALUE, -1);
-    return read(
+    return receipts.answer(
         call,
+        workers,
         history -> {
           long version = asked < 0 ? history.registryVersion() : asked;
           return history
@@ -56,12 +55,6 @@ public record AuditEndpoints(
   private Future<Reply> consistency(ApiCall call) {
     long from = call.parameters().number("from", 0, Long.MAX_VALUE);
     long to = call.parameters().number("to", from, Long.MAX_VALUE);
-    return read(call, history -> valid(() -> history.consistency(from, to)));
-  }
-
-  private Future<Reply> read(ApiCall call, Function<History, Object> reader) {
-    return receipts
-        .upToDate(call)
-        .compose(_ -> call.offload(workers, () -> Reply.json(reader.apply(receipts.history()))));
+    return receipts.answer(call, workers, history -> valid(() -> history.consistency(from, to)));
   }
 }

@@ -5,6 +5,7 @@ import static io.fenceline.client.Problem.Kind.NOT_FOUND;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fenceline.api.http.ApiCall;
+import io.fenceline.api.http.Reply;
 import io.fenceline.history.History;
 import io.fenceline.protocol.pb.Progress;
 import io.fenceline.protocol.pb.Request;
@@ -13,6 +14,7 @@ import io.fenceline.receipt.Receipt;
 import io.vertx.core.Future;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 
 /** Reads this node's history in such a way that its lag never shows in an answer. */
 public record HistoryReader(LogClient log, History history, Executor workers) {
@@ -22,6 +24,11 @@ public record HistoryReader(LogClient log, History history, Executor workers) {
   Future<Void> upToDate(ApiCall call) {
     Request.Builder sync = Request.newBuilder().setSync(SyncRequest.getDefaultInstance());
     return log.submit(call, sync).compose(answer -> held(call, answer.getEvent()));
+  }
+
+  /** Replies with what a question finds in a history that is up to date. */
+  Future<Reply> answer(ApiCall call, Executor on, Function<History, Object> question) {
+    return upToDate(call).compose(_ -> call.offload(on, () -> Reply.json(question.apply(history))));
   }
 
   /** A repeated key may name receipts that other nodes have already shown as complete. */

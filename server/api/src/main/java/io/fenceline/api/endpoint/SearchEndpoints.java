@@ -2,6 +2,7 @@ package io.fenceline.api.endpoint;
 
 import static io.fenceline.api.endpoint.RequestReader.Shape.PATIENT;
 import static io.fenceline.api.http.Problems.valid;
+import static io.fenceline.client.Problem.Kind.INVALID;
 
 import io.fenceline.api.Role;
 import io.fenceline.api.http.ApiCall;
@@ -30,6 +31,7 @@ public record SearchEndpoints(HistoryReader receipts, Executor workers) {
     Set<Role> audit = Set.of(Role.AUDIT);
     return List.of(
         Endpoint.of("POST /v1/searches", audit, RequestKind.QUERY, this::search),
+        Endpoint.of("POST /v1/cases/summary", audit, RequestKind.QUERY, this::caseSummary),
         Endpoint.of("POST /v1/grants/history", audit, RequestKind.QUERY, this::history));
   }
 
@@ -38,10 +40,7 @@ public record SearchEndpoints(HistoryReader receipts, Executor workers) {
         .map(body -> query(RequestReader.fields(body, SEARCH_FIELDS)))
         .compose(query ->
             query.target().patient().isEmpty()
-                ? receipts
-                    .upToDate(call)
-                    .compose(_ ->
-                        call.offload(workers, () -> Reply.json(receipts.history().search(query))))
+                ? receipts.answer(call, workers, history -> history.search(query))
                 : about(call, query.target().patient(), patient -> patient.search(query)));
   }
 
@@ -57,6 +56,17 @@ public record SearchEndpoints(HistoryReader receipts, Executor workers) {
             fields.time("until").orElse(null),
             fields.number("after", 0, Long.MAX_VALUE, 0),
             (int) fields.number("limit", 1, Query.MAX_LIMIT, 100)));
+  }
+
+  private Future<Reply> caseSummary(ApiCall call) {
+    return call.body()
+        .map(body -> query(RequestReader.fields(body, List.of("case", "from", "until", "after"))))
+        .compose(query -> {
+          if (query.caseReference() == null) {
+            throw INVALID.because("the case is missing");
+          }
+          return receipts.answer(call, workers, history -> CaseSummary.of(history, query));
+        });
   }
 
   private Future<Reply> history(ApiCall call) {

@@ -22,6 +22,7 @@ public final class StaticFiles {
         file("console/console.css", "text/css; charset=utf-8"),
         file("console/main.js", SCRIPT),
         file("console/api.js", SCRIPT),
+        file("console/case.js", SCRIPT),
         file("console/dialog.js", SCRIPT),
         file("console/dom.js", SCRIPT),
         file("console/wording.js", SCRIPT),

@@ -14,9 +14,13 @@
  * @typedef {{earliest: string, latest: string}} Moment
  * @typedef {{id: number, target: {patient?: string, app?: string, scope?: string}, requester: string,
  *   known: boolean, ended?: number, requested: Moment, accepted: Moment, last_stale: string,
- *   completed?: Moment, absent?: Absent,
+ *   format: number, completed?: Moment, restored?: boolean, absent?: Absent,
+ *   expired_hosts: {host: string}[], open_work?: {component: Member, killed_by?: string}[],
  *   counts: {total: number, acknowledged: number, fenced: number, pending: number, blocked?: number}}} Receipt
  * @typedef {{receipts: Receipt[], next?: number, unaffected_by?: number[]}} Page
+ * @typedef {Pick<Receipt, "id" | "target" | "known">} Miss
+ * @typedef {{revokes: number, pending: number, ended: number, ended_nothing: Miss[], last_stale?: string,
+ *   most_absent: number, through: number, more: boolean}} CaseSummary
  * @typedef {{target: {patient: string, app: string, scope: string}, live: boolean, ends?: string,
  *   ended_by: number[], perhaps_ended_by: number[], ended_by_restores: number}} Grant
  * @typedef {{never_granted: boolean, grants: Grant[], receipts: Receipt[], omitted_through?: number,
@@ -66,6 +70,17 @@ export const search = async (query) =>
 /** @param {string} patient @param {string | undefined} app @returns {Promise<GrantHistory>} */
 export const grantHistory = async (patient, app) =>
   (await ask("v1/grants/history", { patient, app }, SLOW_TIMEOUT_MILLIS)).json();
+
+/** @param {object} selection @param {number} after @returns {Promise<CaseSummary>} */
+export const caseSummary = async (selection, after) =>
+  (await ask("v1/cases/summary", { ...selection, after }, SLOW_TIMEOUT_MILLIS)).json();
+
+/** @param {object} selection @returns {Promise<Blob>} */
+export const bundle = async (selection) => (await ask("v1/bundles", selection, SLOW_TIMEOUT_MILLIS)).blob();
+
+/** Whether the components' own answers are in a roll call. @param {Receipt} receipt @returns {boolean} */
+export const hasRollCall = ({ format, restored, counts }) =>
+  Boolean(counts.blocked) || (format > 1 && !restored && counts.total > 0 && counts.fenced === counts.total);
 
 /** @param {string | number} id @returns {Promise<Receipt>} */
 export const receipt = async (id) => (await ask(`v1/receipts/${encodeURIComponent(id)}`)).json();

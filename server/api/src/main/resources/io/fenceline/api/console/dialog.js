@@ -1,7 +1,7 @@
 // The readable receipt. It follows a pending one until that is complete, and only then has a proof to save.
 
 import * as api from "./api.js";
-import { byId, make, messageOf, show, toned } from "./dom.js";
+import { byId, keep, make, messageOf, show, toned } from "./dom.js";
 import { endedState } from "./wording.js";
 
 const FOLLOW_MILLIS = 500;
@@ -53,7 +53,7 @@ async function follow(id, mine) {
       say("warn", ended.tone === "warn" ? `This revoke ended ${ended.text}.` : "");
       save.disabled = false;
       // The complete receipt stays on show, and can be saved, if this addition fails.
-      if (receipt.counts.blocked) await addRollCall(id, mine).catch(() => undefined);
+      if (api.hasRollCall(receipt)) await addRollCall(id, mine).catch(() => undefined);
       return;
     }
     say("warn", "Pending, so it has no proof to save yet.");
@@ -79,22 +79,15 @@ async function addRollCall(id, mine) {
 /** @param {number} id */
 const pageOf = async (id) => (await api.ask(`v1/receipts/${id}?format=html`)).text();
 
-/** @param {Blob} file @param {string} name */
-function keep(file, name) {
-  const href = URL.createObjectURL(file);
-  make("a", { href, download: name }).click();
-  URL.revokeObjectURL(href);
-}
-
 /** @param {number} id */
 async function download(id) {
   const file = await (await api.ask(`v1/receipts/${id}?format=full`)).blob();
-  const { proof, counts } = JSON.parse(await file.text());
-  if (!proof) throw new Error("it has no proof yet");
-  const call = counts.blocked ? await rollCall(id) : undefined;
+  const receipt = JSON.parse(await file.text());
+  if (!receipt.proof) throw new Error("it has no proof yet");
+  const call = api.hasRollCall(receipt) ? await rollCall(id) : undefined;
   keep(file, `receipt-${id}.json`);
   if (call) keep(call, `receipt-${id}.roll-call`);
   const also = call ? ` and receipt-${id}.roll-call` : "";
-  if (counts.blocked && !call) say("warn", `Saved receipt-${id}.json. Its roll call could not be fetched.`);
+  if (api.hasRollCall(receipt) && !call) say("warn", `Saved receipt-${id}.json. Its roll call could not be fetched.`);
   else say("faint", `Saved receipt-${id}.json${also}.`);
 }

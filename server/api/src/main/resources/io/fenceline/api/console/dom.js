@@ -35,6 +35,12 @@ export const toned = ({ tone, text }) => make("span", { className: tone }, text)
 /** An identifier has a box of its own, whatever its script and its spaces. @param {string} text @returns {HTMLElement} */
 export const named = (text) => make("bdi", { className: "name" }, text);
 
+/** The three cells of a target. @param {import("./api.js").Receipt["target"]} target @returns {HTMLElement[]} */
+export const targetCells = (target) =>
+  /** @type {const} */ (["patient", "app", "scope"]).map((part) =>
+    target[part] ? named(target[part]) : make("i", { className: "faint" }, `every ${part}`),
+  );
+
 /** Leaves the element alone if nothing changed, or a screen reader would repeat it. @param {string} id @param {Content} content */
 export function show(id, content) {
   const fresh = make("span", {}, content);
@@ -103,6 +109,16 @@ export const counted = (value, noun) => `${count(value)} ${noun}${value === 1 ? 
 
 /** @param {number} millis @returns {string} */
 export const duration = (millis) => (millis < 1000 ? `${count(millis)} ms` : `${(millis / 1000).toFixed(1)} s`);
+
+/** Has the browser save a file. @param {Blob} file @param {string} name */
+export function keep(file, name) {
+  const href = URL.createObjectURL(file);
+  make("a", { href, download: name }).click();
+  URL.revokeObjectURL(href);
+}
+
+/** To the second. @param {string} time @returns {string} */
+export const utc = (time) => `${time.slice(0, 19).replace("T", " ")} UTC`;
 
 /** @param {unknown} error @returns {string} */
 export const messageOf = (error) => (error instanceof Error ? error.message : String(error));

@@ -3,7 +3,7 @@
 /** @import {Grant, GrantHistory, Receipt} from "./api.js" */
 /** @import {Row} from "./dom.js" */
 import { receiptLink } from "./dialog.js";
-import { byId, counted, fill, make, named, show, toned } from "./dom.js";
+import { byId, counted, fill, make, named, show, toned, utc } from "./dom.js";
 import { grantState, reach, UNKNOWN } from "./wording.js";
 
 /** @param {GrantHistory | undefined} history @param {Record<string, string>} query @param {boolean} current */
@@ -33,8 +33,7 @@ function row(key, grant, receipts, current) {
   /** @param {string} lead @returns {(id: number) => HTMLElement} */
   const line = (lead) => (id) => {
     const receipt = /** @type {Receipt} */ (receipts.get(id));
-    const when = receipt.accepted.latest.slice(0, 19).replace("T", " ");
-    return make("li", {}, lead, receiptLink(id), `, a revoke of ${reach(receipt)}, at ${when} UTC`);
+    return make("li", {}, lead, receiptLink(id), `, a revoke of ${reach(receipt)}, at ${utc(receipt.accepted.latest)}`);
   };
   const endings = [...grant.perhaps_ended_by.map(line("perhaps receipt ")), ...grant.ended_by.map(line("receipt "))];
   if (grant.ended_by_restores) endings.push(make("li", {}, "a restore from a backup, which has no receipt"));

@@ -3,8 +3,9 @@
 /** @import {Grant, GrantHistory, Page, Receipt, Status} from "./api.js" */
 /** @import {Row} from "./dom.js" */
 import * as api from "./api.js";
+import { drawCase, refreshCase, selectCase } from "./case.js";
 import { receiptLink } from "./dialog.js";
-import { byId, duration, fill, make, messageOf, named, show, toned } from "./dom.js";
+import { byId, duration, fill, messageOf, show, targetCells, toned } from "./dom.js";
 import { drawPatient } from "./patient.js";
 import { endedForPatient, endedState, outcome } from "./wording.js";
 
@@ -39,6 +40,7 @@ export function startReceipts(onSearch) {
     const fields = [...new FormData(form)].map(([name, value]) => [name, String(value).replace(PADDING, "")]);
     query = Object.fromEntries(fields.filter(([, value]) => value));
     for (const name of ["from", "until"]) if (query[name]) query[name] += ":00Z";
+    selectCase(query, onSearch);
     shown = Object.keys(query).length ? listing(query, 0) : latest;
     onSearch();
   };
@@ -88,6 +90,7 @@ async function fullPage(fields, start, isWanted) {
 /** Reads again whatever may have changed. @param {Status} status @param {() => void} onAnswer */
 export function refreshReceipts(status, onAnswer) {
   for (const each of new Set([latest, shown])) void refresh(each, status).then((asked) => asked && onAnswer());
+  void refreshCase(status).then((asked) => asked && onAnswer());
 }
 
 /** @param {Listing} each @param {Status} status @returns {Promise<boolean>} */
@@ -118,6 +121,8 @@ export function drawReceipts(status, current) {
   }
   const history = shown.page?.history;
   drawPatient(history, query, current);
+  drawCase(current);
+  byId("found").hidden = byId("patient").hidden && byId("case").hidden;
   fill("receipts", drawn, (receipt) => row(receipt, history?.grants, current), ifEmpty(status, current));
   show("search-error", shown !== latest && shown.error ? `Cannot search: ${shown.error}.` : "");
   show("search-note", shown.page ? caveat(current) : "");
@@ -149,13 +154,10 @@ function row(receipt, grants, current) {
   const ended = grants ? endedForPatient(receipt, grants) : endedState(receipt);
   const again = receipt.completed && grants?.some((grant) => grant.live && mayHaveEnded(receipt, grant));
   const millis = api.took(receipt);
-  const { patient, app, scope } = receipt.target;
   const cells = [
     receiptLink(receipt.id),
     receipt.accepted.latest.slice(0, 23).replace("T", " "),
-    part(patient, "every patient"),
-    part(app, "every app"),
-    part(scope, "every scope"),
+    ...targetCells(receipt.target),
     receipt.requester,
     toned(again ? { ...ended, tone: "faint" } : ended),
     toned(again ? { tone: "warn", text: "complete, but the grant is live now" } : outcome(receipt, current)),
@@ -167,6 +169,3 @@ function row(receipt, grants, current) {
 
 /** @param {Receipt} receipt @param {Grant} grant @returns {boolean} */
 const mayHaveEnded = ({ id }, grant) => grant.ended_by.includes(id) || grant.perhaps_ended_by.includes(id);
-
-/** @param {string | undefined} text @param {string} ifAbsent */
-const part = (text, ifAbsent) => (text ? named(text) : make("i", { className: "faint" }, ifAbsent));

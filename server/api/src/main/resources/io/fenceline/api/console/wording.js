@@ -2,7 +2,7 @@
 
 /** @import {Absent, Grant, Host, Laggard, LogNode, Receipt, Status} from "./api.js" */
 /** @import {State} from "./dom.js" */
-import { count, counted, duration } from "./dom.js";
+import { count, counted, duration, utc } from "./dom.js";
 
 /** Agents renew several times a second. */
 const SILENT_MILLIS = 1000;
@@ -22,7 +22,7 @@ const CAUSES = {
 /** @param {string} cause @returns {State} */
 const causeState = (cause) => CAUSES[cause] ?? { tone: "warn", text: `fenced: ${cause}` };
 
-/** What a revoke ended. Receipts of format 1 have no count. @param {Receipt} receipt @returns {State} */
+/** What a revoke ended. Receipts of format 1 have no count. @param {Pick<Receipt, "known" | "ended">} receipt @returns {State} */
 export function endedState({ known, ended }) {
   if (ended) return { tone: "good", text: counted(ended, "grant") };
   if (!known) return { tone: "warn", text: "nothing: never granted" };
@@ -32,7 +32,7 @@ export function endedState({ known, ended }) {
 /** Green means that access has stopped. @param {Grant} grant @param {boolean} pending @returns {State} */
 export function grantState({ live, ends, ended_by, ended_by_restores }, pending) {
   if (!live) return pending ? { tone: "warn", text: "revoked, receipt pending" } : { tone: "good", text: "revoked" };
-  const until = ends ? ` until ${ends.slice(0, 19).replace("T", " ")} UTC` : "";
+  const until = ends ? ` until ${utc(ends)}` : "";
   return { tone: "warn", text: `LIVE${until}${ended_by.length || ended_by_restores ? ", granted again" : ""}` };
 }
 
@@ -57,7 +57,21 @@ export function outcome(receipt, current) {
   if (endedState(receipt).tone === "warn") return { tone: "warn", text: "complete, but it ended nothing" };
   if (receipt.absent) return { tone: "warn", text: `complete, but ${absent(receipt.absent)}` };
   if (!total) return { tone: "warn", text: "complete, but no component was registered" };
-  return { tone: "good", text: `complete: all ${count(total)} stopped` };
+  const remarks = unusual(receipt);
+  return { tone: remarks.length ? "warn" : "good", text: [`complete: all ${count(total)} stopped`, ...remarks].join("; ") };
+}
+
+/** Who held a complete receipt up. @param {Receipt} receipt @returns {string[]} */
+function unusual({ open_work: work = [], expired_hosts: hosts }) {
+  /** @param {string[]} names @returns {string} */
+  const some = (names) => (names.length > 1 ? `${names[0]} and others` : names[0]);
+  const killed = work.filter((each) => each.killed_by).map((each) => each.component.name);
+  const worked = work.filter((each) => !each.killed_by).map((each) => each.component.name);
+  return [
+    killed.length > 0 && `${some(killed)} killed at the deadline`,
+    worked.length > 0 && `${some(worked)} had work open`,
+    hosts.length > 0 && `lease expired on host ${some(hosts.map(({ host }) => host))}`,
+  ].filter((text) => typeof text === "string");
 }
 
 /** @param {Absent} lacking @returns {string} */

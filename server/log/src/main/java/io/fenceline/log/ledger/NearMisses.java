@@ -1,8 +1,5 @@
 package io.fenceline.log.ledger;
 
-import java.util.Comparator;
-import java.util.PrimitiveIterator;
-import java.util.stream.IntStream;
 import com.google.common.base.Splitter;
 import io.fenceline.base.PatientIds;
 import io.fenceline.protocol.pb.GrantRow;
@@ -11,10 +8,13 @@ import io.fenceline.protocol.pb.Tally;
 import io.fenceline.protocol.pb.Target;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.PrimitiveIterator;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Finds the live grants that a target was probably meant to cover: the same under the patient's

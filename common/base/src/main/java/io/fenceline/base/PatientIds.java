@@ -3,8 +3,6 @@ package io.fenceline.base;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * FHIR systems write one patient both as {@code 123} and as {@code Patient/123}. To the log those
@@ -12,16 +10,19 @@ import java.util.regex.Pattern;
  */
 public final class PatientIds {
   private static final String PREFIX = "Patient/";
-  private static final Pattern REFERENCE =
-      Pattern.compile("(?:.*/)?" + PREFIX + "([\\w.-]+)(?:/_history/[\\w.-]+)?");
 
   private PatientIds() {}
 
   /** The id written the other way, if it has one. */
   public static Optional<String> otherSpelling(String patient) {
-    Matcher reference = REFERENCE.matcher(patient);
-    String other = reference.matches() ? reference.group(1) : PREFIX + patient;
-    return patient.isEmpty() || other.getBytes(UTF_8).length > Texts.MAX_BYTES
+    String other = PREFIX.concat(patient);
+    int at = patient.lastIndexOf(PREFIX);
+    if (at == 0 || (at > 0 && patient.charAt(at - 1) == '/')) {
+      // A reference may begin with its server's URL, and end in a version.
+      int version = patient.indexOf("/_history/", at + PREFIX.length());
+      other = patient.substring(at + PREFIX.length(), version < 0 ? patient.length() : version);
+    }
+    return patient.isEmpty() || other.isEmpty() || other.getBytes(UTF_8).length > Texts.MAX_BYTES
         ? Optional.empty()
         : Optional.of(other);
   }

@@ -107,6 +107,8 @@ class PatientAnswerTest {
 
     assertThat(stillLive("/v1/revokes?wait=30s", "{'patient':'8'}"))
         .isEqualTo("[{'index':0,'target':{'patient':'Patient/8'},'grants':1}]");
+    assertThat(stillLive("/v1/revokes", "{'patient':'https://ehr.example/Patient/9/_history/2'}"))
+        .isEqualTo("[{'index':0,'target':{'patient':'9'},'grants':2}]");
     String labsMeds = "'target':{'patient':'9','app':'fhir','scope':'labs meds'},'grants':1}]";
     for (int repeat = 0; repeat < 2; repeat++) {
       assertThat(

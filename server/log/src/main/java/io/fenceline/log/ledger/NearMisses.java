@@ -1,20 +1,18 @@
 package io.fenceline.log.ledger;
 
-import com.google.common.base.Splitter;
 import io.fenceline.base.PatientIds;
 import io.fenceline.protocol.pb.GrantRow;
 import io.fenceline.protocol.pb.StillLive;
 import io.fenceline.protocol.pb.Tally;
 import io.fenceline.protocol.pb.Target;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
-import java.util.PrimitiveIterator;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /**
  * Finds the live grants that a target was probably meant to cover: the same under the patient's
@@ -23,10 +21,11 @@ import java.util.stream.IntStream;
  * caller who may revoke need not be allowed to list.
  *
  * <p>One instance serves one request. It stops looking once it has read or found its share.
+ *
+ * <p>Only a leader runs this, so it first runs just after a failover. That is why it uses no
+ * streams: linking them held up the new leader's first answers.
  */
 final class NearMisses {
-  private static final Splitter WORDS = Splitter.on(' ');
-
   private final Rows rows;
   private final Epochs epochs;
 
@@ -56,55 +55,79 @@ final class NearMisses {
 
   private List<StillLive> find(List<Target> targets, BitSet wanted, Tally tally) {
     BitSet neverGranted = BitSet.valueOf(tally.getNeverGranted().toByteArray());
-    PrimitiveIterator.OfInt likeliestFirst =
-        IntStream.concat(
-                wanted.stream().filter(neverGranted::get),
-                wanted.stream().filter(i -> !neverGranted.get(i)))
-            .iterator();
+    neverGranted.and(wanted);
+    wanted.andNot(neverGranted);
     List<StillLive> found = new ArrayList<>();
-    while (likeliestFirst.hasNext() && loadLeft > 0 && bytesLeft > 0) {
-      int i = likeliestFirst.nextInt();
-      for (StillLive.Builder near : near(targets.get(i), neverGranted.get(i))) {
-        StillLive live = near.setIndex(i).build();
-        bytesLeft -= live.getSerializedSize();
-        if (bytesLeft > 0) {
-          found.add(live);
-        }
-      }
+    lookBeside(targets, neverGranted, true, found);
+    lookBeside(targets, wanted, false, found);
+    if (found.size() > 1) {
+      found.sort(Comparator.comparingInt(StillLive::getIndex));
     }
-    found.sort(Comparator.comparingInt(StillLive::getIndex));
     return found;
   }
 
-  private List<StillLive.Builder> near(Target target, boolean anyScope) {
-    Optional<Target> other =
-        PatientIds.otherSpelling(target.getPatient())
-            .map(id -> target.toBuilder().setPatient(id).build());
-    List<StillLive.Builder> near = new ArrayList<>();
-    if (target.getScope().isEmpty()) {
-      int live = other.map(wider -> liveUnder(wider).size()).orElse(0);
-      if (live > 0) {
-        near.add(StillLive.newBuilder().setTarget(other.orElseThrow()).setGrants(live));
+  private void lookBeside(
+      List<Target> targets, BitSet wanted, boolean anyScope, List<StillLive> found) {
+    for (int i = wanted.nextSetBit(0); i >= 0; i = wanted.nextSetBit(i + 1)) {
+      if (loadLeft <= 0 || bytesLeft <= 0) {
+        return;
       }
-      return near;
-    }
-    Set<String> words = new HashSet<>(WORDS.splitToList(target.getScope()));
-    for (Target spelling : other.map(it -> List.of(target, it)).orElse(List.of(target))) {
-      for (GrantRow grant : liveUnder(spelling.toBuilder().clearScope().build())) {
-        Target live = spelling.toBuilder().setScope(grant.getScope()).build();
-        if (!live.equals(target)
-            && (anyScope || WORDS.splitToStream(grant.getScope()).anyMatch(words::contains))) {
-          near.add(StillLive.newBuilder().setTarget(live).setGrants(1));
+      Target target = targets.get(i);
+      String other = PatientIds.otherSpelling(target.getPatient()).orElse(null);
+      if (!target.getScope().isEmpty()) {
+        lookAtScopes(i, target, target.getPatient(), anyScope, found);
+        if (other != null) {
+          lookAtScopes(i, target, other, anyScope, found);
+        }
+      } else if (other != null) {
+        int live = liveUnder(other, target).size();
+        if (live > 0) {
+          add(i, target.toBuilder().setPatient(other).build(), live, found);
         }
       }
     }
-    return near;
   }
 
-  private List<GrantRow> liveUnder(Target target) {
-    Patient patient = new Patient(target.getPatient());
+  private void lookAtScopes(
+      int index, Target target, String patient, boolean anyScope, List<StillLive> found) {
+    List<GrantRow> grants = liveUnder(patient, target);
+    if (grants.isEmpty()) {
+      return;
+    }
+    Set<String> words = words(target.getScope());
+    for (GrantRow grant : grants) {
+      Target live = target.toBuilder().setPatient(patient).setScope(grant.getScope()).build();
+      if (!live.equals(target)
+          && (anyScope || !Collections.disjoint(words, words(grant.getScope())))) {
+        add(index, live, 1, found);
+      }
+    }
+  }
+
+  private void add(int index, Target target, int grants, List<StillLive> found) {
+    StillLive live =
+        StillLive.newBuilder().setIndex(index).setTarget(target).setGrants(grants).build();
+    bytesLeft -= live.getSerializedSize();
+    if (bytesLeft > 0) {
+      found.add(live);
+    }
+  }
+
+  private static Set<String> words(String scope) {
+    return new HashSet<>(Arrays.asList(scope.split(" ", -1)));
+  }
+
+  /** A patient's live grants to the target's app in any scope, or to all if it names none. */
+  private List<GrantRow> liveUnder(String name, Target target) {
+    Patient patient = new Patient(name);
     patient.read(rows);
     loadLeft -= Math.max(RequestCosts.OF_AN_ITEM, patient.load());
-    return epochs.find(patient, target).stream().map(patient::get).filter(epochs::isLive).toList();
+    List<GrantRow> live = new ArrayList<>();
+    for (int place : epochs.find(patient, target.toBuilder().clearScope().build())) {
+      if (epochs.isLive(patient.get(place))) {
+        live.add(patient.get(place));
+      }
+    }
+    return live;
   }
 }

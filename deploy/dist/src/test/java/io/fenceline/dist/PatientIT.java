@@ -2,8 +2,12 @@ package io.fenceline.dist;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.GuardOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -48,6 +52,25 @@ class PatientIT {
     var limited = shell.ok("grants --patient ann --dir app");
     assertThat(limited.out()).contains("live").doesNotContain("receipt");
     assertThat(limited.err()).contains("left out", "audit");
+  }
+
+  @Test
+  void theComponentsOfAPausedHostAreNamedAsSilent() throws Exception {
+    String agent = Files.readString(shell.file(".fenceline/hosts/local/pid")).strip();
+    var options = GuardOptions.of(shell.file(".fenceline/run/local"), "cache-1", "cache", "ops");
+    try (Guard guard = Guard.open(options)) {
+      guard.awaitLease(Duration.ofSeconds(30));
+      shell.ok("grant --patient cy --app sleep --scope labs");
+      shell.run(List.of("kill", "-STOP", agent)).expect(0);
+      try {
+        long id = shell.ok("revoke --patient cy --json").json().get("id").asLong();
+        assertThat(shell.ok("receipt show " + id).out())
+            .contains("All 1 stopped; 0 confirmed; 1 silent")
+            .containsPattern("cache-1 +fenced: lease expired +silent, with its host");
+      } finally {
+        shell.run(List.of("kill", "-CONT", agent)).expect(0);
+      }
+    }
   }
 
   @Test

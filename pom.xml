@@ -61,6 +61,7 @@
     <!-- Seconds after which a hung test JVM fails the build. -->
     <surefire.timeout>600</surefire.timeout>
     <failsafe.timeout>600</failsafe.timeout>
+    <test.declarations>code:org.junit.,code:io.fenceline.harness.,code:io.fenceline.testkit.</test.declarations>
     <!-- SOFAJRaft's generated code needs the 3.x runtime. -->
     <protobuf.version>3.25.9</protobuf.version>
     <vertx.version>5.2.3</vertx.version>
@@ -68,6 +69,7 @@
     <jffi.version>1.4.7</jffi.version>
     <kafka.version>4.4.0</kafka.version>
     <keycloak.version>26.7.3</keycloak.version>
+    <logback.version>1.6.8</logback.version>
     <postgresql.version>42.7.15</postgresql.version>
     <!-- The oldest that the starter supports, which it is compiled against. -->
     <spring-boot3.version>3.5.16</spring-boot3.version>
@@ -131,7 +133,7 @@
       <dependency>
         <groupId>ch.qos.logback</groupId>
         <artifactId>logback-classic</artifactId>
-        <version>1.6.8</version>
+        <version>${logback.version}</version>
       </dependency>
       <dependency>
         <groupId>info.picocli</groupId>
@@ -234,6 +236,7 @@
           <reuseForks>false</reuseForks>
           <systemPropertyVariables>
             <fenceline.home>${fenceline.home}</fenceline.home>
+            <fenceline.gate.declare>${test.declarations}</fenceline.gate.declare>
           </systemPropertyVariables>
         </configuration>
       </plugin>
@@ -247,6 +250,7 @@
           <reuseForks>false</reuseForks>
           <systemPropertyVariables>
             <fenceline.home>${fenceline.home}</fenceline.home>
+            <fenceline.gate.declare>${test.declarations}</fenceline.gate.declare>
           </systemPropertyVariables>
           <environmentVariables>
             <FENCELINE_NO_BUILD>1</FENCELINE_NO_BUILD>

@@ -10,6 +10,8 @@ TESTS = "/src/test/java/"
 NOT_SOURCE = {"target", "build", "node_modules", ".git"}
 # bin/test runs the models beside the build.
 MODELS = "verification/models/check"
+# A guard's gate stays in the test's JVM, where these go on writing. pom.xml has the same list.
+DECLARED = "code:org.junit.,code:io.fenceline.harness.,code:io.fenceline.testkit."
 TIME_LIMIT = ["timeout", "--foreground", "-k", "10", "600"]
 
 
@@ -67,6 +69,7 @@ class Job:
         test_class = self.path.partition(TESTS)[2].removesuffix(".java").replace("/", ".")
         return [
             *TIME_LIMIT, *java, "-ea", f"-Dfenceline.home={Path.cwd()}", "-cp", class_path,
+            f"-Dfenceline.gate.declare={DECLARED}",
             "org.junit.platform.console.ConsoleLauncher", "execute", "--select-class", test_class,
             *(["--exclude-tag", "embedded-servers"] if self.on_java_17 else []),
             "--reports-dir", str(reports), "--fail-if-no-tests",

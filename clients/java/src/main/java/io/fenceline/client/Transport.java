@@ -76,6 +76,8 @@ final class Transport implements AutoCloseable {
   private Context newLoop() {
     CompletableFuture<Context> loop = new CompletableFuture<>();
     var unused = vertx.deployVerticle(context -> Future.succeededFuture(loop.complete(context)));
+    // By this name a guard in the same JVM knows the client's writes as Fenceline's own.
+    loop.join().runOnContext(first -> Thread.currentThread().setName("fenceline-client"));
     return loop.join();
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.fenceline.guard.Gate;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +28,8 @@ record Shell(Path directory, Path launcher) {
   }
 
   static Shell in(Path directory) {
+    // A test that opens a guard goes on playing the operator.
+    Gate.declare("code:io.fenceline.dist.", "file:" + directory);
     return new Shell(directory, HOME.resolve("bin/fenceline"));
   }
 

@@ -30,7 +30,7 @@ public final class LiveHost implements AutoCloseable {
   public final FakeLog log;
   public final Path directory;
 
-  private final EventLoopGroup threads = Framing.threads("fake-log", 1);
+  private final EventLoopGroup threads = Framing.threads("fenceline-fake-log", 1);
   private final Deque<Runnable> closers = new ArrayDeque<>();
   private final AgentOptions options;
   private volatile boolean cutOff;

@@ -15,7 +15,8 @@ public final class Gate {
   private Gate() {}
 
   /**
-   * Declares destinations as carrying no patient data, so that writes to them need no permit.
+   * Declares destinations as carrying no patient data, so that writes to them need no permit. The
+   * system property {@code fenceline.gate.declare} may list more, with commas between them.
    *
    * @param destinations each one of {@code file:PATH} for a file, a directory or a Unix socket,
    *     where {@code *} stands for any part of one name; {@code address:HOST:PORT}; {@code

@@ -6,6 +6,7 @@ import io.fenceline.base.Ticket;
 import io.fenceline.guard.internal.core.Counts;
 import io.fenceline.guard.internal.core.KernelTimer;
 import io.fenceline.guard.internal.core.OpenEffect;
+import io.fenceline.guard.internal.gate.WriteGate;
 import io.fenceline.guard.internal.intercept.Interception;
 import io.fenceline.guard.internal.shm.Table;
 import java.io.IOException;
@@ -47,9 +48,16 @@ final class HostGuard implements Guard {
       KernelTimer.checkUsable();
     }
     if (enforcement != Enforcement.RECEIVER && options.intercepts()) {
+      Gate.declare(declaredByProperty());
       intercept();
+      WriteGate.turnOn(options.observes());
     }
     guardThread = GuardThread.start(options, waiters, this::signalWaiters);
+  }
+
+  private static String[] declaredByProperty() {
+    String list = System.getProperty("fenceline.gate.declare", "");
+    return list.isBlank() ? new String[0] : list.split(",", -1);
   }
 
   private static void intercept() {

@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -86,7 +87,10 @@ public final class ExportServer implements AutoCloseable {
       Guard guard, InetSocketAddress address, @Nullable SslContext tls, Handler handler)
       throws IOException {
     SocketSink.prepare(guard);
-    var loops = new io.netty.channel.epoll.EpollEventLoopGroup(EVENT_LOOPS);
+    // By this name the gate leaves their connections to GuardedSocket.
+    var loops =
+        new io.netty.channel.epoll.EpollEventLoopGroup(
+            EVENT_LOOPS, new DefaultThreadFactory("fenceline-export"));
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loops)

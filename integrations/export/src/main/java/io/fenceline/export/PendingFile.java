@@ -1,5 +1,6 @@
 package io.fenceline.export;
 
+import io.fenceline.guard.Gate;
 import io.fenceline.guard.internal.linux.UnnamedFile;
 import java.io.Closeable;
 import java.io.IOException;
@@ -16,6 +17,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class PendingFile implements AutoCloseable {
   private static final int COPY_BYTES = 256 * 1024;
+
+  static {
+    // Nobody can read these files until a permit of the export's own has named them.
+    Gate.declare("code:" + PendingFile.class.getName(), "code:" + PartFile.class.getName());
+  }
 
   private final Path target;
   private final @Nullable UnnamedFile unnamed;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.data.Ticketed;
+import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.testkit.SlowReader;
 import io.fenceline.testkit.TestCluster;
@@ -48,6 +49,7 @@ class BulkExportIT {
   void aStalledExportGoesOnWithoutThoseWhoRevokeAndSaysSo() throws Exception {
     try (var server =
             serve(Rows.grant(cluster, "stalled", 10_000, ROW_BYTES), "application/x-ndjson");
+        var reader = Gate.exempt();
         var socket = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
       socket.getOutputStream().write("GET / HTTP/1.0\r\n\r\n".getBytes(UTF_8));
       int next = SlowReader.awaitFull(socket) / ROW_BYTES + 1;
@@ -67,6 +69,7 @@ class BulkExportIT {
     try (var fhir = serve(rows, "application/fhir+ndjson");
         var csv = serve(rows, "text/csv");
         var none = serve(rows.subList(1, 2), "text/csv");
+        var reader = Gate.exempt();
         var socket = new Socket(InetAddress.getLoopbackAddress(), csv.port())) {
       assertThat(get(fhir).body().lines().toList().get(2))
           .contains("OperationOutcome", "left out: 1");
@@ -109,6 +112,8 @@ class BulkExportIT {
     if (headers.length > 0) {
       request.headers(headers);
     }
-    return HttpClient.newHttpClient().send(request.build(), HttpResponse.BodyHandlers.ofString());
+    try (var reader = Gate.exempt()) {
+      return HttpClient.newHttpClient().send(request.build(), HttpResponse.BodyHandlers.ofString());
+    }
   }
 }

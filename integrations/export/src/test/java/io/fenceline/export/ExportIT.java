@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.Grant;
 import io.fenceline.data.Ticketed;
+import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
 import io.fenceline.harness.Child;
@@ -183,6 +184,8 @@ class ExportIT {
 
   private static HttpResponse<byte[]> get(int port, String path) throws Exception {
     var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path)).build();
-    return HttpClient.newHttpClient().send(request, HttpResponse.BodyHandlers.ofByteArray());
+    try (var reader = Gate.exempt()) {
+      return HttpClient.newHttpClient().send(request, HttpResponse.BodyHandlers.ofByteArray());
+    }
   }
 }

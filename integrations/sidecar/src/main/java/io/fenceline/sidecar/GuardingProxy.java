@@ -5,6 +5,7 @@ import io.fenceline.data.Tickets;
 import io.fenceline.export.ExportServer;
 import io.fenceline.export.HttpExport;
 import io.fenceline.export.Request;
+import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
@@ -77,6 +78,8 @@ final class GuardingProxy implements ExportServer.Handler, AutoCloseable {
     this.guard = guard;
     this.searches = searches;
     origin = "http://127.0.0.1:" + servicePort;
+    // Only the readers' own requests go there.
+    Gate.declare("address:127.0.0.1:" + servicePort);
   }
 
   @Override

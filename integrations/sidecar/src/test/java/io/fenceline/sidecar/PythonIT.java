@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.export.ExportServer;
+import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.FaultProxy;
@@ -127,6 +128,7 @@ class PythonIT {
     Ticket ann = cluster.grant("ann", "http");
     Ticket bob = cluster.grant("bob", "http");
     try (Child service = python(List.of(), "service.py", servicePort);
+        var reader = Gate.exempt();
         var client = HttpClient.newHttpClient()) {
       service.awaitOutput("listening");
       var text = HttpResponse.BodyHandlers.ofString();

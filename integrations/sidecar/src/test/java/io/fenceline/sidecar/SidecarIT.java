@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.Targets;
 import io.fenceline.export.ExportServer;
+import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.FreePorts;
@@ -55,6 +56,9 @@ class SidecarIT {
     servicePort = FreePorts.one();
     proxyPort = FreePorts.one();
     apiPort = FreePorts.one();
+    // One test opens a guard in this JVM, which also plays the readers.
+    Gate.declare(
+        "file:" + directory, "address:127.0.0.1:" + proxyPort, "address:127.0.0.1:" + apiPort);
     String script = System.getProperty("fenceline.home") + "/examples/node/service.mjs";
     service =
         Child.start(
@@ -226,6 +230,7 @@ class SidecarIT {
     var files = new FileExports(guard, null, Handles.IDLE_TIMEOUT);
     try (var api = new LocalApi(guard, Set.of(Caller.ownUser() + 1), false, files);
         var server = ExportServer.onLoopback(guard, 0, api)) {
+      Gate.declare("address:127.0.0.1:" + server.port());
       assertAnswer(server.port(), "GET", "/v1/ready", "", 401, "own user");
     }
   }

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fenceline.api.ServerConfig;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Profile;
+import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
 import io.fenceline.harness.Child;
@@ -50,6 +51,8 @@ final class Site {
     this.jvmOptions = jvmOptions;
     this.directory = directory;
     this.tmpfs = tmpfs;
+    // A test that opens a guard goes on playing the operator and the callers.
+    Gate.declare("code:io.fenceline.acceptance.", "file:" + directory);
   }
 
   private static int randomOctet() {

@@ -2,6 +2,7 @@ package io.fenceline.bench;
 
 import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.Profile;
+import io.fenceline.guard.Gate;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -35,6 +36,7 @@ final class BareCaller implements AutoCloseable {
   BareCaller(Profile profile) throws IOException, GeneralSecurityException {
     this.profile = profile;
     leader = profile.nodes().getFirst();
+    profile.nodes().forEach(node -> Gate.declare("address:" + node));
     http = HttpClient.newBuilder().sslContext(trusting(profile)).build();
   }
 

@@ -1,5 +1,6 @@
 package io.fenceline.bench;
 
+import io.fenceline.guard.Gate;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -33,6 +34,8 @@ public final class BenchCommand {
   private BenchCommand() {}
 
   public static void main(String[] args) {
+    // The guards that are measured share this JVM with the code that measures them.
+    Gate.declare("code:io.fenceline.bench.", "code:io.fenceline.harness.");
     System.exit(new CommandLine(new BenchCommand()).execute(args));
   }
 }

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link TcpProxy} whose faults are switched by hand, from any thread, for both directions. */
 public final class FaultProxy implements AutoCloseable {
-  private static final EventLoopGroup THREADS = TcpProxy.threads("fault-proxy", 4);
+  /** By this name a guard in the same JVM knows that their writes are not the component's. */
+  private static final EventLoopGroup THREADS = TcpProxy.threads("fenceline-fault-proxy", 4);
 
   /** A message is read whole, so that a pattern in it is not missed. */
   private static final int READ_BYTES = 65_536;

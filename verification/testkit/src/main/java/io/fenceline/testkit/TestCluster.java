@@ -12,7 +12,6 @@ import io.fenceline.client.Grant;
 import io.fenceline.client.Profile;
 import io.fenceline.client.Targets;
 import io.fenceline.harness.FaultProxy;
-import io.fenceline.harness.FreePorts;
 import io.fenceline.protocol.Credential;
 import io.fenceline.receipt.Receipt;
 import java.io.IOException;
@@ -56,7 +55,9 @@ public final class TestCluster implements AutoCloseable {
     String java = splittable ? null : ForkedCluster.JAVA;
     forked = java == null ? null : new ForkedCluster(java, directory, nodes);
     log =
-        java == null ? new EmbeddedLog(directory.resolve("cluster"), nodes, FreePorts::one) : null;
+        java == null
+            ? new EmbeddedLog(Fixtures.forLog(directory.resolve("cluster")), nodes, Fixtures::port)
+            : null;
     client = FencelineClient.open(profile());
     if (java == null) {
       startServers();

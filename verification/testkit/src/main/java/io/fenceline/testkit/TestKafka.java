@@ -97,7 +97,7 @@ public final class TestKafka implements AutoCloseable {
   }
 
   private static final class Broker {
-    final int port = FreePorts.one();
+    final int port = Fixtures.port();
     final Path config;
     final Duration clockError;
 

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.Directories;
 import io.fenceline.harness.FaultProxy;
-import io.fenceline.harness.FreePorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -65,7 +64,7 @@ public final class TestPostgres implements AutoCloseable {
     this.programs = programs;
     directory = Files.createTempDirectory("fenceline-postgres");
     Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxrwxrwx"));
-    port = FreePorts.one();
+    port = Fixtures.port();
     List<String> arguments = new ArrayList<>(List.of("-D", "data", "-U", "postgres"));
     arguments.addAll(List.of(options));
     try (Child making = run(programs.resolve(maker), arguments)) {

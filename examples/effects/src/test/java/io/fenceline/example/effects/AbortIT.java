@@ -6,7 +6,6 @@ import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Permit;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
@@ -63,7 +62,7 @@ class AbortIT extends OnCluster {
    */
   @Test
   void abortThatNeedsTheLockOfAFileReadDoesNotDeadlock(@TempDir Path directory) throws Exception {
-    Path jar = Files.write(directory.resolve("jar"), new byte[1]);
+    Path jar = fixture(directory.resolve("jar"), new byte[1]);
     ReentrantLock loader = new ReentrantLock();
     Semaphore inside = new Semaphore(0);
     AtomicBoolean loaded = new AtomicBoolean();

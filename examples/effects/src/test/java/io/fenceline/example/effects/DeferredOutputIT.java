@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import io.fenceline.guard.Gate;
 import io.fenceline.harness.Wait;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -103,6 +104,7 @@ class DeferredOutputIT extends OnCluster {
           received.addAndGet(exchange.getRequestBody().readAllBytes().length);
           exchange.sendResponseHeaders(204, -1);
         });
+    Gate.declare("listener:" + server.getAddress().getPort());
     server.start();
     try {
       HttpURLConnection valid = post(server);
@@ -140,6 +142,7 @@ class DeferredOutputIT extends OnCluster {
   void onlyAChildThatTheEffectStartedTakesItsInput() throws Exception {
     Path path = directory.resolve("copy");
     ProcessBuilder copy = new ProcessBuilder("cat").redirectOutput(path.toFile());
+    Gate.declare("program:cat");
     Process earlier = copy.start();
     assertThatThrownBy(() -> guard.run(ticket, permit -> earlier.getOutputStream().write(RECORD)))
         .isInstanceOf(UnsupportedOperationException.class);

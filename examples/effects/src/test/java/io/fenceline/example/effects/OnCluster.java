@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.UnitOfWork;
 import io.fenceline.harness.Threads;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestHost;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
@@ -79,6 +83,20 @@ abstract class OnCluster {
     Threads.start(job);
     begun.await();
     return job;
+  }
+
+  /** Makes a unit of work with those tickets current, as a request that has read their rows. */
+  static Permit.Scope enterUnit(List<Ticket> tickets) {
+    UnitOfWork unit = new UnitOfWork(guard);
+    unit.add(tickets);
+    return unit.makeCurrent();
+  }
+
+  /** Writes a file of the test's own. */
+  static Path fixture(Path file, byte[] content) throws IOException {
+    try (Permit.Scope own = Permit.outside()) {
+      return Files.write(file, content);
+    }
   }
 
   static void assertRevoked(Future<?> job) {

@@ -134,7 +134,7 @@ class SinksIT extends OnCluster {
     Process child =
         guard.call(List.of(ticket), EffectOptions.DEFAULT, permit -> GuardedProcess.start(builder));
     try (var in = child.outputWriter()) {
-      in.write("input\n");
+      guard.run(ticket, permit -> in.write("input\n"));
     }
     assertThat(child.getInputStream()).hasContent("input\nx 'y' $z\nc\n");
     assertThat(child.waitFor()).isEqualTo(3);

@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpServer;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.EffectOptions;
+import io.fenceline.guard.Gate;
+import io.fenceline.guard.Permit;
 import io.fenceline.harness.Wait;
 import java.io.BufferedOutputStream;
 import java.io.InputStream;
@@ -94,13 +96,16 @@ class TransfersIT extends OnCluster {
           exchange.getResponseBody().write(body);
           exchange.close();
         });
+    Gate.declare("listener:" + server.getAddress().getPort());
     server.start();
     try {
       HttpRequest request = upload(server.getAddress());
       String first = send(ticket, request).body();
       assertThat(first).startsWith(20 * Peer.BYTES + " from");
       revoke();
-      assertThat(http.send(request, BodyHandlers.ofString()).body()).isEqualTo(first);
+      try (Permit.Scope noData = Gate.exempt()) {
+        assertThat(http.send(request, BodyHandlers.ofString()).body()).isEqualTo(first);
+      }
       assertThat(send(othersTicket, request).body()).isEqualTo(first);
     } finally {
       server.stop(0);
@@ -116,7 +121,7 @@ class TransfersIT extends OnCluster {
 
   @Test
   void fileThatIsTransferredToASocketIsHeldLikeAWrite() throws Exception {
-    Path path = Files.write(directory.resolve("export"), new byte[Peer.BYTES]);
+    Path path = fixture(directory.resolve("export"), new byte[Peer.BYTES]);
     try (Peer peer = new Peer();
         SocketChannel socket = SocketChannel.open(peer.address());
         FileChannel file = FileChannel.open(path)) {
@@ -175,6 +180,7 @@ class TransfersIT extends OnCluster {
         var socket = AsynchronousSocketChannel.open();
         var file = AsynchronousFileChannel.open(path, CREATE, WRITE)) {
       socket.connect(peer.address()).get();
+      Gate.declare("file:" + path, "address:127.0.0.1:" + peer.address().getPort());
       assertThatThrownBy(() -> guard.<Exception>run(ticket, permit -> socket.write(secret).get()))
           .isInstanceOf(UnsupportedOperationException.class)
           .hasMessageContaining("Use a SocketChannel");

@@ -31,11 +31,15 @@ public final class GuardedProcess {
   /** Dash drops variables whose names are not identifiers, such as {@code log.level}. */
   private static final String SHELL = new File("/bin/bash").canExecute() ? "/bin/bash" : "/bin/sh";
 
-  /** Its arguments are the pipe and the command. The second fork hides it from the command. */
+  /**
+   * Its arguments are the pipe, the mark and the command. The second fork hides it from the
+   * command. Dash calls the limit {@code -w}.
+   */
   private static final String SCRIPT =
       """
       exec 9<"$1" || exit 126
-      shift
+      fenceline_mark=$2
+      shift 2
       ( (
         trap '' HUP INT TERM
         printf %s >/proc/self/comm
@@ -48,8 +52,13 @@ public final class GuardedProcess {
           [ "$4" = $$ ] || [ "/proc/$pid/fd/9" -ef "/proc/$me/fd/9" ] || continue
           [ "$pid" != "$me" ] && kill -KILL "$pid"
         done
+        for limits in $(grep -ls "^Max file locks  *$fenceline_mark " /proc/[0-9]*/limits); do
+          pid=${limits#/proc/}
+          kill -KILL "${pid%%/*}"
+        done
         kill -KILL 0
       ) </dev/null >/dev/null 2>&1 & )
+      { ulimit -S -x "$fenceline_mark" || ulimit -S -w "$fenceline_mark"; } 2>/dev/null
       exec "$@"
       """
           .formatted(WATCHDOG);
@@ -57,7 +66,14 @@ public final class GuardedProcess {
   /** Every descendant inherits the pipe under this number, even one that leaves the session. */
   private static final int INHERITED = 9;
 
+  /**
+   * A descendant may also close the pipe and clear its environment. It keeps its limit on file
+   * locks, which Linux does not enforce, so that is set to this plus the pipe's inode as a mark.
+   */
+  private static final long FIRST_MARK = 1L << 40;
+
   private final Permit permit;
+  private final long mark;
   private final int[] pipe;
   private final CountDownLatch changed = new CountDownLatch(1);
 
@@ -68,6 +84,8 @@ public final class GuardedProcess {
             EffectOptions.sending(EffectOptions.DEFAULT.budget()).withAbort(changed::countDown));
     try {
       pipe = newPipe();
+      mark =
+          FIRST_MARK + (Long) Files.getAttribute(Path.of("/proc/self/fd/" + pipe[0]), "unix:ino");
     } catch (IOException e) {
       permit.close();
       throw e;
@@ -139,7 +157,8 @@ public final class GuardedProcess {
   /** The command that runs the given one in a watched session. */
   public List<String> wrap(List<String> command) {
     String lifeline = "/proc/" + ProcessHandle.current().pid() + "/fd/" + pipe[0];
-    List<String> all = new ArrayList<>(List.of("setsid", SHELL, "-c", SCRIPT, WATCHDOG, lifeline));
+    List<String> all =
+        new ArrayList<>(List.of("setsid", SHELL, "-c", SCRIPT, WATCHDOG, lifeline, "" + mark));
     // Java looks a program up on its own path, and the shell would use the child's.
     String found = command.get(0).contains("/") ? null : onPath(command.get(0));
     all.add(found == null ? command.get(0) : found);
@@ -214,7 +233,9 @@ public final class GuardedProcess {
     List<Long> members = new ArrayList<>();
     for (String name : names) {
       if (Character.isDigit(name.charAt(0))
-          && (SystemCalls.sessionOf(Long.parseLong(name)) == session || hasPipe(name, own))
+          && (SystemCalls.sessionOf(Long.parseLong(name)) == session
+              || SystemCalls.fileLockLimit(Long.parseLong(name)) == mark
+              || hasPipe(name, own))
           && isWorking(name)) {
         members.add(Long.parseLong(name));
       }

@@ -3,8 +3,6 @@ package io.fenceline.guard.sink;
 import io.fenceline.guard.internal.linux.SystemCalls;
 import java.io.File;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -28,8 +26,6 @@ public final class TcpSocket implements AutoCloseable {
   private static final int TCPI_BYTES_ACKED = 120;
   private static final int TCPI_SND_WND = 228;
   private static final int TCP_CLOSE = 7;
-  private static final int AF_INET = 2;
-  private static final int AF_INET6 = 10;
   private static final int RESET_ATTEMPTS = 100;
   private static final byte[] LINGER_ZERO =
       ByteBuffer.allocate(8).order(ByteOrder.nativeOrder()).putInt(1).array();
@@ -106,20 +102,9 @@ public final class TcpSocket implements AutoCloseable {
 
   private static boolean connects(int descriptor, SocketAddress local, SocketAddress remote)
       throws IOException {
-    return remote.equals(parse(SystemCalls.address(descriptor, true)))
-        && local.equals(parse(SystemCalls.address(descriptor, false)))
+    return remote.equals(SystemCalls.address(descriptor, true))
+        && local.equals(SystemCalls.address(descriptor, false))
         && isTcp(descriptor);
-  }
-
-  private static @Nullable SocketAddress parse(@Nullable ByteBuffer sockaddr) throws IOException {
-    int family = sockaddr == null ? 0 : sockaddr.getShort(0);
-    if (sockaddr == null || (family != AF_INET && family != AF_INET6)) {
-      return null;
-    }
-    byte[] host = new byte[family == AF_INET ? 4 : 16];
-    sockaddr.get(family == AF_INET ? 4 : 8, host);
-    int port = Short.toUnsignedInt(sockaddr.order(ByteOrder.BIG_ENDIAN).getShort(2));
-    return new InetSocketAddress(InetAddress.getByAddress(host), port);
   }
 
   /** The number of its own descriptor, or -1 once it is closed. */

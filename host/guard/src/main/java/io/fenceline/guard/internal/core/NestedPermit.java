@@ -29,6 +29,11 @@ public abstract class NestedPermit implements Permit {
     return current != null ? current : BegunPermits.newest();
   }
 
+  /** The newest permit that this thread has begun for itself, even if another is current. */
+  public static @Nullable Permit begun() {
+    return BegunPermits.newest();
+  }
+
   public static Scope addWatcher(Consumer<Permit> watcher) {
     List<Consumer<Permit>> watchers = WATCHERS.get();
     watchers.add(watcher);

@@ -1,6 +1,5 @@
 package io.fenceline.guard.internal.gate;
 
-import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -18,7 +17,7 @@ public final class Declarations {
   private static final int MAX_PORT = 65_535;
 
   private interface Declaration {
-    boolean covers(Destination destination, String writer);
+    boolean covers(Object key, String writer);
   }
 
   private static final Map<String, Declaration> BY_TEXT = new LinkedHashMap<>();
@@ -38,8 +37,8 @@ public final class Declarations {
     return all.size();
   }
 
-  static boolean cover(Destination destination, String writer) {
-    return all.stream().anyMatch(declaration -> declaration.covers(destination, writer));
+  static boolean cover(Object key, String writer) {
+    return all.stream().anyMatch(declaration -> declaration.covers(key, writer));
   }
 
   private static Declaration parse(String text) {
@@ -48,37 +47,24 @@ public final class Declarations {
     return switch (value.isEmpty() ? "" : parts[0]) {
       case "file" -> file(value);
       case "address" -> address(value, text);
-      case "listener" -> exactly(new Destination.Listener(port(value, text)));
-      case "program" -> exactly(new Destination.Program(value));
-      case "code" -> (destination, writer) -> writer.startsWith(value);
+      case "listener" -> exactly(port(value, text));
+      case "program" -> exactly(value);
+      case "code" -> (key, writer) -> writer.startsWith(value);
       default -> throw malformed(text);
     };
   }
 
-  private static Declaration exactly(Destination declared) {
-    return (destination, writer) -> destination.equals(declared);
+  private static Declaration exactly(Object declared) {
+    return (key, writer) -> key.equals(declared);
   }
 
   private static Declaration file(String name) {
     String pattern =
-        Arrays.stream(real(Path.of(name)).toString().split("\\*", -1))
+        Arrays.stream(Destination.File.at(Path.of(name)).path().toString().split("\\*", -1))
             .map(Pattern::quote)
             .collect(Collectors.joining("[^/]*"));
     Pattern tree = Pattern.compile(pattern + "((/|(?<=/)).*)?", Pattern.DOTALL);
-    return (destination, writer) ->
-        destination instanceof Destination.File file
-            && tree.matcher(file.path().toString()).matches();
-  }
-
-  /** The path as the kernel gives it, with the links resolved in as much of it as exists. */
-  static Path real(Path path) {
-    Path whole = path.toAbsolutePath();
-    try {
-      return whole.toRealPath();
-    } catch (IOException missing) {
-      Path parent = whole.getParent();
-      return parent == null ? whole : real(parent).resolve(whole.getFileName()).normalize();
-    }
+    return (key, writer) -> key instanceof Path path && tree.matcher(path.toString()).matches();
   }
 
   private static Declaration address(String value, String text) {
@@ -88,10 +74,8 @@ public final class Declarations {
     }
     String host = value.substring(0, colon);
     int port = port(value.substring(colon + 1), text);
-    return (destination, writer) ->
-        destination instanceof Destination.Address address
-            && address.peer().getPort() == port
-            && isHost(host, address.peer());
+    return (key, writer) ->
+        key instanceof InetSocketAddress peer && peer.getPort() == port && isHost(host, peer);
   }
 
   private static boolean isHost(String host, InetSocketAddress peer) {

@@ -38,7 +38,7 @@ public final class Refusals {
     String declaration = destination.declaration();
     if (isNew(declaration)) {
       try (Permit.Scope own = Permit.outside()) {
-        log.accept(new Gate.Report(declaration, refused, new Throwable("the write was made here")));
+        log.accept(new Gate.Report(declaration, refused, Callers.trace()));
       }
     }
   }

@@ -5,6 +5,7 @@ import io.fenceline.guard.Permit;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Lets an effect write to a child process only if a revoke of its tickets would end that child. */
 public final class ChildInputs {
@@ -17,12 +18,12 @@ public final class ChildInputs {
     GUARDED.put(child.getOutputStream(), tickets);
   }
 
-  static void check(Object stream, Permit effect) throws IOException {
+  static void check(Object stream, Supplier<List<Ticket>> tickets) throws IOException {
     if (!stream.getClass().getName().equals(PIPE)) {
       return;
     }
     List<Ticket> held = GUARDED.get(stream);
-    if (held == null || !held.containsAll(effect.tickets())) {
+    if (held == null || !held.containsAll(tickets.get())) {
       try (Permit.Scope outside = Permit.outside()) {
         // A buffer above it may keep the refused bytes, and would send them with its next flush.
         ((OutputStream) stream).close();

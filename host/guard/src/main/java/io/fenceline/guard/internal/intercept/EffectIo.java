@@ -5,28 +5,17 @@ import static java.util.Objects.requireNonNull;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.internal.core.OpenEffect;
-import io.fenceline.guard.sink.GuardedProcess;
 import io.fenceline.guard.sink.SocketSink;
-import java.io.Flushable;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
-import java.util.WeakHashMap;
-import java.util.zip.DeflaterOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** What one effect has done without a sink. Only its own thread uses it. */
 final class EffectIo {
-  /** A flush fills the buffers beneath it, so this many layers are followed. */
-  private static final int MAX_FLUSH_ROUNDS = 16;
-
   final OpenEffect effect;
 
-  /** Those that may hold its bytes. One that is garbage can never land them. */
-  final Set<Flushable> buffers = Collections.newSetFromMap(new WeakHashMap<>(4));
+  final Buffers buffers = new Buffers();
 
   /** Sockets whose bytes have no permit but the effect's own. */
   final Set<SocketSink> borrowers = new HashSet<>(0);
@@ -35,7 +24,6 @@ final class EffectIo {
   Permit.@Nullable Scope socketCall;
   Permit.@Nullable Scope statement;
   Permit.@Nullable Scope request;
-  @Nullable GuardedProcess process;
 
   private boolean refused;
   private boolean ending;
@@ -103,33 +91,9 @@ final class EffectIo {
   private void flushAll() throws IOException {
     ending = true;
     try {
-      for (int round = 0; round < MAX_FLUSH_ROUNDS && !buffers.isEmpty(); round++) {
-        flushEach(new ArrayList<>(buffers));
-      }
+      buffers.flushAll();
     } finally {
       ending = false;
-    }
-  }
-
-  private void flushEach(List<Flushable> some) throws IOException {
-    IOException first = null;
-    for (Flushable buffer : some) {
-      try {
-        if (!buffers.remove(buffer)) {
-          continue;
-        }
-        if (buffer instanceof DeflaterOutputStream compressor) {
-          Compressors.flush(compressor);
-        } else {
-          buffer.flush();
-        }
-      } catch (IOException e) {
-        // Whoever closed it has flushed it.
-        first = first != null || FileHooks.isClosed(e) ? first : e;
-      }
-    }
-    if (first != null) {
-      throw first;
     }
   }
 }

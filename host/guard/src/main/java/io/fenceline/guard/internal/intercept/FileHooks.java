@@ -26,8 +26,8 @@ final class FileHooks {
   static void buffering(@Nullable Object buffer) throws IOException {
     EffectIo io = EffectIo.current();
     if (io != null && buffer instanceof Flushable flushable) {
-      ChildInputs.check(buffer, io.effect);
-      stopIfIgnoring(io.effect, io.effect.graceNanos());
+      ChildInputs.check(buffer, io.effect::tickets);
+      stopIfIgnoring(io.effect, buffer, io.effect.graceNanos());
       io.buffers.add(flushable);
     }
   }
@@ -47,7 +47,7 @@ final class FileHooks {
         && stream instanceof ObjectOutputStream objects
         && ObjectStreams.needsDrain(objects)) {
       ObjectStreams.drain(objects);
-      stopIfIgnoring(io.effect, io.effect.graceNanos());
+      stopIfIgnoring(io.effect, stream, io.effect.graceNanos());
     }
     return null;
   }
@@ -70,25 +70,24 @@ final class FileHooks {
     }
   }
 
-  /** Logs go through streams, so these are stopped only late. */
   static void writingStream(@Nullable Object stream) throws IOException {
     OpenEffect effect = OpenEffect.inProgress();
     if (effect != null) {
-      stopIfIgnoring(effect, effect.graceNanos());
+      stopIfIgnoring(effect, stream, effect.graceNanos());
     }
   }
 
   static void writingChannel(@Nullable Object channel) throws IOException {
     OpenEffect effect = OpenEffect.inProgress();
     if (effect != null) {
-      stopIfIgnoring(effect, CHANNEL_GRACE_NANOS);
+      stopIfIgnoring(effect, channel, CHANNEL_GRACE_NANOS);
     }
   }
 
   /** The kernel would copy the file to a socket by itself, with no write for a hook to see. */
   static @Nullable Object transferring(@Nullable Object channel, @Nullable Object target)
       throws IOException {
-    writingChannel(channel);
+    writingChannel(target);
     return target instanceof SocketChannel socket && EffectIo.current() != null
         ? new PlainChannel(socket)
         : target;
@@ -124,9 +123,11 @@ final class FileHooks {
         || "Stream closed".equalsIgnoreCase(failure.getMessage());
   }
 
-  private static void stopIfIgnoring(OpenEffect effect, long graceNanos) throws IOException {
+  /** A log still takes an aborted effect's lines, which may be all that shows what it did. */
+  private static void stopIfIgnoring(OpenEffect effect, @Nullable Object stream, long graceNanos)
+      throws IOException {
     EffectIo io = EffectIo.ignoresAbort(effect, graceNanos) ? EffectIo.current() : null;
-    if (io != null && !io.isEnding() && !isBeneathBuffer()) {
+    if (io != null && !io.isEnding() && !isBeneathBuffer() && !Outputs.isFree(stream)) {
       throw io.refusal();
     }
   }

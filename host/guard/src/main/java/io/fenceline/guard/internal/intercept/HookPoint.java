@@ -2,17 +2,19 @@ package io.fenceline.guard.internal.intercept;
 
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Methods that call a hook. The names are the same in JDK 17 to 25, and installing fails if one is
  * missing.
  *
- * @param owners class names as in class files; none for the classes of tasks, met as they come
+ * @param owners class names as in class files, or their ends from a slash on; none for the classes
+ *     of tasks, met as they come
  * @param methods all overloads are meant
  * @param enter gets the receiver, or null if there is none yet, and the operand
  * @param exit runs however the method ends, unless {@code enter} threw. It gets the object
- *     returned, or null, and must not throw.
+ *     returned, or null.
  */
 record HookPoint(
     List<String> owners,
@@ -30,6 +32,8 @@ record HookPoint(
     DESCRIPTOR,
     /** The first argument that is a task, a channel or a request. The hook's result replaces it. */
     ARGUMENT,
+    /** An array of the arguments, in which primitives other than {@code int} are null. */
+    ALL_ARGUMENTS,
     /**
      * Nothing. If the hook gives a result, it has done the method's work, which then returns it.
      */
@@ -91,7 +95,23 @@ record HookPoint(
   private static final String STREAM = "java/util/stream/";
   private static final String CONCURRENT = "java/util/concurrent/";
 
-  static final List<HookPoint> ALL =
+  static final List<String> PRIMITIVE_WRITES =
+      List.of(
+          "write",
+          "writeBoolean",
+          "writeByte",
+          "writeShort",
+          "writeChar",
+          "writeInt",
+          "writeLong",
+          "writeFloat",
+          "writeDouble",
+          "writeBytes",
+          "writeChars",
+          "writeUTF");
+
+  /** These follow an effect's data. */
+  private static final List<HookPoint> EFFECTS =
       List.of(
           at(BUFFERS, "write", "append").onEnter(FileHooks::buffering),
           at(BUFFERS, "flush", "close").onEnter(FileHooks::flushing),
@@ -100,20 +120,7 @@ record HookPoint(
           at(List.of("java/io/FileOutputStream", "java/io/RandomAccessFile"), "write")
               .onEnter(FileHooks::writingStream),
           at(CHANNEL, "write", "transferFrom").onEnter(FileHooks::writingChannel),
-          at(
-                  "java/io/ObjectOutputStream",
-                  "write",
-                  "writeBoolean",
-                  "writeByte",
-                  "writeShort",
-                  "writeChar",
-                  "writeInt",
-                  "writeLong",
-                  "writeFloat",
-                  "writeDouble",
-                  "writeBytes",
-                  "writeChars",
-                  "writeUTF")
+          at("java/io/ObjectOutputStream", PRIMITIVE_WRITES.toArray(String[]::new))
               .onEnter(Operand.AFTERWARDS, FileHooks::wrotePrimitive),
           at(
                   List.of(
@@ -148,6 +155,8 @@ record HookPoint(
               .onExit(HttpClientHooks::answered),
           at(HTTP + "HttpClientImpl", "sendAsync")
               .onEnter(Operand.ARGUMENT, HttpClientHooks::sending),
+          at(HTTP + "PlainHttpConnection", "connectAsync")
+              .onEnter(Operand.ALL_ARGUMENTS, HttpClientHooks::connecting),
           at(HTTP + "Http1Exchange", "sendHeadersAsync").onEnter(HttpClientHooks::exchanging),
           at("java/lang/ProcessImpl", "start")
               .onEnter(Operand.COMMAND, ProcessHooks::starting)
@@ -214,31 +223,49 @@ record HookPoint(
           at(List.of(STATEMENT, "org/postgresql/jdbc/PgPreparedStatement"), "addBatch")
               .onEnter(CommitHooks::filling),
           at(STATEMENT, "clearBatch").onEnter(CommitHooks::clearing),
-          at(STATEMENT, "executeInternal", "internalExecuteBatch")
-              .onEnter(StatementHooks::executing)
-              .onExit(StatementHooks::executed));
+          statement("executeInternal"),
+          statement("internalExecuteBatch"));
+
+  /** Of two points in one method, the earlier is entered first and left last. */
+  static final List<HookPoint> ALL =
+      Stream.concat(GatePoints.all().stream(), EFFECTS.stream()).toList();
+
+  boolean isIn(String type) {
+    for (String owner : owners) {
+      if (owner.startsWith("/") ? type.endsWith(owner) : type.equals(owner)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static HookPoint statement(String method) {
+    return at(STATEMENT, method)
+        .onEnter(StatementHooks::executing)
+        .onExit(StatementHooks::executed);
+  }
 
   private static HookPoint tasks(String owner, String... methods) {
     return at(owner, methods).onEnter(Operand.ARGUMENT, TaskHooks::handingOff);
   }
 
-  private static HookPoint at(String owner, String... methods) {
+  static HookPoint at(String owner, String... methods) {
     return at(List.of(owner), methods);
   }
 
-  private static HookPoint at(List<String> owners, String... methods) {
+  static HookPoint at(List<String> owners, String... methods) {
     return new HookPoint(owners, List.of(methods), Operand.NONE, null, null);
   }
 
-  private HookPoint onEnter(Observer hook) {
+  HookPoint onEnter(Observer hook) {
     return new HookPoint(owners, methods, Operand.NONE, hook.asFunction(), exit);
   }
 
-  private HookPoint onEnter(Operand given, Hook hook) {
+  HookPoint onEnter(Operand given, Hook hook) {
     return new HookPoint(owners, methods, given, hook.asFunction(), exit);
   }
 
-  private HookPoint onExit(Observer hook) {
+  HookPoint onExit(Observer hook) {
     return new HookPoint(owners, methods, operand, enter, hook.asFunction());
   }
 }

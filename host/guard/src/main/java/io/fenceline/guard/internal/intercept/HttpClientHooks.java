@@ -3,7 +3,9 @@ package io.fenceline.guard.internal.intercept;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.guard.Permit;
+import io.fenceline.guard.UnitOfWork;
 import io.fenceline.guard.internal.core.OpenEffect;
+import io.fenceline.guard.internal.gate.WriteGate;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.net.http.HttpClient;
@@ -11,25 +13,52 @@ import java.net.http.HttpRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows an effect's requests through the JDK's {@code HttpClient}, whose own threads write them,
- * to the connections that carry them.
+ * Follows each request of an effect, a unit of work or an exempt scope through the JDK's {@code
+ * HttpClient}, whose own threads write them, to the connections that carry them.
  */
 final class HttpClientHooks {
-  private static final WeakIdentityMap<Permit> SENDERS = new WeakIdentityMap<>();
+  private static final WeakIdentityMap<SocketHooks.Sender> SENDERS = new WeakIdentityMap<>();
 
   private static volatile boolean anySent;
 
   private HttpClientHooks() {}
 
   static @Nullable Object sending(@Nullable Object client, @Nullable Object request) {
-    OpenEffect effect = OpenEffect.inProgress();
-    if (effect == null || !effect.isDirect() || request == null || SENDERS.get(request) != null) {
+    SocketHooks.Sender sender = request == null || SENDERS.get(request) != null ? null : sender();
+    if (request == null || sender == null) {
       return request;
     }
     Object own = Client.copy(request);
-    SENDERS.put(own, effect);
+    SENDERS.put(own, sender);
     anySent = true;
     return own;
+  }
+
+  private static SocketHooks.@Nullable Sender sender() {
+    OpenEffect effect = OpenEffect.inProgress();
+    boolean passes = WriteGate.passesThread();
+    if (effect != null && effect.isDirect() && (passes || !WriteGate.isEnforcing())) {
+      return new SocketHooks.Sender(effect);
+    }
+    if (passes) {
+      return new SocketHooks.Sender(null);
+    }
+    Permit current = Permit.current();
+    if (current == null || WriteGate.tickets().isEmpty()) {
+      return null;
+    }
+    UnitOfWork unit = new UnitOfWork(current.guard());
+    unit.add(WriteGate.tickets());
+    return new SocketHooks.Sender(unit);
+  }
+
+  /** Runs before a new connection's TLS handshake, or its request to a proxy. */
+  static @Nullable Object connecting(@Nullable Object connection, @Nullable Object arguments)
+      throws ReflectiveOperationException {
+    if (anySent && connection != null && arguments instanceof Object[] exchange) {
+      serve(connection, exchange[0]);
+    }
+    return null;
   }
 
   /**
@@ -53,10 +82,17 @@ final class HttpClientHooks {
 
   /** Runs before a request's first byte, on each connection that a retry or redirect uses. */
   static void exchanging(@Nullable Object exchange) throws ReflectiveOperationException {
-    Object request = anySent && exchange != null ? Client.request(exchange) : null;
+    if (anySent && exchange != null) {
+      serve(Client.CONNECTION.get(exchange), Client.EXCHANGE.get(exchange));
+    }
+  }
+
+  private static void serve(Object connection, Object exchange)
+      throws ReflectiveOperationException {
+    Object request = Client.request(exchange);
     // A proxy's CONNECT has none, and is on the connection of the request that it serves.
-    if (exchange != null && request != null) {
-      SocketHooks.serve(Client.channel(exchange), SENDERS.get(request));
+    if (request != null) {
+      SocketHooks.serve(Client.channel(connection), SENDERS.get(request));
     }
   }
 
@@ -75,13 +111,13 @@ final class HttpClientHooks {
     }
 
     static @Nullable Object request(Object exchange) throws IllegalAccessException {
-      return REQUEST.get(MULTI.get(EXCHANGE.get(exchange)));
+      return REQUEST.get(MULTI.get(exchange));
     }
 
-    static Object channel(Object exchange) throws ReflectiveOperationException {
+    static Object channel(Object connection) throws ReflectiveOperationException {
       Method channel = CONNECTION.getType().getDeclaredMethod("channel");
       channel.setAccessible(true);
-      return requireNonNull(channel.invoke(CONNECTION.get(exchange)));
+      return requireNonNull(channel.invoke(connection));
     }
 
     private static Class<?> type(String name) {

@@ -1,7 +1,9 @@
 package io.fenceline.guard.internal.intercept;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import io.fenceline.guard.internal.gate.OtherCopies;
 import java.io.IOException;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
@@ -11,10 +13,13 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.security.ProtectionDomain;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import javax.management.JMException;
 import org.jspecify.annotations.Nullable;
 
@@ -29,40 +34,73 @@ public final class Interception implements ClassFileTransformer {
   /** The hooks live in a package of java.base that has nothing else worth opening. */
   private static final String HOME = "jdk.internal.event";
 
-  /** JDK 17 has no virtual threads. */
-  private static final Set<String> OPTIONAL =
-      Set.of("java/lang/VirtualThread", "java/util/concurrent/ThreadPerTaskExecutor");
+  private static final String BRIDGE = HOME + ".FencelineGate";
+
+  /** These select JDK 17's old sockets, whose writes no hook sees. */
+  private static final List<String> OLD_SOCKETS =
+      List.of("jdk.net.usePlainSocketImpl", "jdk.net.usePlainDatagramSocketImpl");
+
+  /** Those that a JVM may lack: a module's, a library's, and JDK 17's virtual threads. */
+  private static final List<String> OPTIONAL =
+      List.of(
+          HookPoint.HTTP,
+          HookPoint.ZIP,
+          "sun/nio/ch/sctp/",
+          "org/",
+          "java/lang/VirtualThread",
+          "java/util/concurrent/ThreadPerTaskExecutor");
+
+  /** The JVM refuses to load this in a class's place. */
+  private static final byte[] NO_CLASS = {0};
+
+  /** The JVM swallows a transformer's exception, so it waits here for the thread that asked. */
+  private static final ThreadLocal<@Nullable IllegalStateException> FAILURE = new ThreadLocal<>();
 
   private static volatile @Nullable Interception installed;
+
+  /** The hooks that did fit stay in place, so there is no second attempt. */
+  private static @Nullable String whyFailed;
 
   private final Instrumentation instrumentation;
   private final Rewriter rewriter;
   private final Set<String> owners = ConcurrentHashMap.newKeySet();
-  private volatile @Nullable RuntimeException failure;
+  private final List<String> nameEnds;
 
   private Interception(Instrumentation instrumentation, Rewriter rewriter) {
     this.instrumentation = instrumentation;
     this.rewriter = rewriter;
     HookPoint.ALL.forEach(point -> owners.addAll(point.owners()));
+    nameEnds = owners.stream().filter(owner -> owner.startsWith("/")).toList();
   }
 
-  /** Throws {@code IllegalStateException} if this JVM does not allow it. */
+  /** Throws {@code IllegalStateException} if this JVM does not allow it, or a hook does not fit. */
   public static synchronized void install() {
+    if (whyFailed != null) {
+      throw new IllegalStateException("the guard cannot install its hooks: " + whyFailed);
+    }
     if (installed != null) {
       return;
     }
+    for (String property : OLD_SOCKETS) {
+      if (!System.getProperty(property, "false").equalsIgnoreCase("false")) {
+        throw new IllegalStateException("the guard cannot see the writes of -D" + property);
+      }
+    }
+    // Two class loaders may each have a guard.
+    String bridge = BRIDGE + Long.toHexString(System.nanoTime());
+    Interception made;
     try {
-      // Two class loaders may each have a guard.
-      String bridge = HOME + ".FencelineHooks" + Long.toHexString(System.nanoTime());
-      var made = new Interception(AgentLoader.load(), new Rewriter(bridge.replace('.', '/')));
-      made.hookIn();
-      installed = made;
-    } catch (IOException
-        | JMException
-        | ReflectiveOperationException
-        | UnmodifiableClassException
-        | RuntimeException e) {
+      made = new Interception(AgentLoader.load(), new Rewriter(bridge.replace('.', '/')));
+    } catch (IOException | JMException | ReflectiveOperationException | RuntimeException e) {
       throw new IllegalStateException(NEEDS, e);
+    }
+    installed = made;
+    try {
+      made.hookIn();
+    } catch (ReflectiveOperationException | RuntimeException | LinkageError e) {
+      made.instrumentation.removeTransformer(made);
+      whyFailed = e.toString();
+      throw new IllegalStateException("the guard cannot install its hooks: " + whyFailed, e);
     }
   }
 
@@ -70,10 +108,19 @@ public final class Interception implements ClassFileTransformer {
   static void hookTask(Class<?> type) {
     Interception self = requireNonNull(installed);
     self.owners.add(type.getName().replace('.', '/'));
+    self.retransform(type);
+  }
+
+  private void retransform(Class<?>... types) {
     try {
-      self.instrumentation.retransformClasses(type);
+      FAILURE.remove();
+      instrumentation.retransformClasses(types);
     } catch (UnmodifiableClassException e) {
-      throw new IllegalStateException("cannot follow a " + type.getName() + "; use a HandOff", e);
+      throw new IllegalStateException("the guard cannot instrument " + List.of(types), e);
+    }
+    IllegalStateException why = FAILURE.get();
+    if (why != null) {
+      throw why;
     }
   }
 
@@ -115,33 +162,62 @@ public final class Interception implements ClassFileTransformer {
         module, Set.of(), Map.of(), Map.of(name, self), Set.of(), Map.of());
   }
 
-  private void hookIn() throws ReflectiveOperationException, UnmodifiableClassException {
+  private void hookIn() throws ReflectiveOperationException {
     open(Object.class.getModule(), HOME);
     Class<?> bridge =
         MethodHandles.privateLookupIn(Class.forName(HOME + ".Event"), MethodHandles.lookup())
             .defineClass(rewriter.bridgeClass());
+    joinOtherCopies(bridge);
     for (int i = 0; i < HookPoint.ALL.size(); i++) {
       setHook(bridge, Rewriter.field(i, false), HookPoint.ALL.get(i).enter());
       setHook(bridge, Rewriter.field(i, true), HookPoint.ALL.get(i).exit());
     }
     for (String owner : owners) {
-      if (!owner.startsWith("org/")
-          && !owner.startsWith(HookPoint.HTTP)
-          && !owner.startsWith(HookPoint.ZIP)
-          && (!OPTIONAL.contains(owner) || Runtime.version().feature() >= 21)) {
-        Class.forName(owner.replace('/', '.'), false, null);
-      }
+      load(owner);
     }
     instrumentation.addTransformer(this, true);
-    instrumentation.retransformClasses(
+    retransform(
         Arrays.stream(instrumentation.getAllLoadedClasses())
-            .filter(type -> owners.contains(type.getName().replace('.', '/')))
+            .filter(type -> isHooked(type.getName().replace('.', '/')))
             .toArray(Class<?>[]::new));
-    RuntimeException failed = failure;
-    if (failed != null) {
-      instrumentation.removeTransformer(this);
-      throw failed;
+  }
+
+  @SuppressWarnings({"unchecked", "LockOnNonEnclosingClassLiteral"})
+  private void joinOtherCopies(Class<?> bridge) throws ReflectiveOperationException {
+    // A lock that every class loader shares.
+    synchronized (Instrumentation.class) {
+      Object gates = new CopyOnWriteArrayList<>();
+      for (Class<?> other : instrumentation.getAllLoadedClasses()) {
+        if (other.getName().startsWith(BRIDGE)) {
+          gates = requireNonNullElse(other.getField(Rewriter.GATES).get(null), gates);
+        }
+      }
+      bridge.getField(Rewriter.GATES).set(null, gates);
+      OtherCopies.join((List<BiPredicate<Object, String>>) gates);
     }
+  }
+
+  /** Loads it now, so that a hook that does not fit fails {@code open}. */
+  private static void load(String owner) throws ClassNotFoundException {
+    try {
+      if (!owner.startsWith("/")) {
+        Class.forName(
+            owner.replace('/', '.'), false, Thread.currentThread().getContextClassLoader());
+      }
+    } catch (ClassNotFoundException absent) {
+      if (OPTIONAL.stream().noneMatch(owner::startsWith)) {
+        throw absent;
+      }
+    }
+  }
+
+  private boolean isHooked(String type) {
+    for (String end : nameEnds) {
+      if (type.endsWith(end)) {
+        return true;
+      }
+    }
+    return owners.contains(type);
   }
 
   private static void setHook(Class<?> bridge, String field, @Nullable BiFunction<?, ?, ?> hook)
@@ -162,7 +238,7 @@ public final class Interception implements ClassFileTransformer {
       @Nullable Class<?> redefined,
       @Nullable ProtectionDomain domain,
       byte[] bytes) {
-    if (name == null || !owners.contains(name)) {
+    if (name == null || !isHooked(name)) {
       return null;
     }
     try {
@@ -176,10 +252,15 @@ public final class Interception implements ClassFileTransformer {
             Map.of());
       }
       return rewriter.rewrite(name, bytes);
-    } catch (RuntimeException e) {
-      // The JVM would swallow it. A driver that has changed only loses its gentle abort.
-      failure = loader == null ? e : failure;
-      return null;
+    } catch (RuntimeException | LinkageError e) {
+      String message = "the guard cannot instrument %s: %s".formatted(name, e.getMessage());
+      if (redefined != null) {
+        FAILURE.set(new IllegalStateException(message, e));
+        return null;
+      }
+      // Receipts already claim the hooks, so the class must not run without them.
+      System.err.println("fenceline: " + message + ". It will not be loaded.");
+      return NO_CLASS.clone();
     }
   }
 }

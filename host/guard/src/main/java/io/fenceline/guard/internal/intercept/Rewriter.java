@@ -1,25 +1,34 @@
 package io.fenceline.guard.internal.intercept;
 
+import static org.objectweb.asm.Opcodes.AASTORE;
 import static org.objectweb.asm.Opcodes.ACC_FINAL;
 import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACONST_NULL;
 import static org.objectweb.asm.Opcodes.ALOAD;
+import static org.objectweb.asm.Opcodes.ANEWARRAY;
 import static org.objectweb.asm.Opcodes.ARETURN;
 import static org.objectweb.asm.Opcodes.ASM9;
 import static org.objectweb.asm.Opcodes.ASTORE;
 import static org.objectweb.asm.Opcodes.ATHROW;
+import static org.objectweb.asm.Opcodes.BIPUSH;
 import static org.objectweb.asm.Opcodes.CHECKCAST;
+import static org.objectweb.asm.Opcodes.DOUBLE;
 import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.FLOAT;
 import static org.objectweb.asm.Opcodes.F_FULL;
 import static org.objectweb.asm.Opcodes.F_SAME1;
 import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.GETSTATIC;
+import static org.objectweb.asm.Opcodes.GOTO;
 import static org.objectweb.asm.Opcodes.IFNULL;
+import static org.objectweb.asm.Opcodes.ILOAD;
+import static org.objectweb.asm.Opcodes.INTEGER;
 import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
 import static org.objectweb.asm.Opcodes.IRETURN;
+import static org.objectweb.asm.Opcodes.LONG;
 import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.RETURN;
 import static org.objectweb.asm.Opcodes.SWAP;
@@ -28,6 +37,7 @@ import static org.objectweb.asm.Opcodes.V17;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;
@@ -38,6 +48,9 @@ import org.objectweb.asm.Type;
 
 /** Puts the calls of the hooks into a class file. */
 final class Rewriter {
+  /** The bridge's field for the list of gates that all copies of the guard share. */
+  static final String GATES = "gates";
+
   private static final String FUNCTION = "java/util/function/BiFunction";
   private static final String OBJECT = "Ljava/lang/Object;";
   private static final int VERSION_OFFSET = 7;
@@ -71,6 +84,7 @@ final class Rewriter {
   byte[] bridgeClass() {
     ClassWriter out = new ClassWriter(0);
     out.visit(V17, ACC_PUBLIC | ACC_FINAL, bridge, null, "java/lang/Object", null);
+    out.visitField(ACC_PUBLIC | ACC_STATIC, GATES, OBJECT, null, null);
     for (int i = 0; i < HookPoint.ALL.size(); i++) {
       out.visitField(ACC_PUBLIC | ACC_STATIC, field(i, false), "L" + FUNCTION + ";", null, null);
       out.visitField(ACC_PUBLIC | ACC_STATIC, field(i, true), "L" + FUNCTION + ";", null, null);
@@ -101,12 +115,12 @@ final class Rewriter {
               boolean meant =
                   point.owners().isEmpty()
                       ? descriptor.equals("()V") && !owner.startsWith("java/")
-                      : point.owners().contains(owner);
+                      : point.isIn(owner);
               if (meant && point.methods().contains(name)) {
                 Hooked hooked = new Hooked(method, i, owner, access, name, descriptor);
                 if (point.operand() != HookPoint.Operand.ARGUMENT || hooked.argument != null) {
                   met.add(i);
-                  return hooked;
+                  method = hooked;
                 }
               }
             }
@@ -115,7 +129,7 @@ final class Rewriter {
         },
         0);
     for (int i = 0; i < HookPoint.ALL.size(); i++) {
-      if (HookPoint.ALL.get(i).owners().contains(owner) && !met.contains(i)) {
+      if (HookPoint.ALL.get(i).isIn(owner) && !met.contains(i)) {
         throw new IllegalStateException(owner + " has none of " + HookPoint.ALL.get(i).methods());
       }
     }
@@ -124,15 +138,29 @@ final class Rewriter {
     return result;
   }
 
+  private static Object inFrame(Type type) {
+    return switch (type.getSort()) {
+      case Type.LONG -> LONG;
+      case Type.FLOAT -> FLOAT;
+      case Type.DOUBLE -> DOUBLE;
+      case Type.ARRAY, Type.OBJECT -> type.getInternalName();
+      default -> INTEGER;
+    };
+  }
+
   private final class Hooked extends MethodVisitor {
     private final int index;
     private final HookPoint point;
     private final String owner;
     private final Label body = new Label();
+    private final Label returning = new Label();
     private final Type returned;
+    private final Type[] arguments;
+    private final boolean isStatic;
     private final int receiverSlot;
     private @Nullable String argument;
     private int argumentSlot;
+    private boolean returns;
 
     Hooked(MethodVisitor out, int index, String owner, int access, String name, String descriptor) {
       super(ASM9, out);
@@ -140,9 +168,11 @@ final class Rewriter {
       this.owner = owner;
       point = HookPoint.ALL.get(index);
       returned = Type.getReturnType(descriptor);
-      argumentSlot = (access & ACC_STATIC) == 0 ? 1 : 0;
+      arguments = Type.getArgumentTypes(descriptor);
+      isStatic = (access & ACC_STATIC) != 0;
+      argumentSlot = isStatic ? 0 : 1;
       receiverSlot = name.equals("<init>") ? -1 : argumentSlot - 1;
-      for (Type type : Type.getArgumentTypes(descriptor)) {
+      for (Type type : arguments) {
         if (ARGUMENTS.contains(type.getInternalName())) {
           argument = type.getInternalName();
           break;
@@ -159,6 +189,7 @@ final class Rewriter {
         switch (point.operand()) {
           case NONE, AFTERWARDS, DESCRIPTOR -> observeReceiver();
           case ARGUMENT -> replace(receiverSlot, argumentSlot, String.valueOf(argument));
+          case ALL_ARGUMENTS -> observeArguments();
           case INSTEAD -> returnIfDone();
           case COMMAND -> replace(2, 0, "[Ljava/lang/String;");
         }
@@ -179,13 +210,43 @@ final class Rewriter {
         super.visitVarInsn(ALOAD, 0);
         super.visitFieldInsn(GETFIELD, owner, "fd", "Ljava/io/FileDescriptor;");
         super.visitMethodInsn(INVOKEINTERFACE, access, "get", "(Ljava/io/FileDescriptor;)I", true);
-        super.visitMethodInsn(
-            INVOKESTATIC, "java/lang/Integer", "valueOf", "(I)Ljava/lang/Integer;", false);
+        boxInt();
       } else {
         super.visitInsn(ACONST_NULL);
       }
       apply();
       super.visitInsn(POP);
+    }
+
+    private void observeArguments() {
+      if (isStatic) {
+        super.visitInsn(ACONST_NULL);
+      } else {
+        super.visitVarInsn(ALOAD, 0);
+      }
+      super.visitIntInsn(BIPUSH, arguments.length);
+      super.visitTypeInsn(ANEWARRAY, "java/lang/Object");
+      for (int i = 0, slot = isStatic ? 0 : 1;
+          i < arguments.length;
+          slot += arguments[i++].getSize()) {
+        boolean isInt = arguments[i].equals(Type.INT_TYPE);
+        if (isInt || arguments[i].getSort() >= Type.ARRAY) {
+          super.visitInsn(DUP);
+          super.visitIntInsn(BIPUSH, i);
+          super.visitVarInsn(arguments[i].getOpcode(ILOAD), slot);
+          if (isInt) {
+            boxInt();
+          }
+          super.visitInsn(AASTORE);
+        }
+      }
+      apply();
+      super.visitInsn(POP);
+    }
+
+    private void boxInt() {
+      super.visitMethodInsn(
+          INVOKESTATIC, "java/lang/Integer", "valueOf", "(I)Ljava/lang/Integer;", false);
     }
 
     private void returnIfDone() {
@@ -229,10 +290,11 @@ final class Rewriter {
         observeReceiver();
       }
       if (point.exit() != null && opcode >= IRETURN && opcode <= RETURN) {
-        super.visitInsn(opcode == ARETURN ? DUP : ACONST_NULL);
-        callExit();
+        returns = true;
+        super.visitJumpInsn(GOTO, returning);
+      } else {
+        super.visitInsn(opcode);
       }
-      super.visitInsn(opcode);
     }
 
     @Override
@@ -247,7 +309,29 @@ final class Rewriter {
         callExit();
         super.visitInsn(ATHROW);
       }
-      super.visitMaxs(maxStack + 4, maxLocals);
+      if (returns) {
+        exitAndReturn();
+      }
+      super.visitMaxs(maxStack + 6, maxLocals);
+    }
+
+    /**
+     * Outside the handler's range, so that a hook which throws is not called again. The arguments
+     * stay in the frame, since another agent may add code here that reads them.
+     */
+    private void exitAndReturn() {
+      Object[] locals =
+          Stream.concat(
+                  isStatic ? Stream.of() : Stream.of(owner),
+                  Stream.of(arguments).map(Rewriter::inFrame))
+              .toArray();
+      Object[] stack =
+          returned.equals(Type.VOID_TYPE) ? new Object[0] : new Object[] {inFrame(returned)};
+      super.visitLabel(returning);
+      super.visitFrame(F_FULL, locals.length, locals, stack.length, stack);
+      super.visitInsn(returned.getSort() >= Type.ARRAY ? DUP : ACONST_NULL);
+      callExit();
+      super.visitInsn(returned.getOpcode(IRETURN));
     }
 
     /** Takes the hook's subject off the stack. */

@@ -1,5 +1,7 @@
 package io.fenceline.guard.internal.intercept;
 
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.internal.core.OpenEffect;
@@ -8,6 +10,7 @@ import io.fenceline.guard.sink.SocketSink;
 import io.fenceline.guard.sink.TcpSocket;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -19,20 +22,27 @@ final class SocketHooks {
 
   private static final Map<Object, Held> HELD = new ConcurrentHashMap<>();
 
-  /** Connections that a client's own threads write to, each for one effect at a time. */
-  private static final WeakIdentityMap<Permit> SERVING = new WeakIdentityMap<>();
+  /** Connections that a client's own threads write to, each for one sender at a time. */
+  private static final WeakIdentityMap<Sender> SERVING = new WeakIdentityMap<>();
 
   /** The write that this thread is making to one of those. */
   private static final ThreadLocal<Permit.@Nullable Scope> SERVED = new ThreadLocal<>();
 
   private SocketHooks() {}
 
-  /** Puts all further writes to the socket under that effect's tickets, or under none. */
-  static void serve(Object socket, @Nullable Permit effect) {
-    if (effect == null) {
+  /**
+   * On whose behalf a client's own threads write.
+   *
+   * @param permit null if the request was made in an exempt scope
+   */
+  record Sender(@Nullable Permit permit) {}
+
+  /** Puts all further writes to the socket under that sender's tickets, or under none. */
+  static void serve(Object socket, @Nullable Sender sender) {
+    if (sender == null) {
       SERVING.remove(socket);
     } else {
-      SERVING.put(socket, effect);
+      SERVING.put(socket, sender);
     }
   }
 
@@ -84,31 +94,56 @@ final class SocketHooks {
     if (socket == null || !(descriptor instanceof Integer number)) {
       return null;
     }
-    Permit served = SERVING.get(socket);
-    EffectIo io = EffectIo.current();
-    if (served == null && io == null) {
+    Sender sender = SERVING.get(socket);
+    if (sender != null) {
+      SERVED.set(actFor(sender.permit(), socket, number));
       return null;
     }
-    try (Permit.Scope own = Permit.outside()) {
-      Held held = hold(socket, number);
-      if (held != null && served != null) {
-        coverFor(served, held);
-      } else if (held != null && io != null) {
-        cover(io, held, number);
+    EffectIo io = EffectIo.current();
+    if (io != null) {
+      try (Permit.Scope own = Permit.outside()) {
+        Held held = hold(socket, number);
+        if (held != null) {
+          cover(io, held, number);
+        }
       }
     }
     return null;
   }
 
-  private static void coverFor(Permit effect, Held held) throws IOException {
+  /** A direct effect's request is held here. The gate decides on any other's. */
+  private static Permit.Scope actFor(@Nullable Permit sender, Object socket, int descriptor)
+      throws IOException {
+    Permit.Scope held = null;
+    if (sender instanceof OpenEffect effect && effect.isDirect()) {
+      try (Permit.Scope own = Permit.outside()) {
+        held = holdQueue(socket, descriptor, effect.guard(), effect.tickets());
+      } catch (Refused | IllegalStateException noPermit) {
+        throw new IOException(noPermit.getMessage(), noPermit);
+      }
+    }
+    Permit.Scope outside = Permit.outside();
+    Permit.Scope inner = held == null && sender != null ? sender.makeCurrent() : held;
+    return () -> {
+      try (outside) {
+        if (inner != null) {
+          inner.close();
+        }
+      }
+    };
+  }
+
+  /** Keeps a permit open until the peer has what is written in the scope. Null unless it is TCP. */
+  static Permit.@Nullable Scope holdQueue(
+      Object socket, int descriptor, Guard guard, List<Ticket> tickets)
+      throws Refused, IOException {
+    Held held = hold(socket, descriptor);
     Permit.Scope writing = null;
     try {
-      writing = held.sink.writing(effect.guard(), effect.tickets());
-      SERVED.set(held.leavingAfter(writing));
-    } catch (Refused | IllegalStateException noPermit) {
-      throw new IOException(noPermit.getMessage(), noPermit);
+      writing = held == null ? null : held.leavingAfter(held.sink.writing(guard, tickets));
+      return writing;
     } finally {
-      if (writing == null) {
+      if (held != null && writing == null) {
         held.leave();
       }
     }
@@ -133,7 +168,9 @@ final class SocketHooks {
     OpenEffect effect = io.effect;
     Permit.Scope writing = null;
     try {
-      if (EffectIo.ignoresAbort(effect, effect.graceNanos()) && !io.isEnding()) {
+      if (EffectIo.ignoresAbort(effect, effect.graceNanos())
+          && !io.isEnding()
+          && !Outputs.isFree(held.owner)) {
         // A buffer above the socket would keep these bytes, and send them later.
         reset(descriptor);
         throw io.refusal();

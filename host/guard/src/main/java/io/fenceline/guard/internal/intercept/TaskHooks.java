@@ -4,6 +4,7 @@ import io.fenceline.guard.Permit;
 import io.fenceline.guard.UnitOfWork;
 import io.fenceline.guard.internal.core.ApplicationCode;
 import io.fenceline.guard.internal.core.OpenEffect;
+import io.fenceline.guard.internal.gate.Callers;
 import io.fenceline.guard.sink.HandOff;
 import java.lang.StackWalker.StackFrame;
 import java.util.List;
@@ -114,8 +115,6 @@ final class TaskHooks {
   }
 
   private static boolean isPlumbing(Class<?> type) {
-    return type.getClassLoader() == null
-        || ClassLoader.getPlatformClassLoader().equals(type.getClassLoader())
-        || type.getName().startsWith("io.fenceline.guard.");
+    return Callers.isJdk(type) || type.getName().startsWith("io.fenceline.guard.");
   }
 }

@@ -1,8 +1,11 @@
 package io.fenceline.guard.internal.intercept;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.UncheckedRefused;
 import io.fenceline.guard.UnitOfWork;
+import io.fenceline.guard.internal.core.NestedPermit;
 import io.fenceline.guard.internal.core.OpenEffect;
 import io.fenceline.guard.sink.HandOff;
 import java.util.List;
@@ -55,10 +58,12 @@ final class TaskWrapper {
   /**
    * A unit's task holds nothing open either. Its sinks check what the unit has gathered by then.
    */
-  private static Permit.Scope enter(UnitOfWork origin) {
+  private static Permit.Scope enter(Permit origin) {
     UnitOfWork own = new UnitOfWork(origin.guard());
     own.add(origin.tickets());
-    own.addReaders(origin.readers());
+    if (origin instanceof UnitOfWork unit) {
+      own.addReaders(unit.readers());
+    }
     return own.makeCurrent();
   }
 
@@ -109,13 +114,15 @@ final class TaskWrapper {
 
   /**
    * For a handler of a result or a failure, which often releases something that others wait for. If
-   * it may not run as an effect it is told of a failure, and runs as a catch block would.
+   * it may not run as an effect it is told of a failure, and runs as a unit of work with the same
+   * tickets. So its writes are refused, even on a thread that is in another patient's effect.
    */
   static Object ofHandler(Object handler) {
     if (isAmbiguous(handler)) {
       return handler;
     }
     TaskWrapper carried = new TaskWrapper();
+    Permit origin = requireNonNull(Permit.current());
     return around(
         handler,
         own ->
@@ -130,7 +137,11 @@ final class TaskWrapper {
                 if (started.get()) {
                   throw refused;
                 }
-                Object recovered = own.call(null, failure != null ? failure : refused);
+                Object recovered;
+                try (Permit.Scope alone = NestedPermit.outside();
+                    Permit.Scope unit = enter(origin)) {
+                  recovered = own.call(null, failure != null ? failure : refused);
+                }
                 if (handler instanceof BiConsumer && failure == null) {
                   throw refused;
                 }

@@ -17,6 +17,13 @@ final class WeakIdentityMap<V> {
     return values.isEmpty() ? null : values.get(new Key(key, null));
   }
 
+  boolean isEmpty() {
+    if (!values.isEmpty()) {
+      forgetCollected();
+    }
+    return values.isEmpty();
+  }
+
   void put(Object key, V value) {
     values.put(storedKey(key), value);
   }
@@ -30,10 +37,14 @@ final class WeakIdentityMap<V> {
   }
 
   private Key storedKey(Object key) {
+    forgetCollected();
+    return new Key(key, collected);
+  }
+
+  private void forgetCollected() {
     for (Reference<?> gone = collected.poll(); gone != null; gone = collected.poll()) {
       values.remove((Key) gone);
     }
-    return new Key(key, collected);
   }
 
   private static final class Key extends WeakReference<Object> {

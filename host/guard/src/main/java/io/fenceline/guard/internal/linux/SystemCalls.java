@@ -1,13 +1,22 @@
 package io.fenceline.guard.internal.linux;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that sinks make on sockets and processes, in plain Java types. */
 public final class SystemCalls {
+  private static final int AF_UNIX = 1;
+  private static final int AF_INET = 2;
+  private static final int AF_INET6 = 10;
   private static final int F_DUPFD_CLOEXEC = 1030;
+  private static final int RLIMIT_LOCKS = 10;
   private static final int SIOCOUTQ = 0x5411;
   private static final int SHUT_RDWR = 2;
   private static final int SIGKILL = 9;
@@ -47,6 +56,13 @@ public final class SystemCalls {
     return Linux.GETSID.call(pid, 0, 0, 0);
   }
 
+  /** A process's soft {@code RLIMIT_LOCKS}, or -1 if it has none or may not be asked. */
+  public static long fileLockLimit(long pid) {
+    NativeBuffer limits = SOCKET_BUFFER.get();
+    long result = Linux.PRLIMIT64.call(pid, RLIMIT_LOCKS, 0, limits.address());
+    return result == 0 ? limits.bytes.getLong(0) : -1;
+  }
+
   /** The bytes that a socket has not sent or has had no acknowledgement of, or -1. */
   public static int sendQueue(int socket) {
     NativeBuffer count = SOCKET_BUFFER.get();
@@ -64,10 +80,23 @@ public final class SystemCalls {
     return Linux.SETSOCKOPT.call(socket, level, name, copy.address(), value.length) == 0;
   }
 
-  /** The {@code sockaddr} of a socket's own end or of its peer's, or null. */
-  public static @Nullable ByteBuffer address(int socket, boolean peer) {
+  /** The internet or Unix address of a socket's own end or of its peer's, or null. */
+  public static @Nullable SocketAddress address(int socket, boolean peer) throws IOException {
     Linux call = peer ? Linux.GETPEERNAME : Linux.GETSOCKNAME;
-    return filled(SOCKADDR_BYTES, (at, length) -> call.call(socket, at, length, 0));
+    ByteBuffer sockaddr = filled(SOCKADDR_BYTES, (at, length) -> call.call(socket, at, length, 0));
+    int family = sockaddr == null ? 0 : sockaddr.getShort(0);
+    if (sockaddr != null && family == AF_UNIX) {
+      String padded = StandardCharsets.UTF_8.decode(sockaddr.position(2)).toString();
+      String path = padded.substring(0, padded.indexOf(0));
+      return path.isEmpty() ? null : UnixDomainSocketAddress.of(path);
+    }
+    if (sockaddr == null || (family != AF_INET && family != AF_INET6)) {
+      return null;
+    }
+    byte[] host = new byte[family == AF_INET ? 4 : 16];
+    sockaddr.get(family == AF_INET ? 4 : 8, host);
+    int port = Short.toUnsignedInt(sockaddr.order(ByteOrder.BIG_ENDIAN).getShort(2));
+    return new InetSocketAddress(InetAddress.getByAddress(host), port);
   }
 
   /** Connects to {@code AF_UNSPEC}, which makes TCP drop its queues and send a reset. */

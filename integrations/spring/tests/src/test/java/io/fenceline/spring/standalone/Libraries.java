@@ -9,6 +9,7 @@ import io.fenceline.client.Profile;
 import io.fenceline.client.Targets;
 import io.fenceline.data.Ticketed;
 import io.fenceline.export.ExportServer;
+import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
 import io.fenceline.kafka.GuardedConsumer;
@@ -50,6 +51,7 @@ public final class Libraries {
         }
       }
 
+      Gate.declare("address:127.0.0.1:" + args[4]);
       var row = Ticketed.of(ticket, "a row".getBytes(UTF_8));
       try (var server =
               ExportServer.onLoopback(

@@ -1,5 +1,6 @@
 package io.fenceline.blackbox;
 
+import static io.fenceline.blackbox.Route.exempt;
 import static io.fenceline.blackbox.Route.repeated;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -43,7 +44,7 @@ final class DatabaseRoutes {
         "reimport",
             repeated(
                 20, new Reimport(guard, guarded, GuardedFile.append(files.resolve("reimport")))),
-        "unguarded-jdbc", this::remindUnguarded);
+        "unguarded-jdbc", exempt(this::remindUnguarded));
   }
 
   /** The caller stands for a gateway, which has looked up the reading app's ticket. */

@@ -3,6 +3,7 @@ package io.fenceline.blackbox;
 import static io.fenceline.blackbox.Route.repeated;
 import static java.util.Objects.requireNonNull;
 
+import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.sink.GuardedFile;
 import io.fenceline.kafka.GuardedConsumer;
@@ -37,7 +38,10 @@ final class KafkaRoutes {
     createTopics();
     var text = new StringSerializer();
     var producer = new GuardedProducer<>(guard, config, text, text);
-    var unguarded = new KafkaProducer<>(config, text, text);
+    KafkaProducer<String, String> unguarded;
+    try (var _ = Gate.ownConnections("org.apache.kafka.")) {
+      unguarded = new KafkaProducer<>(config, text, text);
+    }
     return Map.of(
         "send",
         repeated(40, job -> guard.run(job.ticket(), _ -> producer.send(record("imports", job)))),

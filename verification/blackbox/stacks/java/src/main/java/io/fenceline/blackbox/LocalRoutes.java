@@ -1,5 +1,6 @@
 package io.fenceline.blackbox;
 
+import static io.fenceline.blackbox.Route.exempt;
 import static io.fenceline.blackbox.Route.repeated;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
@@ -66,9 +67,9 @@ final class LocalRoutes {
         "plain-child",
         job -> spawn(job, _ -> child(job).start()),
         "unguarded-file",
-        job -> append("unguarded", job),
+        exempt(job -> append("unguarded", job)),
         "unguarded-socket",
-        this::unguardedSocket);
+        exempt(this::unguardedSocket));
   }
 
   private void appendLater(ScheduledExecutorService timer, Job job) {

@@ -1,5 +1,7 @@
 package io.fenceline.blackbox;
 
+import io.fenceline.guard.Gate;
+
 /** One way of sending a job's data to a destination. */
 interface Route {
   long JOB_NANOS = 300_000_000;
@@ -14,6 +16,14 @@ interface Route {
         step.run(job);
         Thread.sleep(restMillis);
       } while (System.nanoTime() - end < 0);
+    };
+  }
+
+  static Route exempt(Route route) {
+    return job -> {
+      try (var _ = Gate.exempt()) {
+        route.run(job);
+      }
     };
   }
 }

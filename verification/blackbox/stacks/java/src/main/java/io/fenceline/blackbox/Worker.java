@@ -1,5 +1,6 @@
 package io.fenceline.blackbox;
 
+import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
 import java.io.IOException;
@@ -11,8 +12,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A plain Java component with default settings, and a thread for each route. The routes named
- * "unguarded" ignore revokes, to show that the observers see a late write. machine/stacks.py gives
- * the settings, as system properties.
+ * "unguarded" ignore revokes and are exempt from the gate, to show that the observers see a late
+ * write. machine/stacks.py gives the settings, as system properties.
  */
 public final class Worker {
   private interface Loop {
@@ -32,6 +33,7 @@ public final class Worker {
 
   private void run() throws Exception {
     Guard guard = Guard.open(GuardOptions.of(Path.of(setting("guards")), name, "java", "audit"));
+    Gate.declare("address:" + recorder.getHostString() + ":" + recorder.getPort());
     Path files = Path.of(setting("files"));
     start(new LocalRoutes(guard, files, port("reader")).all());
     var database = new DatabaseRoutes(guard, setting("database"));

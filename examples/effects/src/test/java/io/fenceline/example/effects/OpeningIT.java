@@ -1,0 +1,201 @@
+package io.fenceline.example.effects;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.Gate;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.GuardOptions;
+import io.fenceline.guard.Refused;
+import io.fenceline.harness.Child;
+import io.fenceline.harness.JavaCommand;
+import io.fenceline.receipt.Component;
+import java.io.FileWriter;
+import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Opcodes;
+
+/** What opening a guard does to a JVM. Each test has one of its own, as the gate is for life. */
+@Tag("java17")
+class OpeningIT extends OnCluster {
+  private static final String STATEMENT = "org/postgresql/jdbc/PgStatement";
+
+  private Child start(JavaCommand java, String step) throws IOException {
+    return Child.start(
+        directory.resolve("log"),
+        java.forMain(Program.class.getName(), host.directory(), ticket, step));
+  }
+
+  private String outputOf(JavaCommand java, String step) throws Exception {
+    try (Child child = start(java, step)) {
+      child.process().waitFor();
+      return child.output();
+    }
+  }
+
+  @Test
+  void observingReportsWhatEnforcingNeedsAndStillRevokes() throws Exception {
+    Path state = directory.toRealPath().resolve("state");
+    try (Child observing = start(JavaCommand.COMPONENT, "observe")) {
+      observing.awaitOutput("effect began");
+      assertThat(revoke().components())
+          .filteredOn(component -> component.name().equals("observe"))
+          .map(Component::enforcement)
+          .containsExactly("kernel-timer-observing");
+      observing.finish();
+      assertThat(observing.output())
+          .containsOnlyOnce("would refuse a write to file:" + state)
+          .containsOnlyOnce("Gate.declare(\"file:" + state + "\");")
+          .contains("OpeningIT$Program.keepState", "refusals: 4", "effect ended: REVOKED");
+    }
+    assertThat(state).hasContent("2");
+
+    Files.delete(state);
+    assertThat(outputOf(JavaCommand.COMPONENT, "enforce")).contains("refused a write to file:");
+    assertThat(state).doesNotExist();
+    var declared = JavaCommand.COMPONENT.with("-Dfenceline.gate.declare=program:x, file:" + state);
+    assertThat(outputOf(declared, "enforce")).contains("refusals: 0");
+    assertThat(state).hasContent("2");
+  }
+
+  @Test
+  void gateOutlivesItsGuardAndALaterOneThatObserves() throws Exception {
+    assertThat(outputOf(JavaCommand.COMPONENT, "reopen")).contains("refused a write to file:");
+    assertThat(directory.resolve("state")).doesNotExist();
+  }
+
+  @Test
+  void guardInEachOfTwoClassLoadersLetsTheOthersEffectsWrite() throws Exception {
+    assertThat(outputOf(JavaCommand.COMPONENT, "twice"))
+        .containsOnlyOnce("fenceline: refused a write");
+    assertThat(directory.resolve("effects")).hasContent("first\nsecond\nfirst\n");
+    assertThat(directory.resolve("state")).doesNotExist();
+  }
+
+  @Test
+  void hookThatDoesNotFitALibraryFailsOpen() throws Exception {
+    String path = changedDriver() + ":" + System.getProperty("java.class.path");
+    assertThat(outputOf(JavaCommand.COMPONENT.withClassPath(path), "enforce"))
+        .contains("IllegalStateException: the guard cannot install its hooks", STATEMENT)
+        .doesNotContain("opened");
+  }
+
+  @Test
+  void libraryThatComesLaterAndDoesNotFitIsNotLoaded() throws Exception {
+    changedDriver();
+    assertThat(outputOf(JavaCommand.COMPONENT, "load"))
+        .contains("opened", "cannot instrument " + STATEMENT, "ClassFormatError")
+        .doesNotContain("loaded the driver");
+  }
+
+  @Test
+  void socketsThatNoHookSeesFailOpen() throws Exception {
+    assertThat(outputOf(JavaCommand.COMPONENT.with("-Djdk.net.usePlainSocketImpl"), "enforce"))
+        .contains("cannot see the writes of -Djdk.net.usePlainSocketImpl")
+        .doesNotContain("opened");
+  }
+
+  /** A class path with a driver whose statement has none of the methods that the guard knows. */
+  private Path changedDriver() throws IOException {
+    ClassWriter empty = new ClassWriter(0);
+    empty.visit(Opcodes.V17, Opcodes.ACC_PUBLIC, STATEMENT, null, "java/lang/Object", null);
+    Path file = directory.resolve("driver/" + STATEMENT + ".class");
+    Files.createDirectories(file.getParent());
+    fixture(file, empty.toByteArray());
+    return directory.resolve("driver");
+  }
+
+  /** A component that keeps a file of its own in the working directory. */
+  public static final class Program {
+    private Program() {}
+
+    /** Takes the host's directory, a ticket and what to do. */
+    public static void main(String[] args) throws Exception {
+      GuardOptions options = GuardOptions.of(Path.of(args[0]), args[2], "test", "tests");
+      try (Guard guard = Guard.open(args[2].equals("observe") ? options.observing() : options)) {
+        System.out.println("opened");
+        guard.awaitLease(Duration.ofSeconds(20));
+        Ticket ticket = Ticket.parse(args[1]);
+        switch (args[2]) {
+          case "observe" -> observe(guard, ticket);
+          case "enforce" -> keepState();
+          case "load" -> loadDriver();
+          case "twice" -> {
+            record(guard, ticket, "first");
+            inAnotherLoader(args[0], args[1]);
+            record(guard, ticket, "first");
+            keepState();
+          }
+          case "second" -> record(guard, ticket, "second");
+          default -> {}
+        }
+      }
+      if (args[2].equals("reopen")) {
+        Guard.open(options.observing()).close();
+        keepState();
+      }
+    }
+
+    private static void keepState() throws IOException {
+      Files.writeString(Path.of("state"), "1");
+      Files.writeString(Path.of("state"), "2");
+      System.out.println("refusals: " + Gate.refusals());
+    }
+
+    private static void observe(Guard guard, Ticket ticket) throws Exception {
+      keepState();
+      try {
+        guard.<Exception>run(
+            ticket,
+            permit -> {
+              System.out.println("effect began");
+              Thread.sleep(60_000);
+            });
+      } catch (Refused refused) {
+        System.out.println("effect ended: " + refused.reason());
+      }
+    }
+
+    private static void record(Guard guard, Ticket ticket, String line) throws Exception {
+      guard.run(
+          ticket,
+          permit -> {
+            try (var out = new FileWriter("effects", UTF_8, true)) {
+              out.write(line + "\n");
+            }
+          });
+    }
+
+    private static void loadDriver() throws Exception {
+      try (var loader = loaderOf("driver/")) {
+        loader.loadClass(STATEMENT.replace('/', '.'));
+        System.out.println("loaded the driver");
+      }
+    }
+
+    private static void inAnotherLoader(String host, String ticket) throws Exception {
+      String[] arguments = {host, ticket, "second"};
+      loaderOf(System.getProperty("java.class.path"))
+          .loadClass(Program.class.getName())
+          .getMethod("main", String[].class)
+          .invoke(null, (Object) arguments);
+    }
+
+    private static URLClassLoader loaderOf(String classPath) throws IOException {
+      String[] entries = classPath.split(":", -1);
+      URL[] urls = new URL[entries.length];
+      for (int i = 0; i < urls.length; i++) {
+        urls[i] = Path.of(entries[i]).toUri().toURL();
+      }
+      return new URLClassLoader(urls, ClassLoader.getPlatformClassLoader());
+    }
+  }
+}

@@ -1,0 +1,164 @@
+package io.fenceline.guard.internal.gate;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.EffectOptions;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.Refused;
+import io.fenceline.guard.internal.core.NestedPermit;
+import io.fenceline.guard.internal.core.OpenEffect;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides one write. It passes inside a direct effect, in an exempt scope, or to a free output.
+ * Under any other permit that has tickets it gets a permit of its own. Everything else is refused.
+ */
+public final class WriteGate {
+  /** One write cannot be cut short, and an interrupt would close a channel that others share. */
+  private static final EffectOptions ONE_WRITE = EffectOptions.DEFAULT.withAbort(() -> {});
+
+  /** A unit of work may have more tickets than a guard can have open. */
+  private static final int MAX_TICKETS_SHOWN = 1_024;
+
+  private enum Mode {
+    OFF,
+    OBSERVING,
+    ENFORCING
+  }
+
+  private static volatile Mode mode = Mode.OFF;
+
+  /** Opens what holds one write under those tickets. */
+  public interface Holder {
+    Permit.Scope hold(Guard guard, List<Ticket> tickets) throws Refused, IOException;
+  }
+
+  /** The write had no permit at all, as opposed to one that was refused. */
+  public static final class NoPermitException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private NoPermitException(String message) {
+      super(message);
+    }
+  }
+
+  private WriteGate() {}
+
+  /** It never goes back to observing, since a guard's receipts have claimed more. */
+  public static synchronized void turnOn(boolean observing) {
+    mode = observing && mode != Mode.ENFORCING ? Mode.OBSERVING : Mode.ENFORCING;
+  }
+
+  static boolean isOn() {
+    return mode != Mode.OFF;
+  }
+
+  public static boolean isEnforcing() {
+    return mode == Mode.ENFORCING;
+  }
+
+  /** Whether this thread's writes pass, wherever they go. */
+  public static boolean passesThread() {
+    if (mode == Mode.OFF) {
+      return true;
+    }
+    OpenEffect effect = OpenEffect.inProgress();
+    return (effect != null && effect.isDirect() && hasAllTickets(effect)) || Exemptions.isExempt();
+  }
+
+  /** A unit of work inside the effect may have gathered more. */
+  private static boolean hasAllTickets(OpenEffect effect) {
+    Permit current = Permit.current();
+    return current == null
+        || current.equals(effect)
+        || Set.copyOf(effect.tickets()).containsAll(current.tickets());
+  }
+
+  /**
+   * For a thread that does not {@linkplain #passesThread pass}.
+   *
+   * @return what to close when the write is over, or null if nothing holds it
+   * @throws NoPermitException if the thread has no tickets
+   */
+  public static Permit.@Nullable Scope admit(Output output, Holder holder) throws IOException {
+    if (output.isFree()) {
+      return null;
+    }
+    Permit current = Permit.current();
+    List<Ticket> tickets = tickets();
+    if (current == null || tickets.isEmpty()) {
+      refuse(output);
+      return null;
+    }
+    if (!isEnforcing()) {
+      return null;
+    }
+    if (isHeldByReceiver(current, output)) {
+      return () -> {};
+    }
+    try (Permit.Scope own = Permit.outside()) {
+      return holder.hold(current.guard(), tickets);
+    } catch (Refused | IllegalStateException | IllegalArgumentException why) {
+      if (output.refuse()) {
+        throw new IOException(why.getMessage(), why);
+      }
+      return null;
+    }
+  }
+
+  /** Those of the current permit, and of one that the thread has begun inside a unit of work. */
+  public static List<Ticket> tickets() {
+    Permit current = Permit.current();
+    Permit begun = NestedPermit.begun();
+    if (current == null || begun == null) {
+      return current == null ? List.of() : current.tickets();
+    }
+    return Stream.concat(current.tickets().stream(), begun.tickets().stream()).distinct().toList();
+  }
+
+  /** An effect that is not direct leaves its deadline to whoever gets its bytes. */
+  private static boolean isHeldByReceiver(Permit current, Output output) {
+    return current.equals(OpenEffect.inProgress())
+        && output.destination() instanceof Destination.Address
+        && !current.remaining().isZero();
+  }
+
+  /** Refuses a write for which no permit counts, unless the gate only observes. */
+  public static void refuse(Output output) throws NoPermitException {
+    if (isOn() && !output.isAnotherCopys() && output.refuse()) {
+      Refusals.record(output.destination(), isEnforcing());
+      if (isEnforcing()) {
+        throw new NoPermitException(
+            "the guard refused a write to %s, which had no permit"
+                .formatted(output.destination().declaration()));
+      }
+    }
+  }
+
+  /** Refuses any write to an output that was once written with no permit. */
+  public static IOException poisoned(Output output) {
+    Refusals.record(output.destination(), true);
+    return new IOException(
+        "the guard refused an earlier write to %s, which had no permit. Its bytes may be in a buffer, so open the output again"
+            .formatted(output.destination().declaration()));
+  }
+
+  /** A {@link Holder} for a write that has landed when it returns. */
+  public static Permit.Scope briefly(Guard guard, List<Ticket> tickets) throws Refused {
+    if (tickets.size() <= MAX_TICKETS_SHOWN) {
+      return guard.begin(tickets, ONE_WRITE)::close;
+    }
+    Permit permit = guard.beginForAll(ONE_WRITE);
+    try {
+      guard.check(tickets);
+      return permit::close;
+    } catch (Refused | RuntimeException e) {
+      permit.close();
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,221 @@
+package io.fenceline.guard.internal.intercept;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.internal.gate.Destination;
+import io.fenceline.guard.internal.gate.Exemptions;
+import io.fenceline.guard.internal.gate.Output;
+import io.fenceline.guard.internal.gate.WriteGate;
+import java.io.File;
+import java.io.FileDescriptor;
+import java.io.Flushable;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileSystems;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts each way out of the JVM to the {@link WriteGate}. Where a hook is given a method's
+ * arguments, it picks them by type, since their places differ between JDKs.
+ */
+final class GateHooks {
+  private static final WeakIdentityMap<Output> NATIVE_CHANNELS = new WeakIdentityMap<>();
+
+  private GateHooks() {}
+
+  /**
+   * A stream, buffered or not. Refusing at the top of the JDK's buffers keeps the bytes out of
+   * them.
+   */
+  static void writingStream(@Nullable Object stream) throws IOException {
+    boolean passes = stream == null || (WriteGate.passesThread() && !Outputs.anyPoisoned());
+    write(passes ? null : Descriptors.beneath(stream), stream);
+  }
+
+  static @Nullable Object writingDescriptor(@Nullable Object unused, @Nullable Object arguments)
+      throws IOException {
+    write(last(FileDescriptor.class, arguments), null);
+    return null;
+  }
+
+  /** No hook sees a store into the mapping, so this is the last chance to refuse. */
+  static @Nullable Object mapping(@Nullable Object channel, @Nullable Object arguments)
+      throws IOException {
+    FileChannel.MapMode mode = last(FileChannel.MapMode.class, arguments);
+    boolean reads = mode == FileChannel.MapMode.READ_ONLY || mode == FileChannel.MapMode.PRIVATE;
+    writingStream(reads ? null : channel);
+    return null;
+  }
+
+  private static void write(@Nullable FileDescriptor descriptor, @Nullable Object stream)
+      throws IOException {
+    if (descriptor == null || !descriptor.valid()) {
+      HeldWrite.enter(null, null);
+      return;
+    }
+    Outputs.requireSound(descriptor);
+    boolean passes = WriteGate.passesThread() || HeldWrite.covers(descriptor);
+    HeldWrite.enter(descriptor, passes ? null : admit(descriptor, stream));
+    if (stream instanceof Flushable buffer) {
+      HeldWrite.filling(descriptor, buffer);
+    }
+  }
+
+  private static Permit.@Nullable Scope admit(FileDescriptor descriptor, @Nullable Object stream)
+      throws IOException {
+    Output output = Outputs.of(descriptor);
+    try {
+      return WriteGate.admit(
+          output,
+          (guard, tickets) -> {
+            Permit.Scope queue =
+                SocketHooks.holdQueue(descriptor, Descriptors.number(descriptor), guard, tickets);
+            if (queue != null) {
+              return queue;
+            }
+            if (stream != null) {
+              ChildInputs.check(stream, () -> tickets);
+            }
+            return WriteGate.briefly(guard, tickets);
+          });
+    } catch (WriteGate.NoPermitException e) {
+      Outputs.poison(descriptor, output);
+      throw e;
+    }
+  }
+
+  static @Nullable Object connecting(@Nullable Object unused, @Nullable Object arguments) {
+    FileDescriptor descriptor = last(FileDescriptor.class, arguments);
+    InetAddress host = last(InetAddress.class, arguments);
+    Integer port = last(Integer.class, arguments);
+    if (descriptor != null && host != null && port != null) {
+      Outputs.name(descriptor, new Destination.Address(new InetSocketAddress(host, port)));
+    }
+    return null;
+  }
+
+  static @Nullable Object sendingDatagram(@Nullable Object channel, @Nullable Object arguments)
+      throws IOException {
+    InetSocketAddress peer = last(InetSocketAddress.class, arguments);
+    boolean passes = peer == null || WriteGate.passesThread();
+    hold(passes ? null : new Output(new Destination.Address(requireNonNull(peer))));
+    return null;
+  }
+
+  /** A copy, a move or a rename. */
+  static @Nullable Object placing(@Nullable Object unused, @Nullable Object arguments)
+      throws IOException {
+    File file = last(File.class, arguments);
+    hold(file == null ? outputOf(last(Path.class, arguments)) : outputOf(file.toPath()));
+    return null;
+  }
+
+  static @Nullable Object linking(@Nullable Object unused, @Nullable Object arguments)
+      throws IOException {
+    hold(outputOf(first(arguments)));
+    return null;
+  }
+
+  static void writingAttribute(@Nullable Object view) throws IOException, ClassNotFoundException {
+    Class<?> type = Class.forName(GatePoints.ATTRIBUTES.replace('/', '.'));
+    hold(view == null ? null : outputOf(Interception.read(Interception.field(type, "file"), view)));
+  }
+
+  /** A way out that gives no name for where it leads. */
+  static void writingUnnamed(@Nullable Object subject) throws IOException {
+    boolean passes = subject == null || WriteGate.passesThread();
+    hold(passes ? null : new Output(new Destination.Unnamed()));
+  }
+
+  /** {@code Files.write} would create or empty its file before the write is refused. */
+  static @Nullable Object writingWhole(@Nullable Object unused, @Nullable Object arguments)
+      throws IOException {
+    check(outputOf(first(arguments)));
+    return null;
+  }
+
+  /** Shared files are opened with no permit, but work whose ticket is revoked must leave none. */
+  static @Nullable Object opening(@Nullable Object unused, @Nullable Object arguments)
+      throws IOException {
+    Set<?> options = last(Set.class, arguments);
+    boolean writes =
+        options == null
+            || options.contains(StandardOpenOption.WRITE)
+            || options.contains(StandardOpenOption.APPEND);
+    if (writes && !WriteGate.tickets().isEmpty()) {
+      Object path =
+          first(arguments) instanceof String name ? Path.of(name) : last(Path.class, arguments);
+      check(outputOf(path));
+    }
+    return null;
+  }
+
+  /** Netty's native transports. Nothing here can hold their send queues, so no permit counts. */
+  static void writingNatively(@Nullable Object channel)
+      throws IOException, ReflectiveOperationException {
+    if (channel == null || Exemptions.isExempt()) {
+      return;
+    }
+    Output output = NATIVE_CHANNELS.get(channel);
+    if (output == null) {
+      output =
+          new Output(
+              Outputs.ofSocket(
+                  ask(channel, "localAddress"),
+                  ask(channel, "remoteAddress"),
+                  ask(channel, "parent") != null));
+      NATIVE_CHANNELS.put(channel, output);
+    }
+    if (!output.isFree()) {
+      WriteGate.refuse(output);
+    }
+  }
+
+  private static @Nullable Object ask(Object channel, String property)
+      throws ReflectiveOperationException {
+    Class<?> type = channel.getClass();
+    while (!type.getSimpleName().equals("AbstractChannel")) {
+      type = requireNonNull(type.getSuperclass());
+    }
+    return type.getMethod(property).invoke(channel);
+  }
+
+  /** Null if the thread passes, or if the path is in a file system that writes through another. */
+  private static @Nullable Output outputOf(@Nullable Object argument) {
+    return argument instanceof Path path
+            && !WriteGate.passesThread()
+            && path.getFileSystem().equals(FileSystems.getDefault())
+        ? Outputs.of(path)
+        : null;
+  }
+
+  private static void hold(@Nullable Output output) throws IOException {
+    HeldWrite.enter(null, output == null ? null : WriteGate.admit(output, WriteGate::briefly));
+  }
+
+  private static void check(@Nullable Output output) throws IOException {
+    hold(output);
+    HeldWrite.leave(null);
+  }
+
+  private static @Nullable Object first(@Nullable Object arguments) {
+    return arguments instanceof Object[] all ? all[0] : null;
+  }
+
+  private static <T> @Nullable T last(Class<T> type, @Nullable Object arguments) {
+    if (arguments instanceof Object[] all) {
+      for (int i = all.length - 1; i >= 0; i--) {
+        if (type.isInstance(all[i])) {
+          return type.cast(all[i]);
+        }
+      }
+    }
+    return null;
+  }
+}

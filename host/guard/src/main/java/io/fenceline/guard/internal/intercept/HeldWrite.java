@@ -1,0 +1,68 @@
+package io.fenceline.guard.internal.intercept;
+
+import io.fenceline.guard.Permit;
+import java.io.Flushable;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A call that the gate has given a permit of its own. The buffers that it fills are flushed before
+ * that closes: bytes left there could not be told from the next patient's after a revoke.
+ *
+ * <p>Hooked methods call each other, so every one of them enters and leaves, held or not.
+ */
+final class HeldWrite {
+  private static final ThreadLocal<@Nullable HeldWrite> CURRENT = new ThreadLocal<>();
+
+  private final @Nullable HeldWrite outer = CURRENT.get();
+  private final @Nullable Object target;
+  private final Permit.Scope permit;
+  private final Buffers buffers = new Buffers();
+  private int innerCalls;
+
+  private HeldWrite(@Nullable Object target, Permit.Scope permit) {
+    this.target = target;
+    this.permit = permit;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  static boolean covers(Object target) {
+    HeldWrite current = CURRENT.get();
+    return current != null && current.target == target;
+  }
+
+  /**
+   * @param permit null if the call needs none of its own
+   */
+  static void enter(@Nullable Object target, Permit.@Nullable Scope permit) {
+    HeldWrite current = CURRENT.get();
+    if (permit != null) {
+      CURRENT.set(new HeldWrite(target, permit));
+    } else if (current != null) {
+      current.innerCalls++;
+    }
+  }
+
+  static void filling(Object target, Flushable buffer) {
+    HeldWrite current = CURRENT.get();
+    if (current != null && covers(target)) {
+      current.buffers.add(buffer);
+    }
+  }
+
+  static void leave(@Nullable Object result) throws IOException {
+    HeldWrite current = CURRENT.get();
+    if (current == null) {
+      return;
+    }
+    if (current.innerCalls > 0) {
+      current.innerCalls--;
+      return;
+    }
+    try (Permit.Scope permit = current.permit) {
+      current.buffers.flushAll();
+    } finally {
+      CURRENT.set(current.outer);
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package io.fenceline.testkit;
+
+import io.fenceline.guard.Gate;
+import io.fenceline.harness.FreePorts;
+import java.nio.file.Path;
+
+/** Declares the servers that a test runs beside a guard, whose writes are not the component's. */
+final class Fixtures {
+  private Fixtures() {}
+
+  /** A directory for log nodes. Each also keeps its restart mark outside it. */
+  static Path forLog(Path directory) {
+    Gate.declare("file:" + directory, "code:io.fenceline.raft.");
+    return directory;
+  }
+
+  /** A free port for a server, and for the test's own connections to it. */
+  static int port() {
+    int port = FreePorts.one();
+    Gate.declare("listener:" + port, "address:127.0.0.1:" + port);
+    return port;
+  }
+}

@@ -115,6 +115,11 @@ final class Catalog {
         : load(driver);
   }
 
+  boolean hasViews() {
+    Listing known = listing;
+    return known != null && known.tables.stream().anyMatch(table -> table.shownId != table.storedId);
+  }
+
   boolean hasUsedProtected(String sql) {
     return usedProtected.contains(sql.hashCode());
   }

@@ -103,7 +103,7 @@ final class Execution implements StatementCheck.Server {
         return bare();
       }
     }
-    Reply reply = driver.run(execute);
+    Reply reply = withRemedy(driver.run(execute));
     Reports reports = new Reports();
     reports.add(reply.reports());
     if (!reports.has(Fact.UNCHECKED) || reply.failure() == null || !session.isIdle()) {
@@ -208,7 +208,7 @@ final class Execution implements StatementCheck.Server {
     if (!batch.isEmpty()) {
       driver.setBatch(batch);
     }
-    Reply reply = driver.run(execute);
+    Reply reply = withRemedy(driver.run(execute));
     if (!statement.isClosed()) {
       statement.setFetchSize(fetchSize);
     }
@@ -216,6 +216,13 @@ final class Execution implements StatementCheck.Server {
       session.source.catalog.requireNoneFaulty(session.driver);
     }
     return reply;
+  }
+
+  private Reply withRemedy(Reply reply) {
+    SQLException failure = reply.failure();
+    return failure != null && session.source.catalog.hasViews() && ViewLimits.mayExplain(failure)
+        ? new Reply(reply.reports(), ViewLimits.withRemedy(failure))
+        : reply;
   }
 
   @Override

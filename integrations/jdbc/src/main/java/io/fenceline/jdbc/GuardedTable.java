@@ -176,7 +176,7 @@ public final class GuardedTable<R extends Record> {
       throws SQLException, Refused {
     BaseConnection driver = borrowed.session.driver;
     try {
-      if (!borrowed.isCallers) {
+      if (!borrowed.isCallers && !schema.refersToOthers()) {
         try {
           return replace(driver, rows);
         } catch (SQLException failure) {

@@ -52,7 +52,7 @@ final class Redacted {
         .limit(1);
   }
 
-  private static Stream<ServerErrorMessage> fromServer(SQLException failure) {
+  static Stream<ServerErrorMessage> fromServer(SQLException failure) {
     return Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
         .flatMap(cause ->
             cause instanceof PSQLException driver

@@ -24,6 +24,8 @@ final class Reports {
     LARGE('L'),
     NESTED_READ('N'),
     NESTED_WRITE('n'),
+    /** A cached plan may now hold a value from a protected table. */
+    MAY_HAVE_CACHED('M'),
     INSERTED('I'),
     /** An updated row kept tickets that the statement had left out. */
     KEPT_TICKETS('K'),
@@ -39,7 +41,7 @@ final class Reports {
     }
   }
 
-  /** The tickets of each row that was scanned, joined by commas. */
+  /** The tickets of each row that was scanned, or that a foreign key led to, joined by commas. */
   private final Set<String> scanned = new HashSet<>();
 
   /** Of each row that met the conditions of its scan. */
@@ -69,7 +71,7 @@ final class Reports {
     String rest = line.substring(1);
     letters.add(line.charAt(0));
     switch (line.charAt(0)) {
-      case 'S' -> scanned.add(rest);
+      case 'S', 'P' -> scanned.add(rest);
       case 'R' -> read.add(rest);
       case 'C' -> touched.add(rest);
       case 'I', 'W' -> stored.add(rest);

@@ -26,6 +26,7 @@ final class ResultSetProxy extends Forwarder {
   private long checkedAt = -1;
 
   private @Nullable Boolean skips;
+  private int skipped;
 
   ResultSetProxy(Session session, Statement statement, ResultSet rows, Lineage lineage) {
     super(rows);
@@ -44,6 +45,9 @@ final class ResultSetProxy extends Forwarder {
       }
       case "next", "previous", "first", "last", "absolute", "relative" -> {
         return move(method, arguments);
+      }
+      case "getRow" -> {
+        return Math.max(0, rows.getRow() - skipped);
       }
       case "close" -> {
         forward(method, arguments);
@@ -124,13 +128,15 @@ final class ResultSetProxy extends Forwarder {
       if (refused.ticket() == null || !skips()) {
         throw refused;
       }
+      skipped++;
       return false;
     }
     if (!tickets.isEmpty() && (checkedAt < 0 || lineage.shared().isEmpty())) {
       if (!session.isIdle()) {
         session.transaction().join(tickets);
       }
-      session.source.scope.add(tickets);
+      (lineage.shared().isEmpty() ? List.of(tickets) : lineage.sources())
+          .forEach(session.source.scope::add);
     }
     checkedAt = position;
     return true;

@@ -17,7 +17,7 @@ import java.util.Set;
  *
  * @param table its name, quoted as needed
  */
-record Schema(String table, List<String> columns, List<String> key) {
+record Schema(String table, List<String> columns, List<String> key, boolean refersToOthers) {
   private static final String DESCRIBE =
       """
       SELECT
@@ -27,7 +27,8 @@ record Schema(String table, List<String> columns, List<String> key) {
                 ON attrelid = indrelid AND attnum = ANY (indkey[0:indnkeyatts - 1])
               WHERE indrelid = c.oid AND indisprimary),
         EXISTS(SELECT FROM pg_attribute WHERE attrelid = c.oid AND attname = 'tickets'
-                 AND atttypid = 'text[]'::regtype AND attnotnull)
+                 AND atttypid = 'text[]'::regtype AND attnotnull),
+        EXISTS(SELECT FROM pg_constraint WHERE conrelid = c.oid AND contype = 'f')
       FROM pg_class c WHERE c.oid = ?::int8::oid
       """;
 
@@ -62,7 +63,7 @@ record Schema(String table, List<String> columns, List<String> key) {
       List<String> key = List.of((String[]) found.getArray(2).getArray());
       require(found.getBoolean(3), table.name(), "it needs the column 'tickets text[] NOT NULL'");
       require(!key.isEmpty(), table.name(), "it needs a primary key");
-      return new Schema(table.quoted(), actual, key);
+      return new Schema(table.quoted(), actual, key, found.getBoolean(4));
     }
   }
 
@@ -73,7 +74,7 @@ record Schema(String table, List<String> columns, List<String> key) {
         table,
         "its columns are %s but the record gives %s; a column left out would keep old data under new tickets"
             .formatted(columns, wanted));
-    return new Schema(table, wanted, key);
+    return new Schema(table, wanted, key, refersToOthers);
   }
 
   /** Replaces every column, so that nothing of an old row survives under the new tickets. */

@@ -3,6 +3,7 @@ package io.fenceline.jdbc;
 import static java.util.stream.Collectors.joining;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
 import io.fenceline.jdbc.Reports.Fact;
@@ -97,9 +98,15 @@ final class StatementCheck {
    *
    * @param columns where each row has its own
    * @param shared those that every row comes under, if there are no such columns
+   * @param sources the same, as the stored rows had them
    */
-  record Lineage(List<Integer> columns, List<Ticket> shared, Skipping skipping) {
-    static final Lineage NONE = new Lineage(List.of(), List.of(), () -> false);
+  record Lineage(
+      List<Integer> columns, List<Ticket> shared, List<List<Ticket>> sources, Skipping skipping) {
+    static final Lineage NONE = byRow(List.of(), () -> false);
+
+    static Lineage byRow(List<Integer> columns, Skipping skipping) {
+      return new Lineage(columns, List.of(), List.of(), skipping);
+    }
   }
 
   /** Whether a result stays right if the rows that are revoked later are left out of it. */
@@ -140,6 +147,7 @@ final class StatementCheck {
   private Reports reports = new Reports();
   private boolean usedProtected;
   private @Nullable Refused notPermitted;
+  private boolean mayHaveCached;
   private boolean hasLease = true;
   private boolean isLarge;
   private boolean fetchesWhole;
@@ -185,15 +193,16 @@ final class StatementCheck {
   Outcome run(String first) throws SQLException, Refused {
     askGuard();
     for (int run = 0; run < MAX_RUNS; run++) {
-      server.send((run == 0 ? first : UNDO) + BEGIN, name(mode), hiddenJson(), options()).orThrow();
+      server.send((run == 0 ? first : UNDO + discard()) + BEGIN, name(mode), hiddenJson(), options()).orThrow();
       Reply reply = server.run(fetchesWhole);
       reports = new Reports();
       reports.add(reply.reports);
       usedProtected |= reports.usedProtected();
       SQLException failure = reply.failure;
       boolean isOurs = failure != null && String.valueOf(failure.getSQLState()).startsWith("FL");
+      mayHaveCached |= reports.has(Fact.MAY_HAVE_CACHED);
       if (failure != null && !(usedProtected && (isOurs || mayBeOfARow(failure)))) {
-        throw failure;
+        throw failed(failure);
       }
       if (failure == null && reports.batchedPages > 0) {
         reports.add(server.send("SELECT fenceline_guard.flush()").orThrow());
@@ -274,7 +283,7 @@ final class StatementCheck {
       seeksFailure = true;
       batchedPages = reports.batchedPages;
     } else {
-      throw failure;
+      throw failed(failure);
     }
     return true;
   }
@@ -392,7 +401,7 @@ final class StatementCheck {
   /** False if the statement must run again. */
   private boolean end() throws SQLException {
     boolean copies = !reports.read.isEmpty() && !onlyTriggersCopy;
-    Reply reply = server.send(END.formatted(usedProtected, copies));
+    Reply reply = server.send(discard() + END.formatted(usedProtected, copies));
     reports.add(reply.reports);
     if (reply.failure == null) {
       return true;
@@ -420,16 +429,20 @@ final class StatementCheck {
     if (rows == null) {
       return Lineage.NONE;
     } else if (mode == Mode.QUIET) {
-      return new Lineage(rows.ticketColumns, List.of(), () -> true);
+      return Lineage.byRow(rows.ticketColumns, () -> true);
     } else if (reports.read.size() <= 1) {
       // The plan is not worth a round trip unless a revoke comes while the result is being read.
-      return new Lineage(
-          List.of(), List.copyOf(read), () -> allowsSkipping(rows, planShowing(rows)));
+      return shared(read, () -> allowsSkipping(rows, planShowing(rows)));
     }
     Plan plan = planShowing(rows);
     return plan == null
-        ? new Lineage(List.of(), List.copyOf(read), () -> false)
-        : new Lineage(rows.ticketColumns, List.of(), () -> allowsSkipping(rows, plan));
+        ? shared(read, () -> false)
+        : Lineage.byRow(rows.ticketColumns, () -> allowsSkipping(rows, plan));
+  }
+
+  private Lineage shared(Set<Ticket> read, Skipping skipping) {
+    var rows = Stream.concat(reports.read.stream(), reports.touched.stream()).distinct();
+    return new Lineage(List.of(), List.copyOf(read), rows.map(Tickets::parse).toList(), skipping);
   }
 
   /** The plan, if it shows that each row of the result has all its tickets. */
@@ -451,8 +464,20 @@ final class StatementCheck {
 
   /** Takes back the run, and leaves the tables closed to whatever comes next. */
   private <X extends Exception> X undone(X refusal) throws SQLException {
-    server.send(UNDO + "SELECT fenceline_guard.begin_statement('')").orThrow();
+    server.send(UNDO + discard() + "SELECT fenceline_guard.begin_statement('')").orThrow();
     return refusal;
+  }
+
+  /** Leaves the transaction failed, as the statement did. */
+  private SQLException failed(SQLException failure) throws SQLException {
+    if (mayHaveCached) {
+      server.send(UNDO + discard() + "SELECT current_setting('the statement failed')");
+    }
+    return failure;
+  }
+
+  private String discard() {
+    return mayHaveCached ? "DISCARD PLANS; " : "";
   }
 
   private String hiddenJson() {

@@ -191,8 +191,8 @@ final class StatementProxy extends Forwarder {
       }
     }
     // Its values can be taken without a result set.
-    if (driver instanceof CallableStatement && !lineage.shared().isEmpty()) {
-      session.source.scope.add(lineage.shared());
+    if (driver instanceof CallableStatement) {
+      lineage.sources().forEach(session.source.scope::add);
     }
     return result;
   }

@@ -26,6 +26,7 @@ BEGIN
   RETURN set_config('fenceline.mode', mode, true) || set_config('fenceline.options', options, true)
     || set_config('fenceline.page', 'i0' || E'\n', true) || set_config('fenceline.uses', '', true)
     || set_config('fenceline.baseline', '', true) || set_config('fenceline.keys', '', true)
+    || set_config('fenceline.parents', '{}', true)
     || set_config('fenceline.hidden', hidden, true) IS NOT NULL;
 END $$;
 
@@ -135,6 +136,10 @@ BEGIN
     IF uses <> 'nested' THEN
       RAISE INFO USING ERRCODE = 'FL100', MESSAGE = 'N';
     END IF;
+    -- The planner runs a function that claims to be immutable, and a cached plan keeps its value.
+    IF EXISTS (SELECT FROM pg_proc WHERE oid >= 16384 AND provolatile = 'i' AND strpos(stack, proname) > 0) THEN
+      RAISE INFO USING ERRCODE = 'FL100', MESSAGE = 'M';
+    END IF;
     RETURN set_config('fenceline.uses', 'nested', true) IS NOT NULL;
   ELSIF uses = 'nested' THEN
     RETURN true;
@@ -233,7 +238,9 @@ BEGIN
     RAISE INFO USING ERRCODE = 'FL100', MESSAGE = 'n';
     done := set_config('fenceline.nested_write', statement_timestamp()::text, true) IS NULL;
   END IF;
-  done := set_config('fenceline.proposed', '', true) IS NULL;
+  IF TG_OP <> 'DELETE' THEN
+    done := set_config('fenceline.proposed', '', true) || set_config('fenceline.updated', '', true) IS NULL;
+  END IF;
   IF TG_OP = 'UPDATE' THEN
     done := set_config('fenceline.sets_tickets', TG_NARGS::text, true) IS NULL;
   END IF;
@@ -253,36 +260,103 @@ BEGIN
   RETURN false;
 END $$;
 
--- A revoked row that other rows refer to cannot be deleted, so an upsert must replace it in place.
+-- A revoked row that live rows refer to cannot be deleted, so an upsert must replace it in place.
 CREATE OR REPLACE FUNCTION fenceline_guard.require_replaced() RETURNS boolean
 LANGUAGE plpgsql AS $$
 BEGIN
   IF current_setting('fenceline.unreplaced', true) <> '' THEN
-    RAISE 'a revoked row of % holds this key, and other rows refer to it; purge those first, or upsert every column',
+    RAISE 'a revoked row of % holds this key, and live rows refer to it; delete those first, or upsert every column',
       current_setting('fenceline.unreplaced') USING ERRCODE = 'FL003';
   END IF;
   RETURN true;
 END $$;
 
--- Takes the rows whose keys a new row needs. It deletes the hidden ones and reports the others.
-CREATE OR REPLACE FUNCTION fenceline_guard.make_room(holders jsonb, proposed jsonb) RETURNS void
+-- Takes rows that are in the way of a write, as a JSON list of their places and tickets. It deletes
+-- the hidden ones, and reports the others as this kind. A hidden row stays if a live one refers to it.
+CREATE OR REPLACE FUNCTION fenceline_guard.clear(places jsonb, kind text, OUT any_live boolean, OUT stuck regclass)
 LANGUAGE plpgsql AS $$
 DECLARE
-  holder record;
-  done boolean := fenceline_guard.require_replaced();
+  each record;
 BEGIN
-  FOR holder IN SELECT * FROM jsonb_to_recordset(holders) AS h(part oid, place tid, tickets text[]) LOOP
-    IF NOT fenceline_guard.is_hidden(holder.tickets) THEN
-      done := fenceline_guard.report('C', holder.tickets);
+  any_live := false;
+  FOR each IN SELECT * FROM jsonb_to_recordset(places) AS f(part oid, place tid, tickets text[]) LOOP
+    IF NOT fenceline_guard.is_hidden(each.tickets) THEN
+      any_live := fenceline_guard.report(kind, each.tickets);
       CONTINUE;
     END IF;
     BEGIN
-      EXECUTE format('DELETE FROM ONLY %s WHERE ctid = $1', holder.part::regclass) USING holder.place;
+      EXECUTE format('DELETE FROM ONLY %s WHERE ctid = $1', each.part::regclass) USING each.place;
     EXCEPTION WHEN foreign_key_violation OR restrict_violation THEN
-      done := set_config('fenceline.unreplaced', holder.part::regclass::text, true) IS NULL;
+      stuck := each.part;
     END;
   END LOOP;
-  done := set_config('fenceline.proposed', proposed::text, true) IS NULL;
+END $$;
+
+CREATE OR REPLACE FUNCTION fenceline_guard.places_query(stored regclass, condition text) RETURNS text
+LANGUAGE sql STABLE AS $$
+  SELECT format($q$SELECT jsonb_agg(jsonb_build_object('part', tableoid, 'place', ctid, 'tickets', tickets)) FROM %s WHERE %s$q$,
+    stored, condition) $$;
+
+-- The tables that a table's rows refer to ("up"), or that refer to them, by its foreign keys'
+-- triggers. The condition picks the rows that are linked with the row $1.
+CREATE OR REPLACE FUNCTION fenceline_guard.links(part regclass, up boolean)
+RETURNS TABLE (other regclass, is_protected boolean, condition text) LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN QUERY SELECT tgconstrrelid::regclass,
+    EXISTS (SELECT FROM pg_policy WHERE polrelid = tgconstrrelid AND polname = 'fenceline') AND has_table_privilege(tgconstrrelid, 'DELETE'),
+    (SELECT string_agg(format(CASE WHEN up THEN '%I OPERATOR(%s.%s) ($1).%I' ELSE '($1).%I OPERATOR(%s.%s) %I' END,
+        parent.attname, oprnamespace::regnamespace, oprname, child.attname), ' AND ')
+      FROM unnest(confkey, conpfeqop, conkey) AS k(parent_column, operator, child_column) JOIN pg_operator o ON o.oid = operator
+        JOIN pg_attribute parent ON (parent.attrelid, parent.attnum) = (confrelid, parent_column)
+        JOIN pg_attribute child ON (child.attrelid, child.attnum) = (conrelid, child_column))
+  FROM pg_trigger JOIN pg_constraint c ON c.oid = tgconstraint AND contype = 'f'
+  WHERE tgrelid = part AND tgtype & CASE WHEN up THEN 4 ELSE 8 END <> 0;
+END $$;
+
+-- Before a row is written: no revoked row may hold its keys, or stand as the row that it refers to.
+CREATE OR REPLACE FUNCTION fenceline_guard.make_room(holders jsonb, written anyelement, is_insert boolean) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  query text;
+  parents jsonb;
+  done boolean := fenceline_guard.require_replaced();
+BEGIN
+  FOREACH query IN ARRAY current_setting('fenceline.parents')::text[] LOOP
+    EXECUTE query INTO parents USING written;
+    IF (fenceline_guard.clear(parents, 'P')).stuck IS NOT NULL THEN
+      RAISE foreign_key_violation USING MESSAGE = 'this row refers to a revoked row';
+    END IF;
+  END LOOP;
+  IF holders IS NOT NULL THEN
+    done := set_config('fenceline.unreplaced', coalesce((fenceline_guard.clear(holders, 'C')).stuck::text, ''), true)
+      || set_config('fenceline.proposed', CASE WHEN is_insert THEN to_jsonb(written)::text ELSE '' END, true) IS NULL;
+  END IF;
+END $$;
+
+-- Before a row is deleted: no revoked row may hold it back, and no live row may go with a revoked one.
+CREATE OR REPLACE FUNCTION fenceline_guard.release(part regclass, deleted anyelement, place tid, tickets text[]) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  link record;
+  children jsonb;
+  needed boolean;
+BEGIN
+  FOR link IN SELECT * FROM fenceline_guard.links(part, false) LOOP
+    IF link.is_protected THEN
+      EXECUTE fenceline_guard.places_query(link.other, link.condition || ' AND (tableoid, ctid) <> ($2, $3)')
+        INTO children USING deleted, part, place;
+      SELECT any_live OR stuck IS NOT NULL INTO needed FROM fenceline_guard.clear(children, 'P');
+    ELSIF NOT fenceline_guard.is_hidden(tickets) THEN
+      CONTINUE;
+    ELSIF has_table_privilege(link.other, 'SELECT') AND NOT row_security_active(link.other) THEN
+      EXECUTE format('SELECT EXISTS (SELECT FROM %s WHERE %s)', link.other, link.condition) INTO needed USING deleted;
+    ELSE
+      needed := true;
+    END IF;
+    IF needed AND fenceline_guard.is_hidden(tickets) THEN
+      RAISE foreign_key_violation USING MESSAGE = 'live rows refer to a revoked row';
+    END IF;
+  END LOOP;
 END $$;
 
 -- The columns that hold data: not the tickets, nor what the server computes or makes up as a key.
@@ -327,7 +401,9 @@ DECLARE
   done boolean;
 BEGIN
   IF TG_OP = 'INSERT' THEN
-    done := fenceline_guard.report('I', NEW.tickets);
+    -- An update that moves a row to another partition ends as an insert of that same row.
+    done := TG_NARGS > 0 AND current_setting('fenceline.updated', true) = to_jsonb(NEW)::text;
+    done := done IS TRUE OR fenceline_guard.report('I', NEW.tickets);
     RETURN NEW;
   END IF;
   proposed := nullif(current_setting('fenceline.proposed', true), '');
@@ -365,6 +441,9 @@ BEGIN
     NEW.tickets := ARRAY(SELECT ticket FROM unnest(OLD.tickets || NEW.tickets || added) WITH ORDINALITY AS t(ticket, place)
       GROUP BY ticket ORDER BY min(place));
   END IF;
+  IF TG_NARGS > 0 THEN
+    done := set_config('fenceline.updated', to_jsonb(NEW)::text, true) IS NULL;
+  END IF;
   done := fenceline_guard.report('W', NEW.tickets);
   RETURN NEW;
 END $$;
@@ -395,8 +474,7 @@ LANGUAGE sql STABLE SET search_path = pg_catalog AS $$
         (SELECT amopopr FROM pg_amop WHERE (amopfamily, amoplefttype, amoprighttype, amopstrategy) = (opcfamily, opcintype, opcintype, 3)))
     WHERE indrelid = stored AND (indisunique OR indisexclusion)
     GROUP BY indexrelid, predicate)
-  SELECT format($q$SELECT jsonb_agg(jsonb_build_object('part', tableoid, 'place', ctid, 'tickets', tickets)) FROM %s WHERE %s$q$,
-    stored, coalesce(string_agg(sql, ' OR '), 'false')) FROM keys $$;
+  SELECT fenceline_guard.places_query(stored, coalesce(string_agg(sql, ' OR '), 'false')) FROM keys $$;
 
 -- Differs once a table has other keys than its trigger was written for.
 CREATE OR REPLACE FUNCTION fenceline_guard.keys_of(stored regclass) RETURNS text
@@ -404,6 +482,15 @@ LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN ARRAY(SELECT split_part(pg_get_indexdef(indexrelid), ' USING ', 2) FROM pg_index
     WHERE indrelid = stored AND (indisunique OR indisexclusion) ORDER BY 1);
+END $$;
+
+-- Looks up a table's links once for a run of its rows, and says whether its keys are still these.
+CREATE OR REPLACE FUNCTION fenceline_guard.look_up_keys(part regclass, known text) RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN set_config('fenceline.parents', ARRAY(SELECT fenceline_guard.places_query(other, condition)
+      FROM fenceline_guard.links(part, true) WHERE is_protected)::text, true) IS NOT NULL
+    AND set_config('fenceline.keys', CASE WHEN fenceline_guard.keys_of(part) = known THEN part::oid::text ELSE '' END, true) <> '';
 END $$;
 
 ----------------------------------------------------------------------------------------------------
@@ -521,33 +608,41 @@ BEGIN
     #variable_conflict use_column
     DECLARE
       holders jsonb;
+      before text := coalesce(current_setting('fenceline.making_room', true), '');
       done text := set_config('fenceline.making_room', 'on', true);
     BEGIN
-      IF current_setting('fenceline.keys') = TG_RELID::text OR fenceline_guard.keys_of(TG_RELID) = %L THEN
-        done := set_config('fenceline.keys', TG_RELID::text, true);
+      IF TG_OP = 'DELETE' THEN
+        PERFORM fenceline_guard.release(TG_RELID, OLD, OLD.ctid, OLD.tickets);
+      ELSIF current_setting('fenceline.keys') = TG_RELID::text OR fenceline_guard.look_up_keys(TG_RELID, %L) THEN
         holders := (%s);
       ELSE
         EXECUTE fenceline_guard.holders_query(TG_RELID, '$1') INTO holders USING NEW;
       END IF;
-      IF holders IS NOT NULL THEN
-        PERFORM fenceline_guard.make_room(holders, CASE TG_OP WHEN 'INSERT' THEN to_jsonb(NEW) END);
+      IF TG_OP <> 'DELETE' AND (holders IS NOT NULL OR current_setting('fenceline.parents') <> '{}') THEN
+        PERFORM fenceline_guard.make_room(holders, NEW, TG_OP = 'INSERT');
       END IF;
-      done := set_config('fenceline.making_room', '', true);
+      done := set_config('fenceline.making_room', before, true);
       -- A survey goes on past a row that would end it.
-      RETURN CASE WHEN holders IS NULL OR fenceline_guard.option('survey') IS NULL THEN NEW END;
+      RETURN CASE WHEN holders IS NULL OR fenceline_guard.option('survey') IS NULL THEN coalesce(NEW, OLD) END;
     END$b$, fenceline_guard.keys_of(part), fenceline_guard.holders_query(part, 'NEW')));
   EXECUTE format('ALTER FUNCTION %1$s() OWNER TO %2$s; REVOKE ALL ON FUNCTION %1$s() FROM PUBLIC', handler, owner);
-  SELECT CASE WHEN bool_or(attname IS NULL OR attgenerated <> '' OR indpred IS NOT NULL OR indisexclusion) THEN 'true'
+  -- Column 0 stands for a key whose changes the columns alone do not show.
+  SELECT CASE WHEN bool_or(attname IS NULL OR attgenerated <> '') THEN 'true'
     ELSE string_agg(format('OLD.%1$I::text IS DISTINCT FROM NEW.%1$I::text', coalesce(attname, '')), ' OR ') END INTO key_changed
-  FROM pg_index CROSS JOIN unnest(indkey[0:indnkeyatts - 1]) AS k LEFT JOIN pg_attribute ON (attrelid, attnum) = (indrelid, k)
-  WHERE indrelid = part AND (indisunique OR indisexclusion);
+  FROM (SELECT unnest(CASE WHEN indpred IS NULL THEN indkey[0:indnkeyatts - 1] ELSE '{0}' END)
+        FROM pg_index WHERE indrelid = part AND (indisunique OR indisexclusion)
+        UNION SELECT unnest(conkey) FROM pg_constraint WHERE conrelid = part AND contype = 'f') AS keys(k)
+    LEFT JOIN pg_attribute ON (attrelid, attnum) = (part, k);
   -- Triggers fire in the order of their names, and these must see the row as it will be stored.
   EXECUTE format($t$CREATE OR REPLACE TRIGGER zz_fenceline_insert BEFORE INSERT ON %1$s
       FOR EACH ROW WHEN (%2$s) EXECUTE FUNCTION %3$s();
+    CREATE OR REPLACE TRIGGER zz_fenceline_delete BEFORE DELETE ON %1$s
+      FOR EACH ROW WHEN (current_setting('fenceline.mode', true) IN ('early', 'late')) EXECUTE FUNCTION %3$s();
     CREATE OR REPLACE TRIGGER zz_fenceline_tickets BEFORE INSERT OR UPDATE ON %1$s
-      FOR EACH ROW WHEN (%2$s) EXECUTE FUNCTION fenceline_guard.write_tickets();
+      FOR EACH ROW WHEN (%2$s) EXECUTE FUNCTION fenceline_guard.write_tickets(%5$s);
     CREATE OR REPLACE TRIGGER zz_fenceline_update BEFORE UPDATE ON %1$s
-      FOR EACH ROW WHEN (%2$s AND (%4$s)) EXECUTE FUNCTION %3$s()$t$, part, checked, handler, coalesce(key_changed, 'false'));
+      FOR EACH ROW WHEN (%2$s AND (%4$s)) EXECUTE FUNCTION %3$s()$t$, part, checked, handler, coalesce(key_changed, 'false'),
+    (SELECT '''partitioned''' FROM pg_class WHERE oid = part AND relkind = 'p'));
 END $$;
 
 CREATE OR REPLACE FUNCTION fenceline_guard.has_own_policies(part regclass) RETURNS boolean
@@ -573,6 +668,11 @@ BEGIN
     ' WHERE (SELECT fenceline_guard.open_table(%3$L, %L)) AND %s AND %s; ALTER VIEW %1$s OWNER TO %7$s',
     shown, invoker::text, part, CASE WHEN invoker THEN 'invoker' ELSE 'view' END,
     fenceline_guard.filter_sql('early', $m$'early'$m$), fenceline_guard.filter_sql('late', $m$'early', 'late'$m$), own.relowner::regrole);
+  -- Without these, SET x = DEFAULT would give null.
+  EXECUTE coalesce((SELECT string_agg(format('ALTER VIEW %s ALTER %I %s', shown, attname,
+      coalesce('SET DEFAULT ' || pg_get_expr(adbin, adrelid), 'DROP DEFAULT')), ';')
+    FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) AND attgenerated = ''
+    WHERE attrelid = part AND attnum > 0 AND NOT attisdropped), '');
   IF is_new THEN
     PERFORM fenceline_guard.copy_grants(part, shown::regclass);
     EXECUTE array_to_string(definitions, ';');

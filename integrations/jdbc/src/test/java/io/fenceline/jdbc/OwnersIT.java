@@ -1,0 +1,175 @@
+package io.fenceline.jdbc;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.Guard;
+import io.fenceline.harness.Child;
+import io.fenceline.testkit.TestCluster;
+import io.fenceline.testkit.TestPostgres;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.ds.PGSimpleDataSource;
+import org.springframework.jdbc.core.JdbcTemplate;
+
+/** An owner who is no superuser upgrades, migrates, dumps and restores. Row 1 is revoked. */
+class OwnersIT {
+  private static final String TABLES =
+      """
+      CREATE TABLE results (id serial PRIMARY KEY, value int, tickets text[] NOT NULL) PARTITION BY HASH (id);
+      CREATE TABLE results0 PARTITION OF results FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+      INSERT INTO results (value, tickets) VALUES (777, '{%s}'), (4, '{%s}');
+      CREATE VIEW totals AS SELECT sum(value) AS total FROM results;
+      GRANT SELECT, INSERT, UPDATE ON results, totals, results_id_seq TO component;
+      SELECT fenceline_guard.protect('results')
+      """;
+
+  private static TestCluster cluster;
+  private static Guard guard;
+  private static Ticket revoked;
+  private static Ticket live;
+
+  @TempDir Path directory;
+  private TestPostgres postgres;
+
+  @BeforeAll
+  static void start(@TempDir Path home) throws Exception {
+    cluster = new TestCluster(home, 1);
+    guard = cluster.addHost("host").guard("store");
+    revoked = cluster.grant("ann", "labs");
+    live = cluster.grant("bob", "labs");
+    cluster.revoke("ann", "labs");
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTableOfTheLastReleaseIsUpgradedWhileItsComponentsRun(boolean newest) throws Exception {
+    try (var server = open(newest);
+        var old = OwnersIT.class.getResourceAsStream("/protect-0.2.0.sql")) {
+      install(new String(Objects.requireNonNull(old).readAllBytes(), UTF_8));
+      String rows = "SELECT hashtext(array_agg((xmin, r) ORDER BY id)::text) FROM %s r";
+      long before = server.number(rows.formatted("results"));
+      assertThatThrownBy(() -> source("postgres").verify()).hasMessageContaining("protect.sql");
+
+      owner(Protection.script() + "; SELECT fenceline_guard.protect('results', rolling => true)");
+      source("postgres").verify();
+      assertThat(values("postgres", "SELECT value FROM results")).containsExactly("4");
+      try (Connection component = connect("component")) {
+        // As that release's library reads. It then checks each row itself.
+        var all = component.createStatement();
+        all.execute("SELECT fenceline_guard.admit('results'); SELECT * FROM results");
+        all.getMoreResults();
+        assertThat(Patients.firstColumn(all.getResultSet())).containsExactly("1", "2");
+      }
+
+      owner("SELECT fenceline_guard.protect('results')");
+      source("postgres").verify();
+      assertThat(server.number(rows.formatted("results_stored"))).as("no row was rewritten").isEqualTo(before);
+      assertThat(values("postgres", "TABLE totals")).containsExactly("4");
+      try (Connection component = connect("component")) {
+        assertThatThrownBy(() -> component.createStatement().execute("SELECT fenceline_guard.admit('results'); TABLE results"))
+            .hasMessageContaining("not checked");
+      }
+      assertRestores();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMigrationRunsAsWrittenAndItsCommitProtectsTheTablesAgain(boolean newest) throws Exception {
+    try (var server = open(newest)) {
+      install(Protection.script());
+      assertThatThrownBy(() -> owner("UPDATE results SET value = 0")).hasMessageContaining("begin_migration");
+      owner(
+          """
+          SELECT fenceline_guard.begin_migration();
+          ALTER TABLE results ADD unit varchar(2); ALTER TABLE results ALTER unit TYPE text;
+          UPDATE results SET unit = 'mg'; CREATE INDEX ON results (unit);
+          CREATE TABLE comments (result int, tickets text[] NOT NULL);
+          SELECT fenceline_guard.protect('comments');
+          INSERT INTO comments SELECT id, tickets FROM results;
+          ALTER TABLE comments ADD FOREIGN KEY (result) REFERENCES results;
+          GRANT SELECT ON comments TO component
+          """);
+      source("postgres").verify();
+      assertThat(values("postgres", "SELECT value || unit FROM results")).containsExactly("4mg");
+      assertThat(values("postgres", "SELECT result FROM comments")).containsExactly("2");
+      assertThat(server.number("SELECT count(*) FROM results WHERE unit = 'mg'")).isEqualTo(2);
+      assertThatThrownBy(() -> owner("TABLE totals")).hasMessageContaining("not checked");
+
+      // What cannot be in a transaction names the stored table.
+      owner("CREATE INDEX CONCURRENTLY ON comments_stored (result)");
+      assertRestores();
+    }
+  }
+
+  private void assertRestores() throws Exception {
+    postgres.execute("CREATE DATABASE copy OWNER owner");
+    String dump = directory.resolve("dump").toString();
+    runAsOwner("pg_dump", "-Fc", "-f", dump, "postgres");
+    runAsOwner("pg_restore", "--exit-on-error", "-d", "copy", dump);
+    source("copy").verify();
+    assertThat(values("copy", "TABLE totals")).containsExactly("4");
+    String insert = "INSERT INTO results (id, value, tickets) VALUES (%s, 5, '{%s}') RETURNING id";
+    assertThat(values("copy", insert.formatted(1, live))).containsExactly("1");
+    assertThat(values("copy", insert.formatted("nextval('results_id_seq')", live))).containsExactly("3");
+  }
+
+  private void runAsOwner(String program, String... arguments) throws Exception {
+    List<String> command = new ArrayList<>(List.of(postgres.program(program).toString()));
+    command.addAll(List.of("-h", "127.0.0.1", "-p", "" + postgres.port(), "-U", "owner"));
+    command.addAll(List.of(arguments));
+    try (Child child = Child.start(directory.resolve(program + ".log"), command)) {
+      child.finish();
+    }
+  }
+
+  private TestPostgres open(boolean newest) throws Exception {
+    postgres = newest ? TestPostgres.newest() : new TestPostgres();
+    postgres.execute("CREATE ROLE owner LOGIN; CREATE ROLE component LOGIN; ALTER DATABASE postgres OWNER TO owner");
+    return postgres;
+  }
+
+  private void install(String script) throws SQLException {
+    owner(script + ";" + TABLES.formatted(revoked, live));
+    postgres.execute("SELECT fenceline_guard.hide_values('component')");
+  }
+
+  private void owner(String sql) throws SQLException {
+    try (Connection connection = connect("owner")) {
+      connection.createStatement().execute(sql);
+    }
+  }
+
+  private Connection connect(String role) throws SQLException {
+    return DriverManager.getConnection(TestPostgres.url(postgres.port(), role));
+  }
+
+  private List<String> values(String database, String sql) {
+    return new JdbcTemplate(source(database)).query(sql, (row, unused) -> row.getString(1));
+  }
+
+  private GuardedDataSource source(String database) {
+    var direct = new PGSimpleDataSource();
+    direct.setUrl(TestPostgres.url(postgres.port(), "component"));
+    direct.setDatabaseName(database);
+    return new GuardedDataSource(guard, direct);
+  }
+}

@@ -1,0 +1,206 @@
+package io.fenceline.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.data.Ticketed;
+import java.io.ByteArrayInputStream;
+import java.io.StringWriter;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+
+/** What the generated statements leave out: the driver's features, later revokes, and escapes. */
+class StatementsIT extends Patients {
+  @BeforeEach
+  void store() throws Exception {
+    create(
+        """
+        CREATE TABLE t (id int PRIMARY KEY, value int, scan bytea, tickets text[] NOT NULL);
+        CREATE TABLE plain (value int);
+        INSERT INTO t VALUES (1, 777, NULL, $ANN), (2, 4, NULL, $BOB), (3, 888, NULL, $CY)
+        """,
+        "t");
+  }
+
+  @Test
+  void pagesHoldEveryLiveRow() throws Exception {
+    List<Note> all = IntStream.range(0, 1_000).mapToObj(id -> new Note(id, "x")).toList();
+    notes.putAll(all.stream().map(note -> Ticketed.of(note.id() == 5 ? cy : bob, note)).toList());
+    cluster.revoke(patient, "cy");
+    for (int page = 0; page < 100; page++) {
+      assertThat(notes.fetch("true ORDER BY id LIMIT 11 OFFSET ?", 10 * page)).hasSize(Math.min(11, 999 - 10 * page));
+    }
+    assertThat(notes.fetch("id = (SELECT min(id) FROM notes WHERE id >= 5)").get(0).uncheckedValue().id()).isEqualTo(6);
+  }
+
+  @Test
+  void theWorkGetsTheTicketsOfAllThatItsValuesComeFromAndNoMore() throws Exception {
+    run("SELECT * FROM t ORDER BY value LIMIT 1");
+    assertThat(given).containsExactly(List.of(bob));
+    for (String sql :
+        List.of(
+            "SELECT sum(value) FROM t",
+            "SELECT *, lead(value) OVER (ORDER BY id) FROM t ORDER BY id LIMIT 1",
+            "SELECT *, (SELECT max(value) FROM t) FROM t WHERE id = 2",
+            "SELECT b.value, a.tickets, a.tickets FROM t a, t b WHERE a.id = 2 AND b.id = 3",
+            "SELECT *, query_to_xml('TABLE t', true, true, '') FROM t WHERE id = 2",
+            "SELECT * FROM t WHERE id = 2 AND NOT EXISTS (SELECT FROM t WHERE id = 3)")) {
+      given.clear();
+      run(sql);
+      assertThat(given).as(sql).contains(List.of(cy));
+    }
+  }
+
+  @Test
+  void aRevokeWhileAResultIsReadSkipsRowsOnlyIfThatLeavesItRight() throws Exception {
+    connection.setAutoCommit(false);
+    Statement streamed = connection.createStatement();
+    streamed.setFetchSize(1);
+    ResultSet stream = streamed.executeQuery("SELECT * FROM t ORDER BY id DESC");
+    ResultSet all = connection.createStatement().executeQuery("SELECT * FROM t ORDER BY id DESC");
+    ResultSet page = connection.createStatement().executeQuery("SELECT * FROM t ORDER BY value DESC LIMIT 1");
+    cluster.revoke(patient, "cy");
+    assertThat(firstColumn(stream)).containsExactly("2");
+    assertThat(firstColumn(all)).containsExactly("2");
+    assertThatThrownBy(page::next).hasMessageStartingWith("revoked");
+  }
+
+  @Test
+  void noValueOutlivesItsRunInAPlanOrASetting() throws Exception {
+    create("CREATE FUNCTION top() RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN (SELECT sum(value) FROM t); END'");
+    run("PREPARE q AS SELECT top()");
+    assertThat(run("EXECUTE q")).containsExactly("892");
+    cluster.revoke(patient, "cy");
+    assertThat(run("EXECUTE q")).containsExactly("4");
+
+    run("SELECT FROM t WHERE id = 1 AND set_config('my.v', value::text, false) = ''");
+    assertThat(run("SELECT current_setting('my.v', true)")).doesNotContain("777");
+  }
+
+  @Test
+  void aLargeScanKeepsItsConditionsFromRevokedRowsToo() throws Exception {
+    List<Ticket> many = IntStream.range(0, 200).parallel().mapToObj(i -> cluster.grant(patient, "s" + i)).toList();
+    String list = String.join(",", TicketsColumn.toParameter(many));
+    create(
+        """
+        INSERT INTO t SELECT g, 1, NULL, ARRAY[('{%s}'::text[])[1 + g %% 200]] FROM generate_series(10, 20009) g;
+        DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 777, NULL, $ANN)
+        """
+            .formatted(list));
+    assertThat(run("SELECT count(*) FROM t")).containsExactly("20002");
+    assertThat(run("SELECT id FROM t WHERE 1000 / (value - 777) > 0")).containsExactly("3");
+    run("SELECT FROM t WHERE set_config('my.v', value::text, false) IS NULL");
+    assertThat(run("SELECT current_setting('my.v')")).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ROLLBACK; INSERT INTO plain VALUES (1)",
+        "INSERT INTO plain VALUES (1); COMMIT",
+        "CLOSE ALL; END",
+        "/* done */ COMMIT AND CHAIN",
+        "DECLARE c CURSOR WITH HOLD FOR TABLE t; FETCH 1 FROM c"
+      })
+  void nothingCommitsBehindTheCheck(String sql) throws Exception {
+    connection.setAutoCommit(false);
+    run("INSERT INTO plain VALUES (1); INSERT INTO plain VALUES (2)");
+    assertThatThrownBy(() -> run(sql))
+        .isInstanceOfSatisfying(SQLException.class, failure -> assertThat(failure.getSQLState()).isEqualTo(SqlStates.UNCHECKED));
+    connection.rollback();
+    assertThat(postgres.number("SELECT count(*) FROM s.plain")).isZero();
+  }
+
+  @Test
+  void neitherACursorNorTheDriversOwnConnectionGetsRowsUnchecked() throws Exception {
+    connection.setAutoCommit(false);
+    var copy = connection.unwrap(PGConnection.class).getCopyAPI();
+    run("TABLE t");
+    assertThatThrownBy(() -> copy.copyOut("COPY (TABLE t) TO STDOUT", new StringWriter()))
+        .hasMessageContaining("not checked");
+    connection.rollback();
+    run("DECLARE c CURSOR FOR SELECT value FROM t WHERE id > 1 ORDER BY value");
+    assertFails("FETCH 1 FROM c", "use setFetchSize");
+  }
+
+  @Test
+  void transactionControlInSqlStillWorks() throws Exception {
+    connection.setAutoCommit(false);
+    run("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+    run("SAVEPOINT mine");
+    run("DELETE FROM t");
+    run("ROLLBACK TO mine");
+    assertThat(run("SELECT count(*) FROM t")).containsExactly("2");
+    assertThat(run("SHOW transaction_isolation")).containsExactly("repeatable read");
+    run("DELETE FROM t WHERE id = 2");
+    connection.commit();
+    assertThat(run("SELECT id FROM t")).containsExactly("3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBatchThatRunsAgainKeepsItsValuesAndGivesEachRowItsOwnTickets(boolean autoCommit) throws Exception {
+    connection.setAutoCommit(autoCommit);
+    byte[] reused = new byte[1];
+    String[] own = {bob.toString()};
+    try (PreparedStatement insert = connection.prepareStatement("INSERT INTO t VALUES (?, 0, ?, ?)")) {
+      for (int id : List.of(1, 4)) {
+        reused[0] = (byte) id;
+        insert.setInt(1, id);
+        insert.setBinaryStream(2, new ByteArrayInputStream(reused), 1);
+        insert.setObject(3, own);
+        insert.addBatch();
+      }
+      assertThat(insert.executeBatch()).containsExactly(1, 1);
+      assertThat((Object) insert.getWarnings()).isNull();
+    }
+    try (var replace = connection.prepareStatement("UPDATE t SET value = ?, scan = NULL, tickets = ? WHERE id = ?")) {
+      for (int id : List.of(2, 3)) {
+        replace.setInt(1, id);
+        replace.setObject(2, own);
+        replace.setInt(3, id);
+        replace.addBatch();
+      }
+      assertThat(replace.executeBatch()).containsExactly(1, 1);
+    }
+    connection.setAutoCommit(true);
+    cluster.revoke(patient, "cy");
+    assertThat(run("SELECT concat(value, scan) FROM t ORDER BY id")).containsExactly("0\\x01", "2", "3", "0\\x04");
+  }
+
+  @Test
+  void aTablesOwnTriggerMayKeepAnAudit() throws Exception {
+    create(
+        """
+        CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO plain VALUES (OLD.id); RETURN NULL; END';
+        CREATE TRIGGER audit AFTER UPDATE ON t_stored FOR EACH ROW EXECUTE FUNCTION audit()
+        """);
+    assertThat(run("UPDATE t SET value = 0")).containsExactly("count 2");
+    assertThat(run("SELECT value FROM plain ORDER BY 1")).containsExactly("2", "3");
+    assertFails("UPDATE plain SET value = t.value FROM t", "writes a table without tickets");
+  }
+
+  @Test
+  void aWriteThatWaitsForARowThatIsRevokedMeanwhileIsNotLost() throws Exception {
+    try (Connection other = hold(withTickets("INSERT INTO s.t VALUES (9, 999, NULL, $CY)"))) {
+      var upsert =
+          inBackground(() -> run("INSERT INTO t VALUES (9, 1, NULL, $BOB) ON CONFLICT (id) DO UPDATE SET value = t.value + 1 RETURNING value"));
+      awaitWaiting("transactionid");
+      cluster.revoke(patient, "cy");
+      other.commit();
+      assertThat(upsert.get()).containsExactly("1");
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package io.fenceline.jdbc;
+
+import com.zaxxer.hikari.HikariDataSource;
+import io.fenceline.base.Ticket;
+import io.fenceline.data.Ticketed;
+import io.fenceline.guard.Guard;
+import io.fenceline.testkit.TestCluster;
+import io.fenceline.testkit.TestPostgres;
+import java.nio.file.Files;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.ForkJoinPool;
+import java.util.stream.IntStream;
+import javax.sql.DataSource;
+
+/**
+ * Times whole transactions on a protected table and on a plain one, in turns, and prints the median
+ * milliseconds of each. The 200,000 rows belong in turn to 10,000 grants.
+ */
+final class TableBench {
+  record Row(int id, String patient, int value) {}
+
+  private static final int GRANTS = 10_000;
+  private static final int ROWS = 200_000;
+
+  private interface Work {
+    void run(Connection connection, String table, int turn) throws Exception;
+  }
+
+  private final DataSource pool;
+  private final DataSource guarded;
+  private final List<Ticket> tickets;
+
+  private TableBench(Guard guard, DataSource pool, List<Ticket> tickets) {
+    this.pool = pool;
+    this.tickets = tickets;
+    guarded = new GuardedDataSource(guard, pool);
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    try (var cluster = new TestCluster(Files.createTempDirectory("table-bench"), 1);
+        var postgres = new TestPostgres();
+        var pool = new HikariDataSource()) {
+      Guard guard = cluster.addHost("host").guard("bench");
+      List<Ticket> tickets =
+          new ForkJoinPool(64)
+              .submit(() -> IntStream.range(0, GRANTS).parallel().mapToObj(i -> cluster.grant("p" + i, "labs")).toList())
+              .get();
+      postgres.execute(
+          """
+          CREATE ROLE component LOGIN;
+          CREATE TABLE guarded (id int PRIMARY KEY, patient text, value int, tickets text[] NOT NULL);
+          INSERT INTO guarded SELECT id, 'p' || n - 1, id, ARRAY[ticket]
+            FROM generate_series(0, %d) id JOIN unnest('{%s}'::text[]) WITH ORDINALITY t(ticket, n) ON n = 1 + id %% %d ORDER BY id;
+          CREATE INDEX ON guarded (patient);
+          CREATE TABLE plain (LIKE guarded INCLUDING ALL); INSERT INTO plain TABLE guarded;
+          ALTER TABLE plain RENAME tickets TO labels; ANALYZE;
+          GRANT ALL ON guarded, plain TO component
+          """
+              .formatted(ROWS - 1, String.join(",", TicketsColumn.toParameter(tickets)), GRANTS));
+      postgres.protect("component", "guarded");
+      pool.setJdbcUrl(TestPostgres.url(postgres.port(), "component"));
+      pool.setMaximumPoolSize(2);
+      new TableBench(guard, pool, tickets).run(guard, new GuardedTable<>(guard, pool, "guarded", Row.class));
+    }
+    System.exit(0);
+  }
+
+  private void run(Guard guard, GuardedTable<Row> records) throws Exception {
+    time("point read", 3_000, (c, t, i) -> read(c, "SELECT * FROM " + t + " WHERE id = ?", i, 0));
+    time("a patient's 20 rows", 3_000, (c, t, i) -> read(c, "SELECT * FROM " + t + " WHERE patient = 'p' || ?", i, 0));
+    time("20 rows of 20 grants", 2_000, (c, t, i) -> read(c, "SELECT * FROM " + t + " WHERE id > ? ORDER BY id LIMIT 20", i, 0));
+    time("one row, no index", 20, (c, t, i) -> read(c, "SELECT * FROM " + t + " WHERE value = ?", i, 0));
+    time("100,000 rows, streamed", 10, (c, t, i) -> read(c, "SELECT * FROM " + t + " WHERE id < ?", 100_000, 1_000));
+    time("100,000 rows, at once", 10, (c, t, i) -> read(c, "SELECT * FROM " + t + " WHERE id < ?", 100_000, 0));
+    time("count of 200,000", 6, (c, t, i) -> read(c, "SELECT count(*) FROM " + t + " WHERE id >= ?", 0, 0));
+    time("1 insert", 600, (c, t, i) -> insert(c, t, ROWS + i, 1));
+    time("10,000 inserts, batched", 6, (c, t, i) -> insert(c, t, 2 * ROWS + i * 10_000, 10_000));
+    time(
+        "update of 10,000 rows",
+        6,
+        (c, t, i) ->
+            guard.run(tickets.get(0), unused -> c.createStatement().executeUpdate("UPDATE " + t + " SET value = value + 1 WHERE id < 10000")));
+    time(
+        "putAll of 10,000",
+        6,
+        (c, t, i) -> {
+          int first = 4 * ROWS + i * 10_000;
+          if (t.equals("plain")) {
+            insert(c, t, first, 10_000);
+          } else {
+            records.putAll(IntStream.range(0, 10_000).mapToObj(n -> Ticketed.of(tickets.get(n), new Row(first + n, "new", n))).toList());
+          }
+        });
+  }
+
+  private void time(String name, int turns, Work work) throws Exception {
+    double[][] millis = new double[2][turns];
+    try {
+      for (int turn = 0; turn < turns; turn++) {
+        millis[0][turn] = time(pool, "plain", turn, work);
+        millis[1][turn] = time(guarded, "guarded", turn, work);
+      }
+    } catch (SQLException failure) {
+      System.out.printf("%-26s failed with %s%n", name, failure.getSQLState());
+      return;
+    }
+    System.out.printf("%-26s plain %8.2f  protected %8.2f%n", name, median(millis[0]), median(millis[1]));
+  }
+
+  private static double time(DataSource source, String table, int turn, Work work) throws Exception {
+    long start = System.nanoTime();
+    try (Connection connection = source.getConnection()) {
+      connection.setAutoCommit(false);
+      work.run(connection, table, turn);
+      connection.commit();
+    }
+    return (System.nanoTime() - start) / 1e6;
+  }
+
+  /** Of the later half, since the first warms up. */
+  private static double median(double[] millis) {
+    return Arrays.stream(millis).skip(millis.length / 2).sorted().toArray()[millis.length / 4];
+  }
+
+  private static void read(Connection connection, String sql, int parameter, int fetchSize) throws SQLException {
+    try (PreparedStatement query = connection.prepareStatement(sql)) {
+      query.setInt(1, parameter);
+      query.setFetchSize(fetchSize);
+      for (ResultSet rows = query.executeQuery(); rows.next(); ) {
+        rows.getLong(1);
+      }
+    }
+  }
+
+  private void insert(Connection connection, String table, int first, int count) throws SQLException {
+    try (var insert = connection.prepareStatement("INSERT INTO " + table + " VALUES (?, 'new', 0, ?)")) {
+      for (int i = 0; i < count; i++) {
+        insert.setInt(1, first + i);
+        insert.setObject(2, new String[] {tickets.get(i).toString()});
+        insert.addBatch();
+      }
+      insert.executeBatch();
+    }
+  }
+}

@@ -117,7 +117,8 @@ final class Catalog {
 
   boolean hasViews() {
     Listing known = listing;
-    return known != null && known.tables.stream().anyMatch(table -> table.shownId != table.storedId);
+    return known != null
+        && known.tables.stream().anyMatch(table -> table.shownId != table.storedId);
   }
 
   boolean hasUsedProtected(String sql) {

@@ -245,6 +245,11 @@ final class Execution implements StatementCheck.Server {
   }
 
   @Override
+  public boolean checksRows() {
+    return true;
+  }
+
+  @Override
   public @Nullable Rows rows() throws SQLException {
     PgStatement statement = driver.statement;
     ResultSet rows = statement.getResultSet();

@@ -77,6 +77,7 @@ final class Redacted {
   private static boolean holdsOnlyNames(ServerErrorMessage error) {
     String state = String.valueOf(error.getSQLState());
     return state.equals(SqlStates.UNCHECKED)
+        || (state.equals("P0004") && String.valueOf(error.getHint()).contains("GuardedDataSource"))
         || (NAMES_ONLY.matcher(state).matches() && !"exec_stmt_raise".equals(error.getRoutine()));
   }
 }

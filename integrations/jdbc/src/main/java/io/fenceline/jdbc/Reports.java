@@ -29,6 +29,8 @@ final class Reports {
     INSERTED('I'),
     /** An updated row kept tickets that the statement had left out. */
     KEPT_TICKETS('K'),
+    /** A revoked row held a new row's key, and could not be deleted. */
+    KEY_HELD('O'),
     /** An upsert replaced a revoked row in place. */
     REPLACED_HIDDEN('H'),
     /** The transaction has written something. */

@@ -62,6 +62,11 @@ final class StatementCheck {
 
     /** The last run's result, or null if it has none. */
     @Nullable Rows rows() throws SQLException;
+
+    /** Whether the caller checks each row by its {@link Lineage}, and skips the revoked ones. */
+    default boolean checksRows() {
+      return false;
+    }
   }
 
   /** The reports that came, also before a failure. */
@@ -193,7 +198,9 @@ final class StatementCheck {
   Outcome run(String first) throws SQLException, Refused {
     askGuard();
     for (int run = 0; run < MAX_RUNS; run++) {
-      server.send((run == 0 ? first : UNDO + discard()) + BEGIN, name(mode), hiddenJson(), options()).orThrow();
+      server
+          .send((run == 0 ? first : UNDO + discard()) + BEGIN, name(mode), hiddenJson(), options())
+          .orThrow();
       Reply reply = server.run(fetchesWhole);
       reports = new Reports();
       reports.add(reply.reports);
@@ -283,7 +290,7 @@ final class StatementCheck {
       seeksFailure = true;
       batchedPages = reports.batchedPages;
     } else {
-      throw failed(failure);
+      throw isKeyHeld(failure) ? undone(keyHeld()) : failed(failure);
     }
     return true;
   }
@@ -294,10 +301,12 @@ final class StatementCheck {
     Plan plan = nested ? null : planIfPure();
     isLarge = true;
     mode = plan == null ? Mode.EARLY : Mode.LATE;
+    // A run that was stopped gave no columns, so the quiet run's own must confirm the choice.
     if (plan != null
-        && unfinished != null
-        && plan.showsTickets(unfinished.ticketColumns, uses)
-        && allowsSkipping(unfinished, plan)) {
+        && server.checksRows()
+        && plan.allowsSkipping()
+        && (unfinished == null
+            || (!unfinished.isCapped && plan.showsTickets(unfinished.ticketColumns, uses)))) {
       mode = Mode.QUIET;
       quietPlan = plan;
       surveys = false;
@@ -365,6 +374,7 @@ final class StatementCheck {
 
   private boolean staysQuiet(@Nullable Rows rows) {
     return rows != null
+        && !rows.isCapped
         && quietPlan != null
         && !reports.isNested()
         && quietPlan.showsTickets(rows.ticketColumns, reports.uses);
@@ -411,7 +421,8 @@ final class StatementCheck {
       writes = true;
       return false;
     } else if (!state.equals(WROTE_PLAIN)) {
-      throw state.equals(SqlStates.UNCHECKED) ? undone(reply.failure) : reply.failure;
+      SQLException failure = isKeyHeld(reply.failure) ? keyHeld() : reply.failure;
+      throw state.equals(SqlStates.UNCHECKED) ? undone(failure) : failure;
     }
     // What a table's own triggers and foreign keys write is its owner's choice.
     Plan plan = reports.has(Fact.NESTED_READ) ? null : planIfPure();
@@ -466,6 +477,17 @@ final class StatementCheck {
   private <X extends Exception> X undone(X refusal) throws SQLException {
     server.send(UNDO + discard() + "SELECT fenceline_guard.begin_statement('')").orThrow();
     return refusal;
+  }
+
+  private boolean isKeyHeld(SQLException failure) {
+    return reports.has(Fact.KEY_HELD)
+        && Set.of("23505", "23P01", SqlStates.UNCHECKED)
+            .contains(String.valueOf(failure.getSQLState()));
+  }
+
+  private static SQLException keyHeld() {
+    return SqlStates.unchecked(
+        "a revoked row holds this key, and live rows refer to it or a trigger would see its deletion; purge it first, or upsert every column");
   }
 
   /** Leaves the transaction failed, as the statement did. */

@@ -28,7 +28,8 @@ final class ViewLimits {
     String state = String.valueOf(error.getSQLState());
     return STATES.contains(state)
         || ROUTINES.contains(String.valueOf(error.getRoutine()))
-        || (state.equals("42703") && SYSTEM_COLUMN.matcher(String.valueOf(error.getMessage())).find());
+        || (state.equals("42703")
+            && SYSTEM_COLUMN.matcher(String.valueOf(error.getMessage())).find());
   }
 
   static SQLException withRemedy(SQLException failure) {

@@ -260,19 +260,19 @@ BEGIN
   RETURN false;
 END $$;
 
--- A revoked row that live rows refer to cannot be deleted, so an upsert must replace it in place.
+-- An upsert must replace a revoked row that could not be deleted.
 CREATE OR REPLACE FUNCTION fenceline_guard.require_replaced() RETURNS boolean
 LANGUAGE plpgsql AS $$
 BEGIN
   IF current_setting('fenceline.unreplaced', true) <> '' THEN
-    RAISE 'a revoked row of % holds this key, and live rows refer to it; delete those first, or upsert every column',
-      current_setting('fenceline.unreplaced') USING ERRCODE = 'FL003';
+    RAISE 'a revoked row holds this key' USING ERRCODE = 'FL003';
   END IF;
   RETURN true;
 END $$;
 
 -- Takes rows that are in the way of a write, as a JSON list of their places and tickets. It deletes
--- the hidden ones, and reports the others as this kind. A hidden row stays if a live one refers to it.
+-- the hidden ones, and reports the others as this kind. A hidden row stays if a live one refers to
+-- it, or if a trigger would be handed its values.
 CREATE OR REPLACE FUNCTION fenceline_guard.clear(places jsonb, kind text, OUT any_live boolean, OUT stuck regclass)
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -282,6 +282,10 @@ BEGIN
   FOR each IN SELECT * FROM jsonb_to_recordset(places) AS f(part oid, place tid, tickets text[]) LOOP
     IF NOT fenceline_guard.is_hidden(each.tickets) THEN
       any_live := fenceline_guard.report(kind, each.tickets);
+      CONTINUE;
+    ELSIF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = each.part AND NOT tgisinternal AND tgtype & 8 <> 0
+                    AND tgenabled IN ('O', 'A') AND tgname !~ '^zz_fenceline_') THEN
+      stuck := each.part;
       CONTINUE;
     END IF;
     BEGIN
@@ -330,6 +334,9 @@ BEGIN
   IF holders IS NOT NULL THEN
     done := set_config('fenceline.unreplaced', coalesce((fenceline_guard.clear(holders, 'C')).stuck::text, ''), true)
       || set_config('fenceline.proposed', CASE WHEN is_insert THEN to_jsonb(written)::text ELSE '' END, true) IS NULL;
+    IF current_setting('fenceline.unreplaced') <> '' THEN
+      RAISE INFO USING ERRCODE = 'FL100', MESSAGE = 'O';
+    END IF;
   END IF;
 END $$;
 
@@ -340,12 +347,17 @@ DECLARE
   link record;
   children jsonb;
   needed boolean;
+  blocked boolean;
 BEGIN
   FOR link IN SELECT * FROM fenceline_guard.links(part, false) LOOP
     IF link.is_protected THEN
       EXECUTE fenceline_guard.places_query(link.other, link.condition || ' AND (tableoid, ctid) <> ($2, $3)')
         INTO children USING deleted, part, place;
-      SELECT any_live OR stuck IS NOT NULL INTO needed FROM fenceline_guard.clear(children, 'P');
+      SELECT any_live OR stuck IS NOT NULL, stuck IS NOT NULL INTO needed, blocked FROM fenceline_guard.clear(children, 'P');
+      IF blocked AND NOT fenceline_guard.is_hidden(tickets) THEN
+        RAISE 'a revoked row of % refers to this one, and cannot be deleted here; purge that table first', link.other
+          USING ERRCODE = 'FL003';
+      END IF;
     ELSIF NOT fenceline_guard.is_hidden(tickets) THEN
       CONTINUE;
     ELSIF has_table_privilege(link.other, 'SELECT') AND NOT row_security_active(link.other) THEN
@@ -526,6 +538,8 @@ LANGUAGE sql STABLE AS $$
     WHERE t.oid = target AND o.oid = c.relowner AND (rolsuper OR rolbypassrls OR NOT t.relforcerowsecurity AND pg_has_role(o.oid, t.relowner, 'USAGE'))))
   UNION ALL SELECT format('the function %s is bound to it, and would read it unchecked; create it again', objid::regprocedure)
   FROM pg_depend WHERE (classid, refclassid, refobjid) = ('pg_proc'::regclass, 'pg_class'::regclass, target)
+  UNION ALL SELECT format('the trigger %I would change rows after their tickets are settled; give it an earlier name', tgname)
+  FROM pg_trigger WHERE tgrelid = target AND tgtype & 3 = 3 AND tgname > 'zz_fenceline' AND tgname !~ '^zz_fenceline_'
   UNION ALL SELECT format('its rows can be read through %s, which is not protected', inhparent::regclass)
   FROM pg_inherits WHERE inhrelid = target AND inhparent NOT IN (SELECT stored FROM fenceline_guard.tables)
   UNION ALL SELECT format('its child %s is not protected; call fenceline_guard.protect again', inhrelid::regclass)

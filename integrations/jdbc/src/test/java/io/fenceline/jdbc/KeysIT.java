@@ -34,7 +34,8 @@ class KeysIT extends Patients {
     create(key);
     for (int round = 0; round < 2; round++) {
       create("DELETE FROM t; INSERT INTO t VALUES (1, 'x', NULL, '[1,5]', DEFAULT, $ANN)");
-      String insert = "INSERT INTO t VALUES (%d, 'x', NULL, '[4,9]', DEFAULT, $BOB) ON CONFLICT DO NOTHING";
+      String insert =
+          "INSERT INTO t VALUES (%d, 'x', NULL, '[4,9]', DEFAULT, $BOB) ON CONFLICT DO NOTHING";
       assertThat(run(insert.formatted(2))).containsExactly("count 1");
       assertThat(run(insert.formatted(3))).containsExactly("count 0");
       assertThat(run("SELECT id FROM t")).containsExactly("2");
@@ -45,20 +46,31 @@ class KeysIT extends Patients {
   @ParameterizedTest
   @ValueSource(strings = {"CASCADE", "SET NULL", "RESTRICT", "NO ACTION"})
   void aLiveChildOutlastsTheReplacementOfItsRevokedParent(String action) throws Exception {
-    create(FAMILY.formatted(action) + "INSERT INTO children VALUES (7, 1, $CY)", "children", "parents");
-    assertFails("INSERT INTO parents VALUES (1, 'new', $BOB) ON CONFLICT DO NOTHING", "upsert every column");
+    create(
+        FAMILY.formatted(action) + "INSERT INTO children VALUES (7, 1, $CY)",
+        "children",
+        "parents");
+    assertFails(
+        "INSERT INTO parents VALUES (1, 'new', $BOB) ON CONFLICT DO NOTHING",
+        "upsert every column");
     assertFails(
         "INSERT INTO parents VALUES (1, 'new', $BOB) ON CONFLICT (id) DO UPDATE SET tickets = excluded.tickets",
         "upsert every column");
+    assertFails("INSERT INTO parents VALUES (1, 'new', $BOB)", "upsert every column");
     assertFails("INSERT INTO children VALUES (8, 1, $BOB)", "23503");
-    run("INSERT INTO parents VALUES (1, 'new', $BOB) ON CONFLICT (id) DO UPDATE SET name = excluded.name, tickets = excluded.tickets");
-    assertThat(run("SELECT name FROM parents JOIN children ON parent = parents.id")).containsExactly("new");
+    run(
+        "INSERT INTO parents VALUES (1, 'new', $BOB) ON CONFLICT (id) DO UPDATE SET name = excluded.name, tickets = excluded.tickets");
+    assertThat(run("SELECT name FROM parents JOIN children ON parent = parents.id"))
+        .containsExactly("new");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"CASCADE", "SET NULL", "RESTRICT", "NO ACTION"})
   void foreignKeysTreatRevokedRowsAsDeleted(String action) throws Exception {
-    create(FAMILY.formatted(action) + "INSERT INTO children VALUES (7, 1, $ANN), (8, 2, $ANN)", "parents", "children");
+    create(
+        FAMILY.formatted(action) + "INSERT INTO children VALUES (7, 1, $ANN), (8, 2, $ANN)",
+        "parents",
+        "children");
     assertFails("INSERT INTO children VALUES (9, 1, $BOB)", "23503");
     run("INSERT INTO children VALUES (9, NULL, $BOB)");
     assertFails("UPDATE children SET parent = 1", "23503");
@@ -66,6 +78,23 @@ class KeysIT extends Patients {
     assertThat(run("INSERT INTO parents VALUES (1, 'new', $BOB)")).containsExactly("count 1");
     assertThat(run("UPDATE children SET parent = 1")).containsExactly("count 1");
     assertThat(run("SELECT id FROM children")).containsExactly("9");
+  }
+
+  @Test
+  void noTriggerIsHandedARevokedRowThatIsInTheWay() throws Exception {
+    create(
+        FAMILY.formatted("CASCADE") + "INSERT INTO children VALUES (8, 2, $ANN)",
+        "parents",
+        "children");
+    create(
+        """
+        CREATE TABLE history (old text);
+        CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO history VALUES (OLD); RETURN NULL; END';
+        CREATE TRIGGER keep AFTER DELETE ON children_stored FOR EACH ROW EXECUTE FUNCTION keep()
+        """);
+    assertFails("INSERT INTO children VALUES (8, NULL, $BOB)", "purge it first");
+    assertFails("DELETE FROM parents", "purge that table first");
+    assertThat(run("TABLE history")).isEmpty();
   }
 
   @Test

@@ -81,10 +81,15 @@ class OwnersIT {
 
       owner("SELECT fenceline_guard.protect('results')");
       source("postgres").verify();
-      assertThat(server.number(rows.formatted("results_stored"))).as("no row was rewritten").isEqualTo(before);
+      assertThat(server.number(rows.formatted("results_stored")))
+          .as("no row was rewritten")
+          .isEqualTo(before);
       assertThat(values("postgres", "TABLE totals")).containsExactly("4");
       try (Connection component = connect("component")) {
-        assertThatThrownBy(() -> component.createStatement().execute("SELECT fenceline_guard.admit('results'); TABLE results"))
+        assertThatThrownBy(() ->
+                component
+                    .createStatement()
+                    .execute("SELECT fenceline_guard.admit('results'); TABLE results"))
             .hasMessageContaining("not checked");
       }
       assertRestores();
@@ -96,7 +101,8 @@ class OwnersIT {
   void aMigrationRunsAsWrittenAndItsCommitProtectsTheTablesAgain(boolean newest) throws Exception {
     try (var server = open(newest)) {
       install(Protection.script());
-      assertThatThrownBy(() -> owner("UPDATE results SET value = 0")).hasMessageContaining("begin_migration");
+      assertThatThrownBy(() -> owner("UPDATE results SET value = 0"))
+          .hasMessageContaining("begin_migration");
       owner(
           """
           SELECT fenceline_guard.begin_migration();
@@ -129,7 +135,8 @@ class OwnersIT {
     assertThat(values("copy", "TABLE totals")).containsExactly("4");
     String insert = "INSERT INTO results (id, value, tickets) VALUES (%s, 5, '{%s}') RETURNING id";
     assertThat(values("copy", insert.formatted(1, live))).containsExactly("1");
-    assertThat(values("copy", insert.formatted("nextval('results_id_seq')", live))).containsExactly("3");
+    assertThat(values("copy", insert.formatted("nextval('results_id_seq')", live)))
+        .containsExactly("3");
   }
 
   private void runAsOwner(String program, String... arguments) throws Exception {
@@ -143,7 +150,8 @@ class OwnersIT {
 
   private TestPostgres open(boolean newest) throws Exception {
     postgres = newest ? TestPostgres.newest() : new TestPostgres();
-    postgres.execute("CREATE ROLE owner LOGIN; CREATE ROLE component LOGIN; ALTER DATABASE postgres OWNER TO owner");
+    postgres.execute(
+        "CREATE ROLE owner LOGIN; CREATE ROLE component LOGIN; ALTER DATABASE postgres OWNER TO owner");
     return postgres;
   }
 

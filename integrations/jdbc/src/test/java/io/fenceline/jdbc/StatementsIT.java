@@ -12,7 +12,6 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,9 +39,16 @@ class StatementsIT extends Patients {
     notes.putAll(all.stream().map(note -> Ticketed.of(note.id() == 5 ? cy : bob, note)).toList());
     cluster.revoke(patient, "cy");
     for (int page = 0; page < 100; page++) {
-      assertThat(notes.fetch("true ORDER BY id LIMIT 11 OFFSET ?", 10 * page)).hasSize(Math.min(11, 999 - 10 * page));
+      assertThat(notes.fetch("true ORDER BY id LIMIT 11 OFFSET ?", 10 * page))
+          .hasSize(Math.min(11, 999 - 10 * page));
     }
-    assertThat(notes.fetch("id = (SELECT min(id) FROM notes WHERE id >= 5)").get(0).uncheckedValue().id()).isEqualTo(6);
+    assertThat(
+            notes
+                .fetch("id = (SELECT min(id) FROM notes WHERE id >= 5)")
+                .get(0)
+                .uncheckedValue()
+                .id())
+        .isEqualTo(6);
   }
 
   @Test
@@ -70,7 +76,8 @@ class StatementsIT extends Patients {
     streamed.setFetchSize(1);
     ResultSet stream = streamed.executeQuery("SELECT * FROM t ORDER BY id DESC");
     ResultSet all = connection.createStatement().executeQuery("SELECT * FROM t ORDER BY id DESC");
-    ResultSet page = connection.createStatement().executeQuery("SELECT * FROM t ORDER BY value DESC LIMIT 1");
+    ResultSet page =
+        connection.createStatement().executeQuery("SELECT * FROM t ORDER BY value DESC LIMIT 1");
     cluster.revoke(patient, "cy");
     assertThat(firstColumn(stream)).containsExactly("2");
     assertThat(firstColumn(all)).containsExactly("2");
@@ -79,7 +86,8 @@ class StatementsIT extends Patients {
 
   @Test
   void noValueOutlivesItsRunInAPlanOrASetting() throws Exception {
-    create("CREATE FUNCTION top() RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN (SELECT sum(value) FROM t); END'");
+    create(
+        "CREATE FUNCTION top() RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN (SELECT sum(value) FROM t); END'");
     run("PREPARE q AS SELECT top()");
     assertThat(run("EXECUTE q")).containsExactly("892");
     cluster.revoke(patient, "cy");
@@ -91,7 +99,8 @@ class StatementsIT extends Patients {
 
   @Test
   void aLargeScanKeepsItsConditionsFromRevokedRowsToo() throws Exception {
-    List<Ticket> many = IntStream.range(0, 200).parallel().mapToObj(i -> cluster.grant(patient, "s" + i)).toList();
+    List<Ticket> many =
+        IntStream.range(0, 200).parallel().mapToObj(i -> cluster.grant(patient, "s" + i)).toList();
     String list = String.join(",", TicketsColumn.toParameter(many));
     create(
         """
@@ -118,7 +127,9 @@ class StatementsIT extends Patients {
     connection.setAutoCommit(false);
     run("INSERT INTO plain VALUES (1); INSERT INTO plain VALUES (2)");
     assertThatThrownBy(() -> run(sql))
-        .isInstanceOfSatisfying(SQLException.class, failure -> assertThat(failure.getSQLState()).isEqualTo(SqlStates.UNCHECKED));
+        .isInstanceOfSatisfying(
+            SQLException.class,
+            failure -> assertThat(failure.getSQLState()).isEqualTo(SqlStates.UNCHECKED));
     connection.rollback();
     assertThat(postgres.number("SELECT count(*) FROM s.plain")).isZero();
   }
@@ -151,11 +162,13 @@ class StatementsIT extends Patients {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aBatchThatRunsAgainKeepsItsValuesAndGivesEachRowItsOwnTickets(boolean autoCommit) throws Exception {
+  void aBatchThatRunsAgainKeepsItsValuesAndGivesEachRowItsOwnTickets(boolean autoCommit)
+      throws Exception {
     connection.setAutoCommit(autoCommit);
     byte[] reused = new byte[1];
     String[] own = {bob.toString()};
-    try (PreparedStatement insert = connection.prepareStatement("INSERT INTO t VALUES (?, 0, ?, ?)")) {
+    try (PreparedStatement insert =
+        connection.prepareStatement("INSERT INTO t VALUES (?, 0, ?, ?)")) {
       for (int id : List.of(1, 4)) {
         reused[0] = (byte) id;
         insert.setInt(1, id);
@@ -166,7 +179,9 @@ class StatementsIT extends Patients {
       assertThat(insert.executeBatch()).containsExactly(1, 1);
       assertThat((Object) insert.getWarnings()).isNull();
     }
-    try (var replace = connection.prepareStatement("UPDATE t SET value = ?, scan = NULL, tickets = ? WHERE id = ?")) {
+    try (var replace =
+        connection.prepareStatement(
+            "UPDATE t SET value = ?, scan = NULL, tickets = ? WHERE id = ?")) {
       for (int id : List.of(2, 3)) {
         replace.setInt(1, id);
         replace.setObject(2, own);
@@ -177,7 +192,8 @@ class StatementsIT extends Patients {
     }
     connection.setAutoCommit(true);
     cluster.revoke(patient, "cy");
-    assertThat(run("SELECT concat(value, scan) FROM t ORDER BY id")).containsExactly("0\\x01", "2", "3", "0\\x04");
+    assertThat(run("SELECT concat(value, scan) FROM t ORDER BY id"))
+        .containsExactly("0\\x01", "2", "3", "0\\x04");
   }
 
   @Test
@@ -196,7 +212,9 @@ class StatementsIT extends Patients {
   void aWriteThatWaitsForARowThatIsRevokedMeanwhileIsNotLost() throws Exception {
     try (Connection other = hold(withTickets("INSERT INTO s.t VALUES (9, 999, NULL, $CY)"))) {
       var upsert =
-          inBackground(() -> run("INSERT INTO t VALUES (9, 1, NULL, $BOB) ON CONFLICT (id) DO UPDATE SET value = t.value + 1 RETURNING value"));
+          inBackground(() ->
+              run(
+                  "INSERT INTO t VALUES (9, 1, NULL, $BOB) ON CONFLICT (id) DO UPDATE SET value = t.value + 1 RETURNING value"));
       awaitWaiting("transactionid");
       cluster.revoke(patient, "cy");
       other.commit();

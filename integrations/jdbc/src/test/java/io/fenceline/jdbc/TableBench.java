@@ -48,7 +48,11 @@ final class TableBench {
       Guard guard = cluster.addHost("host").guard("bench");
       List<Ticket> tickets =
           new ForkJoinPool(64)
-              .submit(() -> IntStream.range(0, GRANTS).parallel().mapToObj(i -> cluster.grant("p" + i, "labs")).toList())
+              .submit(() ->
+                  IntStream.range(0, GRANTS)
+                      .parallel()
+                      .mapToObj(i -> cluster.grant("p" + i, "labs"))
+                      .toList())
               .get();
       postgres.execute(
           """
@@ -65,26 +69,49 @@ final class TableBench {
       postgres.protect("component", "guarded");
       pool.setJdbcUrl(TestPostgres.url(postgres.port(), "component"));
       pool.setMaximumPoolSize(2);
-      new TableBench(guard, pool, tickets).run(guard, new GuardedTable<>(guard, pool, "guarded", Row.class));
+      new TableBench(guard, pool, tickets)
+          .run(guard, new GuardedTable<>(guard, pool, "guarded", Row.class));
     }
     System.exit(0);
   }
 
   private void run(Guard guard, GuardedTable<Row> records) throws Exception {
     time("point read", 3_000, (c, t, i) -> read(c, "SELECT * FROM " + t + " WHERE id = ?", i, 0));
-    time("a patient's 20 rows", 3_000, (c, t, i) -> read(c, "SELECT * FROM " + t + " WHERE patient = 'p' || ?", i, 0));
-    time("20 rows of 20 grants", 2_000, (c, t, i) -> read(c, "SELECT * FROM " + t + " WHERE id > ? ORDER BY id LIMIT 20", i, 0));
-    time("one row, no index", 20, (c, t, i) -> read(c, "SELECT * FROM " + t + " WHERE value = ?", i, 0));
-    time("100,000 rows, streamed", 10, (c, t, i) -> read(c, "SELECT * FROM " + t + " WHERE id < ?", 100_000, 1_000));
-    time("100,000 rows, at once", 10, (c, t, i) -> read(c, "SELECT * FROM " + t + " WHERE id < ?", 100_000, 0));
-    time("count of 200,000", 6, (c, t, i) -> read(c, "SELECT count(*) FROM " + t + " WHERE id >= ?", 0, 0));
+    time(
+        "a patient's 20 rows",
+        3_000,
+        (c, t, i) -> read(c, "SELECT * FROM " + t + " WHERE patient = 'p' || ?", i, 0));
+    time(
+        "20 rows of 20 grants",
+        2_000,
+        (c, t, i) -> read(c, "SELECT * FROM " + t + " WHERE id > ? ORDER BY id LIMIT 20", i, 0));
+    time(
+        "one row, no index",
+        20,
+        (c, t, i) -> read(c, "SELECT * FROM " + t + " WHERE value = ?", i, 0));
+    time(
+        "100,000 rows, streamed",
+        10,
+        (c, t, i) -> read(c, "SELECT * FROM " + t + " WHERE id < ?", 100_000, 1_000));
+    time(
+        "100,000 rows, at once",
+        10,
+        (c, t, i) -> read(c, "SELECT * FROM " + t + " WHERE id < ?", 100_000, 0));
+    time(
+        "count of 200,000",
+        6,
+        (c, t, i) -> read(c, "SELECT count(*) FROM " + t + " WHERE id >= ?", 0, 0));
     time("1 insert", 600, (c, t, i) -> insert(c, t, ROWS + i, 1));
     time("10,000 inserts, batched", 6, (c, t, i) -> insert(c, t, 2 * ROWS + i * 10_000, 10_000));
     time(
         "update of 10,000 rows",
         6,
         (c, t, i) ->
-            guard.run(tickets.get(0), unused -> c.createStatement().executeUpdate("UPDATE " + t + " SET value = value + 1 WHERE id < 10000")));
+            guard.run(
+                tickets.get(0),
+                unused ->
+                    c.createStatement()
+                        .executeUpdate("UPDATE " + t + " SET value = value + 1 WHERE id < 10000")));
     time(
         "putAll of 10,000",
         6,
@@ -93,7 +120,10 @@ final class TableBench {
           if (t.equals("plain")) {
             insert(c, t, first, 10_000);
           } else {
-            records.putAll(IntStream.range(0, 10_000).mapToObj(n -> Ticketed.of(tickets.get(n), new Row(first + n, "new", n))).toList());
+            records.putAll(
+                IntStream.range(0, 10_000)
+                    .mapToObj(n -> Ticketed.of(tickets.get(n), new Row(first + n, "new", n)))
+                    .toList());
           }
         });
   }
@@ -109,10 +139,12 @@ final class TableBench {
       System.out.printf("%-26s failed with %s%n", name, failure.getSQLState());
       return;
     }
-    System.out.printf("%-26s plain %8.2f  protected %8.2f%n", name, median(millis[0]), median(millis[1]));
+    System.out.printf(
+        "%-26s plain %8.2f  protected %8.2f%n", name, median(millis[0]), median(millis[1]));
   }
 
-  private static double time(DataSource source, String table, int turn, Work work) throws Exception {
+  private static double time(DataSource source, String table, int turn, Work work)
+      throws Exception {
     long start = System.nanoTime();
     try (Connection connection = source.getConnection()) {
       connection.setAutoCommit(false);
@@ -127,7 +159,8 @@ final class TableBench {
     return Arrays.stream(millis).skip(millis.length / 2).sorted().toArray()[millis.length / 4];
   }
 
-  private static void read(Connection connection, String sql, int parameter, int fetchSize) throws SQLException {
+  private static void read(Connection connection, String sql, int parameter, int fetchSize)
+      throws SQLException {
     try (PreparedStatement query = connection.prepareStatement(sql)) {
       query.setInt(1, parameter);
       query.setFetchSize(fetchSize);
@@ -137,8 +170,10 @@ final class TableBench {
     }
   }
 
-  private void insert(Connection connection, String table, int first, int count) throws SQLException {
-    try (var insert = connection.prepareStatement("INSERT INTO " + table + " VALUES (?, 'new', 0, ?)")) {
+  private void insert(Connection connection, String table, int first, int count)
+      throws SQLException {
+    try (var insert =
+        connection.prepareStatement("INSERT INTO " + table + " VALUES (?, 'new', 0, ?)")) {
       for (int i = 0; i < count; i++) {
         insert.setInt(1, first + i);
         insert.setObject(2, new String[] {tickets.get(i).toString()});

@@ -76,6 +76,7 @@
         <directory>../../bin</directory>
         <includes>
           <include>agent.options</include>
+          <include>drill-part.options</include>
           <include>log-node.options</include>
         </includes>
       </resource>

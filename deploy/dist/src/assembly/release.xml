@@ -14,6 +14,7 @@
         <include>bin/fenceline</include>
         <include>bin/common.sh</include>
         <include>bin/agent.options</include>
+        <include>bin/drill-part.options</include>
         <include>bin/log-node.options</include>
         <include>docs/**</include>
         <include>receipt/verifier/**</include>

@@ -12,10 +12,10 @@ import java.nio.file.Path;
 final class Footprint {
   private static final long MIB = 1 << 20;
   private static final long DRIVER = 1_000 * MIB;
-  private static final long PART = 170 * MIB;
+  private static final long PART = 200 * MIB;
   private static final long LOG_NODE = 1_500 * MIB;
   private static final long AGENT = 100 * MIB;
-  private static final long COMPONENT = 35 * MIB;
+  private static final long COMPONENT = 45 * MIB;
 
   /** A ticket in the driver, and a cell in a host's table. */
   private static final long SMALL_PER_GRANT = 4;

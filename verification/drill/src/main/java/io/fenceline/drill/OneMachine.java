@@ -24,10 +24,6 @@ import java.util.stream.IntStream;
 record OneMachine(Path file, Path out, LeaseTerms lease, TuningOptions tuning) {
   private static final String QUICK_COMPILER = "-XX:TieredStopAtLevel=1";
 
-  /** The parts have little to do, and optimising them would take cores from the product. */
-  private static final List<String> PART_JVM =
-      List.of("-XX:+UseZGC", "-Xms16m", "-Xmx1g", "-XX:SoftMaxHeapSize=96m", QUICK_COMPILER);
-
   /** Left alone, each node's heap grows as if it had the machine to itself. */
   private static final List<String> LOG_JVM = List.of("-Xmx4g");
 
@@ -56,6 +52,7 @@ record OneMachine(Path file, Path out, LeaseTerms lease, TuningOptions tuning) {
               DrillCommand.sha256(file),
               addresses.subList(1, addresses.size()),
               addresses.getFirst(),
+              null,
               "",
               Secrets.create(data.resolve("secrets"), workload, lease),
               tuning.of(workload),
@@ -112,7 +109,9 @@ record OneMachine(Path file, Path out, LeaseTerms lease, TuningOptions tuning) {
     }
     arguments.addAll(tuning.asArguments());
     Process part =
-        Jvm.of(PART_JVM, DrillCommand.class, output).command(arguments.toArray()).start();
+        Jvm.of(Jvm.optionsIn("drill-part.options"), DrillCommand.class, output)
+            .command(arguments.toArray())
+            .start();
     var unused =
         part.onExit()
             .thenRun(() -> {

@@ -1,6 +1,7 @@
 package io.fenceline.drill;
 
 import io.fenceline.client.Address;
+import io.fenceline.drill.driver.Dispatcher;
 import io.fenceline.drill.driver.Driver;
 import io.fenceline.drill.host.HostPart;
 import io.fenceline.drill.log.LogPart;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,17 +29,19 @@ import picocli.CommandLine.Parameters;
 final class PartCommand implements Callable<Integer> {
   private static final int LOG_PORT = 7401;
   private static final int DRIVER_PORT = 7400;
+  private static final int DISPATCHER_PORT = 7404;
 
   enum Role {
     LOG,
     HOST,
+    DISPATCHER,
     DRIVER
   }
 
   @Parameters(paramLabel = "WORKLOAD", description = "The same file on every machine.")
   private Path file;
 
-  @Option(names = "--role", required = true, description = "log, host or driver.")
+  @Option(names = "--role", required = true, description = "log, host, dispatcher or driver.")
   private Role role;
 
   @Option(names = "--index", paramLabel = "N", description = "Which log node or host, from 0.")
@@ -57,6 +61,15 @@ final class PartCommand implements Callable<Integer> {
       paramLabel = "HOST[:PORT]",
       description = "The driver's machine, by default with port " + DRIVER_PORT + ".")
   private String driver;
+
+  @Option(
+      names = "--dispatcher",
+      paramLabel = "HOST[:PORT]",
+      description =
+          "The machine that hands out the jobs, if not the driver's. Default port: "
+              + DISPATCHER_PORT
+              + ".")
+  private @Nullable String dispatcher;
 
   @Option(
       names = "--listen",
@@ -99,6 +112,7 @@ final class PartCommand implements Callable<Integer> {
             DrillCommand.sha256(file),
             logs.stream().map(log -> address(log, LOG_PORT)).toList(),
             address(driver, DRIVER_PORT),
+            dispatcher == null ? null : address(dispatcher, DISPATCHER_PORT),
             listen,
             Secrets.open(secrets),
             tuning.of(workload),
@@ -114,6 +128,13 @@ final class PartCommand implements Callable<Integer> {
         checkIndex(workload.fleet().hosts(), "hosts");
         Footprint.requireRoom(Footprint.ofHost(workload, index));
         Part.run(site, Names.host(index), (stage, link) -> new HostPart(stage, link, index));
+      }
+      case DISPATCHER -> {
+        Address address = site.dispatcher();
+        if (address == null) {
+          throw new IllegalArgumentException("give this machine's address with --dispatcher");
+        }
+        Part.run(site, Site.DISPATCHER, (stage, link) -> new Dispatcher(stage, link, address));
       }
       case DRIVER -> {
         DrillCommand.requireNoHistory(out);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
 import io.fenceline.client.Address;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,10 +14,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.ResourceLock;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Parts started one by one, each with directories of its own, as on separate machines. */
 @ResourceLock("drill")
@@ -33,16 +35,19 @@ class ManyMachinesIT {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
 
-  private final List<Address> addresses = OneMachine.freeAddresses(4);
+  private final List<Address> addresses = OneMachine.freeAddresses(5);
   private final List<Drill> started = new ArrayList<>();
+  private boolean dispatched;
 
   @AfterEach
   void stopParts() {
     started.forEach(Drill::close);
   }
 
-  @Test
-  void everyLogPartAndAHostPartAreKilledAndStartedAgain() throws Exception {
+  @ParameterizedTest(name = "and a dispatcher: {0}")
+  @ValueSource(booleans = {false, true})
+  void everyLogPartAndAHostPartAreKilledAndStartedAgain(boolean dispatcher) throws Exception {
+    dispatched = dispatcher;
     Files.writeString(workload(), WORKLOAD);
     start("secrets", "secrets", workload(), "--out", directory.resolve("secrets")).expectExit(0);
     List<Drill> victims = startVictims();
@@ -63,28 +68,39 @@ class ManyMachinesIT {
     JsonNode summary = Drill.summary(directory.resolve("driver0/out"));
     assertThat(summary.at("/revokes/complete").asInt()).isEqualTo(1_400);
     assertThat(summary.at("/component_starts").asInt()).isEqualTo(12);
-    assertThat(summary.at("/clocks/machines").asInt()).isEqualTo(6);
+    assertThat(summary.at("/clocks/machines").asInt()).isEqualTo(dispatched ? 7 : 6);
+    assertThat(summary.at("/jobs/ran").asInt()).isGreaterThan(1_000);
     assertThat(summary.at("/clocks/worst_error_ms").asDouble()).isPositive();
   }
 
   private List<Drill> startVictims() throws IOException {
-    return List.of(part("log", 0), part("log", 1), part("log", 2), part("host", 0));
+    List<Drill> victims =
+        Lists.newArrayList(part("log", 0), part("log", 1), part("log", 2), part("host", 0));
+    if (dispatched) {
+      victims.add(part("dispatcher", 0));
+    }
+    return victims;
   }
 
   private Drill part(String role, int index) throws IOException {
     Path home = directory.resolve(role + index);
-    return start(
-        role + index,
-        "part",
-        workload(),
-        "--role=" + role,
-        "--index=" + index,
-        "--driver=" + addresses.getFirst(),
-        "--logs=" + addresses.stream().skip(1).map(Address::toString).collect(joining(",")),
-        "--secrets=" + directory.resolve("secrets"),
-        "--data=" + home.resolve("data"),
-        "--out=" + home.resolve("out"),
-        "--warm-up-s=1");
+    List<Object> arguments =
+        Lists.newArrayList(
+            "part",
+            workload(),
+            "--role=" + role,
+            "--index=" + index,
+            "--driver=" + addresses.getFirst(),
+            "--logs="
+                + addresses.subList(1, 4).stream().map(Address::toString).collect(joining(",")),
+            "--secrets=" + directory.resolve("secrets"),
+            "--data=" + home.resolve("data"),
+            "--out=" + home.resolve("out"),
+            "--warm-up-s=1");
+    if (dispatched) {
+      arguments.add("--dispatcher=" + addresses.getLast());
+    }
+    return start(role + index, arguments.toArray());
   }
 
   private Drill start(String name, Object... arguments) throws IOException {

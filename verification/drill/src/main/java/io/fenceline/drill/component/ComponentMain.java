@@ -28,8 +28,6 @@ public final class ComponentMain {
     Guard guard =
         Guard.open(
             GuardOptions.of(Path.of(args[0]), Names.component(kind, number), kind, "drill")
-                // Its effects are over when they return, and hundreds of it share a machine.
-                .withoutInterception()
                 .withClock(SkewFile.clockAt(Path.of(args[1]))));
     Worker worker = new Worker(guard, socket);
     CountDownLatch idle = new CountDownLatch(1);
@@ -38,7 +36,7 @@ public final class ComponentMain {
       if (kind.equals(REHEARSAL)) {
         guard.awaitLease(Duration.ofMillis(1));
       } else {
-        socket.send(Message.of(Message.Verb.HELLO, number, 0, 0));
+        socket.tell(Message.of(Message.Verb.HELLO, number, 0, 0));
         worker.run();
       }
     } finally {

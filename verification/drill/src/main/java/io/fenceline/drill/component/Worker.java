@@ -62,7 +62,7 @@ final class Worker {
   private void work(Message job) throws IOException, InterruptedException {
     Ticket ticket = Ticket.parse(job.ticket());
     if (guard.isKnownRevoked(ticket)) {
-      socket.send(Message.of(Verb.REVOKED, job.id(), now(), 0));
+      socket.tell(Message.of(Verb.REVOKED, job.id(), now(), 0));
       return;
     }
     EffectOptions options =
@@ -80,7 +80,7 @@ final class Worker {
         noteLease(guard.awaitLease(options, Duration.ZERO));
       }
       Verb verb = revoked ? Verb.REVOKED : Verb.LEASE_EXPIRED;
-      socket.send(Message.of(verb, job.id(), at, openedAt == 0 ? 0 : at - openedAt));
+      socket.tell(Message.of(verb, job.id(), at, openedAt == 0 ? 0 : at - openedAt));
       if (!revoked) {
         awaitLease(options);
       }
@@ -130,7 +130,7 @@ final class Worker {
           stored -> List.of(Ticket.parse(stored.ticket())),
           stored -> socket.send(Message.of(Verb.SERVED, stored.id(), at, 0)));
     } catch (Refused refused) {
-      socket.send(Message.of(Verb.WITHHELD, row.id(), at, 0));
+      socket.tell(Message.of(Verb.WITHHELD, row.id(), at, 0));
     }
     noteLease(guard.awaitLease(Duration.ZERO));
   }
@@ -145,7 +145,7 @@ final class Worker {
   private void noteLease(boolean held) throws IOException {
     if (held != leased) {
       leased = held;
-      socket.send(Message.of(held ? Verb.LEASE_HELD : Verb.LEASE_LOST, 0, now(), 0));
+      socket.tell(Message.of(held ? Verb.LEASE_HELD : Verb.LEASE_LOST, 0, now(), 0));
     }
   }
 

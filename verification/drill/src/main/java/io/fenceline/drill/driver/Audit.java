@@ -35,7 +35,7 @@ import java.util.stream.Stream;
 record Audit(FencelineClient client, Verifier verifier, Tickets tickets, Recorder recorder) {
   private static final int PLAIN_SAMPLES = 100;
   private static final int FENCED_SAMPLES = 300;
-  private static final int FETCHES_AT_ONCE = 4;
+  private static final int FETCHES_AT_ONCE = 8;
 
   void run(List<Request> requests, List<RollCalls.Heard> rollCalls) {
     requests.forEach(this::recordAcceptance);

@@ -64,7 +64,7 @@ public final class Driver implements AutoCloseable {
 
   /** How many hosts have all their first components under a lease. */
   public int readyHosts() {
-    return parts.that(peer -> peer.host >= 0 && peer.ready).size();
+    return parts.that(peer -> peer.host >= 0 && peer.isReady()).size();
   }
 
   /**
@@ -101,7 +101,7 @@ public final class Driver implements AutoCloseable {
 
   /** Returns the cluster's status before anything was granted. */
   private Status setUp(Traffic traffic, HostStarter hosts) throws InterruptedException {
-    await(SET_UP_PATIENCE, () -> waitingFor(parts.that(peer -> peer.host < 0 && !peer.ready)));
+    await(SET_UP_PATIENCE, () -> waitingFor(parts.that(peer -> peer.host < 0 && !peer.isReady())));
     Status status = awaitCluster();
     if (status.position() > 0 || status.grants() > 0) {
       throw new IllegalStateException("the log holds an earlier run: start with an empty --data");
@@ -121,7 +121,7 @@ public final class Driver implements AutoCloseable {
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
-          return waitingFor(parts.that(peer -> !peer.ready));
+          return waitingFor(parts.that(peer -> !peer.isReady()));
         });
     stage.say(workload.fleet().size() + " components hold a lease; warming up");
     double warmUpS = stage.site().tuning().warmUpS();
@@ -193,8 +193,10 @@ public final class Driver implements AutoCloseable {
 
   private void audit(Revoker revoker) throws IOException {
     String publicKey = Files.readString(stage.site().secrets().files().publicKeyFile());
+    long startNanos = System.nanoTime();
     new Audit(client, Verifier.parse(publicKey), tickets, recorder)
         .run(revoker.requests(), revoker.rollCalls().heard());
+    stage.say("audited in %.1f s".formatted((System.nanoTime() - startNanos) / 1e9));
   }
 
   /** A log part's records are not needed for a verdict, so a lost log machine voids nothing. */
@@ -213,6 +215,7 @@ public final class Driver implements AutoCloseable {
       }
       Thread.sleep(20);
     }
+    stage.say("gathered the records in %.1f s".formatted((System.nanoTime() - startNanos) / 1e9));
     if (stage.failure().isDone()) {
       voided(PartContext.causeOf(stage.failure().exceptionNow()));
     }

@@ -15,12 +15,12 @@ import io.fenceline.drill.pb.Tally;
 import io.fenceline.drill.pb.ToDriver;
 import io.fenceline.drill.workload.Names;
 import io.fenceline.protocol.Framing;
-import io.fenceline.protocol.Tls;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** The driver's end of the links to the other parts. */
@@ -48,15 +49,22 @@ final class Parts implements AutoCloseable {
 
   /** What is known of one part. */
   static final class Peer {
-    /** -1 for a log part. */
+    /** -1 for a part that is no host. */
     final int host;
 
-    volatile boolean ready;
+    private volatile boolean ready;
     volatile boolean delivered;
     private volatile @Nullable Channel channel;
 
+    /** Where a host's tallies come from, and its jobs go: itself or the dispatcher. */
+    private volatile @Nullable Peer lender;
+
     Peer(int host) {
       this.host = host;
+    }
+
+    boolean isReady() {
+      return ready && (host < 0 || lender != null);
     }
   }
 
@@ -64,6 +72,9 @@ final class Parts implements AutoCloseable {
   private final EventLoopGroup threads = Framing.threads("drill-link", 1);
   private final Map<String, Peer> peers = new LinkedHashMap<>();
   private final List<Peer> hosts = new ArrayList<>();
+
+  /** It takes part only if it calls. */
+  private final Peer dispatcher = new Peer(-1);
 
   /** What a part that connects late, or again, has missed. The link's thread owns it. */
   private final List<FromDriver> announcements = new ArrayList<>();
@@ -77,24 +88,18 @@ final class Parts implements AutoCloseable {
       hosts.add(new Peer(host));
       peers.put(Names.host(host), hosts.getLast());
     }
+    peers.put(Site.DISPATCHER, dispatcher);
   }
 
   void listen(Borrowers borrowers) throws IOException {
-    Site site = stage.site();
-    Framing.server(threads)
-        .childHandler(
-            Framing.pipeline(
-                Tls.server(site.secrets().driverCredential()),
-                ToDriver.getDefaultInstance(),
-                DriverLink.MAX_MESSAGE_BYTES,
-                () -> new Handler(borrowers)))
-        .bind(Site.socket(site.listening(site.driver())))
-        .syncUninterruptibly();
+    stage.site().serve(threads, stage.site().driver(), () -> new Handler(borrowers));
+    threads.scheduleAtFixedRate(this::flush, 0, Dispatcher.FLUSH_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   /** The names of the parts of which this is true. */
   List<String> that(Predicate<Peer> condition) {
     return peers.entrySet().stream()
+        .filter(peer -> !peer.getValue().equals(dispatcher) || dispatcher.channel != null)
         .filter(peer -> condition.test(peer.getValue()))
         .map(Map.Entry::getKey)
         .toList();
@@ -111,19 +116,37 @@ final class Parts implements AutoCloseable {
   }
 
   void send(int host, FromDriver message) {
-    send(hosts.get(host), message);
+    if (hosts.get(host).lender instanceof Peer lender) {
+      lend(lender, message.toBuilder().setHost(host).build());
+    }
   }
 
   /** Leaves out a host that is not keeping up, which bounds what waits for it. */
   void tellHosts(FromDriver message) {
     hosts.stream()
+        .filter(peer -> peer.equals(peer.lender))
         .filter(peer -> peer.channel instanceof Channel open && open.isWritable())
         .forEach(peer -> send(peer, message));
+    lend(dispatcher, message);
   }
 
   @Override
   public void close() {
     threads.shutdownGracefully(100, 1000, TimeUnit.MILLISECONDS).syncUninterruptibly();
+  }
+
+  private void lend(Peer lender, FromDriver message) {
+    if (!lender.equals(dispatcher)) {
+      send(lender, message);
+    } else if (dispatcher.channel instanceof Channel open) {
+      open.write(message);
+    }
+  }
+
+  private void flush() {
+    if (dispatcher.channel instanceof Channel open) {
+      open.flush();
+    }
   }
 
   private static void send(Peer peer, FromDriver message) {
@@ -139,9 +162,10 @@ final class Parts implements AutoCloseable {
       return;
     }
     Files.createDirectories(file.getParent());
-    try (FileChannel channel = FileChannel.open(file, CREATE, WRITE)) {
+    try (FileChannel channel = FileChannel.open(file, CREATE, WRITE);
+        InputStream bytes = new GZIPInputStream(piece.getBytes().newInput(), 1 << 16)) {
       channel.position(piece.getOffset());
-      piece.getBytes().writeTo(Channels.newOutputStream(channel));
+      Channels.newOutputStream(channel).write(bytes.readAllBytes());
     }
   }
 
@@ -170,7 +194,12 @@ final class Parts implements AutoCloseable {
           send(from, FromDriver.newBuilder().setPong(pong).build());
         }
         case READY -> from.ready = true;
-        case TALLY -> stage.run(() -> borrowers.tally(from.host, message.getTally()));
+        case TALLY -> {
+          Peer borrower = from.equals(dispatcher) ? hosts.get(message.getHost()) : from;
+          borrower.lender = from;
+          stage.run(() -> borrowers.tally(borrower.host, message.getTally()));
+        }
+        case GONE -> recall(hosts.get(message.getHost()));
         case FILE_PIECE -> store(message.getFilePiece());
         case DELIVERED -> from.delivered = true;
         case FAILURE -> throw new IllegalStateException(message.getFailure());
@@ -212,10 +241,13 @@ final class Parts implements AutoCloseable {
         lost.channel = null;
         lost.ready = false;
         old.close();
-        if (lost.host >= 0) {
-          stage.run(() -> borrowers.gone(lost.host));
-        }
+        hosts.stream().filter(host -> lost.equals(host.lender)).forEach(this::recall);
       }
+    }
+
+    private void recall(Peer borrower) {
+      borrower.lender = null;
+      stage.run(() -> borrowers.gone(borrower.host));
     }
 
     @Override

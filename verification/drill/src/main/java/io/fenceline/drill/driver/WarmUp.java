@@ -3,10 +3,11 @@ package io.fenceline.drill.driver;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
-import io.fenceline.client.Revocation;
 import io.fenceline.client.Targets;
 import io.fenceline.drill.part.PartContext;
 import io.fenceline.receipt.Target;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
@@ -30,6 +31,7 @@ record WarmUp(PartContext stage, FencelineClient client, JobQueue queue) {
   void run(double seconds) {
     Ticket ticket = Ticket.parse(FencelineClient.await(client.grant(new Grant(target(-1), 0))));
     Semaphore room = new Semaphore(MAX_OPEN);
+    List<CompletableFuture<?>> rollCalls = new ArrayList<>();
     long startNanos = System.nanoTime();
     for (int n = 0; n < seconds * REVOKES_PER_S; n++) {
       if (System.nanoTime() - startNanos > MOST_OVERRUN * seconds * 1e9) {
@@ -40,7 +42,7 @@ record WarmUp(PartContext stage, FencelineClient client, JobQueue queue) {
         stage.run(() -> queue.lendWarmUp(ticket));
       }
       if (n > 0 && n % BURST == 0) {
-        burst(n);
+        rollCalls.add(client.rollCall(burst(n)));
       }
       room.acquireUninterruptibly();
       Target target = target(n);
@@ -58,14 +60,18 @@ record WarmUp(PartContext stage, FencelineClient client, JobQueue queue) {
           });
     }
     room.acquireUninterruptibly(MAX_OPEN);
+    rollCalls.forEach(FencelineClient::await);
   }
 
-  /** Revokes that come together take other paths than those that come one by one. */
-  private void burst(int through) {
-    IntStream.range(through - BURST, through)
+  /** Revokes that come together take other paths than those that come one by one. Returns an id. */
+  private long burst(int through) {
+    return IntStream.range(through - BURST, through)
         .mapToObj(n -> client.revoke(target(n - n % REVOKES_PER_GRANT)))
         .toList()
-        .forEach(Revocation::await);
+        .stream()
+        .mapToLong(revocation -> revocation.await().id())
+        .max()
+        .orElseThrow();
   }
 
   private static Target target(int n) {

@@ -5,11 +5,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.fenceline.checker.Line;
+import io.fenceline.client.Address;
 import io.fenceline.drill.component.Message;
 import io.fenceline.drill.fault.Network;
 import io.fenceline.drill.fault.Place;
 import io.fenceline.drill.part.DriverLink;
 import io.fenceline.drill.part.PartContext;
+import io.fenceline.drill.part.Uplink;
 import io.fenceline.drill.pb.FromDriver;
 import io.fenceline.drill.pb.ToDriver;
 import io.fenceline.drill.workload.Member;
@@ -44,6 +46,7 @@ final class ComponentServer {
 
   private final PartContext stage;
   private final DriverLink link;
+  private final Uplink lender;
   private final EventLoop loop;
   private final Network network;
   private final Numbering numbering;
@@ -58,11 +61,15 @@ final class ComponentServer {
   private int firstToOffer;
   private boolean closed;
 
-  ComponentServer(PartContext stage, DriverLink link, Network network) {
+  ComponentServer(PartContext stage, DriverLink link, Network network) throws IOException {
     Workload workload = stage.workload();
     this.stage = stage;
     this.link = link;
     this.loop = link.loop();
+    this.lender =
+        stage.site().dispatcher() instanceof Address dispatcher
+            ? new Uplink(stage, loop, dispatcher)
+            : link.uplink();
     this.network = network;
     this.numbering = new Numbering(stage.plan());
     this.population = new Population(workload);
@@ -88,6 +95,9 @@ final class ComponentServer {
         .bind(UnixDomainSocketAddress.of(socket))
         .syncUninterruptibly();
     link.open(this::receive);
+    if (stage.site().dispatcher() != null) {
+      lender.open(() -> {}, this::receive);
+    }
     var unused = loop.scheduleAtFixedRate(stage.guard(this::tick), 0, TICK_MILLIS, MILLISECONDS);
   }
 
@@ -191,7 +201,7 @@ final class ComponentServer {
   /** The records go first: the driver must not take a job as done that left no trace. */
   private void sendTally() {
     stage.recorder().flush();
-    link.send(ToDriver.newBuilder().setTally(depot.tally(stations)));
+    lender.send(ToDriver.newBuilder().setTally(depot.tally(stations)));
   }
 
   private final class Reader extends SimpleChannelInboundHandler<ByteBuf> {

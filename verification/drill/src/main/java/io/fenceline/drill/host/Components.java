@@ -20,10 +20,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.objectweb.asm.ClassReader;
 
 /** One host's component processes, and its probe's. Only the stage's thread may call. */
 final class Components {
-  /** About 30 MB and a dozen threads each, so that a thousand fit on one machine. */
+  /** About 45 MB and a dozen threads each, so that a thousand fit on one machine. */
   private static final List<String> SMALL_JVM =
       List.of(
           "-XX:+UseSerialGC",
@@ -37,7 +38,7 @@ final class Components {
           "-XX:CompileThresholdScaling=0.1",
           "-XX:ReservedCodeCacheSize=16m",
           "-XX:CompressedClassSpaceSize=32m",
-          "-XX:+DisableAttachMechanism",
+          "-XX:+EnableDynamicAgentLoading",
           "-Xlog:disable",
           "-Xlog:all=error,cds*=off,aot*=off");
 
@@ -89,7 +90,8 @@ final class Components {
     this.stage = stage;
     this.files = files;
     this.numbering = new Numbering(stage.plan());
-    String classPath = Jvm.classPathOf(ComponentMain.class, Guard.class, Ticket.class);
+    String classPath =
+        Jvm.classPathOf(ComponentMain.class, Guard.class, Ticket.class, ClassReader.class);
     this.jvm = new Jvm(SMALL_JVM, classPath, ComponentMain.class, stage.output("components.log"));
     this.firstStart = STARTS_PER_RUN_OF_PART * earlierRuns(stage);
     this.probe = new Place(numbering.probeOf(host), "probe");

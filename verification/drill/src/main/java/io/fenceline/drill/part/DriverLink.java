@@ -7,33 +7,29 @@ import io.fenceline.checker.Line;
 import io.fenceline.checker.Recorder;
 import io.fenceline.drill.pb.FilePiece;
 import io.fenceline.drill.pb.FromDriver;
-import io.fenceline.drill.pb.Hello;
 import io.fenceline.drill.pb.Pong;
 import io.fenceline.drill.pb.ToDriver;
-import io.fenceline.protocol.Framing;
-import io.fenceline.protocol.Tls;
-import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
-import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
-/** A part's connection to the driver. It dials until it gets through, and measures the clocks. */
+/** A part's connection to the driver. It measures the clocks, and delivers the records. */
 @SuppressWarnings({
   "BadInstanceof", // It names a value that may be null.
-  "FutureReturnValueIgnored" // A failed write closes the channel, which is seen.
+  "FutureReturnValueIgnored" // The pings end with their thread.
 })
 public final class DriverLink {
-  public static final int VERSION = 1;
+  public static final int VERSION = 2;
   public static final int MAX_MESSAGE_BYTES = 16 << 20;
 
   private static final int PING_MILLIS = 200;
@@ -42,12 +38,11 @@ public final class DriverLink {
 
   private final PartContext stage;
   private final EventLoop loop;
-  private final Bootstrap bootstrap;
+  private final Uplink uplink;
   private final CompletableFuture<Long> start = new CompletableFuture<>();
   private final CompletableFuture<Void> over = new CompletableFuture<>();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private Consumer<FromDriver> traffic = message -> {};
-  private volatile @Nullable Channel channel;
   private boolean ready;
   private long announcedMicros;
   private int pongs;
@@ -57,14 +52,7 @@ public final class DriverLink {
   DriverLink(PartContext stage, EventLoop loop) throws IOException {
     this.stage = stage;
     this.loop = loop;
-    this.bootstrap =
-        Framing.client(loop)
-            .handler(
-                Framing.pipeline(
-                    Tls.client(stage.site().secrets().partCredential()),
-                    FromDriver.getDefaultInstance(),
-                    MAX_MESSAGE_BYTES,
-                    Handler::new));
+    this.uplink = new Uplink(stage, loop, stage.site().driver());
   }
 
   /** The thread that delivers traffic. */
@@ -75,15 +63,16 @@ public final class DriverLink {
   /** Starts dialling. Jobs and notices go to {@code traffic}. */
   public void open(Consumer<FromDriver> traffic) {
     this.traffic = traffic;
-    loop.execute(this::dial);
+    uplink.open(this::connected, this::receive);
     loop.scheduleWithFixedDelay(this::ping, PING_MILLIS, PING_MILLIS, MILLISECONDS);
   }
 
-  /** Drops the message if there is no connection; the driver then takes its jobs back. */
-  public void send(ToDriver.Builder message) {
-    if (channel instanceof Channel open) {
-      open.writeAndFlush(message.build());
-    }
+  public Uplink uplink() {
+    return uplink;
+  }
+
+  void send(ToDriver.Builder message) {
+    uplink.send(message);
   }
 
   public void sayReady() {
@@ -115,7 +104,7 @@ public final class DriverLink {
         files = all.filter(Files::isRegularFile).toList();
       }
     }
-    if (!(channel instanceof Channel open)) {
+    if (!(uplink.channel() instanceof Channel open)) {
       return false;
     }
     for (Path file : files) {
@@ -124,7 +113,7 @@ public final class DriverLink {
       try (InputStream in = Files.newInputStream(file)) {
         while (in.available() > 0) {
           byte[] bytes = in.readNBytes(PIECE_BYTES);
-          piece.setBytes(ByteString.copyFrom(bytes));
+          piece.setBytes(compressed(bytes));
           write(open, ToDriver.newBuilder().setFilePiece(piece));
           piece.setOffset(piece.getOffset() + bytes.length);
         }
@@ -133,21 +122,16 @@ public final class DriverLink {
     return write(open, ToDriver.newBuilder().setDelivered(true));
   }
 
-  private static boolean write(Channel open, ToDriver.Builder message) {
-    return open.writeAndFlush(message.build()).awaitUninterruptibly().isSuccess();
+  private static ByteString compressed(byte[] bytes) throws IOException {
+    ByteString.Output packed = ByteString.newOutput();
+    try (OutputStream gzip = new GZIPOutputStream(packed)) {
+      gzip.write(bytes);
+    }
+    return packed.toByteString();
   }
 
-  private void dial() {
-    bootstrap
-        .connect(Site.socket(stage.site().driver()))
-        .channel()
-        .closeFuture()
-        .addListener(lost -> {
-          channel = null;
-          if (!loop.isShuttingDown()) {
-            loop.schedule(this::dial, PING_MILLIS, MILLISECONDS);
-          }
-        });
+  private static boolean write(Channel open, ToDriver.Builder message) {
+    return open.writeAndFlush(message.build()).awaitUninterruptibly().isSuccess();
   }
 
   private void ping() {
@@ -173,43 +157,25 @@ public final class DriverLink {
     }
   }
 
-  private final class Handler extends SimpleChannelInboundHandler<FromDriver> {
-    @Override
-    public void channelActive(ChannelHandlerContext context) {
-      channel = context.channel();
-      send(
-          ToDriver.newBuilder()
-              .setHello(
-                  Hello.newBuilder()
-                      .setVersion(VERSION)
-                      .setPart(stage.name())
-                      .setWorkloadSha256(stage.site().workloadSha256())));
-      if (ready) {
-        sayReady();
-      }
+  private void connected() {
+    if (ready) {
+      sayReady();
     }
+  }
 
-    @Override
-    protected void channelRead0(ChannelHandlerContext context, FromDriver message) {
-      switch (message.getKindCase()) {
-        case PONG -> measure(message.getPong());
-        case START_MICROS -> announcedMicros = message.getStartMicros();
-        case LEADER ->
-            stage.leaderAt(message.getLeader().getAtS()).complete(message.getLeader().getNode());
-        case OVER -> over.complete(null);
-        case CLOSED -> {
-          over.complete(null);
-          closed.complete(null);
-        }
-        case REFUSAL -> stage.fail(new IllegalStateException(message.getRefusal()));
-        default -> traffic.accept(message);
+  private void receive(FromDriver message) {
+    switch (message.getKindCase()) {
+      case PONG -> measure(message.getPong());
+      case START_MICROS -> announcedMicros = message.getStartMicros();
+      case LEADER ->
+          stage.leaderAt(message.getLeader().getAtS()).complete(message.getLeader().getNode());
+      case OVER -> over.complete(null);
+      case CLOSED -> {
+        over.complete(null);
+        closed.complete(null);
       }
-    }
-
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      stage.say("lost the driver: " + cause);
-      context.close();
+      case REFUSAL -> stage.fail(new IllegalStateException(message.getRefusal()));
+      default -> traffic.accept(message);
     }
   }
 }

@@ -2,18 +2,26 @@ package io.fenceline.drill.part;
 
 import io.fenceline.client.Address;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.drill.pb.ToDriver;
 import io.fenceline.drill.workload.Workload;
+import io.fenceline.protocol.Framing;
+import io.fenceline.protocol.Tls;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where one part of a drill runs, and where the others are.
  *
  * @param logs each log node's first port
+ * @param dispatcher where a host gets its jobs; null for at the driver
  * @param listen the address to listen on; empty for the one that the others dial
  * @param data takes the product's data
  * @param out takes this part's records
@@ -24,6 +32,7 @@ public record Site(
     String workloadSha256,
     List<Address> logs,
     Address driver,
+    @Nullable Address dispatcher,
     String listen,
     Secrets secrets,
     Tuning tuning,
@@ -32,6 +41,8 @@ public record Site(
     boolean besideDriver) {
   /** The driver's name, and its machine's. */
   public static final String DRIVER = "driver";
+
+  public static final String DISPATCHER = "dispatcher";
 
   /** A log node's ports, which follow one another. */
   public enum Port {
@@ -62,6 +73,20 @@ public record Site(
   /** Where to listen, for others to reach this part at that address. */
   public Address listening(Address dialled) {
     return listen.isEmpty() ? dialled : new Address(listen, dialled.port());
+  }
+
+  /** Takes other parts' connections at an address that they dial. */
+  public void serve(EventLoopGroup threads, Address dialled, Supplier<ChannelHandler> handler)
+      throws IOException {
+    Framing.server(threads)
+        .childHandler(
+            Framing.pipeline(
+                Tls.server(secrets.driverCredential()),
+                ToDriver.getDefaultInstance(),
+                DriverLink.MAX_MESSAGE_BYTES,
+                handler))
+        .bind(socket(listening(dialled)))
+        .syncUninterruptibly();
   }
 
   public static InetSocketAddress socket(Address address) {

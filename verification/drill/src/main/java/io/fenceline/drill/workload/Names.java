@@ -22,6 +22,10 @@ public final class Names {
     return "host-" + index;
   }
 
+  public static int hostIndex(String name) {
+    return componentNumber(name);
+  }
+
   /** The name under which one start of a component registers. */
   public static String component(String kind, int number) {
     return kind + "-" + number;

@@ -6,7 +6,13 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
 import io.fenceline.guard.Refused;
 import java.io.BufferedReader;
+import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,19 +36,30 @@ import java.util.concurrent.locks.LockSupport;
 final class Crowd {
   static final int LIMIT = 16_384;
 
+  private static final byte[] BYTES = new byte[100_000];
+
   /** How a thread waits, and how many effects it has open meanwhile. */
   enum Wait {
     SLEEP(1),
     QUEUE(1),
     NESTED(2),
-    SLOW_HOOK(1);
+    SLOW_HOOK(1),
+    FULL_SOCKET(2);
 
     final int effects;
 
     Wait(int effects) {
       this.effects = effects;
     }
+
+    /** A guarded socket and its peer take four descriptors, of which a process has too few. */
+    int threads(int tickets) {
+      return Math.min(LIMIT / tickets / effects, this == FULL_SOCKET ? 2_048 : LIMIT);
+    }
   }
+
+  /** It accepts nothing, so each connection waits in its backlog. */
+  private static ServerSocket peer;
 
   private Crowd() {}
 
@@ -57,14 +74,18 @@ final class Crowd {
     for (String line = input.readLine(); line != null; line = input.readLine()) {
       String[] words = line.split(" ", -1);
       guard.awaitLease(Duration.ofSeconds(30));
+      peer = new ServerSocket();
+      peer.setReceiveBufferSize(2_048);
+      peer.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 4_096);
       var tickets = Collections.nCopies(Integer.parseInt(args[2]), Ticket.parse(words[1]));
       fill(guard, threads, Wait.valueOf(words[0]), tickets);
+      peer.close();
     }
   }
 
   private static void fill(Guard guard, Executor threads, Wait wait, List<Ticket> tickets)
       throws InterruptedException {
-    int count = LIMIT / tickets.size() / wait.effects;
+    int count = wait.threads(tickets.size());
     var open = new AtomicInteger();
     var full = new AtomicBoolean();
     var ended = new CountDownLatch(count);
@@ -107,6 +128,22 @@ final class Crowd {
     }
   }
 
+  private static void fillSocket(AtomicInteger open) {
+    try (var socket = new Socket()) {
+      socket.setSendBufferSize(4_096);
+      socket.connect(peer.getLocalSocketAddress());
+      socket.getOutputStream().write(1);
+      open.incrementAndGet();
+      try {
+        socket.getOutputStream().write(BYTES);
+      } finally {
+        open.decrementAndGet();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private static void perform(Guard guard, Wait wait, List<Ticket> tickets, AtomicInteger open)
       throws Refused, InterruptedException {
     Semaphore cancelled = new Semaphore(0);
@@ -119,6 +156,9 @@ final class Crowd {
         tickets,
         wait == Wait.SLOW_HOOK ? EffectOptions.DEFAULT.withAbort(slowHook) : EffectOptions.DEFAULT,
         permit -> {
+          if (wait == Wait.FULL_SOCKET) {
+            fillSocket(open);
+          }
           if (wait == Wait.NESTED) {
             perform(guard, Wait.SLEEP, tickets, open);
           }

@@ -21,7 +21,7 @@ class CrowdIT extends OnCluster {
         Child.interactive(
             Child.javaCommand(Crowd.class.getName(), host.directory(), threads, tickets))) {
       for (Crowd.Wait wait : Crowd.Wait.values()) {
-        int count = Crowd.LIMIT / tickets / wait.effects;
+        int count = wait.threads(tickets);
         String patient = UUID.randomUUID().toString();
         String order = wait + " " + cluster.grant(patient, "labs");
 

@@ -269,15 +269,23 @@ public final class SocketSink implements AutoCloseable {
     boolean urgent = why == null || why.reason() == Refused.Reason.REVOKED;
     long spareNanos = hold.permit.remaining().toNanos() / 4;
     long graceNanos = urgent ? Math.min(REVOKE_GRACE_NANOS, spareNanos) : spareNanos;
-    long startNanos = System.nanoTime();
+    resetUnlessDrained(hold, System.nanoTime() + graceNanos, FIRST_POLL_NANOS);
+  }
+
+  /** It keeps no thread waiting, as thousands of sockets may be aborted at once. */
+  private synchronized void resetUnlessDrained(Hold hold, long dueNanos, long pauseNanos) {
     try {
-      await(() -> hold.released || System.nanoTime() - startNanos >= graceNanos);
-      synchronized (this) {
-        if (!hold.released) {
-          socket.reset();
-          abort = why != null ? why : Refused.leaseExpired("the effect was aborted");
-          releaseDrained();
-        }
+      releaseDrained();
+      long leftNanos = dueNanos - System.nanoTime();
+      if (!hold.released && leftNanos > 0) {
+        long nextNanos = Math.min(2 * pauseNanos, LAST_BACKGROUND_POLL_NANOS);
+        Daemons.schedule(
+            () -> resetUnlessDrained(hold, dueNanos, nextNanos), Math.min(pauseNanos, leftNanos));
+      } else if (!hold.released) {
+        socket.reset();
+        Refused why = hold.permit.abortedBy();
+        abort = why != null ? why : Refused.leaseExpired("the effect was aborted");
+        releaseDrained();
       }
     } catch (IOException e) {
       // The permit stays open, so the kernel ends the process and drops the queue.

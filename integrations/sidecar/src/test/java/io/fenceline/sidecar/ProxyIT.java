@@ -134,9 +134,12 @@ class ProxyIT {
       assertThat(send(front, "GET", "/", "").body().length()).isEqualTo(DOWNLOAD_BYTES);
 
       var late = new Counter();
-      try (InputStream download =
-          HTTP.send(request(front, "GET", "/", ""), HttpResponse.BodyHandlers.ofInputStream())
-              .body()) {
+      // Not the last connection, whose receive buffer the kernel may have grown to 32 MiB.
+      try (var fresh = HttpClient.newHttpClient();
+          InputStream download =
+              fresh
+                  .send(request(front, "GET", "/", ""), HttpResponse.BodyHandlers.ofInputStream())
+                  .body()) {
         // Time enough for an nginx that buffers to take it all.
         Thread.sleep(3_000);
         cluster.revoke("bob", "labs");

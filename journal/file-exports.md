@@ -18,3 +18,9 @@ The permit for the link must cover every ticket in the file, and a slot holds 16
 
 A revoke during the last step waits for up to 0.5 s. Without that wait, steady revokes would keep a file from ever being finished,
 and without its limit, a slow disk would hold receipts and get the exporter killed.
+
+## Without `O_TMPFILE`
+There the file must be copied to a hidden name first, and nothing removed the copy of an exporter that crashed. The exporter now holds a `flock` on it,
+and each new export removes the copies that it can lock. An age limit would have had to guess how long a copy takes, and a helper process
+does not survive a power cut. The copy is also removed before its permit is given up, so it does not outlast a receipt. After a crash it stays
+until the next export in that directory, or a sidecar's start.

@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +51,7 @@ final class Catalog {
           THEN format('the server would log its values; as a superuser run SELECT fenceline_guard.hide_values(%%L), and reconnect', quote_ident(session_user))
         WHEN %s AND (current_setting('log_statement') IN ('mod', 'all') OR current_setting('log_min_duration_statement') <> '-1')
           THEN 'the server logs statements, and with preferQueryMode=simple they hold its values'
-        ELSE %s END
+        ELSE %s END, v.oid <> c.oid AND NOT row_security_active(c.oid)
       FROM pg_attribute a JOIN pg_class c ON c.oid = a.attrelid LEFT JOIN %s t ON t.stored = c.oid
         JOIN pg_class v ON v.oid = coalesce(t.shown, c.oid) JOIN pg_namespace n ON n.oid = v.relnamespace
       WHERE a.attname = 'tickets' AND a.atttypid = 'text[]'::regtype AND c.relkind IN ('r', 'p')
@@ -68,6 +69,7 @@ final class Catalog {
    * A table with a tickets column. Once protected, it is shown by a view that has its old name.
    *
    * @param fault why it cannot be guarded, if so
+   * @param isOwned whether this role owns it, so that only the view binds it
    */
   record Table(
       long storedId,
@@ -76,7 +78,18 @@ final class Catalog {
       String name,
       String storedName,
       String quoted,
-      @Nullable String fault) {
+      @Nullable String fault,
+      boolean isOwned) {
+    /**
+     * The server lets an owner read the stored table, as pg_dump must. So this only catches the
+     * mistake of naming it.
+     */
+    @Nullable String faultFor(String sql) {
+      return fault == null && isOwned && sql.toLowerCase(Locale.ROOT).contains(storedName.toLowerCase(Locale.ROOT))
+          ? "this role owns it, so nothing checks its use as %s; give the component a role of its own".formatted(storedName)
+          : fault;
+    }
+
     void requireSafe() throws SQLException {
       if (fault != null) {
         throw Schema.refusal(name, fault);
@@ -89,7 +102,11 @@ final class Catalog {
    *
    * @param isInstalled whether protect.sql has been run
    */
-  record Listing(boolean isInstalled, List<Table> tables, boolean hasFaults, long loadedNanos) {
+  record Listing(boolean isInstalled, List<Table> tables, long loadedNanos) {
+    List<Table> faultyFor(String sql) {
+      return tables.stream().filter(table -> table.faultFor(sql) != null).toList();
+    }
+
     boolean has(String schema, String name) {
       return tables.stream()
           .anyMatch(table ->
@@ -137,22 +154,21 @@ final class Catalog {
   }
 
   /** Fails the open transaction if it has used a table that is not safe to use. */
-  void requireNoneFaulty(BaseConnection driver) throws SQLException {
-    if (usedFaulty(listing(driver), driver) != null) {
-      Table table = usedFaulty(load(driver), driver);
+  void requireNoneFaulty(BaseConnection driver, String sql) throws SQLException {
+    if (firstUsed(listing(driver).faultyFor(sql), driver) != null) {
+      Table table = firstUsed(load(driver).faultyFor(sql), driver);
       if (table != null) {
         DriverStatement.send(driver, "SELECT current_setting('an unsafe table was used')");
-        table.requireSafe();
+        throw Schema.refusal(table.name, String.valueOf(table.faultFor(sql)));
       }
     }
   }
 
-  private static @Nullable Table usedFaulty(Listing known, BaseConnection driver)
+  private static @Nullable Table firstUsed(List<Table> faulty, BaseConnection driver)
       throws SQLException {
-    if (!known.hasFaults) {
+    if (faulty.isEmpty()) {
       return null;
     }
-    List<Table> faulty = known.tables.stream().filter(table -> table.fault != null).toList();
     String ids = faulty.stream().map(table -> "" + table.storedId).collect(joining(","));
     try (Statement statement = driver.createStatement()) {
       ResultSet used = statement.executeQuery(USED.formatted(ids));
@@ -193,11 +209,11 @@ final class Catalog {
                 row.getString(4),
                 row.getString(5),
                 row.getString(6),
-                row.getString(7)));
+                row.getString(7),
+ row.getBoolean(8)));
       }
     }
-    boolean hasFaults = tables.stream().anyMatch(table -> table.fault != null);
-    Listing loaded = new Listing(isInstalled, tables, hasFaults, System.nanoTime());
+    Listing loaded = new Listing(isInstalled, tables, System.nanoTime());
     listing = loaded;
     return loaded;
   }

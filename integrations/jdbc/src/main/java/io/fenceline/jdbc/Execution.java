@@ -93,7 +93,7 @@ final class Execution implements StatementCheck.Server {
     if (isControl || !session.isIdle()) {
       return bare();
     }
-    if (catalog.listing(session.driver).hasFaults() || catalog.hasUsedProtected(sql)) {
+    if (!catalog.listing(session.driver).faultyFor(sql).isEmpty() || catalog.hasUsedProtected(sql)) {
       try {
         return inOwnTransaction(request, false);
       } catch (SQLException failure) {
@@ -213,7 +213,7 @@ final class Execution implements StatementCheck.Server {
       statement.setFetchSize(fetchSize);
     }
     if (reply.failure() == null && session.transaction().hasRun && !session.isIdle()) {
-      session.source.catalog.requireNoneFaulty(session.driver);
+      session.source.catalog.requireNoneFaulty(session.driver, sql);
     }
     return reply;
   }
@@ -242,6 +242,14 @@ final class Execution implements StatementCheck.Server {
       }
       return null;
     }
+  }
+
+  @Override
+  public boolean gavePlan() throws SQLException {
+    ResultSet rows = driver.statement.getResultSet();
+    return rows != null
+        && rows.getMetaData().getColumnCount() == 1
+        && rows.getMetaData().getColumnLabel(1).equals("QUERY PLAN");
   }
 
   @Override

@@ -63,6 +63,11 @@ final class StatementCheck {
     /** The last run's result, or null if it has none. */
     @Nullable Rows rows() throws SQLException;
 
+    /** Whether the last run's result is a plan, whose counts include the rows that were hidden. */
+    default boolean gavePlan() throws SQLException {
+      return false;
+    }
+
     /** Whether the caller checks each row by its {@link Lineage}, and skips the revoked ones. */
     default boolean checksRows() {
       return false;
@@ -344,6 +349,9 @@ final class StatementCheck {
       read = Reports.tickets(reports.read);
       stored = Reports.tickets(reports.stored);
       requireNoCopy(read);
+      if (!hidden.isEmpty() && server.gavePlan()) {
+        throw SqlStates.unchecked("this plan's counts would tell of revoked rows; purge first");
+      }
       if (rows != null) {
         read.addAll(Reports.tickets(reports.touched));
         if (reports.has(Fact.REPLACED_HIDDEN)) {

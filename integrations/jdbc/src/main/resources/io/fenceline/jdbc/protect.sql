@@ -218,7 +218,7 @@ END $$;
 -- Writes.
 
 -- Before each statement that writes. The owner may update and delete in the stored table itself,
--- as foreign keys do. An insert could have come through the view, so it gets no such leave.
+-- as foreign keys do. An insert could have come through the view, so it must be part of a migration.
 CREATE OR REPLACE FUNCTION fenceline_guard.open_write() RETURNS trigger
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -227,7 +227,8 @@ DECLARE
 BEGIN
   GET DIAGNOSTICS stack = PG_CONTEXT;
   IF coalesce(current_setting('fenceline.mode', true), '') IN ('', 'replace') THEN
-    IF TG_OP = 'INSERT' OR NOT pg_has_role((SELECT relowner FROM pg_class WHERE oid = TG_RELID), 'USAGE') THEN
+    IF TG_OP = 'INSERT' AND current_setting('fenceline.migrating', true) IS DISTINCT FROM 'on'
+        OR NOT pg_has_role((SELECT relowner FROM pg_class WHERE oid = TG_RELID), 'USAGE') THEN
       done := fenceline_guard.unchecked(TG_RELID, stack ~ E'\n.*SQL');
     END IF;
     RETURN NULL;
@@ -703,6 +704,7 @@ END $$;
 
 -- The tables that the open transactions' migrations have yet to protect.
 CREATE TABLE IF NOT EXISTS fenceline_guard.migrating (target oid NOT NULL);
+ALTER TABLE fenceline_guard.migrating REPLICA IDENTITY FULL;
 GRANT SELECT, INSERT, DELETE ON fenceline_guard.migrating TO PUBLIC;
 
 -- It changes no row. With "rolling", a table that version 1 protected stays open to its components.

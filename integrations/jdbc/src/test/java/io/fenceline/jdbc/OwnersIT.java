@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.Guard;
 import io.fenceline.harness.Child;
+import io.fenceline.testkit.DocExamples;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestPostgres;
 import java.nio.file.Path;
@@ -120,6 +121,9 @@ class OwnersIT {
       assertThat(server.number("SELECT count(*) FROM results WHERE unit = 'mg'")).isEqualTo(2);
       assertThatThrownBy(() -> owner("TABLE totals")).hasMessageContaining("not checked");
 
+      owner(DocExamples.blocks(Path.of("../../docs/postgresql.md"), "sql").get(1).replace("unit", "label"));
+      assertThat(values("postgres", "SELECT label FROM results")).containsExactly("mg/L");
+
       // What cannot be in a transaction names the stored table.
       owner("CREATE INDEX CONCURRENTLY ON comments_stored (result)");
       assertRestores();
@@ -132,6 +136,9 @@ class OwnersIT {
     runAsOwner("pg_dump", "-Fc", "-f", dump, "postgres");
     runAsOwner("pg_restore", "--exit-on-error", "-d", "copy", dump);
     source("copy").verify();
+    assertThat(values("copy", "TABLE totals")).containsExactly("4");
+    runAsOwner("psql", "-c", "TRUNCATE results_stored CASCADE", "copy");
+    runAsOwner("pg_restore", "--exit-on-error", "--data-only", "-d", "dbname=copy options=-cfenceline.migrating=on", dump);
     assertThat(values("copy", "TABLE totals")).containsExactly("4");
     String insert = "INSERT INTO results (id, value, tickets) VALUES (%s, 5, '{%s}') RETURNING id";
     assertThat(values("copy", insert.formatted(1, live))).containsExactly("1");

@@ -155,6 +155,9 @@ class ProtectedTableIT extends Database {
     assertThatThrownBy(() -> owner.execute("TABLE early_notes")).hasMessageContaining(NOT_CHECKED);
 
     cluster.revoke("migrated", "labs");
+    assertThat(guarded.queryForList("TABLE notes")).isEmpty();
+    assertThatThrownBy(() -> guarded.queryForList("TABLE Notes_Stored")).hasMessageContaining("a role of its own");
+    guarded.execute("CREATE INDEX CONCURRENTLY ON early_notes_stored (note_text)");
     try (var two = pool(postgres.port(), 2, "")) {
       assertThat(new TablePurge(guard, new GuardedDataSource(guard, two), "notes").run()).isOne();
     }

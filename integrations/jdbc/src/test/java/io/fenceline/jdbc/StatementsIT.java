@@ -95,6 +95,7 @@ class StatementsIT extends Patients {
 
     run("SELECT FROM t WHERE id = 1 AND set_config('my.v', value::text, false) = ''");
     assertThat(run("SELECT current_setting('my.v', true)")).doesNotContain("777");
+    assertFails("EXPLAIN ANALYZE SELECT * FROM t WHERE id = 1", "would tell of revoked rows");
   }
 
   @Test

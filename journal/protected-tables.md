@@ -1,38 +1,86 @@
-# Making an unchecked query fail
+# The right answer from a protected table
 
 ## The problem
-Release 0.1.0 checked rows in `GuardedTable` and told users to run no other query. On a host that had been fenced, 8 s after a
-revoke, `fetch` still returned the row, `map` ran on it, the cache kept it, and a plain `SELECT` in the component's role read it.
-Nothing checked the grant of the app that was reading, and a transaction that `guard.run` had touched committed whenever it liked.
+Release 0.1.0 checked rows in `GuardedTable` and told users to run no other query; a plain `SELECT` read revoked rows. Release 0.2.0 added a
+policy that failed every statement that the client had not admitted. The client found table names with a tokenizer, refused the forms
+that it knew to mix rows, and dropped revoked rows from the result. Each review found more forms, and each repair added one.
+
+The fault was that the server had used the revoked rows by then. Paging 1,000 rows by `Slice` with one revoked gave 10 of 999. `ROLLUP`,
+a superuser's view and nine other forms returned revoked values. `ON CONFLICT DO NOTHING` lost a new row in a revoked one.
 
 ## The options
-These were weighed on paper, and only the last was built.
+Four prototypes ran 51 statements against a plain table from which the revoked rows had been deleted. They were scripts, and are not in this repository.
 
-| option | why not |
-| --- | --- |
-| A table of epochs in the database, and a policy that filters by it | A snapshot sees old epochs, and the copy needs a lease of its own. |
-| A policy that hides every row unless a setting is on | A stray query gets an empty result, which looks like "no allergies". |
-| No `SELECT` privilege, and a function or second role for checked reads | An ORM's SQL could not run at all, and a role that is switched outlives the statement behind a pooler. |
-| A policy that raises an error unless the table is admitted for this transaction | Chosen. |
-
-The policy's function is declared immutable, so that the planner runs it. A query that matches no row then fails too, and an admitted
-query has no condition left to keep it from its indexes. The catch is the plan cache: an admitted plan would serve a later plain statement.
-PostgreSQL plans again when the search path differs, so admitting also changes the path.
-
-The client finds table names with a small tokenizer, not a parser. That is safe only because it fails closed: a table that it
-overlooks is not admitted, and the server refuses the statement.
-
-## What that reasoning missed
-Admission is for a table, not for one use of it. Once a statement names `notes` and shows its tickets, any other route to `notes` in the
-same statement was admitted too.
-
-| route | found by | now |
+| design | right / refused / wrong | `lower(email) = ?` in a million rows |
 | --- | --- | --- |
-| `n.* FROM`, which hid a second use; window functions | the first tests on a real server | The tokenizer sees both. |
-| A function or trigger that queries the table | reading the policy again while writing its limits down | The policy refuses when its call stack shows a nested statement. |
-| A view, or a SQL function that the planner inlines | the same | They leave no trace on the stack. The client lists them from the catalog, and refuses them beside a protected table. |
+| A policy hides listed tickets and reports the rest; the client reruns | 29 / 9 / 13 | 10 s |
+| The database keeps a copy of the epochs | 33 / 4 / 14 | 5.9 s |
+| Check row by row, for an allow-list of plan nodes | 9 / 34 / 8 | not timed |
+| As the first, but in a view that takes the table's name | 34 / 17 / 0 | 0.66 ms |
 
-The last list is up to 30 s old, so a view made by someone else in that time is missed.
+The first three ran without the fourth's triggers, which would have closed many of their wrong cases. What separates them for good is this. Under
+a policy that depends on the row, only leakproof conditions can use an index, and a superuser's view or function is not bound. A copy of the epochs makes every
+receipt wait for the slowest open query. A view has neither fault, but it is not a table.
+
+## The choice
+The product has parts of three. The view has the table's name. The policy guards the stored table, for statements that need a real table and for
+the rolling upgrade. The plan's allow-list only ever grants a shortcut, so a plan that is not understood costs time and not safety.
+
+**The price is compatibility.** `MERGE` on 15 and 16, `ON CONFLICT ON CONSTRAINT`, `xmax`, and `GROUP BY` on a primary key worked in 0.2.0 and now must
+name the stored table. Giving the table the name and the view the suffix would have kept those, but would have lost indexes in silence and left superusers' views
+open. A loud error with a remedy seemed the lesser harm. A silent retry on the stored table was not built: by search path it would unbind
+definer functions, and by editing the text it would bring the tokenizer back.
+
+The prototype moved the table to another schema. That takes its sequences along, and so breaks `nextval('t_id_seq')`. Renaming it in place does not. For migrations,
+`begin_migration` puts the table back for one transaction, and a deferred trigger protects it again, so that old scripts run as written.
+
+## The prototype's holes
+| hole | now |
+| --- | --- |
+| A condition with a side effect, or an error, saw a revoked row that was then never reported | A second filter, whose declared cost puts it first, reports each scanned row. A large statement drops it only if its plan names no volatile function, and gets it back after an error. Index conditions still come first, and run no code of the user's on a row. |
+| `EXPLAIN ANALYZE` counted hidden rows | It is refused once the transaction has met one. |
+| `ROLLBACK; INSERT ...` in one string committed unchecked | Under a ticket, each statement of such a string must be one that the server can `EXPLAIN`. `default_transaction_read_only` was not used, since it must be committed to the session, which a pooler shares. The driver's own command types call a second `INSERT` blank. |
+| `DO NOTHING` waits for an insert that is then revoked, and returns 0 | Left, as it is right: the other commit was guarded, so it came before the receipt, while this statement was running. |
+
+## Reports are not lineage
+The prototype gave the work every reported ticket. A top ten over an unindexed column, or a hash join, would then make a response depend on the whole table.
+So when a result has rows of several grants, the client asks for the plan. If it only scans, joins, sorts and limits, and shows each use's tickets,
+each row has its own. That costs a round trip and a planning: 1.18 ms against 0.51 ms below.
+
+A message for each row held 200 MB for 100,000 rows in the prototype. Reports now fill pages in a setting, which a caught error can roll back,
+so a statement that used a table within a function runs again with every line sent at once.
+
+## Cost
+`TableBench`, median ms for a transaction on loopback, 200,000 rows of 10,000 interleaved grants, none revoked. The two releases ran at the same time on a
+machine with a load of 100 to 220 on 32 cores, so trust only the ratios, and those loosely.
+
+| | plain | 0.2.0 | now |
+| --- | --- | --- | --- |
+| point read | 0.08 | 0.38 | 0.49 |
+| a patient's 20 rows | 0.11 | 0.24 | 0.51 |
+| 20 rows of 20 grants | 0.09 | 0.27 | 1.18 |
+| one row, no index | 13 | 23 | 22 |
+| 100,000 rows, streamed | 56 | 102 | 246 |
+| 100,000 rows, at once | 67 | 326 | 438 |
+| count of 200,000 | 20 | refused | 757 |
+| 1 insert | 0.55 | 1.38 | 2.09 |
+| 10,000 inserts, batched | 82 | 103 | 600 |
+| update of 10,000 rows | 95 | 169 | 345 |
+| putAll of 10,000 | 79 | 216 | 398 |
+
+Inserts pay for a look-up of their keys. With a third of 300,000 rows revoked, a top 20 by an unindexed column took 3.1 s against 0.07 s, since every row is reported and then reported again.
+Each checked write is a subtransaction, and the server's cache holds 64 for a transaction; what more of them cost other sessions was not measured.
+
+## What the generated test and a review found
+`GeneratedStatementsIT` found that an error in a later batch of a stream can come from a revoked row; it now says so. A review with 150 odd statements found what the generator did not draw:
+
+| found | now |
+| --- | --- |
+| Deleting a revoked row to free its key cascaded to live children, and handed its values to delete triggers | Such a row stays, and only an upsert of every column can replace it |
+| Foreign keys saw revoked rows, in both directions | The row trigger follows them |
+| `SET x = DEFAULT` through a view gives null | The view gets the defaults |
+| A function that claims to be immutable left a revoked value in a cached plan | The session's plans are discarded |
+| A role that owns the table is not bound by its policy | Still so, since `pg_dump` needs it. The library refuses such a role's statement that names the stored table, which is the one place where text serves safety, and only against a mistake. |
 
 ## The reader's grant
 A row keeps the tickets that it came under, and many apps read it. Storing each reader's ticket on the row would make one app's revoke

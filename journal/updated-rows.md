@@ -16,7 +16,7 @@ None was timed against another; the choice was about which programs keep working
 | Compare the SET list with the catalog in the client | The Python package has no catalog, and a client cannot see that a column that is left out is null, or that the ticket is the same |
 | A trigger that always keeps the old tickets | A row could never be replaced after a new consent |
 | One `UPDATE OF column` trigger for each column, to learn what was set | Goes stale with every `ALTER TABLE`, and cannot see `a = a \|\| 'x'` |
-| **The client says which columns it replaces, and one trigger compares that with the old row** | Chosen |
+| **The client says which columns it replaces, and one trigger compares that with the old row** | Chosen for 0.2.0, and replaced since |
 
 The description travels in the statement that already admits the table, so a lone update costs no more round trips. Without a description the trigger keeps the
 old tickets, which is the safe side. `GuardedTable` says "whole row", and the trigger's `WHEN` then skips the function.
@@ -33,5 +33,18 @@ the text is now checked too. Python's errors quoted revoked values, which Java's
 The first fix missed two forms, which the same checker then found: a value that names the whole row (`prev = to_jsonb(r)`), and a session
 attribute that is set empty and filled afterwards. A third look found joined inheritance, where Hibernate reads the subclass's table alone.
 
-## Still open
-An update's count and its condition still see revoked rows until they are purged, so a count can show that one matched.
+## Without the client's description
+The description came from reading the `SET` list, and was wrong for `WHERE (? IS NULL OR code = ?)`. An update also still saw revoked rows. Both went with
+[the tokenizer](protected-tables.md): an update now sees only live rows, and the trigger must learn by other means whether a row is replaced whole.
+
+| option | why not |
+| --- | --- |
+| Always keep the old tickets | A summary that is computed again without one input would die with that input, though the manual says otherwise |
+| Replace if every column changed | `secret = secret \|\| '!'` changes, and Hibernate sets columns that do not |
+| Compare with the bound parameters | It misses literals, and the driver's text for a time is not the server's |
+| **Compare with the constants in the plan, where the server has put the parameters too** | Chosen for updates |
+| **Compare with the row that the insert proposed** | Chosen for upserts |
+
+Both judge values and not text: a value that the statement itself supplied is no old data. Each constant accounts for one column, so `SET a = true` does not
+excuse a second column that happens to be true. The plan is asked for only when an update would drop a ticket, and the statement then runs twice. A partial upsert now merges
+tickets where it used to fail, since the row that it meets is known to be live.

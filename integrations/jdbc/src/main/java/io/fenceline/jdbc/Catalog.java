@@ -85,8 +85,11 @@ final class Catalog {
      * mistake of naming it.
      */
     @Nullable String faultFor(String sql) {
-      return fault == null && isOwned && sql.toLowerCase(Locale.ROOT).contains(storedName.toLowerCase(Locale.ROOT))
-          ? "this role owns it, so nothing checks its use as %s; give the component a role of its own".formatted(storedName)
+      return fault == null
+              && isOwned
+              && sql.toLowerCase(Locale.ROOT).contains(storedName.toLowerCase(Locale.ROOT))
+          ? "this role owns it, so nothing checks its use as %s; give the component a role of its own"
+              .formatted(storedName)
           : fault;
     }
 
@@ -210,7 +213,7 @@ final class Catalog {
                 row.getString(5),
                 row.getString(6),
                 row.getString(7),
- row.getBoolean(8)));
+                row.getBoolean(8)));
       }
     }
     Listing loaded = new Listing(isInstalled, tables, System.nanoTime());

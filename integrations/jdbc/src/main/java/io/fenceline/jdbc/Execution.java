@@ -93,7 +93,8 @@ final class Execution implements StatementCheck.Server {
     if (isControl || !session.isIdle()) {
       return bare();
     }
-    if (!catalog.listing(session.driver).faultyFor(sql).isEmpty() || catalog.hasUsedProtected(sql)) {
+    if (!catalog.listing(session.driver).faultyFor(sql).isEmpty()
+        || catalog.hasUsedProtected(sql)) {
       try {
         return inOwnTransaction(request, false);
       } catch (SQLException failure) {

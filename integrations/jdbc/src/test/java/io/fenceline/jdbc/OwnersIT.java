@@ -121,7 +121,10 @@ class OwnersIT {
       assertThat(server.number("SELECT count(*) FROM results WHERE unit = 'mg'")).isEqualTo(2);
       assertThatThrownBy(() -> owner("TABLE totals")).hasMessageContaining("not checked");
 
-      owner(DocExamples.blocks(Path.of("../../docs/postgresql.md"), "sql").get(1).replace("unit", "label"));
+      owner(
+          DocExamples.blocks(Path.of("../../docs/postgresql.md"), "sql")
+              .get(1)
+              .replace("unit", "label"));
       assertThat(values("postgres", "SELECT label FROM results")).containsExactly("mg/L");
 
       // What cannot be in a transaction names the stored table.
@@ -138,7 +141,14 @@ class OwnersIT {
     source("copy").verify();
     assertThat(values("copy", "TABLE totals")).containsExactly("4");
     runAsOwner("psql", "-c", "TRUNCATE results_stored CASCADE", "copy");
-    runAsOwner("pg_restore", "--exit-on-error", "--data-only", "-d", "dbname=copy options=-cfenceline.migrating=on", dump);
+    runAsOwner(
+        "pg_restore",
+        "--exit-on-error",
+        "--data-only",
+        "--table=results0_stored",
+        "-d",
+        "dbname=copy options=-cfenceline.migrating=on",
+        dump);
     assertThat(values("copy", "TABLE totals")).containsExactly("4");
     String insert = "INSERT INTO results (id, value, tickets) VALUES (%s, 5, '{%s}') RETURNING id";
     assertThat(values("copy", insert.formatted(1, live))).containsExactly("1");

@@ -156,7 +156,8 @@ class ProtectedTableIT extends Database {
 
     cluster.revoke("migrated", "labs");
     assertThat(guarded.queryForList("TABLE notes")).isEmpty();
-    assertThatThrownBy(() -> guarded.queryForList("TABLE Notes_Stored")).hasMessageContaining("a role of its own");
+    assertThatThrownBy(() -> guarded.queryForList("TABLE Notes_Stored"))
+        .hasMessageContaining("a role of its own");
     guarded.execute("CREATE INDEX CONCURRENTLY ON early_notes_stored (note_text)");
     try (var two = pool(postgres.port(), 2, "")) {
       assertThat(new TablePurge(guard, new GuardedDataSource(guard, two), "notes").run()).isOne();

@@ -32,13 +32,19 @@ final class Site implements AutoCloseable {
   record Patient(String id, Ticket ticket) {}
 
   Site(Path directory) throws Exception {
+    this(directory, true);
+  }
+
+  Site(Path directory, boolean protect) throws Exception {
     this.directory = directory;
     cluster = new TestCluster(directory, 1);
     postgres = new TestPostgres();
     try (var schema = Site.class.getResourceAsStream("/notes.sql")) {
       postgres.execute(new String(schema.readAllBytes(), UTF_8));
     }
-    postgres.protect("notes", "note", "profile");
+    if (protect) {
+      postgres.protect("notes", "note", "profile");
+    }
   }
 
   String databaseUrl() {

@@ -21,7 +21,6 @@ final class StarterBench {
     Path directory = Files.createTempDirectory("starter");
     try (Site site = new Site(directory);
         App app = new App(site, Boot.BOOT4, List.of())) {
-      site.postgres.execute("CREATE INDEX ON note_stored (patient)");
       app.awaitStart();
       app.awaitHealth("UP");
       Site.Patient one = site.patientWithNote();

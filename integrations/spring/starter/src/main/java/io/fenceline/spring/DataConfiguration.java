@@ -65,6 +65,15 @@ final class DataConfiguration {
   }
 
   @Configuration(proxyBeanMethods = false)
+  @ConditionalOnClass(name = "org.flywaydb.core.Flyway")
+  static final class WithFlyway {
+    @Bean
+    Migrations fencelineMigrations() {
+      return new Migrations();
+    }
+  }
+
+  @Configuration(proxyBeanMethods = false)
   @ConditionalOnClass(name = "org.hibernate.SessionFactory")
   static final class WithHibernate {
     @Bean

@@ -174,14 +174,6 @@ final class DataSources implements BeanPostProcessor, Ordered, TicketScope {
   }
 
   @Override
-  public void passedOver(Ticket revoked) {
-    Work work = Work.orNull();
-    if (work != null) {
-      work.passedOver(revoked);
-    }
-  }
-
-  @Override
   public void refused(Refused why) {
     Work work = Work.orNull();
     if (work != null) {

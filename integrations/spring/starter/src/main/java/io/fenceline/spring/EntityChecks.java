@@ -41,9 +41,6 @@ final class EntityChecks implements LoadEventListener, PostLoadEventListener {
     factory.getMappingMetamodel().forEachCollectionDescriptor(EntityChecks::requireOwnTickets);
     var checks = new EntityChecks(reads, factory);
     var registry = factory.getServiceRegistry().requireService(EventListenerRegistry.class);
-    var keys = new RevokedKeys();
-    registry.getEventListenerGroup(EventType.MERGE).appendListener(keys);
-    registry.getEventListenerGroup(EventType.PERSIST).appendListener(keys);
     registry.getEventListenerGroup(EventType.LOAD).appendListener(checks);
     // First, so that no @PostLoad method sees a revoked entity.
     registry.getEventListenerGroup(EventType.POST_LOAD).prependListener(checks);

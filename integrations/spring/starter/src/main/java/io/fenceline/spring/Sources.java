@@ -13,7 +13,6 @@ final class Sources {
   private final Set<Set<Ticket>> effects = new HashSet<>();
   private final Set<Ticket> seen = new HashSet<>();
   private final List<Ticket> inOrder = new ArrayList<>();
-  private final Set<Ticket> passedOver = new HashSet<>();
   private final Set<Ticket> stored = new HashSet<>();
   private final Set<Object> missed = new HashSet<>();
 
@@ -37,14 +36,6 @@ final class Sources {
         inOrder.add(ticket);
       }
     }
-  }
-
-  synchronized void addPassedOver(Ticket revoked) {
-    passedOver.add(revoked);
-  }
-
-  synchronized List<Ticket> passedOver() {
-    return List.copyOf(passedOver);
   }
 
   synchronized List<Ticket> ticketsFrom(int index) {

@@ -226,17 +226,6 @@ public final class Work {
     return shown != null ? shown : lastRefusal;
   }
 
-  void passedOver(Ticket revoked) {
-    if (unit == null) {
-      sources.addPassedOver(revoked);
-    }
-  }
-
-  /** The revoked tickets for which rows were hidden from it, if it is a transaction. */
-  List<Ticket> passedOver() {
-    return sources.passedOver();
-  }
-
   Principal principal() {
     return principal;
   }

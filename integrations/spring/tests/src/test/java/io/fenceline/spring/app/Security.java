@@ -9,7 +9,7 @@ import org.springframework.security.web.SecurityFilterChain;
 
 /** Every test's responses pass through Spring Security's wrappers. Tokens are optional. */
 @Configuration(proxyBeanMethods = false)
-class Security {
+public class Security {
   @Bean
   SecurityFilterChain filters(HttpSecurity http, Environment environment) throws Exception {
     if (environment.containsProperty("spring.security.oauth2.resourceserver.jwt.issuer-uri")) {

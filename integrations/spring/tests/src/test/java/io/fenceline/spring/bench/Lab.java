@@ -2,6 +2,7 @@ package io.fenceline.spring.bench;
 
 import io.fenceline.data.Tickets;
 import io.fenceline.spring.GuardedEntity;
+import io.fenceline.spring.app.Security;
 import jakarta.persistence.Entity;
 import jakarta.persistence.Id;
 import jakarta.persistence.Table;
@@ -9,13 +10,11 @@ import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.springframework.boot.SpringApplication;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
-import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Import;
 import org.springframework.data.jpa.repository.JpaRepository;
 import org.springframework.data.jpa.repository.config.EnableJpaRepositories;
 import org.springframework.kafka.annotation.KafkaListener;
 import org.springframework.kafka.core.KafkaTemplate;
-import org.springframework.security.config.annotation.web.builders.HttpSecurity;
-import org.springframework.security.web.SecurityFilterChain;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.PathVariable;
 import org.springframework.web.bind.annotation.RestController;
@@ -23,6 +22,7 @@ import org.springframework.web.bind.annotation.RestController;
 /** A service that runs with the starter or without, to time the difference. */
 @EnableAutoConfiguration
 @EnableJpaRepositories(considerNestedRepositories = true)
+@Import(Security.class)
 @RestController
 public class Lab {
   @Entity
@@ -47,11 +47,6 @@ public class Lab {
 
   public static void main(String[] arguments) {
     SpringApplication.run(Lab.class, arguments);
-  }
-
-  @Bean
-  static SecurityFilterChain anyone(HttpSecurity http) throws Exception {
-    return http.build();
   }
 
   @GetMapping("/{patient}")

@@ -17,7 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** The notes application in a process, and on a host, of its own. */
+/** An application, by default the notes one, in a process, and on a host, of its own. */
 final class App implements AutoCloseable {
   final TestHost host;
   final int port = FreePorts.one();
@@ -30,9 +30,15 @@ final class App implements AutoCloseable {
           .build();
   private final Site site;
   private final Boot boot;
+  private final Class<?> main;
   private final List<String> arguments;
 
   App(Site site, Boot boot, List<String> more) throws Exception {
+    this(site, boot, NotesApplication.class, more);
+  }
+
+  App(Site site, Boot boot, Class<?> main, List<String> more) throws Exception {
+    this.main = main;
     this.site = site;
     this.boot = boot;
     host = site.cluster.addHost(boot.id());
@@ -45,11 +51,7 @@ final class App implements AutoCloseable {
 
   void start(String... more) throws IOException {
     arguments.addAll(List.of(more));
-    child =
-        boot.start(
-            site.directory.resolve(boot.id() + ".log"),
-            NotesApplication.class,
-            arguments.toArray());
+    child = boot.start(site.directory.resolve(boot.id() + ".log"), main, arguments.toArray());
   }
 
   void startWithout(String argument, String... more) throws IOException {
@@ -64,7 +66,7 @@ final class App implements AutoCloseable {
   }
 
   void awaitStart() throws Exception {
-    child.awaitOutput("Started NotesApplication");
+    child.awaitOutput("Started " + main.getSimpleName());
   }
 
   void awaitHealth(String status) throws Exception {

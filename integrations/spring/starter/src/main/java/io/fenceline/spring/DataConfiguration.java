@@ -7,6 +7,7 @@ import io.fenceline.guard.Guard;
 import jakarta.persistence.EntityManagerFactory;
 import java.sql.SQLException;
 import java.util.List;
+import org.flywaydb.core.api.callback.Callback;
 import org.springframework.beans.factory.BeanFactory;
 import org.springframework.beans.factory.ListableBeanFactory;
 import org.springframework.beans.factory.SmartInitializingSingleton;
@@ -68,8 +69,8 @@ final class DataConfiguration {
   @ConditionalOnClass(name = "org.flywaydb.core.Flyway")
   static final class WithFlyway {
     @Bean
-    Migrations fencelineMigrations() {
-      return new Migrations();
+    Callback fencelineMigrations() {
+      return Migrations.asCallback();
     }
   }
 

@@ -110,7 +110,10 @@ class Lookups {
         entities
             .createQuery("SELECT n.body FROM Note n WHERE n.id = :id", String.class)
             .setParameter("id", id)
-            .getSingleResult());
+            .getResultList()
+            .stream()
+            .findFirst()
+            .orElse("none"));
   }
 
   @GetMapping("/stray-thread")

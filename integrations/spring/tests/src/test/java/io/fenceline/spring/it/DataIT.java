@@ -22,7 +22,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Transactions, reads and caches, judged by what PostgreSQL holds and what handlers were given. */
 @Tag("java17")
 class DataIT {
-  private static final List<String> READS = List.of("jpa", "jdbc", "second-level", "cacheable");
+  private static final List<String> READS =
+      List.of("jpa", "jdbc", "projection", "second-level", "cacheable");
 
   private static Site site;
 
@@ -252,7 +253,7 @@ class DataIT {
     assertThat(app.printed("given ")).isEqualTo(given);
     app.child.awaitOutput("no reader was named");
     assertThat(READS.stream().map(way -> app.get(read(way, patient), diary).body()))
-        .containsExactly("new", "new", body, body);
+        .containsExactly("new", "new", "new", body, body);
   }
 
   @ParameterizedTest
@@ -324,9 +325,8 @@ class DataIT {
   void aReadWhoseTicketsWouldBeLostIsAnError(Boot boot) throws Exception {
     App app = site.app(boot);
     Patient patient = site.patientWithNote();
-    for (String way : List.of("projection", "stray-thread")) {
-      assertThat(app.get(read(way, patient), patient.ticket()).statusCode()).as(way).isEqualTo(500);
-    }
+    assertThat(app.get(read("stray-thread", patient), patient.ticket()).statusCode())
+        .isEqualTo(500);
     app.child.awaitOutput("belongs to no request, listener or task");
     assertThat(app.printed("given of-" + patient.id())).isZero();
   }

@@ -72,7 +72,7 @@ class QueriesIT {
       assertThat(app.get("/count", reader).body()).isEqualTo("8");
       assertThat(site.postgres.number("SELECT count(*) FROM lab WHERE viewed")).isEqualTo(8);
 
-      String again = "&ticket=" + site.reader(patient, "clinic");
+      String again = "&ticket=" + site.reader(patient, "new-clinic");
       assertThat(change("delete")).isEqualTo("1");
       assertThat(change("reset?code=c3" + again)).isEqualTo("0");
       assertThat(change("add-if-absent?code=c3" + again)).isEqualTo("1");

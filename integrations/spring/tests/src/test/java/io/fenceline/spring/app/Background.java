@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
+import org.springframework.beans.factory.annotation.Qualifier;
 import org.springframework.core.task.AsyncTaskExecutor;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.scheduling.annotation.Async;
@@ -39,7 +40,7 @@ class Background {
   private final AsyncTaskExecutor executor;
   private final ThreadPoolTaskScheduler scheduler = new ThreadPoolTaskScheduler();
 
-  Background(Guard guard, Archive archive, AsyncTaskExecutor executor, JdbcTemplate jdbc) {
+  Background(Guard guard, Archive archive, @Qualifier("applicationTaskExecutor") AsyncTaskExecutor executor, JdbcTemplate jdbc) {
     this.jdbc = jdbc;
     this.guard = guard;
     this.archive = archive;

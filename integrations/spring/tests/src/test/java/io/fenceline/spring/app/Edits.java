@@ -3,6 +3,7 @@ package io.fenceline.spring.app;
 import io.fenceline.guard.Guard;
 import io.fenceline.spring.Work;
 import java.util.concurrent.CompletableFuture;
+import org.springframework.beans.factory.annotation.Qualifier;
 import org.springframework.core.task.AsyncTaskExecutor;
 import org.springframework.transaction.support.TransactionTemplate;
 import org.springframework.web.bind.annotation.PostMapping;
@@ -16,7 +17,7 @@ class Edits {
   private final AsyncTaskExecutor executor;
   private final TransactionTemplate transactions;
 
-  Edits(Guard guard, Notes notes, AsyncTaskExecutor executor, TransactionTemplate transactions) {
+  Edits(Guard guard, Notes notes, @Qualifier("applicationTaskExecutor") AsyncTaskExecutor executor, TransactionTemplate transactions) {
     this.guard = guard;
     this.notes = notes;
     this.executor = executor;

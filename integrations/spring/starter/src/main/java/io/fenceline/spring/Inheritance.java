@@ -6,9 +6,9 @@ import io.fenceline.base.Ticket;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Permit;
 import io.fenceline.spring.Principal.Kind;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,18 +19,12 @@ import org.jspecify.annotations.Nullable;
 final class Inheritance {
   private final Principal principal;
 
-  /** The tickets of each row or effect that the data may come from, besides the work's input. */
-  private final Set<Set<Ticket>> sources = new HashSet<>();
+  private final @Nullable Work work = Work.orNull();
 
   /** Looks at this thread's work as it is now. */
   Inheritance() {
-    Work work = Work.orNull();
     principal =
         work == null ? Principal.carried(Kind.UNKNOWN_THREAD, Permit.current()) : work.principal();
-    if (work != null) {
-      work.collectSources(sources);
-      sources.removeIf(Set.copyOf(principal.tickets())::containsAll);
-    }
   }
 
   /** For a row that has these tickets and is changed. It never gains a reader's. */
@@ -39,10 +33,12 @@ final class Inheritance {
       return null;
     }
     List<Ticket> known = union(has, withoutReaders(principal.input()));
-    if (sources.size() > 1 && !sources.stream().allMatch(Set.copyOf(known)::containsAll)) {
-      return null;
-    }
-    for (Set<Ticket> source : sources) {
+    Set<Ticket> covered = Set.copyOf(known);
+    Set<Ticket> source = findSource(each -> !covered.containsAll(each));
+    if (source != null) {
+      if (findSource(other -> !other.equals(source)) != null) {
+        return null;
+      }
       known = union(known, source);
     }
     return union(known, withoutReaders(Tickets.withCurrent(List.of())));
@@ -57,12 +53,20 @@ final class Inheritance {
     if (principal.input().containsAll(data)) {
       return principal.input();
     }
-    return sources.isEmpty() && Work.isInEffect() ? data : null;
+    return findSource(any -> true) == null && Work.isInEffect() ? data : null;
   }
 
   /** The readers' tickets that are not among those of the data. */
   List<Ticket> readersBesides(List<Ticket> data) {
     return principal.readers().stream().filter(ticket -> !data.contains(ticket)).toList();
+  }
+
+  /** The tickets of a row or an effect that the data may come from, besides the work's input. */
+  private @Nullable Set<Ticket> findSource(Predicate<Set<Ticket>> wanted) {
+    List<Ticket> own = principal.tickets();
+    return work == null
+        ? null
+        : work.findSource(each -> !own.containsAll(each) && wanted.test(each));
   }
 
   private List<Ticket> withoutReaders(List<Ticket> tickets) {

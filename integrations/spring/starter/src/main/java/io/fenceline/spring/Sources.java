@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The tickets of the data that some work has handled, and which of them came together. */
 final class Sources {
@@ -59,10 +61,10 @@ final class Sources {
     return Stream.concat(rows.stream().flatMap(Set::stream), stored.stream()).toList();
   }
 
-  synchronized void collect(Set<Set<Ticket>> into, boolean withEffects) {
-    into.addAll(rows);
-    if (withEffects) {
-      into.addAll(effects);
-    }
+  synchronized @Nullable Set<Ticket> find(Predicate<Set<Ticket>> wanted, boolean withEffects) {
+    return Stream.concat(rows.stream(), withEffects ? effects.stream() : Stream.empty())
+        .filter(wanted)
+        .findAny()
+        .orElse(null);
   }
 }

@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -230,13 +231,11 @@ public final class Work {
     return principal;
   }
 
-  /** Adds the tickets of each row and effect that data which it stores may come from. */
-  void collectSources(Set<Set<Ticket>> into) {
+  /** The tickets of one such row or effect, from which data that it stores may come, or null. */
+  @Nullable Set<Ticket> findSource(Predicate<Set<Ticket>> wanted) {
     // Inside guard.run the effects that came before it are over, and its own tickets are known.
-    sources.collect(into, !isInEffect());
-    if (outer != null) {
-      outer.collectSources(into);
-    }
+    Set<Ticket> found = sources.find(wanted, !isInEffect());
+    return found != null || outer == null ? found : outer.findSource(wanted);
   }
 
   /** What a copy that other readers may be given depends on: all but this reader's own grants. */

@@ -40,7 +40,11 @@ class Background {
   private final AsyncTaskExecutor executor;
   private final ThreadPoolTaskScheduler scheduler = new ThreadPoolTaskScheduler();
 
-  Background(Guard guard, Archive archive, @Qualifier("applicationTaskExecutor") AsyncTaskExecutor executor, JdbcTemplate jdbc) {
+  Background(
+      Guard guard,
+      Archive archive,
+      @Qualifier("applicationTaskExecutor") AsyncTaskExecutor executor,
+      JdbcTemplate jdbc) {
     this.jdbc = jdbc;
     this.guard = guard;
     this.archive = archive;

@@ -17,7 +17,11 @@ class Edits {
   private final AsyncTaskExecutor executor;
   private final TransactionTemplate transactions;
 
-  Edits(Guard guard, Notes notes, @Qualifier("applicationTaskExecutor") AsyncTaskExecutor executor, TransactionTemplate transactions) {
+  Edits(
+      Guard guard,
+      Notes notes,
+      @Qualifier("applicationTaskExecutor") AsyncTaskExecutor executor,
+      TransactionTemplate transactions) {
     this.guard = guard;
     this.notes = notes;
     this.executor = executor;

@@ -13,6 +13,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import javax.sql.DataSource;
+import org.springframework.beans.factory.annotation.Qualifier;
 import org.springframework.core.task.AsyncTaskExecutor;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.RequestMapping;
@@ -31,7 +32,11 @@ class Streams {
   private final GuardedTable<Row> table;
   private final AsyncTaskExecutor executor;
 
-  Streams(Guard guard, Notes notes, DataSource database, AsyncTaskExecutor executor)
+  Streams(
+      Guard guard,
+      Notes notes,
+      DataSource database,
+      @Qualifier("applicationTaskExecutor") AsyncTaskExecutor executor)
       throws SQLException {
     this.guard = guard;
     this.notes = notes;

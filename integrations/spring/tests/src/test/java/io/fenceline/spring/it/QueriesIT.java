@@ -83,6 +83,9 @@ class QueriesIT {
       assertThat(app.get("/amounts", reader).body())
           .isEqualTo("[c10=100, c1=10, c2=20, c3=1, c4=40, c5=50, c6=1, c7=71, c8=80, c9=0]");
 
+      // Or each row would gain the tickets of all that were counted.
+      assertThat(app.post("/count-and-view", reader).statusCode()).isEqualTo(500);
+
       site.revoke(patient);
       assertThat(app.get("/amounts", reader).body()).isEqualTo("[c3=1, c6=1, c9=0]");
       assertThat(change("reset?" + again)).isEqualTo("3");

@@ -70,6 +70,7 @@ public class LabService {
             yield "done";
           }
           case "view-all" -> labs.markAllViewed();
+          case "count-and-view" -> labs.count() + labs.markAllViewed();
           case "delete" -> labs.deleteAbove(100);
           case "reset" -> labs.reset(code, tickets);
           case "add-if-absent" -> labs.addIfAbsent(code, tickets);

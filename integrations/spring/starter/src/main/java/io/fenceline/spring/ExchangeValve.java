@@ -113,7 +113,8 @@ final class ExchangeValve extends ValveBase {
       if (!response.isCommitted()) {
         response.reset();
         response.setStatus(Response.SC_NOT_IMPLEMENTED);
-        response.finishResponse();
+        response.setContentLength(0);
+        response.flushBuffer();
       }
       response.getCoyoteResponse().action(ActionCode.CLOSE_NOW, null);
     }

@@ -54,6 +54,11 @@ public interface Permit extends AutoCloseable {
   /** Its own tickets and those of the permits that it is nested in. They outlast its closing. */
   List<Ticket> tickets();
 
+  /** Those of its tickets that a {@link UnitOfWork} has named as only a reader's. */
+  default List<Ticket> readers() {
+    return List.of();
+  }
+
   /**
    * Checks {@link #tickets} again, and opens a separate permit under them, which stays open until
    * the caller closes it. This permit may have closed long ago.

@@ -20,7 +20,6 @@ public final class UnitOfWork extends NestedPermit {
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
   private final Set<Ticket> added = new LinkedHashSet<>();
-  private final Set<Ticket> readers = new LinkedHashSet<>();
   private @Nullable List<Ticket> listed;
   private @Nullable Refused firstAbort;
 
@@ -39,13 +38,8 @@ public final class UnitOfWork extends NestedPermit {
 
   /** As {@link #add}, for grants that only let an app read, and so belong on no stored row. */
   public synchronized void addReaders(Collection<Ticket> tickets) {
-    readers.addAll(tickets);
+    markReaders(tickets);
     add(tickets);
-  }
-
-  /** The tickets that were added as a reader's. */
-  public synchronized List<Ticket> readers() {
-    return List.copyOf(readers);
   }
 
   @Override

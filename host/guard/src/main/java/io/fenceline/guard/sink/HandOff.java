@@ -29,12 +29,14 @@ public final class HandOff {
 
   private final Guard guard;
   private final List<Ticket> tickets;
+  private final List<Ticket> readers;
   private final @Nullable OpenEffect origin = OpenEffect.inProgress();
 
   private HandOff() {
     Permit permit = Sinks.currentPermit("a hand-off");
     guard = permit.guard();
     tickets = permit.tickets();
+    readers = permit.readers();
   }
 
   public static Runnable runnable(Runnable task) {
@@ -80,6 +82,9 @@ public final class HandOff {
             EffectOptions.DEFAULT,
             permit -> {
               started.set(true);
+              if (permit instanceof OpenEffect effect) {
+                effect.markReaders(readers);
+              }
               return task.run();
             });
       } catch (Refused refused) {

@@ -4,7 +4,6 @@ import static io.fenceline.spring.Work.union;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.Permit;
-import io.fenceline.guard.UnitOfWork;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +25,7 @@ record Principal(Kind kind, List<Ticket> input, List<Ticket> readers) {
 
   /** For work that has no principal but the readers which the guard carried to its thread. */
   static Principal carried(Kind kind, @Nullable Permit permit) {
-    List<Ticket> readers = permit instanceof UnitOfWork unit ? unit.readers() : List.of();
+    List<Ticket> readers = permit == null ? List.of() : permit.readers();
     return new Principal(kind, readers, readers);
   }
 

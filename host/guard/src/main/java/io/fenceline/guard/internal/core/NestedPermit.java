@@ -6,6 +6,7 @@ import io.fenceline.base.Ticket;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -23,6 +24,7 @@ public abstract class NestedPermit implements Permit {
 
   private @Nullable Guard guard;
   private volatile @Nullable NestedPermit enclosing;
+  private volatile List<Ticket> readers = List.of();
 
   public static @Nullable NestedPermit current() {
     NestedPermit current = CURRENT.get();
@@ -74,9 +76,22 @@ public abstract class NestedPermit implements Permit {
 
   @Override
   public final List<Ticket> tickets() {
-    List<Ticket> own = ownTickets();
     NestedPermit outer = enclosing;
-    List<Ticket> inherited = outer == null ? List.of() : outer.tickets();
+    return union(ownTickets(), outer == null ? List.of() : outer.tickets());
+  }
+
+  @Override
+  public final List<Ticket> readers() {
+    NestedPermit outer = enclosing;
+    return union(readers, outer == null ? List.of() : outer.readers());
+  }
+
+  /** Says that these of its tickets are only a reader's. */
+  public final synchronized void markReaders(Collection<Ticket> tickets) {
+    readers = union(readers, List.copyOf(tickets));
+  }
+
+  private static List<Ticket> union(List<Ticket> own, List<Ticket> inherited) {
     if (inherited.isEmpty() || own.isEmpty()) {
       return own.isEmpty() ? inherited : own;
     }

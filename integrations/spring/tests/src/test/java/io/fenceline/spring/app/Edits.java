@@ -1,8 +1,10 @@
 package io.fenceline.spring.app;
 
 import io.fenceline.guard.Guard;
+import io.fenceline.guard.sink.HandOff;
 import io.fenceline.spring.Work;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.springframework.beans.factory.annotation.Qualifier;
 import org.springframework.core.task.AsyncTaskExecutor;
 import org.springframework.transaction.support.TransactionTemplate;
@@ -29,7 +31,7 @@ class Edits {
   }
 
   @PostMapping("/edit")
-  void edit(String way, String id) {
+  void edit(String way, String id) throws Exception {
     Runnable managed =
         () ->
             transactions.executeWithoutResult(
@@ -51,6 +53,11 @@ class Edits {
       case "part" -> inPart.run();
       case "executor" -> executor.submitCompletable(managed).join();
       case "common-pool" -> CompletableFuture.runAsync(inPart).join();
+      case "hand-off" -> {
+        var task = new FutureTask<>(HandOff.runnable(managed), true);
+        new Thread(task).start();
+        task.get();
+      }
       default -> throw new IllegalArgumentException(way);
     }
   }

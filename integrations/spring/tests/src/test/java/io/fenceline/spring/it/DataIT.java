@@ -180,7 +180,7 @@ class DataIT {
   void aRowThatAReaderChangedOutlivesThatReadersGrant(Boot boot) throws Exception {
     App app = site.app(boot);
     for (String way :
-        List.of("managed", "detached", "replaced", "part", "executor", "common-pool")) {
+        List.of("managed", "detached", "replaced", "part", "executor", "common-pool", "hand-off")) {
       Patient patient = site.patientWithNote();
       Ticket viewer = site.reader(patient, "viewer");
       String edit = "/edit?way=" + way + "&id=" + patient.id();

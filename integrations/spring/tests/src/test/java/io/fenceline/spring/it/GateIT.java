@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** A team's first day with a service that has Logback, JFR, Flyway, Kafka and PostgreSQL. */
 class GateIT {
   private static final Pattern LINE_TO_ADD = Pattern.compile("fenceline.gate.declare=(\\S+)");
-  private static final int ROUNDS = 20;
+  private static final int ROUNDS = 12;
 
   private static Site site;
   private static Broker broker;

@@ -35,9 +35,6 @@ public interface TicketScope {
   /** Takes the tickets of a row that is about to be handed to the work. */
   void add(List<Ticket> read);
 
-  /** Learns that a query left out a row for this revoked ticket. The row still holds its key. */
-  default void passedOver(Ticket revoked) {}
-
   /** Learns of a refusal, which an ORM may swallow or report as something else. */
   default void refused(Refused why) {}
 }

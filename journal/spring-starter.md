@@ -41,7 +41,8 @@ itself. `sendError` now counts as a write, and a refusal replaces an unsent resp
 Reading the code for the example showed one more. A revoked row is hidden until it is purged, so `save` takes its id for
 free and the insert fails on the key. A rebuilt summary would be lost whenever one of its inputs was revoked. A
 transaction that has passed over a revoked row now deletes the row with the saved entity's id, if that row carries the
-revoked ticket. Other transactions pay nothing.
+revoked ticket. Other transactions pay nothing. That code was deleted once the database itself freed a revoked row's
+key.
 
 ## Listeners
 
@@ -57,8 +58,41 @@ held by nothing. Spring's HTTP clients now run each call as an effect. That hold
 writes to it, which the JDK's client does not, so the starter brings Apache's and refuses the others at the call. An
 interceptor makes Spring keep a request's body in memory.
 
-## What is slow
+## Dead letters
 
-`KafkaTemplate.send` waits for the broker, since its permit must stay open until the record cannot land any more. A
-batch listener that sends a record for each job therefore makes one round trip for each, where `GuardedProducer.sendAll`
-makes one for the batch. That is why the Spring storm in the tests has far fewer messages than the plain pipeline's.
+Spring delivers a job again for as long as its recoverer fails. A record with no ticket could not be sent to a
+dead-letter topic, so it blocked its partition for good. So did a damaged ticket, a revoked record that failed in its
+deserializer and so never reached the advice, and every job under a hand-written recoverer that copied no headers.
+
+| design | why not, or what it does |
+| --- | --- |
+| Recognise Spring's `kafka_dlt-original-*` headers, and let such a record through | It misses hand-written recoverers, and copies data that may be revoked |
+| Skip a record with no ticket when it comes a second time | The dead-letter topic never hears of it, and a handler that stops its container on purpose is overruled |
+| Chosen: run the error handler as work under the failed job's tickets, and send what can never be permitted without its data | Any recoverer inherits the tickets. The letter says where the job is, and why it is empty |
+
+Only the last was built. Its test found that a hand-written recoverer sends an unreadable record's key with a null
+value, which passed as a deletion marker. Retry topics replace the error handler after the container's factory has
+returned it, so handlers are wrapped again just before the containers start.
+
+## Sessions
+
+An attribute with over 1,024 tickets was removed in silence, to stay below a response's limit. It is now kept, and
+getting it fails with its name once it has more than a response may depend on.
+
+## Flyway
+
+With `spring.flyway.user`, Boot copies the pool's address by looking at the data source's class, which the guarded
+wrapper hid. The bean is now a proxy of the pool's own class. The callback that begins a migration was first a plain
+class, which failed under Boot 4 with `AbstractMethodError`: Flyway 12 changed the interface's erased signatures.
+
+## The write gate
+
+| output | how it passes | what else was considered |
+| --- | --- | --- |
+| Tomcat's sockets | Declared by Tomcat's package, since each response holds its own socket | Exempting only the response's calls would refuse what Tomcat writes by itself: the last chunk, 400 and 100 answers, and TLS. The declaration would also free WebSockets, so upgrades are refused |
+| Kafka's producers | Made in a scope that marks their sockets | Declaring Kafka's package would free hand-made producers too |
+| Kafka's consumers and admin clients | The guard knows them by their stack, as they send no records | `KafkaAdmin` has final methods, so a proxy would break it |
+| Spooled uploads | Declared by file name | Declaring the upload classes would also free `transferTo` |
+
+`GateIT` runs a service with Logback, JFR, Flyway, Kafka, PostgreSQL, an access log and uploads. Observing, it asked
+for exactly the two destinations that the test had planted: a liveness file and a monitor's address.

@@ -18,8 +18,9 @@ time, or a new lease.
 | **Without a clock, wait for a lease that was asked for after the call** | Safe whatever the clocks do. Over 60 permits the wait was 51 to 296 ms, with a median of 184, where a permit took under a microsecond |
 | **With a clock, do not wait** | `ReceiverClock.begin` gives any sink what JDBC and Kafka had |
 
-Only the last two were built. The wait is a real cost: one thread gets four such permits a second, none starts during an outage, and a
-limit under about 0.3 s is often missed. It sends no message, and all threads share each renewal. The refusal names both remedies.
+Only the last two were built. The wait is a real cost: one thread gets about 4 such permits a second where it got 750,000, none starts during an outage, and a
+limit under about 0.3 s is often missed. It sends no message, and all threads share each renewal. The refusal names both remedies. Reusing a lease that came "a moment ago" would not
+do, since that moment is measured on the clock that stopped.
 
 ## What I had wrong
 A guard knew only that its lease was at most 3.5 s long, so it could not tell when a shorter one had been asked for. On a cluster with

@@ -34,8 +34,10 @@ stuck in that mode, and a test hung. Queries now use `stream` and writes ask for
 
 Raising a timeout at each line then found a leak. psycopg drops an exception that comes while it delivers a notice, and the notice with it,
 and a notice may be the only report of a revoked row. Signal handlers run on the main thread alone, so each step now runs on another. Under
-gevent every greenlet is on the main thread. Its own timeouts never fire inside a callback, but a signal handler that raises still can. Numbering
-the server's reports would close that, and has not been built.
+gevent the library's threads are greenlets on the main thread, so there it takes one of gevent's native threads.
+
+The relay costs time. On a heavily loaded machine the median point read took 9 to 12 ms, and 2.5 ms in 0.2.0. A commit of one row took 11 to
+13 ms, and 5.5 ms in 0.2.0.
 
 A row's `tickets` column is widened when the row draws on other rows. Leaving it exact would have matched a plain table, but programs hand
 that column on, and a joined value would have travelled without its ticket.

@@ -4,8 +4,11 @@ The server reports the tickets of the rows that a statement meets. The sidecar h
 run again, with the revoked ones hidden, until it meets none. Nothing here reads its text.
 """
 
+import importlib
 import itertools
+import os
 import re
+import sys
 import threading
 from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -74,7 +77,7 @@ class Statement:
         """Takes a write's tickets, or None for a query, and returns those that a commit needs."""
         marker = Marker()
         request = {} if work is None else {"tickets": work, "bound": _bound(self._parameters)}
-        with marker.file, ThreadPoolExecutor(1, "fenceline-statement") as helper:
+        with marker.file, _native_thread() as helper:
             self._step = self._api.call("POST", _PATH, {**request, **marker.fields})
             path = f"{_PATH}/{self._step['statement']}"
             try:
@@ -111,11 +114,13 @@ class Statement:
 
         psycopg drops an exception that is raised while it delivers a notice, and the notice too.
         """
-        if threading.current_thread() is not threading.main_thread():
+        if threading.get_native_id() != os.getpid():
             return self._perform(is_query)
         performing = helper.submit(self._perform, is_query)
         try:
-            return performing.result()
+            # gevent's own future would turn the caller's gevent.Timeout into another exception.
+            reply: dict[str, Any] = getattr(performing, "asyncresult", performing).result()
+            return reply
         finally:
             if not performing.done():
                 self._connection.cancel()
@@ -191,6 +196,13 @@ class Statement:
         for part in earlier:
             self._api.call("POST", path, {"reports": part, "more": True})
         return self._api.call("POST", path, reply)
+
+
+def _native_thread() -> ThreadPoolExecutor:
+    """gevent turns the library's threads into greenlets, which run on the main thread."""
+    module = "gevent.threadpool" if "gevent.monkey" in sys.modules else "concurrent.futures"
+    helper: ThreadPoolExecutor = importlib.import_module(module).ThreadPoolExecutor(1)
+    return helper
 
 
 def _bound(parameters: Parameters) -> list[str]:

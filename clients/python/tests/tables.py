@@ -1,11 +1,12 @@
 """Statements on a protected table, compared with a plain one that lacks the revoked rows.
 
-PythonIT provides the sidecar and the database.
+PythonIT provides the sidecar and the database, and also runs this under gevent.
 """
 
 import os
 import signal
 import sys
+import time
 import traceback
 import unittest
 from collections.abc import Callable
@@ -28,6 +29,9 @@ sidecar = fenceline.Sidecar(int(os.environ["API_PORT"]))
 admin = psycopg.connect(os.environ["ADMIN"], autocommit=True, row_factory=dict_row)
 admin.execute(
     """
+    DROP SCHEMA IF EXISTS twin CASCADE;
+    DROP TABLE IF EXISTS labs_stored, copies, unprotected CASCADE;
+    DROP FUNCTION IF EXISTS highest;
     CREATE SCHEMA twin;
     CREATE TABLE public.copies (value int);
     CREATE TABLE public.unprotected (id int, tickets text[]);
@@ -182,6 +186,15 @@ class Tables(unittest.TestCase):
         self.assertRaisesRegex(ValueError, "not protected", select, "SELECT * FROM unprotected")
         self.assert_reads_alike(ALL)
         self.assertRaises(psycopg.Error, select, "COPY (SELECT * FROM labs) TO STDOUT")
+
+    @unittest.skipUnless("gevent" in sys.modules, "it is for the run under gevent")
+    def test_a_greenlets_timeout_cancels_its_query(self) -> None:
+        timeout = sys.modules["gevent"].Timeout
+        start = time.monotonic()
+        with self.assertRaises(timeout), timeout(0.5):
+            self.database.select("SELECT pg_sleep(60)")
+        self.assertLess(time.monotonic() - start, 30)
+        self.assert_reads_alike(ALL)
 
     def test_a_write_is_one_statement(self) -> None:
         with self.assertRaises(psycopg.errors.SyntaxError), self.database.transaction(LIVE):

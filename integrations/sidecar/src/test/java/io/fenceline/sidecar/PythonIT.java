@@ -163,15 +163,16 @@ class PythonIT {
     }
   }
 
-  @Test
-  void aProtectedTableGivesWhatAPurgedOneWould() throws Exception {
+  @ParameterizedTest(name = "gevent: {0}")
+  @ValueSource(booleans = {false, true})
+  void aProtectedTableGivesWhatAPurgedOneWould(boolean gevent) throws Exception {
     var environment = new ArrayList<>(List.of("DATABASE=" + database, "API_PORT=" + apiPort));
     environment.add("ADMIN=" + database.replace("user=worker", "user=postgres"));
     for (String name : List.of("LIVE", "OTHER", "DEAD")) {
       environment.add(name + "=" + cluster.grant(name, "tables"));
     }
     cluster.revoke("DEAD", "tables");
-    try (Child tests = python(environment, "tables.py")) {
+    try (Child tests = python(environment, gevent ? "patched.py" : "tables.py")) {
       tests.finish();
     }
   }

@@ -599,7 +599,7 @@ BEGIN
     part, fenceline_guard.filter_sql('late', $m$'early', 'late'$m$), exempt);
 END $$;
 
-CREATE OR REPLACE FUNCTION fenceline_guard.add_triggers(part regclass) RETURNS void
+CREATE OR REPLACE FUNCTION fenceline_guard.add_triggers(part regclass, exempt text) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
   checked text := $c$current_setting('fenceline.mode', true) IN ('early', 'late', 'quiet')$c$;
@@ -608,10 +608,11 @@ DECLARE
   key_changed text;
 BEGIN
   EXECUTE format($t$CREATE OR REPLACE TRIGGER zz_fenceline_open BEFORE INSERT OR UPDATE OR DELETE ON %1$s
-      FOR EACH STATEMENT WHEN (pg_trigger_depth() > 0 OR current_setting('fenceline.mode', true) IS DISTINCT FROM 'replace')
+      FOR EACH STATEMENT WHEN ((pg_trigger_depth() > 0 OR current_setting('fenceline.mode', true) IS DISTINCT FROM 'replace')
+        AND NOT %3$s)
       EXECUTE FUNCTION fenceline_guard.open_write();
     CREATE OR REPLACE TRIGGER zz_fenceline_sets BEFORE UPDATE OF tickets ON %1$s
-      FOR EACH STATEMENT WHEN (%2$s) EXECUTE FUNCTION fenceline_guard.open_write('tickets')$t$, part, checked);
+      FOR EACH STATEMENT WHEN (%2$s) EXECUTE FUNCTION fenceline_guard.open_write('tickets')$t$, part, checked, exempt);
   -- A partition takes its row triggers from its parent.
   SELECT format('%s.%I', relnamespace::regnamespace, left(relname, 50) || '_make_room'), relowner INTO handler, owner
   FROM pg_class WHERE oid = part AND NOT relispartition;
@@ -624,8 +625,13 @@ BEGIN
     DECLARE
       holders jsonb;
       before text := coalesce(current_setting('fenceline.making_room', true), '');
-      done text := set_config('fenceline.making_room', 'on', true);
+      done text;
     BEGIN
+      -- A foreign key's action can reach a revoked row, which needs no room.
+      IF TG_OP = 'UPDATE' AND fenceline_guard.is_hidden(OLD.tickets) THEN
+        RETURN NEW;
+      END IF;
+      done := set_config('fenceline.making_room', 'on', true);
       IF TG_OP = 'DELETE' THEN
         PERFORM fenceline_guard.release(TG_RELID, OLD, OLD.ctid, OLD.tickets);
       ELSIF current_setting('fenceline.keys') = TG_RELID::text OR fenceline_guard.look_up_keys(TG_RELID, %L) THEN
@@ -707,6 +713,17 @@ CREATE TABLE IF NOT EXISTS fenceline_guard.migrating (target oid NOT NULL);
 ALTER TABLE fenceline_guard.migrating REPLICA IDENTITY FULL;
 GRANT SELECT, INSERT, DELETE ON fenceline_guard.migrating TO PUBLIC;
 
+-- Whether a component of version 1 has checked this statement. The planner runs it, as that version
+-- expects: it changes the search path to have a statement planned again.
+CREATE OR REPLACE FUNCTION fenceline_guard.is_admitted(stored regclass) RETURNS boolean
+LANGUAGE plpgsql IMMUTABLE AS $$
+DECLARE
+  stack text;
+BEGIN
+  GET DIAGNOSTICS stack = PG_CONTEXT;
+  RETURN (stored::oid = ANY (nullif(current_setting('fenceline.admitted', true), '')::oid[]) AND stack !~ E'\n.*SQL') IS TRUE;
+END $$;
+
 -- It changes no row. With "rolling", a table that version 1 protected stays open to its components.
 DROP FUNCTION IF EXISTS fenceline_guard.protect(regclass);
 CREATE OR REPLACE FUNCTION fenceline_guard.protect(target regclass, rolling boolean DEFAULT false) RETURNS void
@@ -714,6 +731,7 @@ LANGUAGE plpgsql SET client_min_messages = warning AS $$
 DECLARE
   part regclass;
   fault text;
+  exempt text := CASE WHEN rolling THEN 'fenceline_guard.is_admitted(%L::regclass)' ELSE 'false' END;
 BEGIN
   target := coalesce((SELECT stored FROM fenceline_guard.tables WHERE shown = target), target);
   IF NOT EXISTS (SELECT FROM pg_attribute JOIN pg_class c ON c.oid = attrelid AND relkind IN ('r', 'p')
@@ -724,18 +742,21 @@ BEGIN
   ELSIF current_setting('fenceline.migrating', true) = 'on' AND NOT rolling THEN
     INSERT INTO fenceline_guard.migrating VALUES (target);
     RETURN;
-  ELSIF NOT rolling THEN
+  ELSIF rolling THEN
+    EXECUTE format($t$CREATE OR REPLACE TRIGGER fenceline BEFORE UPDATE ON %s FOR EACH ROW
+      WHEN (current_setting('fenceline.update', true) IS DISTINCT FROM 'whole row' AND coalesce(current_setting('fenceline.mode', true), '') = '')
+      EXECUTE FUNCTION fenceline_guard.keep_tickets()$t$, target);
+  ELSE
     EXECUTE format('DROP TRIGGER IF EXISTS fenceline ON %s', target);
   END IF;
   FOR part IN SELECT fenceline_guard.with_children(target) LOOP
-    PERFORM fenceline_guard.add_policy(part, CASE WHEN rolling
-      THEN format($r$%L::regclass::oid = ANY (nullif(current_setting('fenceline.admitted', true), '')::oid[])$r$, part) ELSE 'false' END);
+    PERFORM fenceline_guard.add_policy(part, format(exempt, part));
     IF NOT rolling THEN
       PERFORM fenceline_guard.add_view(part);
     END IF;
   END LOOP;
   FOR part IN SELECT fenceline_guard.with_children(target) LOOP
-    PERFORM fenceline_guard.add_triggers(part);
+    PERFORM fenceline_guard.add_triggers(part, format(exempt, part));
     fault := fenceline_guard.bypass(part);
     IF fault IS NOT NULL THEN
       RAISE 'cannot protect %: %', part, fault USING ERRCODE = 'FL003';

@@ -81,6 +81,17 @@ class KeysIT extends Patients {
   }
 
   @Test
+  void aKeysChangeCascadesPastARevokedRowWhichStaysRevoked() throws Exception {
+    create(
+        FAMILY.formatted("CASCADE ON UPDATE CASCADE")
+            + "INSERT INTO children VALUES (7, 2, $CY), (8, 2, $ANN)",
+        "parents",
+        "children");
+    assertThat(run("UPDATE parents SET id = 20 WHERE id = 2")).containsExactly("count 1");
+    assertThat(run("SELECT id + parent FROM children")).containsExactly("27");
+  }
+
+  @Test
   void noTriggerIsHandedARevokedRowThatIsInTheWay() throws Exception {
     create(
         FAMILY.formatted("CASCADE") + "INSERT INTO children VALUES (8, 2, $ANN)",

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.data.Ticketed;
 import io.fenceline.guard.Guard;
 import io.fenceline.harness.Child;
 import io.fenceline.testkit.DocExamples;
@@ -27,6 +28,8 @@ import org.springframework.jdbc.core.JdbcTemplate;
 
 /** An owner who is no superuser upgrades, migrates, dumps and restores. Row 1 is revoked. */
 class OwnersIT {
+  record Result(int id, int value) {}
+
   private static final String TABLES =
       """
       CREATE TABLE results (id serial PRIMARY KEY, value int, tickets text[] NOT NULL) PARTITION BY HASH (id);
@@ -80,6 +83,8 @@ class OwnersIT {
         assertThat(Patients.firstColumn(all.getResultSet())).containsExactly("1", "2");
       }
 
+      writeUnderBothReleases();
+
       owner("SELECT fenceline_guard.protect('results')");
       source("postgres").verify();
       assertThat(server.number(rows.formatted("results_stored")))
@@ -131,6 +136,21 @@ class OwnersIT {
       owner("CREATE INDEX CONCURRENTLY ON comments_stored (result)");
       assertRestores();
     }
+  }
+
+  /** It leaves the table as it was. */
+  private void writeUnderBothReleases() throws Exception {
+    try (Connection component = connect("component")) {
+      component
+          .createStatement()
+          .execute(
+              "SELECT fenceline_guard.admit('results'); INSERT INTO results VALUES (9, 0, '{%s}')"
+                  .formatted(revoked));
+    }
+    var table = new GuardedTable<>(guard, source("postgres"), "results", Result.class);
+    table.put(Ticketed.of(live, new Result(9, 5)));
+    assertThat(values("postgres", "SELECT value FROM results WHERE id = 9")).containsExactly("5");
+    postgres.execute("DELETE FROM results WHERE id = 9");
   }
 
   private void assertRestores() throws Exception {

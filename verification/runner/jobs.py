@@ -8,6 +8,7 @@ from pathlib import Path
 
 TESTS = "/src/test/java/"
 NOT_SOURCE = {"target", "build", "node_modules", ".git"}
+GUARD = ("host/guard", "examples/effects")
 # bin/test runs the models beside the build.
 MODELS = "verification/models/check"
 # A guard's gate stays in the test's JVM, where these go on writing. pom.xml has the same list.
@@ -20,7 +21,7 @@ class Job:
     """A test class in a JVM of its own, or a script. Its path starts at the checkout's root."""
 
     path: str
-    on_java_17: bool = False
+    older_java: int | None = None
 
     @property
     def module(self) -> str:
@@ -33,20 +34,25 @@ class Job:
     @property
     def name(self) -> str:
         name = f"{self.module}/{Path(self.path).stem}" if self.is_class else self.path
-        return name + ("-on-17" if self.on_java_17 else "")
+        return name + (f"-on-{self.older_java}" if self.older_java else "")
 
     def annotation(self, pattern: str) -> re.Match[str] | None:
         """One of the class's own, which unlike a method's are not indented."""
         return re.search("^@" + pattern, Path(self.path).read_text(), re.MULTILINE)
 
     @property
-    def also_runs_on_java_17(self) -> bool:
-        """The libraries' unit tests do, and their classes that are tagged for it."""
-        return (
+    def older_javas(self) -> list[int]:
+        """The libraries' unit tests run on 17 too, and so do their classes that are tagged for it.
+
+        The guard instruments the JDK, so its own also run on 21.
+        """
+        if not (
             self.is_class
             and "compiler.release>17<" in Path(self.module, "pom.xml").read_text()
-            and (self.path.endswith("Test.java") or bool(self.annotation(r'Tag\("java17"\)')))
-        )
+            and (self.path.endswith("Test.java") or self.annotation(r'Tag\("java17"\)'))
+        ):
+            return []
+        return [17, 21] if self.module in GUARD else [17]
 
     @property
     def directory(self) -> str:
@@ -58,8 +64,9 @@ class Job:
             # Without --foreground, so that the script's own children are ended too.
             return [word for word in TIME_LIMIT if word != "--foreground"] + [self.path]
         java_25 = f"{os.environ['JAVA_HOME']}/bin/java"
-        if self.on_java_17:
-            java = [f"{os.environ['JAVA_17_HOME']}/bin/java", f"-Dfenceline.servers.java={java_25}"]
+        if self.older_java:
+            home = os.environ[f"JAVA_{self.older_java}_HOME"]
+            java = [f"{home}/bin/java", f"-Dfenceline.servers.java={java_25}"]
         else:
             java = [java_25, "--enable-native-access=ALL-UNNAMED"]
             java.append("--sun-misc-unsafe-memory-access=allow")
@@ -71,7 +78,7 @@ class Job:
             *TIME_LIMIT, *java, "-ea", f"-Dfenceline.home={Path.cwd()}", "-cp", class_path,
             f"-Dfenceline.gate.declare={DECLARED}",
             "org.junit.platform.console.ConsoleLauncher", "execute", "--select-class", test_class,
-            *(["--exclude-tag", "embedded-servers"] if self.on_java_17 else []),
+            *(["--exclude-tag", "embedded-servers"] if self.older_java else []),
             "--reports-dir", str(reports), "--fail-if-no-tests",
             "--disable-banner", "--disable-ansi-colors", "--details-theme", "ascii",
         ]

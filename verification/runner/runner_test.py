@@ -35,7 +35,9 @@ class RunnerTest(unittest.TestCase):
         self.enterContext(contextlib.chdir(self.enterContext(tempfile.TemporaryDirectory())))
 
     def test_every_job_runs_once_and_overlaps_only_with_what_it_may(self) -> None:
-        write("m/pom.xml", "<maven.compiler.release>17</maven.compiler.release>")
+        for module in "m", "host/guard":
+            write(f"{module}/pom.xml", "<maven.compiler.release>17</maven.compiler.release>")
+        write("host/guard/src/test/java/p/CoreTest.java", "")
         classes = {"AloneIT": "@Isolated", "OldIT": '@Tag("java17")', "Helper": ""}
         classes |= {f"Locked{i}IT": '@ResourceLock("drill")' for i in range(3)}
         classes |= {f"Plain{i}IT": "" for i in range(9)} | {"UnitTest": ""}
@@ -59,6 +61,7 @@ class RunnerTest(unittest.TestCase):
 
         expected = [f"m/{name}" for name in classes if name != "Helper"]
         expected += ["m/OldIT-on-17", "m/UnitTest-on-17", "tool/check"]
+        expected += [f"host/guard/CoreTest{java}" for java in ("", "-on-17", "-on-21")]
         self.assertCountEqual([job.name for job, _ in starts], expected)
         self.assertGreater(max(len(together) for _, together in starts), 1)
         for _, together in starts:

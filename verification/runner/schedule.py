@@ -46,15 +46,14 @@ def plan(jobs: Iterable[Job], machine: int) -> list[Chain]:
     """The widest and longest come first, so that short and narrow ones fill the gaps at the end.
 
     JUnit's own annotations hold: an @Isolated class has the machine to itself, and classes with
-    the same @ResourceLock never overlap. Nor do one class's runs on two Javas.
+    the same @ResourceLock never overlap. Nor do one class's runs on several Javas.
     """
     groups: dict[str, list[Job]] = defaultdict(list)
     for job in sorted(jobs, key=lambda job: job.path):
         lock = job.annotation(r"ResourceLock\((.*)\)")
         group = groups[lock[1] if lock else job.path]
         group.append(job)
-        if job.also_runs_on_java_17:
-            group.append(Job(job.path, on_java_17=True))
+        group += [Job(job.path, version) for version in job.older_javas]
     chains = [
         Chain(
             group,

@@ -16,7 +16,10 @@ final class Fixtures {
 
   /** A free port for a server, and for the test's own connections to it. */
   static int port() {
-    int port = FreePorts.one();
+    return declared(FreePorts.one());
+  }
+
+  static int declared(int port) {
     Gate.declare("listener:" + port, "address:127.0.0.1:" + port);
     return port;
   }

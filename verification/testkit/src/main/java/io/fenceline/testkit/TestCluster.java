@@ -180,7 +180,7 @@ public final class TestCluster implements AutoCloseable {
       if (!to.getKey().equals(from.name())) {
         FaultProxy proxy = new FaultProxy(Address.parse(to.getValue()).port());
         peerProxies.put(List.of(from.name(), to.getKey()), proxy);
-        routes.put(to.getValue(), "127.0.0.1:" + proxy.port());
+        routes.put(to.getValue(), "127.0.0.1:" + Fixtures.declared(proxy.port()));
       }
     }
     return routes;

@@ -35,7 +35,7 @@ final class AbortBench {
           guard,
           "writes to a channel",
           permit -> {
-            try (var file = FileChannel.open(Path.of("/dev/null"), StandardOpenOption.WRITE)) {
+            try (var file = FileChannel.open(Path.of("/dev/zero"), StandardOpenOption.WRITE)) {
               repeat(() -> file.write(ByteBuffer.allocate(1)));
             }
           });

@@ -215,6 +215,7 @@ class BareIoIT extends OnCluster {
                 assertThat(timer.schedule(task, 1, TimeUnit.MILLISECONDS).isCancelled()).isFalse(),
             task -> assertThat(CompletableFuture.runAsync(task, forkJoin)).isNotNull(),
             virtual,
+            task -> assertThat(virtual.submit(task)).isNotNull(),
             forkJoin);
     CountDownLatch running = new CountDownLatch(ways.size());
     CountDownLatch ended = new CountDownLatch(ways.size());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import io.fenceline.guard.Gate;
+import io.fenceline.guard.Permit;
 import io.fenceline.harness.Wait;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -16,6 +17,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.SubmissionPublisher;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -36,7 +38,10 @@ class DeferredOutputIT extends OnCluster {
     FileSystem valid = zip("valid.zip");
     FileSystem whole = zip("whole.zip");
     FileSystem entry = zip("entry.zip");
-    OutputStream opened = Files.newOutputStream(entry.getPath("r"));
+    OutputStream opened;
+    try (Permit.Scope onlyAName = Gate.exempt()) {
+      opened = Files.newOutputStream(entry.getPath("r"));
+    }
     guard.run(othersTicket, permit -> Files.write(valid.getPath("r"), RECORD));
     guard.run(ticket, permit -> Files.write(whole.getPath("r"), RECORD));
     guard.run(ticket, permit -> opened.write(RECORD));
@@ -49,6 +54,28 @@ class DeferredOutputIT extends OnCluster {
     assertThatThrownBy(entry::close).satisfies(OnCluster::assertRevoked);
     assertThat(entries("valid.zip")).isOne();
     assertThat(entries("whole.zip") + entries("entry.zip")).isZero();
+  }
+
+  @Test
+  void zipFileTakesAUnitsEntriesOnlyWhileItsTicketsAreCurrent() throws Exception {
+    FileSystem shared = zip("shared.zip");
+    FileSystem stale = zip("stale.zip");
+    try (Permit.Scope unit = enterUnit(List.of(ticket))) {
+      Files.write(stale.getPath("early"), RECORD);
+      revoke();
+      assertThatThrownBy(() -> Files.write(shared.getPath("late"), RECORD))
+          .satisfies(OnCluster::assertRevoked);
+    }
+    assertThatThrownBy(() -> Files.write(shared.getPath("bare"), RECORD))
+        .hasMessageContaining("no permit");
+    try (Permit.Scope unit = enterUnit(List.of(othersTicket))) {
+      Files.write(shared.getPath("valid"), RECORD);
+    }
+
+    shared.close();
+    assertThatThrownBy(stale::close).satisfies(OnCluster::assertRevoked);
+    assertThat(entries("shared.zip")).isOne();
+    assertThat(entries("stale.zip")).isZero();
   }
 
   private FileSystem zip(String name) throws IOException {

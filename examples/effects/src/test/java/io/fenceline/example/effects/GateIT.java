@@ -1,5 +1,6 @@
 package io.fenceline.example.effects;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -18,6 +19,7 @@ import io.fenceline.harness.Wait;
 import java.io.BufferedOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.ObjectOutputStream;
 import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -40,6 +42,9 @@ import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -80,12 +85,22 @@ class GateIT extends OnCluster {
         guard.call(
             List.of(ticket),
             EffectOptions.DEFAULT,
-            permit -> List.of(virtual.submit(late), pool.submit(ofAnotherJar(late))));
+            permit -> List.of(virtual.submit(ofAnotherJar(late)), pool.submit(ofAnotherJar(late))));
     revoke();
     receipt.countDown();
     tasks.forEach(task -> assertThatThrownBy(task::get).isNotNull());
     assertThat(path).doesNotExist();
     List.of(virtual, pool).forEach(ExecutorService::shutdown);
+  }
+
+  @Test
+  void taskOnAVirtualThreadWritesUnderItsEffectsTickets() throws Exception {
+    Path path = directory.resolve("valid");
+    ExecutorService virtual = Threads.virtual();
+    Callable<Path> task = () -> Files.writeString(path, "valid");
+    guard.<Exception>run(ticket, permit -> virtual.submit(task).get());
+    assertThat(path).hasContent("valid");
+    virtual.shutdown();
   }
 
   @Test
@@ -174,6 +189,27 @@ class GateIT extends OnCluster {
     }
     assertThat(plain).hasContent("early other");
     assertThat(new GZIPInputStream(Files.newInputStream(packed))).hasContent("early other");
+  }
+
+  @Test
+  void closingAStreamSendsNothingThatWasRefused() throws Exception {
+    Path objects = directory.resolve("objects");
+    Path archive = directory.resolve("archive.zip");
+    revoke();
+    try (var out = new ObjectOutputStream(Files.newOutputStream(objects));
+        var zip = new ZipOutputStream(Files.newOutputStream(archive))) {
+      try (Permit.Scope unit = enterUnit(List.of(ticket))) {
+        assertThatIOException().isThrownBy(() -> out.writeObject(SECRET));
+        assertThatIOException().isThrownBy(() -> zip.putNextEntry(new ZipEntry(SECRET)));
+        assertThatIOException().isThrownBy(() -> zip.setComment(SECRET));
+      }
+      guard.run(othersTicket, permit -> zip.putNextEntry(new ZipEntry("other")));
+    }
+    assertThat(objects).content(ISO_8859_1).doesNotContain(SECRET);
+    assertThat(archive).content(ISO_8859_1).doesNotContain(SECRET);
+    try (var zip = new ZipInputStream(Files.newInputStream(archive))) {
+      assertThat(zip.getNextEntry().getName()).isEqualTo("other");
+    }
   }
 
   @Test

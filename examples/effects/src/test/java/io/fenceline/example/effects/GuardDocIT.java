@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Enforcement;
+import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
+import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.sink.GuardedFile;
 import io.fenceline.guard.sink.HandOff;
@@ -100,6 +102,20 @@ class GuardDocIT extends OnCluster {
   }
 
   @Test
+  void declaredDestinationAndExemptScopeNeedNoPermit() throws Exception {
+    Path stateDirectory = Files.createDirectory(directory.resolve("state"));
+    Path path = directory.resolve("records.csv");
+    try (Writer file = Files.newBufferedWriter(path)) {
+      Gate.declare("file:" + stateDirectory, "address:localhost:4318");
+      try (Permit.Scope noPatientData = Gate.exempt()) {
+        file.write("patient,code,value\n");
+      }
+    }
+    assertThat(path).hasContent("patient,code,value");
+    assertThat(Files.writeString(stateDirectory.resolve("offset"), "7")).hasContent("7");
+  }
+
+  @Test
   void queuedTaskIsRefusedAfterTheReceipt() throws Exception {
     Path path = directory.resolve("records");
     List<Runnable> tasks = new ArrayList<>();
@@ -118,6 +134,7 @@ class GuardDocIT extends OnCluster {
   void receiptClaimsNoMoreThanEachGuardHolds() throws Exception {
     EffectOptions word = EffectOptions.selfReported(Duration.ofMillis(100));
     try (Guard sinks = open(options("sinks").withoutInterception());
+        Guard observing = observe(options("observing"));
         Guard remote = open(options("remote").withEnforcement(Enforcement.RECEIVER));
         Guard trusting = open(options("trusting").withEnforcement(Enforcement.SELF_REPORTED))) {
       for (Guard strict : List.of(guard, sinks, remote)) {
@@ -131,6 +148,7 @@ class GuardDocIT extends OnCluster {
                   .collect(Collectors.toMap(Component::name, Component::enforcement)))
           .containsEntry("component", "kernel-timer")
           .containsEntry("sinks", "kernel-timer-sinks-only")
+          .containsEntry("observing", "kernel-timer-observing")
           .containsEntry("remote", "receiver")
           .containsEntry("trusting", "self-reported");
     }
@@ -138,6 +156,12 @@ class GuardDocIT extends OnCluster {
 
   private static GuardOptions options(String name) {
     return GuardOptions.of(host.directory(), name, "test", "tests");
+  }
+
+  private static Guard observe(GuardOptions options) throws Exception {
+    Guard guard = Guard.open(options.observing());
+    assertThat(guard.awaitLease(PATIENCE)).isTrue();
+    return guard;
   }
 
   private static Guard open(GuardOptions options) throws Exception {

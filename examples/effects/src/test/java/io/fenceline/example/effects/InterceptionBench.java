@@ -1,8 +1,11 @@
 package io.fenceline.example.effects;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.UnitOfWork;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.Directories;
 import io.fenceline.harness.Threads;
@@ -16,6 +19,7 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 
 /** What instrumenting the JDK costs, in new JVMs that alternately do and do not. */
 final class InterceptionBench {
@@ -54,14 +58,21 @@ final class InterceptionBench {
       guard.awaitLease(OnCluster.PATIENCE);
       Writer nowhere = new BufferedWriter(Writer.nullWriter());
       Writer file = Files.newBufferedWriter(Path.of("/dev/null"));
+      Writer gated = Files.newBufferedWriter(Path.of("gated"));
+      Gate.declare("file:declared");
+      Writer declared = Files.newBufferedWriter(Path.of("declared"));
+      UnitOfWork unit = new UnitOfWork(guard);
+      unit.add(List.of(ticket));
       Socket socket = peer.connect();
       Threads.start(() -> discard(peer));
       System.out.printf(
-          "intercepted %-5s open %.0f ms, %d MB; ns: a char outside an effect %.1f; an effect: empty %.0f, buffered line %.0f, socket write %.0f%n",
+          "intercepted %-5s open %.0f ms, %d MB; ns: a char outside an effect %.1f, to a declared file %.1f; a unit's buffered line %.0f; an effect: empty %.0f, buffered line %.0f, socket write %.0f%n",
           intercept,
           openMillis,
           kilobytes / 1024,
           nanos(5_000_000, () -> nowhere.write('x')),
+          nanos(5_000_000, () -> declared.write('x')),
+          nanosIn(unit, () -> gated.write("a line\n")),
           nanos(100_000, () -> guard.run(ticket, permit -> {})),
           nanos(100_000, () -> guard.run(ticket, permit -> file.write("a line\n"))),
           nanos(20_000, () -> guard.run(ticket, permit -> socket.getOutputStream().write(1))));
@@ -70,6 +81,12 @@ final class InterceptionBench {
 
   private interface Step {
     void run() throws Exception;
+  }
+
+  private static double nanosIn(UnitOfWork unit, Step step) throws Exception {
+    try (Permit.Scope current = unit.makeCurrent()) {
+      return nanos(100_000, step);
+    }
   }
 
   /** The best of five passes. */

@@ -22,6 +22,9 @@ import java.util.logging.LogRecord;
 import java.util.zip.GZIPInputStream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
+import org.apache.logging.log4j.core.appender.FileAppender;
+import org.apache.logging.log4j.core.impl.Log4jLogEvent;
+import org.apache.logging.log4j.message.SimpleMessage;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -52,16 +55,21 @@ class LogsIT extends OnCluster {
   void abortedEffectAndRevokedUnitStillReachEveryLog() throws Exception {
     Path audit = directory.resolve("audit.log");
     Path jdk = directory.resolve("jdk.log");
+    Path apache = directory.resolve("log4j.log");
     Path own = directory.resolve("own.log");
     Gate.declare("file:" + own);
     var appender = logback(audit);
     var handler = new FileHandler(jdk.toString());
+    FileAppender log4j =
+        FileAppender.newBuilder().setName("file").withFileName(apache.toString()).build();
+    log4j.start();
     long refusals = Gate.refusals();
     try (Writer declared = Files.newBufferedWriter(own)) {
       Line log =
           line -> {
             appender.doAppend(line);
             handler.publish(new LogRecord(Level.INFO, line));
+            log4j.append(Log4jLogEvent.newBuilder().setMessage(new SimpleMessage(line)).build());
             declared.write(line);
           };
       Future<?> job =
@@ -78,7 +86,8 @@ class LogsIT extends OnCluster {
     }
     appender.stop();
     handler.close();
-    for (Path file : List.of(audit, jdk, own)) {
+    log4j.stop();
+    for (Path file : List.of(audit, jdk, apache, own)) {
       assertThat(file).content().containsSubsequence("aborted", "revoked", "outside");
     }
     assertThat(Gate.refusals()).isEqualTo(refusals);

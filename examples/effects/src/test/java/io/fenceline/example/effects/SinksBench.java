@@ -2,6 +2,7 @@ package io.fenceline.example.effects;
 
 import com.sun.net.httpserver.HttpServer;
 import io.fenceline.base.Ticket;
+import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.sink.GuardedFile;
 import io.fenceline.guard.sink.GuardedSocketStream;
@@ -48,7 +49,8 @@ final class SinksBench {
   public static void main(String[] args) throws Exception {
     System.setProperty("sun.net.httpserver.nodelay", "true");
     Path home = Files.createTempDirectory("sinks");
-    try (TestCluster cluster = new TestCluster(home, 1)) {
+    try (TestCluster cluster = new TestCluster(home, 1);
+        var callsOutsideEffects = Gate.exempt()) {
       var bench =
           new SinksBench(cluster.addHost("host").guard("bench"), cluster.grant("p", "labs"));
       for (int size : new int[] {100, 1 << 20}) {
@@ -123,6 +125,7 @@ final class SinksBench {
           exchange.sendResponseHeaders(204, -1);
           exchange.close();
         });
+    Gate.declare("listener:" + server.getAddress().getPort());
     server.start();
     HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     HttpRequest request =

@@ -51,8 +51,8 @@ public final class Refusals {
     StringWriter text = new StringWriter();
     text.write(
         """
-        fenceline: %s a write to %s, which had no permit. Write patient data inside guard.run. \
-        If this destination never gets any, add:
+        fenceline: %s a write to %s, which had no permit. Write patient data inside guard.run, \
+        and give other threads a HandOff. If this destination never gets any, add:
           Gate.declare("%s");
         """
             .formatted(

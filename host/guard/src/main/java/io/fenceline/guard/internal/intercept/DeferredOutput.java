@@ -5,7 +5,9 @@ import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.internal.gate.WriteGate;
 import java.io.IOException;
+import java.nio.file.FileSystem;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
@@ -30,6 +32,8 @@ final class DeferredOutput {
 
   private record Call(@Nullable Object output, Permit.Scope scope) {}
 
+  private record Writer(Guard guard, List<Ticket> tickets) {}
+
   private final Guard guard;
 
   /** The tickets of each effect that wrote, oldest first. */
@@ -40,14 +44,21 @@ final class DeferredOutput {
   }
 
   static void writing(@Nullable Object output) {
-    remember(output, effect(), Integer.MAX_VALUE);
+    remember(output, writer(), Integer.MAX_VALUE);
   }
 
   /** An entry's stream may have been opened before the effect. */
   static void writingZipEntry(@Nullable Object entry) {
-    if (entry != null && EffectIo.current() != null) {
-      writing(Interception.read(Interception.field(entry.getClass(), "this$0"), entry));
+    if (entry != null && writer() != null) {
+      writing(zipOf(entry));
     }
+  }
+
+  /** A zip file system, given itself or the stream of an entry. */
+  static @Nullable Object zipOf(Object subject) {
+    return subject instanceof FileSystem
+        ? subject
+        : Interception.read(Interception.field(subject.getClass(), "this$0"), subject);
   }
 
   /** Each write also sends what the cipher kept of earlier ones. */
@@ -55,21 +66,26 @@ final class DeferredOutput {
   static void encrypting(@Nullable Object stream) throws IOException {
     // Once sending has begun, as in an outer overload, the permit has earlier writers' tickets too.
     Call outer = CALLS.get().peek();
-    Permit writer = outer != null && outer.output() == stream ? null : effect();
+    Writer writer = outer != null && outer.output() == stream ? null : writer();
     sending(stream);
     remember(stream, writer, CIPHER_BYTES);
   }
 
-  private static void remember(@Nullable Object output, @Nullable Permit writer, int most) {
+  private static void remember(@Nullable Object output, @Nullable Writer writer, int most) {
     if (output != null && writer != null) {
       ALL.computeIfAbsent(output, () -> new DeferredOutput(writer.guard()))
           .add(writer.tickets(), most);
     }
   }
 
-  private static @Nullable Permit effect() {
+  /** An effect, or a unit of work whose write the gate is holding. */
+  private static @Nullable Writer writer() {
     EffectIo io = EffectIo.current();
-    return io == null ? null : io.effect;
+    Permit current = Permit.current();
+    if (current != null && HeldWrite.isUnderWay()) {
+      return new Writer(current.guard(), WriteGate.tickets());
+    }
+    return io == null ? null : new Writer(io.effect.guard(), io.effect.tickets());
   }
 
   static @Nullable Object posting(@Nullable Object client, @Nullable Object body)
@@ -105,7 +121,7 @@ final class DeferredOutput {
 
   private Permit.Scope begin() throws IOException {
     List<Ticket> tickets = tickets();
-    Permit writer = effect();
+    Writer writer = writer();
     if (writer != null && writer.tickets().containsAll(tickets)) {
       return NOTHING;
     }

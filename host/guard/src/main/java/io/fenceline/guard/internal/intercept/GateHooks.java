@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GateHooks {
   private static final WeakIdentityMap<Output> NATIVE_CHANNELS = new WeakIdentityMap<>();
+  private static final WeakIdentityMap<Output> ZIPS = new WeakIdentityMap<>();
 
   private GateHooks() {}
 
@@ -125,6 +126,12 @@ final class GateHooks {
   static void writingAttribute(@Nullable Object view) throws IOException, ClassNotFoundException {
     Class<?> type = Class.forName(GatePoints.ATTRIBUTES.replace('/', '.'));
     hold(view == null ? null : outputOf(Interception.read(Interception.field(type, "file"), view)));
+  }
+
+  /** A zip file system, or the stream of an entry. It keeps all in memory until it is closed. */
+  static void writingZip(@Nullable Object subject) throws IOException {
+    Object zip = subject == null || WriteGate.passesThread() ? null : DeferredOutput.zipOf(subject);
+    hold(zip == null ? null : ZIPS.computeIfAbsent(zip, () -> Outputs.of(Path.of(zip.toString()))));
   }
 
   /** A way out that gives no name for where it leads. */

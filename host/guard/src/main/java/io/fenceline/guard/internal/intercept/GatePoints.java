@@ -44,6 +44,11 @@ final class GatePoints {
     HookPoint.BUFFERS.forEach(buffer -> held(hook, buffer, "write"));
     held(hook, HookPoint.COMPRESSOR, "write");
     HookPoint.PRIMITIVE_WRITES.forEach(write -> held(hook, "java/io/ObjectOutputStream", write));
+    held(hook, "java/io/ObjectOutputStream", "writeObject", "writeUnshared");
+    held(hook, "java/util/zip/ZipOutputStream", "write", "putNextEntry", "setComment");
+    held(hook, HookPoint.CIPHER, "write");
+    held(GateHooks::writingZip, HookPoint.ZIP, "checkWritable");
+    HookPoint.ZIP_ENTRIES.forEach(entry -> held(GateHooks::writingZip, entry, "write"));
     held(hook, "java/io/FileOutputStream", "write");
     held(hook, "java/io/RandomAccessFile", "write", "writeBytes", "writeChars");
     held(hook, NIO + "NioSocketImpl", "write", "sendUrgentData");

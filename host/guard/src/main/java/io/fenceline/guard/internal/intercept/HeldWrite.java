@@ -31,6 +31,10 @@ final class HeldWrite {
     return current != null && current.target == target;
   }
 
+  static boolean isUnderWay() {
+    return CURRENT.get() != null;
+  }
+
   /**
    * @param permit null if the call needs none of its own
    */

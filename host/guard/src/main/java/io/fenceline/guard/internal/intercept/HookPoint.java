@@ -87,7 +87,9 @@ record HookPoint(
   static final String HTTP = "jdk/internal/net/http/";
 
   static final String ZIP = "jdk/nio/zipfs/ZipFileSystem";
-  private static final String CIPHER = "javax/crypto/CipherOutputStream";
+  static final List<String> ZIP_ENTRIES =
+      List.of(ZIP + "$EntryOutputStream", ZIP + "$DeflatingEntryOutputStream");
+  static final String CIPHER = "javax/crypto/CipherOutputStream";
   private static final String FUTURE = "java/util/concurrent/CompletableFuture";
   private static final String CHANNEL = "sun/nio/ch/FileChannelImpl";
   private static final String STATEMENT = "org/postgresql/jdbc/PgStatement";
@@ -131,8 +133,7 @@ record HookPoint(
           at(CONCURRENT + "SubmissionPublisher", "doOffer")
               .onEnter(AsynchronousChannels::publishing),
           at(ZIP, "checkWritable").onEnter(DeferredOutput::writing),
-          at(List.of(ZIP + "$EntryOutputStream", ZIP + "$DeflatingEntryOutputStream"), "write")
-              .onEnter(DeferredOutput::writingZipEntry),
+          at(ZIP_ENTRIES, "write").onEnter(DeferredOutput::writingZipEntry),
           at("sun/net/www/http/PosterOutputStream", "write").onEnter(DeferredOutput::writing),
           at(CIPHER, "write").onEnter(DeferredOutput::encrypting).onExit(DeferredOutput::sent),
           at(List.of(ZIP, CIPHER), "close")
@@ -209,7 +210,7 @@ record HookPoint(
               .onEnter(Operand.INSTEAD, ForkJoinHooks::executing),
           at(CONCURRENT + "CountedCompleter", "exec")
               .onEnter(Operand.INSTEAD, ForkJoinHooks::executing),
-          tasks(CONCURRENT + "ThreadPerTaskExecutor", "execute"),
+          tasks(CONCURRENT + "ThreadPerTaskExecutor", "execute", "submit"),
           at(CONCURRENT + "ThreadPoolExecutor", "execute")
               .onEnter(Operand.ARGUMENT, TaskHooks::queueing),
           at("java/util/Timer", "sched").onEnter(Operand.ARGUMENT, TaskHooks::scheduling),

@@ -2,6 +2,7 @@ package io.fenceline.example.effects;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -19,6 +20,7 @@ import io.fenceline.harness.Wait;
 import java.io.BufferedOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.ObjectOutputStream;
 import java.io.OutputStream;
 import java.io.PrintWriter;
@@ -221,6 +223,8 @@ class GateIT extends OnCluster {
       for (Path path : List.of(absent, present)) {
         assertThatIOException().isThrownBy(() -> Files.writeString(path, SECRET));
         assertThatIOException().isThrownBy(() -> Files.newBufferedWriter(path).close());
+        assertThatIOException()
+            .isThrownBy(() -> Files.copy(InputStream.nullInputStream(), path, REPLACE_EXISTING));
         assertThatIOException().isThrownBy(() -> new FileOutputStream(path.toFile()).close());
       }
     }
@@ -369,7 +373,9 @@ class GateIT extends OnCluster {
     Files.writeString(state.resolve("offsets"), "ok");
     Files.writeString(directory.resolve("cache-12.tmp"), "ok");
     Files.createSymbolicLink(state.resolve("up"), directory);
-    for (Path other : List.of(Path.of("state2"), Path.of("cache-12xtmp"), state.resolve("up/x"))) {
+    for (Path other :
+        List.of(
+            Path.of("state2"), Path.of("ann.so"), Path.of("cache-12xtmp"), state.resolve("up/x"))) {
       assertThatIOException().isThrownBy(() -> Files.writeString(directory.resolve(other), SECRET));
     }
   }

@@ -32,8 +32,10 @@ public final class Output {
                 : Exemptions.ownsConnectionsOf(writer) || Callers.isKafkaReader(writer));
   }
 
-  private static boolean isHarmless(Path path) {
-    return DEVICES.contains(path) || NATIVE_LIBRARY.matcher(path.toString()).matches();
+  private boolean isHarmless(Path path) {
+    return DEVICES.contains(path)
+        || (NATIVE_LIBRARY.matcher(path.toString()).matches()
+            && (writer.contains("Native") || writer.contains("Loader")));
   }
 
   /** Whether the descriptor or path leads where standard output or standard error does. */

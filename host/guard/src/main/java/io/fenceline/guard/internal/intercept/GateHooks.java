@@ -11,6 +11,7 @@ import java.io.File;
 import java.io.FileDescriptor;
 import java.io.Flushable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
@@ -140,10 +141,11 @@ final class GateHooks {
     hold(passes ? null : new Output(new Destination.Unnamed()));
   }
 
-  /** {@code Files.write} would create or empty its file before the write is refused. */
+  /** {@code Files.write} and {@code copy} would empty their file before the write is refused. */
   static @Nullable Object writingWhole(@Nullable Object unused, @Nullable Object arguments)
       throws IOException {
-    check(outputOf(first(arguments)));
+    check(
+        outputOf(last(OutputStream.class, arguments) == null ? last(Path.class, arguments) : null));
     return null;
   }
 

@@ -78,7 +78,8 @@ final class GatePoints {
     held(GateHooks::linking, FILES, "createLink", "createSymbolicLink");
     held(GateHooks::writingAttribute, ATTRIBUTES, "write");
     held(GateHooks::writingUnnamed, "sun/nio/fs/UnixSecureDirectoryStream", "move");
-    points.add(at("java/nio/file/Files", "write").onEnter(ALL_ARGUMENTS, GateHooks::writingWhole));
+    points.add(
+        at("java/nio/file/Files", "write", "copy").onEnter(ALL_ARGUMENTS, GateHooks::writingWhole));
     points.add(at("java/io/FileOutputStream", "open").onEnter(ALL_ARGUMENTS, GateHooks::opening));
     points.add(
         at("sun/nio/fs/UnixChannelFactory", "newFileChannel")

@@ -28,9 +28,9 @@ import io.fenceline.cli.security.CredentialCommands;
 import io.fenceline.cli.security.KeyCommands;
 import io.fenceline.cli.security.TokenCommands;
 import io.fenceline.cli.service.AgentCommand;
+import io.fenceline.cli.service.FeederCommand;
 import io.fenceline.cli.service.LogCommand;
 import io.fenceline.cli.service.PrepareCommand;
-import io.fenceline.cli.service.RelayCommand;
 import io.fenceline.sidecar.SidecarCommand;
 import java.io.PrintWriter;
 import java.time.Instant;
@@ -75,7 +75,7 @@ public final class Main {
           LogCommand.class,
           PrepareCommand.class,
           AgentCommand.class,
-          RelayCommand.class,
+          FeederCommand.class,
           SidecarCommand.class,
           CredentialCommands.class,
           TokenCommands.class,
@@ -103,7 +103,7 @@ public final class Main {
 
   public static void main(String[] args) {
     if (args.length == 0
-        || !Set.of("log", "prepare", "agent", "relay", "sidecar").contains(args[0])) {
+        || !Set.of("log", "prepare", "agent", "feeder", "sidecar").contains(args[0])) {
       // Short commands say what they have to say themselves, and start sooner without a logger.
       System.setProperty("slf4j.provider", "org.slf4j.helpers.NOP_FallbackServiceProvider");
       System.setProperty("slf4j.internal.verbosity", "ERROR");

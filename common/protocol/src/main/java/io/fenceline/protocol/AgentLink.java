@@ -16,7 +16,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
  * every timeout up to a millisecond, and its sockets cannot limit TCP's retries.
  */
 public final class AgentLink {
-  public static final int VERSION = 2;
+  public static final int VERSION = 3;
 
   private static final int UNREACHABLE_MILLIS =
       (int) (AgentLinkTimings.UNREACHABLE_NANOS / 1_000_000);
@@ -50,14 +50,5 @@ public final class AgentLink {
         // What is unsent at a hang-up is stale, and would only arrive when the log is busiest.
         .option(ChannelOption.SO_LINGER, 0)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
-  }
-
-  /** For a connection that is mostly idle: TCP ends it within 10 s of the peer's machine going. */
-  public static Bootstrap probing(Bootstrap client) {
-    return client
-        .option(ChannelOption.SO_KEEPALIVE, true)
-        .option(EpollChannelOption.TCP_KEEPIDLE, 5)
-        .option(EpollChannelOption.TCP_KEEPINTVL, 1)
-        .option(EpollChannelOption.TCP_KEEPCNT, 5);
   }
 }

@@ -27,12 +27,9 @@ public final class AgentLinkTimings {
    */
   public static final long UNREACHABLE_NANOS = 2 * STALL_NANOS;
 
-  /** After a feed from a node other than its own, an agent reports to both for this long. */
-  public static final long HEDGE_NANOS = HEARTBEAT_NANOS / 2;
-
   private AgentLinkTimings() {}
 
-  /** The interval between a node's heartbeats. A quiet link is a spare one in a large fleet. */
+  /** The interval between a node's heartbeats. A quiet link is one that carries no feed. */
   public static long heartbeatNanos(boolean quiet) {
     return quiet ? QUIET_HEARTBEAT_NANOS : HEARTBEAT_NANOS;
   }

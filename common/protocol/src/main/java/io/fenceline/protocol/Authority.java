@@ -100,6 +100,16 @@ public final class Authority {
     return issue(node.identity(), keys, hosts, NOT_BEFORE, Instant.now().plus(NODE_LIFETIME));
   }
 
+  public Credential issueFeeder(String name) {
+    Identity feeder = newIdentity(Credential.Role.FEEDER, name);
+    return issue(
+        feeder,
+        HostCertificates.newKeys(),
+        List.of(),
+        NOT_BEFORE,
+        Instant.now().plus(NODE_LIFETIME));
+  }
+
   /** Issues the credential of a host's agent. */
   public Credential issueHost(String name) {
     Instant now = Instant.now();
@@ -138,7 +148,7 @@ public final class Authority {
       throws GeneralSecurityException, IOException {
     KeyPurposeId[] purposes =
         switch (holder.role()) {
-          case NODE ->
+          case NODE, FEEDER ->
               new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth, KeyPurposeId.id_kp_serverAuth};
           case HOST -> new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth};
         };

@@ -20,17 +20,17 @@ final class CachingTrustManager extends X509ExtendedTrustManager {
   static final int MAX_CACHED = 20_000;
 
   private final X509Certificate authority;
-  private final boolean hostsMayServe;
+  private final Credential.Role server;
   private final Map<ByteString, Credential.Role> valid =
       CacheBuilder.newBuilder()
           .maximumSize(MAX_CACHED)
           .<ByteString, Credential.Role>build()
           .asMap();
 
-  /** Only a log node may serve, unless {@code hostsMayServe}. */
-  CachingTrustManager(X509Certificate authority, boolean hostsMayServe) {
+  /** Only a certificate of that role may serve. */
+  CachingTrustManager(X509Certificate authority, Credential.Role server) {
     this.authority = authority;
-    this.hostsMayServe = hostsMayServe;
+    this.server = server;
   }
 
   static ByteString bytesOf(List<X509Certificate> chain) throws CertificateEncodingException {
@@ -59,8 +59,10 @@ final class CachingTrustManager extends X509ExtendedTrustManager {
 
   @Override
   public void checkServerTrusted(X509Certificate[] chain, String type) throws CertificateException {
-    if (validate(chain) != Credential.Role.NODE && !hostsMayServe) {
-      throw new CertificateException("only a log node's certificate may serve");
+    if (validate(chain) != server) {
+      throw new CertificateException(
+          "only a %s's certificate may serve"
+              .formatted(server == Credential.Role.NODE ? "log node" : "feeder"));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.fenceline.protocol;
 
 import com.google.common.hash.Hashing;
+import io.fenceline.protocol.pb.HostTerms;
 import java.security.PublicKey;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
@@ -30,6 +31,29 @@ public record CertificateTerms(
         Identity.generation(own),
         digest(own.getPublicKey()),
         chain.size() == 1 ? "" : Identity.of(chain.get(1)).id());
+  }
+
+  /** As a feeder has passed them on. */
+  public static CertificateTerms of(HostTerms host) {
+    return new CertificateTerms(
+        new Identity(Credential.Role.HOST, Identity.checkName(host.getName()), host.getId()),
+        Instant.ofEpochSecond(host.getStarts()),
+        Instant.ofEpochSecond(host.getEnds()),
+        host.getGeneration(),
+        host.getKey(),
+        host.getIssuer());
+  }
+
+  public HostTerms toHostTerms() {
+    return HostTerms.newBuilder()
+        .setName(identity.name())
+        .setId(identity.id())
+        .setStarts(starts.getEpochSecond())
+        .setEnds(ends.getEpochSecond())
+        .setGeneration(generation)
+        .setKey(key)
+        .setIssuer(issuer)
+        .build();
   }
 
   public static String digest(PublicKey key) {

@@ -11,7 +11,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A log node's or a host's key and certificate, with the certificate of the cluster's authority.
+ * A log node's, a feeder's or a host's key and certificate, with the certificate of the cluster's
+ * authority.
  */
 public final class Credential {
   public static final String AUTHORITY_FILE = "authority.pem";
@@ -24,6 +25,7 @@ public final class Credential {
   /** What a certificate's holder may be. Only a log node's certificate can serve as the log. */
   public enum Role {
     NODE,
+    FEEDER,
     HOST
   }
 

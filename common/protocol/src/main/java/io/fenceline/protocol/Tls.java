@@ -33,17 +33,17 @@ public final class Tls {
         SslContextBuilder.forServer(credential.key(), credential.chain())
             .clientAuth(ClientAuth.REQUIRE),
         credential,
-        false);
+        Credential.Role.NODE);
   }
 
   /** Accepts any log node, whatever address was dialled: no other certificate may serve. */
   public static SslContext client(Credential credential) {
-    return build(forClient(credential), credential, false);
+    return build(forClient(credential), credential, Credential.Role.NODE);
   }
 
-  /** Accepts any certificate from the authority, since a relay is trusted with nothing. */
-  public static SslContext relayClient(Credential credential) {
-    return build(forClient(credential), credential, true);
+  /** Accepts any feeder, and nothing else. */
+  public static SslContext feederClient(Credential credential) {
+    return build(forClient(credential), credential, Credential.Role.FEEDER);
   }
 
   private static SslContextBuilder forClient(Credential credential) {
@@ -75,13 +75,13 @@ public final class Tls {
   }
 
   private static SslContext build(
-      SslContextBuilder builder, Credential credential, boolean hostsMayServe) {
+      SslContextBuilder builder, Credential credential, Credential.Role server) {
     try {
       return builder
           // The store never leaves memory, and PKCS12 would spend 50 ms on encrypting the key.
           .keyStoreType("JKS")
           .sslProvider(SslProvider.OPENSSL)
-          .trustManager(new CachingTrustManager(credential.authority(), hostsMayServe))
+          .trustManager(new CachingTrustManager(credential.authority(), server))
           .protocols("TLSv1.3")
           .ciphers(List.of("TLS_AES_128_GCM_SHA256"))
           .build();

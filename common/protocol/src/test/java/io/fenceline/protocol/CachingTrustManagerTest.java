@@ -14,7 +14,8 @@ class CachingTrustManagerTest {
   @Test
   void aVerdictHoldsOnlyForThatCertificateInThatPart() throws Exception {
     Authority authority = Authority.create();
-    CachingTrustManager trust = new CachingTrustManager(authority.certificate(), false);
+    CachingTrustManager trust =
+        new CachingTrustManager(authority.certificate(), Credential.Role.NODE);
     X509Certificate[] host = {authority.issueHost("h1").certificate()};
     X509Certificate[] node = {authority.issueNode("n1", List.of("127.0.0.1")).certificate()};
     X509Certificate[] namesake = {Authority.create().issueHost("h1").certificate()};

@@ -1,9 +1,14 @@
 package io.fenceline.agent;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import io.fenceline.base.Addresses;
 import io.fenceline.base.Clock;
 import io.fenceline.protocol.Credential;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param directory where guards find the agent, such as {@code /run/fenceline}
  * @param logs the agent-link addresses of the log's nodes
  * @param threads an event loop shared with other agents, or null for one of its own
- * @param relay where agents nearby share what they missed, or null to get it all from the log
+ * @param feeders the feeders that stand between it and the log, or none. It uses three of them
  */
 public record AgentOptions(
     Path directory,
@@ -22,9 +27,13 @@ public record AgentOptions(
     Pace pace,
     Clock clock,
     @Nullable AgentThreads threads,
-    @Nullable InetSocketAddress relay) {
+    List<InetSocketAddress> feeders) {
+  /** A primary, a backup and a spare. */
+  private static final int FEEDERS_IN_USE = 3;
+
   public AgentOptions {
     logs = List.copyOf(logs);
+    feeders = List.copyOf(feeders);
     if (logs.isEmpty()) {
       throw new IllegalArgumentException("an agent needs the address of at least one log node");
     }
@@ -35,22 +44,33 @@ public record AgentOptions(
 
   public static AgentOptions of(
       Path directory, List<InetSocketAddress> logs, Credential credential) {
-    return new AgentOptions(directory, logs, credential, Pace.DEFAULT, Clock.system(), null, null);
+    return new AgentOptions(
+        directory, logs, credential, Pace.DEFAULT, Clock.system(), null, List.of());
   }
 
   public AgentOptions withPace(Pace value) {
-    return new AgentOptions(directory, logs, credential, value, clock, threads, relay);
+    return new AgentOptions(directory, logs, credential, value, clock, threads, feeders);
   }
 
   public AgentOptions withClock(Clock value) {
-    return new AgentOptions(directory, logs, credential, pace, value, threads, relay);
+    return new AgentOptions(directory, logs, credential, pace, value, threads, feeders);
   }
 
   public AgentOptions withThreads(AgentThreads value) {
-    return new AgentOptions(directory, logs, credential, pace, clock, value, relay);
+    return new AgentOptions(directory, logs, credential, pace, clock, value, feeders);
   }
 
-  public AgentOptions withRelay(@Nullable InetSocketAddress value) {
+  public AgentOptions withFeeders(List<InetSocketAddress> value) {
     return new AgentOptions(directory, logs, credential, pace, clock, threads, value);
+  }
+
+  /** By rendezvous hashing, so that hosts spread evenly, and a change to the list moves few. */
+  List<InetSocketAddress> ownFeeders() {
+    Comparator<InetSocketAddress> byScore =
+        Comparator.comparingLong(feeder ->
+            Hashing.murmur3_128()
+                .hashString(credential.name() + " " + Addresses.format(feeder), UTF_8)
+                .asLong());
+    return feeders.stream().distinct().sorted(byScore).limit(FEEDERS_IN_USE).toList();
   }
 }

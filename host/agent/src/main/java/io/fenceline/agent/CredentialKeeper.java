@@ -3,6 +3,7 @@ package io.fenceline.agent;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import io.fenceline.protocol.Credential;
 import io.fenceline.protocol.HostCertificates;
@@ -20,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,9 +36,13 @@ final class CredentialKeeper {
           Thread.ofPlatform().name("fenceline-renewal").daemon().factory());
 
   /** A credential, ready for connections. */
-  record InUse(Credential credential, SslContext tls) {
+  record InUse(
+      Credential credential, Supplier<SslContext> toNodes, Supplier<SslContext> toFeeders) {
     InUse(Credential credential) {
-      this(credential, Tls.client(credential));
+      this(
+          credential,
+          Suppliers.memoize(() -> Tls.client(credential)),
+          Suppliers.memoize(() -> Tls.feederClient(credential)));
     }
   }
 

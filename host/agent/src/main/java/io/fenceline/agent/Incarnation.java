@@ -6,10 +6,9 @@ import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.ToAgent;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
+import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** One start of an agent: its core, wired to files, connections and a timer on one event loop. */
 final class Incarnation implements Links.Listener, AutoCloseable {
@@ -23,8 +22,7 @@ final class Incarnation implements Links.Listener, AutoCloseable {
   private final AgentCore core;
   private final TroubleLog troubles;
 
-  private @Nullable Future<?> timer;
-  private long timerNanos;
+  private final TickTimer timer;
   private long tendedNanos = System.nanoTime() - TEND_NANOS;
   private long verifiedNanos = System.nanoTime();
   private boolean stopped;
@@ -41,12 +39,15 @@ final class Incarnation implements Links.Listener, AutoCloseable {
     this.onFailure = onFailure;
     troubles = new TroubleLog(options.directory());
     resources = new HostResources(recovery);
-    links = new Links(options, credential, loop, this);
+    timer = new TickTimer(loop, this::tick);
+    List<InetSocketAddress> feeders = options.ownFeeders();
+    links = new Links(feeders, options.logs(), credential, loop, this);
     core =
         new AgentCore(
             resources.table.writer,
             resources.slots,
             links,
+            feeders.size(),
             options.logs().size(),
             options.clock(),
             options.pace());
@@ -57,7 +58,7 @@ final class Incarnation implements Links.Listener, AutoCloseable {
       long delayNanos = core.tick();
       links.flush();
       long now = System.nanoTime();
-      schedule(now, delayNanos);
+      timer.dueIn(now, delayNanos);
       if (now - tendedNanos >= TEND_NANOS) {
         tendedNanos = now;
         links.tend();
@@ -68,23 +69,6 @@ final class Incarnation implements Links.Listener, AutoCloseable {
         troubles.note(status());
       }
     });
-  }
-
-  /** A timer that is due sooner is left alone: an early tick costs less than a new timer. */
-  private void schedule(long nowNanos, long delayNanos) {
-    if (timer != null && timerNanos - nowNanos <= delayNanos) {
-      return;
-    }
-    if (timer != null) {
-      timer.cancel(false);
-    }
-    timerNanos = nowNanos + delayNanos;
-    timer = loop.schedule(this::onTimer, delayNanos, TimeUnit.NANOSECONDS);
-  }
-
-  private void onTimer() {
-    timer = null;
-    tick();
   }
 
   @Override
@@ -134,7 +118,7 @@ final class Incarnation implements Links.Listener, AutoCloseable {
     }
     String detail = links.lastFailure().isEmpty() ? "" : " (" + links.lastFailure() + ")";
     boolean cutOff = status.nodesInTouch() == 0;
-    return status.withTrouble(cutOff ? "no log node is in touch" + detail : links.relayTrouble());
+    return status.withTrouble(cutOff ? "no log node is in touch" + detail : "");
   }
 
   /** Begins an orderly stop, and returns whether it is over. */

@@ -1,18 +1,13 @@
 package io.fenceline.agent;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.fenceline.agent.core.Outbox;
-import io.fenceline.agent.relay.ChunkAssembler;
 import io.fenceline.base.Addresses;
 import io.fenceline.base.WithdrawnNodes;
 import io.fenceline.protocol.AgentLink;
-import io.fenceline.protocol.Chunk;
 import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.Tls;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.ToAgent;
-import io.fenceline.protocol.pb.ToRelay;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -26,13 +21,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
-/** The connections to the log's nodes. Its event loop's thread owns it. */
-final class Links implements Outbox, Redial.Dialler, RelayLink.Listener, AutoCloseable {
+/** The connections to the log's nodes, and to feeders. Its event loop's thread owns it. */
+final class Links implements Outbox, Redial.Dialler, AutoCloseable {
   private static final int MAX_MESSAGE_BYTES = 16 << 20;
-  private static final int MAX_UNSENT_BYTES = 1 << 20;
+  private static final int MAX_UNSENT_BYTES = 4 << 20;
 
   /** Who hears from the connections. */
   interface Listener {
@@ -47,6 +43,9 @@ final class Links implements Outbox, Redial.Dialler, RelayLink.Listener, AutoClo
 
     /** One end does not accept the other's certificate. {@link #disconnected} follows. */
     default void distrusted(int node, String why) {}
+
+    /** A node has said which nodes and feeders are withdrawn. The links have acted on that. */
+    default void toldWithdrawn(ToAgent ids) {}
   }
 
   private final List<InetSocketAddress> addresses;
@@ -56,67 +55,28 @@ final class Links implements Outbox, Redial.Dialler, RelayLink.Listener, AutoClo
   private final Listener listener;
   private final Redial redial;
   private final @Nullable Link[] links;
-  private final @Nullable RelayLink relay;
+  private final int feeders;
   private String lastFailure = "";
 
-  Links(AgentOptions options, CredentialKeeper credential, EventLoop loop, Listener listener) {
-    addresses = options.logs();
-    InetSocketAddress relayAddress = options.relay();
-    relay =
-        relayAddress == null ? null : new RelayLink(relayAddress, options.credential(), loop, this);
+  /** The feeders have the first numbers. */
+  Links(
+      List<InetSocketAddress> feeders,
+      List<InetSocketAddress> logs,
+      CredentialKeeper credential,
+      EventLoop loop,
+      Listener listener) {
+    addresses = Stream.concat(feeders.stream(), logs.stream()).toList();
+    this.feeders = feeders.size();
     this.credential = credential;
     this.listener = listener;
     links = new Link[addresses.size()];
-    redial = new Redial(addresses.size(), this, RandomGenerator.getDefault());
+    redial = new Redial(addresses.size(), feeders.size(), this, RandomGenerator.getDefault());
     bootstrap = AgentLink.client(loop);
   }
 
   /** Closes silent connections and opens new ones. Call it every few tens of milliseconds. */
   void tend() {
-    long now = System.nanoTime();
-    if (relay != null) {
-      for (Link link : open()) {
-        if (link.assembler.isOverdue(now)) {
-          relay.backOff("it sent nothing in time");
-        }
-        // What the node has sent since is of no use without the chunks, so start afresh.
-        if (link.assembler.isWaiting() && !relay.isUp()) {
-          link.fail(relay.trouble());
-        }
-      }
-      relay.tend(now);
-    }
-    redial.tend(now);
-  }
-
-  /** Why the agent's relay is not in use, or empty. */
-  String relayTrouble() {
-    return relay == null ? "" : relay.trouble();
-  }
-
-  @Override
-  public void chunk(Chunk chunk) {
-    for (Link link : open()) {
-      link.take(chunk);
-      link.passedOn();
-    }
-  }
-
-  @Override
-  public void lacks(ByteString name) {
-    for (Link link : open()) {
-      if (link.assembler.startsFetching(name)) {
-        send(link.node, FromAgent.newBuilder().setFetch(name).build());
-        flush();
-        return;
-      }
-    }
-  }
-
-  private void tellRelay(ToRelay.Builder message) {
-    if (relay != null) {
-      relay.send(message);
-    }
+    redial.tend(System.nanoTime());
   }
 
   private List<Link> open() {
@@ -136,7 +96,10 @@ final class Links implements Outbox, Redial.Dialler, RelayLink.Listener, AutoClo
         bootstrap
             .handler(
                 Framing.pipeline(
-                    link.renewal.used().tls(),
+                    (node < feeders
+                            ? link.renewal.used().toFeeders()
+                            : link.renewal.used().toNodes())
+                        .get(),
                     ToAgent.getDefaultInstance(),
                     MAX_MESSAGE_BYTES,
                     () -> link))
@@ -163,14 +126,8 @@ final class Links implements Outbox, Redial.Dialler, RelayLink.Listener, AutoClo
       link.fail("it takes no more messages");
     } else {
       link.unflushed = true;
-      var _ = link.channel.write(message.hasSubscribe() ? mentionRelay(message) : message);
+      var _ = link.channel.write(message);
     }
-  }
-
-  private FromAgent mentionRelay(FromAgent subscribe) {
-    FromAgent.Builder message = subscribe.toBuilder();
-    message.getSubscribeBuilder().setRelay(relay == null ? "" : relay.credentialId());
-    return message.build();
   }
 
   @Override
@@ -186,15 +143,10 @@ final class Links implements Outbox, Redial.Dialler, RelayLink.Listener, AutoClo
   @Override
   public void close() {
     open().forEach(Link::end);
-    if (relay != null) {
-      relay.close();
-    }
   }
 
-  private final class Link extends SimpleChannelInboundHandler<ToAgent>
-      implements ChunkAssembler.Port {
+  private final class Link extends SimpleChannelInboundHandler<ToAgent> {
     private final int node;
-    private final ChunkAssembler assembler = new ChunkAssembler(this);
     private final LinkRenewal renewal =
         new LinkRenewal(credential, credential.current(), () -> fail("the credential was renewed"));
     private @Nullable Channel channel;
@@ -216,23 +168,29 @@ final class Links implements Outbox, Redial.Dialler, RelayLink.Listener, AutoClo
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ToAgent message)
-        throws InvalidProtocolBufferException {
+    protected void channelRead0(ChannelHandlerContext context, ToAgent message) {
       if (ended || closesIfWithdrawn(context, message)) {
         return;
       }
       redial.heard(node, System.nanoTime());
-      if (message.hasWithdrawnNodes() || renewal.handle(context.channel(), message)) {
-        return;
+      if (message.hasRenewCredential() && node < feeders) {
+        visitLogNode();
+      } else if (message.hasWithdrawnNodes()) {
+        listener.toldWithdrawn(message);
+      } else if (node < feeders || !renewal.handle(context.channel(), message)) {
+        if (message.hasNodeState() || message.hasStartOver()) {
+          redial.toldInTouch(node, message.getNodeState().getInTouch());
+        }
+        anyReceived = true;
+        listener.received(node, message);
       }
-      if (message.hasNodeState()) {
-        redial.toldInTouch(node, message.getNodeState().getInTouch());
-      }
-      if (message.hasChunk()) {
-        tellRelay(ToRelay.newBuilder().setChunk(message.getChunk()));
-        chunk(new Chunk(message.getChunk()));
+    }
+
+    private void visitLogNode() {
+      if (renewal.used().equals(credential.current())) {
+        redial.visitLogNodes(System.nanoTime());
       } else {
-        assembler.add(message);
+        fail("the credential was renewed");
       }
     }
 
@@ -249,33 +207,8 @@ final class Links implements Outbox, Redial.Dialler, RelayLink.Listener, AutoClo
       return ended;
     }
 
-    void take(Chunk chunk) {
-      try {
-        assembler.add(chunk);
-      } catch (InvalidProtocolBufferException e) {
-        fail("it named a chunk that is no message");
-      }
-    }
-
-    @Override
-    public void wantFromRelay(ByteString name) {
-      tellRelay(ToRelay.newBuilder().setWant(name));
-    }
-
-    @Override
-    public void deliver(ToAgent message) {
-      if (!ended) {
-        anyReceived = true;
-        listener.received(node, message);
-      }
-    }
-
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-      passedOn();
-    }
-
-    void passedOn() {
       if (!ended && anyReceived) {
         anyReceived = false;
         listener.receivedAll();
@@ -298,10 +231,6 @@ final class Links implements Outbox, Redial.Dialler, RelayLink.Listener, AutoClo
     void fail(String why) {
       if (!ended) {
         end();
-        // The node may no longer have the chunk, and the next attempt could end the same way.
-        if (relay != null && assembler.isFetching()) {
-          relay.backOff("a fetch for it failed");
-        }
         lastFailure = Addresses.format(addresses.get(node)) + ": " + why;
         redial.ended(node);
         listener.disconnected(node);

@@ -10,6 +10,9 @@ import java.util.stream.IntStream;
  * soon come a minute apart, so a cut-off agent keeps starting afresh. It dials one node at a time,
  * and the others only slowly once one has answered, so that a fleet's return costs the log about
  * one handshake an agent.
+ *
+ * <p>An agent with feeders dials the log's nodes only while no feeder serves it, or to renew its
+ * credential.
  */
 final class Redial {
   private static final long MILLIS = 1_000_000;
@@ -26,6 +29,9 @@ final class Redial {
 
   /** A longer gap between calls was this process's own pause, and says nothing about a node. */
   private static final long OWN_PAUSE_NANOS = 500 * MILLIS;
+
+  /** How long links to the log's nodes outlast their need. The agent has left them by then. */
+  private static final long VISIT_NANOS = 5_000 * MILLIS;
 
   /** Opens and closes connections. Either call may report {@link #ended} before it returns. */
   interface Dialler {
@@ -54,6 +60,10 @@ final class Redial {
   /** If such an attempt is refused, one more is made at once, without waiting for the gap. */
   private final boolean[] searching;
 
+  private final int feeders;
+  private boolean visiting;
+  private long visitedNanos;
+  private long unservedNanos;
   private boolean failedEarly;
   private boolean started;
   private int turn;
@@ -61,7 +71,9 @@ final class Redial {
   private long gapFromNanos;
   private double jitter = 1;
 
-  Redial(int nodes, Dialler dialler, RandomGenerator random) {
+  /** The first few nodes may be feeders. */
+  Redial(int nodes, int feeders, Dialler dialler, RandomGenerator random) {
+    this.feeders = feeders;
     this.dialler = dialler;
     this.random = random;
     phases = new Phase[nodes];
@@ -107,11 +119,20 @@ final class Redial {
     phases[node] = Phase.IDLE;
   }
 
+  void visitLogNodes(long nowNanos) {
+    visiting = true;
+    visitedNanos = nowNanos;
+  }
+
   void tend(long nowNanos) {
+    visiting &= nowNanos - visitedNanos < VISIT_NANOS;
+    unservedNanos = started && isServedBy(feeders) ? unservedNanos : nowNanos;
     boolean paused = nowNanos - tendedNanos > OWN_PAUSE_NANOS;
     tendedNanos = nowNanos;
     for (int node = 0; node < phases.length; node++) {
-      if (!started) {
+      if (!isWanted(node) && nowNanos - unservedNanos > VISIT_NANOS && phases[node] != Phase.IDLE) {
+        hangUp(node);
+      } else if (!started && (feeders == 0 || node < feeders)) {
         dial(node, Phase.LONG_DIAL, nowNanos);
       } else if (paused) {
         sinceNanos[node] = nowNanos;
@@ -123,9 +144,12 @@ final class Redial {
     started = true;
     boolean early = failedEarly;
     failedEarly = false;
-    if (nowNanos - gapFromNanos >= jitter * (isServed() ? SERVED_GAP_NANOS : CUT_OFF_GAP_NANOS)) {
+    // Feeders that are up and cut off will return sooner than a fleet's own handshakes could.
+    boolean calm =
+        isServed() || IntStream.range(0, feeders).anyMatch(node -> phases[node] == Phase.UP);
+    if (nowNanos - gapFromNanos >= jitter * (calm ? SERVED_GAP_NANOS : CUT_OFF_GAP_NANOS)) {
       dialNext(nowNanos, true);
-    } else if (early && !isServed()) {
+    } else if (early && !calm) {
       dialNext(nowNanos, false);
     }
   }
@@ -133,7 +157,7 @@ final class Redial {
   private void dialNext(long nowNanos, boolean inTurn) {
     for (int i = 0; i < phases.length; i++) {
       int node = (turn + i) % phases.length;
-      if (isDue(node, nowNanos)) {
+      if (isWanted(node) && isDue(node, nowNanos)) {
         boolean wasLong = phases[node] == Phase.LONG_DIAL;
         turn = node + 1;
         hangUp(node);
@@ -176,8 +200,20 @@ final class Redial {
   }
 
   private boolean isServed() {
-    return IntStream.range(0, phases.length)
-        .anyMatch(node -> phases[node] == Phase.UP && !noQuorum[node]);
+    return isServedBy(phases.length);
+  }
+
+  private boolean isServedBy(int first) {
+    for (int node = 0; node < first; node++) {
+      if (phases[node] == Phase.UP && !noQuorum[node]) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isWanted(int node) {
+    return node < feeders || visiting || !isServedBy(feeders);
   }
 
   private boolean any(Phase phase) {

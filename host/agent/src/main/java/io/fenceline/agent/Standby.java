@@ -10,6 +10,7 @@ import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.BitSet;
+import java.util.List;
 import java.util.OptionalLong;
 
 /**
@@ -36,7 +37,7 @@ final class Standby implements Links.Listener {
   Standby(AgentOptions options, CredentialKeeper credential, EventLoop loop) {
     this.options = options;
     this.loop = loop;
-    links = new Links(options, credential, loop, this);
+    links = new Links(List.of(), options.logs(), credential, loop, this);
     troubles = new TroubleLog(options.directory());
   }
 

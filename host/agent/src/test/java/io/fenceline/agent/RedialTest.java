@@ -29,7 +29,7 @@ class RedialTest {
     int withoutMajority = -1;
 
     Network(int nodes, int seed) {
-      redial = new Redial(nodes, this, new SplittableRandom(seed));
+      redial = new Redial(nodes, 0, this, new SplittableRandom(seed));
       answersAtMillis = new long[nodes];
     }
 

@@ -14,6 +14,7 @@ import io.fenceline.protocol.HostCertificates;
 import io.fenceline.protocol.Identity;
 import io.fenceline.protocol.Tls;
 import io.fenceline.protocol.pb.FromAgent;
+import io.fenceline.protocol.pb.FromChild;
 import io.fenceline.protocol.pb.NodeIds;
 import io.fenceline.protocol.pb.Refusal;
 import io.fenceline.protocol.pb.ToAgent;
@@ -41,10 +42,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Listens for agents, and admits and renews them as {@link HostAdmission} says. */
+/** Listens for agents and feeders, and admits and renews them as {@link HostAdmission} says. */
 final class AgentServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AgentServer.class);
-  private static final int MAX_MESSAGE_BYTES = 1 << 20;
+  private static final int MAX_MESSAGE_BYTES = 2 << 20;
   private static final int MAX_CONNECTIONS = 20_000;
 
   /** A link is not read while this many of its messages wait for the core. */
@@ -110,6 +111,10 @@ final class AgentServer implements AutoCloseable {
     threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
+  private void count(FromAgent message) {
+    requireNonNull(messages.get(message.getKindCase())).increment();
+  }
+
   private final class Connection extends SimpleChannelInboundHandler<FromAgent> {
     private final AtomicInteger waiting = new AtomicInteger();
     private @Nullable HostLink link;
@@ -136,7 +141,7 @@ final class AgentServer implements AutoCloseable {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
       if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
         HostLink admitted = new HostLink(context.channel(), Tls.peerTerms(context.channel()));
-        if (admitted.identity().role() == Credential.Role.HOST) {
+        if (admitted.identity().role() != Credential.Role.NODE) {
           link = admitted;
           Verdict verdict = admission.judge(admitted.terms);
           onlyRenews = verdict != Verdict.SERVE && verdict != Verdict.RENEW;
@@ -178,7 +183,12 @@ final class AgentServer implements AutoCloseable {
     }
 
     private void passOn(ChannelHandlerContext context, HostLink from, FromAgent message) {
-      requireNonNull(messages.get(message.getKindCase())).increment();
+      count(message);
+      for (FromChild item : message.getChildren().getItemsList()) {
+        if (item.hasMessage()) {
+          count(item.getMessage());
+        }
+      }
       if (waiting.incrementAndGet() == MAX_WAITING) {
         throttle(context);
       }
@@ -263,7 +273,7 @@ final class AgentServer implements AutoCloseable {
   }
 
   /** Not a record: the core looks links up for every message, and must not hash a certificate. */
-  private static final class HostLink implements AgentConnection {
+  private final class HostLink implements AgentConnection {
     final Channel channel;
     final CertificateTerms terms;
 
@@ -284,6 +294,16 @@ final class AgentServer implements AutoCloseable {
     @Override
     public String credential() {
       return identity().id();
+    }
+
+    @Override
+    public boolean isFeeder() {
+      return identity().role() == Credential.Role.FEEDER;
+    }
+
+    @Override
+    public Admission admit(CertificateTerms child) {
+      return admission.judgeChild(child);
     }
 
     @Override

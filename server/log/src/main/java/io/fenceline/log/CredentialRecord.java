@@ -2,13 +2,14 @@ package io.fenceline.log;
 
 import com.google.common.base.Splitter;
 import io.fenceline.protocol.CertificateTerms;
+import io.fenceline.protocol.Credential;
 import java.time.Instant;
 import java.util.List;
 
 /**
  * What the log keeps of a token or a certificate that it has seen in use.
  *
- * @param kind {@link #TOKEN}, {@link #HOST} or {@link #NODE}
+ * @param kind {@link #TOKEN}, {@link #HOST}, {@link #NODE} or {@link #FEEDER}
  * @param ends {@link CertificateTerms#NO_END} if it never does
  * @param generation that of a host's latest key
  * @param detail the digest of a host's latest key, or the address at which agents reach a node
@@ -18,16 +19,22 @@ public record CredentialRecord(
   public static final String TOKEN = "token";
   public static final String HOST = "host";
   public static final String NODE = "node";
+  public static final String FEEDER = "feeder";
   private static final String FORMAT = "1";
 
   public static CredentialRecord ofHost(CertificateTerms host) {
     return new CredentialRecord(
         host.identity().id(),
-        HOST,
+        host.identity().role() == Credential.Role.FEEDER ? FEEDER : HOST,
         host.identity().name(),
         host.ends(),
         host.generation(),
         host.key());
+  }
+
+  /** Whether agents take feeds from its holder, and so must hear if it is withdrawn. */
+  boolean feedsAgents() {
+    return kind.equals(NODE) || kind.equals(FEEDER);
   }
 
   static CredentialRecord parse(String id, String value) {

@@ -1,5 +1,6 @@
 package io.fenceline.log;
 
+import io.fenceline.protocol.CertificateTerms;
 import io.fenceline.protocol.Credential;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Request;
@@ -69,15 +70,14 @@ public final class CredentialRecords {
         .map(key -> key.substring(LogNode.WITHDRAWN.length()));
   }
 
-  /** The ids of the log nodes' certificates that have been withdrawn. */
+  /** The ids of the log nodes' and feeders' certificates that have been withdrawn. */
   public Set<String> withdrawnNodes() {
     int size = service.settings().size();
     Withdrawn known = withdrawn;
     if (known.settings() != size) {
       Set<String> ids =
           withdrawnIds(service)
-              .filter(
-                  id -> find(id).filter(r -> r.kind().equals(CredentialRecord.NODE)).isPresent())
+              .filter(id -> find(id).filter(CredentialRecord::feedsAgents).isPresent())
               .collect(Collectors.toUnmodifiableSet());
       known = new Withdrawn(size, ids);
       withdrawn = known;
@@ -134,6 +134,10 @@ public final class CredentialRecords {
     return hasRoomFor(key)
         ? Optional.of(Request.newBuilder().setSetting(setting(key, ends.toString())))
         : Optional.empty();
+  }
+
+  boolean hasRoomFor(CertificateTerms host) {
+    return hasRoomFor(prefix + host.identity().id());
   }
 
   private boolean hasRoomFor(String key) {

@@ -1,6 +1,7 @@
 package io.fenceline.log;
 
 import com.google.protobuf.ByteString;
+import io.fenceline.log.feed.AgentConnection.Admission;
 import io.fenceline.protocol.CertificateTerms;
 import io.fenceline.protocol.Credential;
 import io.fenceline.protocol.HostCertificates;
@@ -22,6 +23,7 @@ final class HostAdmission {
     RENEW(""),
     /** It is only asked for a new key. */
     EXPIRED(""),
+    FEEDER_EXPIRED("this feeder's credential has expired; issue it another"),
     WITHDRAWN("this host's credential has been withdrawn"),
     ISSUER_WITHDRAWN("this host's certificate is from a log node that has been withdrawn"),
     REPLACED(
@@ -54,7 +56,42 @@ final class HostAdmission {
   }
 
   /** Also has the log record a key that it sees in use for the first time. */
-  Verdict judge(CertificateTerms host) {
+  Verdict judge(CertificateTerms shown) {
+    boolean feeder = shown.identity().role() == Credential.Role.FEEDER;
+    Verdict verdict = verdict(shown);
+    if (verdict.refusal.isEmpty() && (feeder || isRecorded(shown))) {
+      records.keep(CredentialRecord.ofHost(shown), () -> isNews(shown));
+    }
+    return !feeder
+        ? verdict
+        : switch (verdict) {
+          case EXPIRED -> Verdict.FEEDER_EXPIRED;
+          case RENEW -> Verdict.SERVE;
+          default -> verdict;
+        };
+  }
+
+  /**
+   * Judges what a feeder says of a host's certificate. No key is recorded or certified on its word,
+   * so that withdrawing a stolen feeder undoes all that it could do.
+   */
+  Admission judgeChild(CertificateTerms host) {
+    return switch (verdict(host)) {
+      case SERVE ->
+          isRecorded(host) && isNews(host) && records.hasRoomFor(host)
+              ? Admission.VISIT
+              : Admission.SERVE;
+      case RENEW -> Admission.VISIT;
+      case EXPIRED -> Admission.ONLY_VISIT;
+      default -> Admission.REFUSE;
+    };
+  }
+
+  private static boolean isRecorded(CertificateTerms host) {
+    return host.isEndless() || !host.issuer().isEmpty();
+  }
+
+  private Verdict verdict(CertificateTerms host) {
     Optional<CredentialRecord> record = records.find(host.identity().id());
     if (isWithdrawn(host)) {
       return Verdict.WITHDRAWN;
@@ -63,9 +100,6 @@ final class HostAdmission {
     boolean orphaned = records.isWithdrawn(host.issuer());
     if (orphaned && record.filter(known -> isOf(known, host)).isEmpty()) {
       return Verdict.ISSUER_WITHDRAWN;
-    }
-    if (host.isEndless() || !host.issuer().isEmpty()) {
-      records.keep(CredentialRecord.ofHost(host), () -> isNews(host));
     }
     Optional<Instant> now = service.agreedTime();
     if (now.filter(host.ends()::isBefore).isPresent()) {

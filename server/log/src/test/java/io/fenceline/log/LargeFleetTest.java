@@ -3,8 +3,6 @@ package io.fenceline.log;
 import static io.fenceline.log.OneNode.target;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
-import io.fenceline.protocol.Chunk;
 import io.fenceline.protocol.RunReader;
 import io.fenceline.protocol.pb.Event;
 import io.fenceline.protocol.pb.Feed;
@@ -12,15 +10,11 @@ import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.Join;
 import io.fenceline.protocol.pb.NodeState;
 import io.fenceline.protocol.pb.Renew;
-import io.fenceline.protocol.pb.Report;
-import io.fenceline.protocol.pb.Request;
-import io.fenceline.protocol.pb.SettingRequest;
 import io.fenceline.protocol.pb.Subscribe;
 import io.fenceline.protocol.pb.Target;
 import io.fenceline.protocol.pb.ToAgent;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** One node that feeds hundreds of agents, and whose feed reaches far back. */
 class LargeFleetTest {
@@ -131,54 +124,6 @@ class LargeFleetTest {
     assertThat(table(brief)).isEqualTo(table(plain)).containsEntry(-1, 1).containsEntry(7, 3);
   }
 
-  /** The feed reaches 100,000 changes back, so the longer outage needs the whole table. */
-  @ParameterizedTest
-  @ValueSource(ints = {3, 11})
-  void chunksCompleteTheMessagesThatAnAgentWithoutARelayGets(int batches) throws IOException {
-    IntStream.range(0, batches).forEach(batch -> revoke(batch * 10_000, 10_000));
-    OneNode.Agent direct = resume("direct", Subscribe.newBuilder());
-    OneNode.Agent relayed = resume("relayed", Subscribe.newBuilder().setRelay("id-of-relay"));
-
-    List<ToAgent> completed = new ArrayList<>();
-    for (ToAgent message : cells(relayed)) {
-      ToAgent.Builder whole = message.toBuilder().clearRest();
-      if (!message.getRest().isEmpty()) {
-        relayed.say(FromAgent.newBuilder().setFetch(message.getRest()));
-        Chunk chunk = new Chunk(relayed.heard(ToAgent::hasChunk, ToAgent::getChunk).getLast());
-        assertThat(chunk.name()).isEqualTo(message.getRest());
-        whole.mergeFrom(chunk.content());
-      }
-      completed.add(whole.build());
-    }
-    assertThat(completed).isEqualTo(cells(direct)).isNotEqualTo(cells(relayed));
-    assertThat(completed.getFirst().hasTablePart()).isEqualTo(batches > 10);
-    assertThat(table(direct))
-        .hasSize(batches * 10_000)
-        .allSatisfy((_, epoch) -> assertThat(epoch).isOne());
-  }
-
-  @Test
-  void agentsOfAWithdrawnRelayAreToldNoNameOfAChunk() {
-    revoke(0, 10_000);
-    revoke(10_000, 10_000);
-    Subscribe.Builder subscribe = Subscribe.newBuilder().setRelay("id-of-relay");
-    assertThat(resume("before", subscribe).heard).anyMatch(message -> !message.getRest().isEmpty());
-
-    var withdrawal = SettingRequest.newBuilder().setKey(LogNode.WITHDRAWN + "id-of-relay");
-    node.ask(Request.newBuilder().setSetting(withdrawal.setValue("stolen")).build());
-    OneNode.Agent after = resume("after", subscribe);
-
-    assertThat(after.heard).allMatch(message -> message.getRest().isEmpty());
-    assertThat(table(after)).hasSize(20_000);
-  }
-
-  @Test
-  void aFetchOfAnUnknownChunkEndsTheLink() {
-    OneNode.Agent agent = subscribe(1).getFirst();
-    agent.say(FromAgent.newBuilder().setFetch(new Chunk(ByteString.EMPTY).name()));
-    assertThat(agent.closed).isTrue();
-  }
-
   @Test
   void aServingAgentIsNotHeldUpByThoseThatCatchUp() {
     OneNode.Agent serving = subscribe(1).getFirst();
@@ -207,38 +152,6 @@ class LargeFleetTest {
     }
 
     assertThat(node.events).filteredOn(Event::hasSealed).hasSize(seals);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"16, 1", "64, 1", "1000, 30", "2500, 75"})
-  void aCycleOfTheFeedTakesTimeInProportionToTheHosts(int hosts, int millis) {
-    List<OneNode.Agent> fleet = subscribe(hosts);
-    node.pass(200);
-    long position = revoke(1);
-    int waited = 1;
-    for (; !fleet.stream().allMatch(agent -> through(agent) == position); waited++) {
-      node.pass(1);
-    }
-    assertThat(waited).isBetween(millis - 8, millis);
-  }
-
-  @Test
-  void feedsWaitForAnswersButNotForEver() {
-    List<OneNode.Agent> fleet = subscribe(1_000);
-    long first = revoke(1);
-    node.pass(200);
-    var report = FromAgent.newBuilder().setReport(Report.newBuilder().setThrough(first)).build();
-    fleet.forEach(agent -> node.core.received(agent, report));
-
-    long second = revoke(1);
-    node.pass(20);
-    var fed = fleet.stream().filter(agent -> through(agent) == second).toList();
-    assertThat(fed).hasSize(128);
-    fed.forEach(agent -> node.core.received(agent, report));
-    node.pass(5);
-    assertThat(fleet).filteredOn(agent -> through(agent) == second).hasSize(256);
-    node.pass(250);
-    assertThat(fleet).allMatch(agent -> through(agent) == second);
   }
 
   @Test

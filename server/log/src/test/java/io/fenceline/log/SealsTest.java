@@ -23,7 +23,6 @@ import io.fenceline.protocol.pb.StoppedWork;
 import io.fenceline.protocol.pb.Subscribe;
 import io.fenceline.protocol.pb.ToAgent;
 import java.util.List;
-import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
 class SealsTest extends OnOneNode {
@@ -50,7 +49,7 @@ class SealsTest extends OnOneNode {
     FromAgent.Builder message = report(3, roster(a).getVersion());
     var work = OpenWork.newBuilder().setFirst(2).setLast(2);
     message.getReportBuilder().addOpenWork(work.setComponent(1)).addOpenWork(work.setComponent(2));
-    long heardMicros = node.wallMicros();
+    long heardMicros = node.wallMicros() + 1_000;
     a.say(message);
     report(a, 3);
     node.pass(1_000);
@@ -124,22 +123,6 @@ class SealsTest extends OnOneNode {
     assertThat(rollCalls())
         .containsExactly(
             rollCall(1, 1).addSilent(fenced(1, Cause.CAUSE_EXITED)).addSilentTables(2).build());
-  }
-
-  @Test
-  void aFeedWaitsOnlyForAHostThatOwesTwoReports() {
-    var a = host("a", 1);
-    LongSupplier fed = () -> a.heard(ToAgent::hasFeed, ToAgent::getFeed).getLast().getThrough();
-    assertThat(node.revoke(LABS)).isEqualTo(fed.getAsLong());
-    assertThat(node.revoke(NOTES)).isEqualTo(fed.getAsLong());
-    node.revoke(OTHER);
-    assertThat(fed.getAsLong()).isEqualTo(2);
-    node.core.received(a, report(1, roster(a).getVersion()).build());
-    node.core.step();
-    assertThat(fed.getAsLong()).isEqualTo(3);
-    node.revoke(LABS);
-    node.pass(6);
-    assertThat(fed.getAsLong()).isEqualTo(4);
   }
 
   @Test

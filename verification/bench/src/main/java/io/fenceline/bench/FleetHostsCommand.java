@@ -27,7 +27,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -64,8 +63,8 @@ final class FleetHostsCommand implements Callable<Integer> {
   @Option(names = "--cold", description = "Start the agents at the start, instead of at once.")
   boolean cold;
 
-  @Option(names = "--relay", description = "The address of these agents' relay, if they have one.")
-  @Nullable String relay;
+  @Option(names = "--feeders", split = ",", description = "The addresses of the fleet's feeders.")
+  List<String> feeders = List.of();
 
   @Override
   public Integer call() throws Exception {
@@ -115,7 +114,7 @@ final class FleetHostsCommand implements Callable<Integer> {
         .mapToObj(number -> "host-" + plan.startEpochSeconds + "-" + number)
         .map(name -> AgentOptions.of(directory.resolve(name), logs, authority.issueHost(name)))
         .map(host ->
-            host.withThreads(threads).withRelay(relay == null ? null : Addresses.parse(relay)))
+            host.withThreads(threads).withFeeders(feeders.stream().map(Addresses::parse).toList()))
         .toList();
   }
 

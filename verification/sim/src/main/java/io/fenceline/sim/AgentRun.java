@@ -33,7 +33,6 @@ final class AgentRun implements Slots, Outbox {
 
   final Host host;
   final Program program;
-  long avoidsRelayUntilNanos;
   private final World world;
   private final Timeline time;
   private final TableFile file;
@@ -55,7 +54,7 @@ final class AgentRun implements Slots, Outbox {
       throw new UncheckedIOException(e);
     }
     file = Objects.requireNonNull(host.table);
-    core = new AgentCore(table, this, this, world.consensus.nodes.size(), program, Pace.DEFAULT);
+    core = new AgentCore(table, this, this, 0, world.consensus.nodes.size(), program, Pace.DEFAULT);
     program.after(0, this::dial);
   }
 

@@ -4,7 +4,6 @@ import io.fenceline.log.feed.AgentConnection;
 import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.ToAgent;
-import org.jspecify.annotations.Nullable;
 
 /** A connection between an agent and a log node. Each end hears late that the other has closed. */
 final class Connection implements AgentConnection {
@@ -16,7 +15,6 @@ final class Connection implements AgentConnection {
   private final int number;
   private final Network.Stream up;
   private final Network.Stream down;
-  private final @Nullable RelayedFeed relayed;
   private boolean nodeClosed;
   private boolean agentClosed;
   long heardNanos;
@@ -28,8 +26,6 @@ final class Connection implements AgentConnection {
     this.number = number;
     up = world.network.new Stream(agent.program.machine, node.node.machine);
     down = world.network.new Stream(node.node.machine, agent.program.machine);
-    Relay relay = world.relay;
-    relayed = relay == null ? null : new RelayedFeed(world, relay, agent, this, this::toCore);
     heardNanos = world.time.now();
     node.connections.add(this);
   }
@@ -38,8 +34,7 @@ final class Connection implements AgentConnection {
     return !agentClosed;
   }
 
-  void sendUp(FromAgent sent) {
-    FromAgent message = relayed == null ? sent : relayed.withRelayNamed(sent);
+  void sendUp(FromAgent message) {
     world.time.trace(() -> agent.host + " to " + node.node + ": " + message);
     if (!agentClosed) {
       up.send(() ->
@@ -108,14 +103,6 @@ final class Connection implements AgentConnection {
   }
 
   private void deliver(ToAgent message) {
-    if (relayed == null) {
-      toCore(message);
-    } else {
-      agent.input(_ -> relayed.fromNode(message));
-    }
-  }
-
-  private void toCore(ToAgent message) {
     agent.input(core -> {
       if (!agentClosed) {
         heardNanos = world.time.now();

@@ -53,10 +53,6 @@ final class Simulation {
     world.machines().stream().filter(_ -> time.chance(0.6)).forEach(nemesis::skew);
     world.judge.workMustFlow = harm == Harm.NONE;
     world.network.replayShare = harm == Harm.NONE ? 0 : time.pick(List.of(0.0, 0.0, 0.01, 0.1));
-    if (time.chance(0.3)) {
-      world.relay = new Relay(world);
-      world.relay.faultShare = harm == Harm.ALL ? time.pick(List.of(0.0, 0.1, 0.5)) : 0;
-    }
     new Traffic(world, CALM_NANOS + STORM_NANOS + 2 * SECONDS);
     planFaults();
     time.pass(CALM_NANOS + STORM_NANOS + 2 * SECONDS);

@@ -5,7 +5,6 @@ import io.fenceline.log.ledger.Ledger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** A cluster, its fleet, and those who watch them. */
 final class World {
@@ -37,9 +36,6 @@ final class World {
 
   /** Replaced only when the log is made to go back. */
   Receipts receipts = new Receipts();
-
-  /** Set before time passes, if the hosts have one. */
-  @Nullable Relay relay;
 
   /** Until a fault sets this, an agent that finds damage has caused it. */
   boolean filesDamaged;

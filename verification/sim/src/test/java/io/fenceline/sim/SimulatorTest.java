@@ -18,7 +18,6 @@ class SimulatorTest {
                 "killed at a deadline",
                 "named as open work",
                 "named as killed",
-                "chunks from the relay",
                 "refused as revoked",
                 "refused as lease expired",
                 "shown as acknowledged",

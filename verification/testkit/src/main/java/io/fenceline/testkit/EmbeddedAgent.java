@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** A host's agent in this JVM, which reaches the log through proxies that can be cut. */
 final class EmbeddedAgent {
@@ -27,7 +26,7 @@ final class EmbeddedAgent {
       Path directory,
       Credential credential,
       List<Integer> logPorts,
-      @Nullable InetSocketAddress relay,
+      List<InetSocketAddress> feeders,
       Clock clock)
       throws IOException, InterruptedException {
     List<InetSocketAddress> logs = new ArrayList<>();
@@ -37,7 +36,7 @@ final class EmbeddedAgent {
           new InetSocketAddress(
               InetAddress.getLoopbackAddress(), proxies.get(proxies.size() - 1).port()));
     }
-    options = AgentOptions.of(directory, logs, credential).withRelay(relay).withClock(clock);
+    options = AgentOptions.of(directory, logs, credential).withFeeders(feeders).withClock(clock);
     agent = start(options);
   }
 

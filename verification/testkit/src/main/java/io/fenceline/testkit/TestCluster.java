@@ -67,32 +67,32 @@ public final class TestCluster implements AutoCloseable {
   /** Starts a new host's agent, and waits until it holds a lease. */
   public TestHost addHost(String name) throws IOException, InterruptedException {
     if (forked == null) {
-      return addHost(name, null);
+      return addHost(name, List.of());
     }
     TestHost host = new TestHost(directory.resolve(name), name, forked);
     hosts.add(host);
     return host;
   }
 
-  public TestHost addHost(String name, @Nullable InetSocketAddress relay)
+  public TestHost addHost(String name, List<InetSocketAddress> feeders)
       throws IOException, InterruptedException {
-    return addHost(name, relay, Clock.system());
+    return addHost(name, feeders, Clock.system());
   }
 
   /** Starts a host whose agent and guards all go by that clock. */
   public TestHost addHostOnClock(String name, Clock clock)
       throws IOException, InterruptedException {
-    return addHost(name, null, clock);
+    return addHost(name, List.of(), clock);
   }
 
-  private TestHost addHost(String name, @Nullable InetSocketAddress relay, Clock clock)
+  private TestHost addHost(String name, List<InetSocketAddress> feeders, Clock clock)
       throws IOException, InterruptedException {
     Path home = directory.resolve(name);
     List<Integer> agentPorts =
         nodes().stream().map(node -> Address.parse(node.agentListen()).port()).toList();
     TestHost host =
         new TestHost(
-            home, clock, new EmbeddedAgent(home, issueHost(name), agentPorts, relay, clock));
+            home, clock, new EmbeddedAgent(home, issueHost(name), agentPorts, feeders, clock));
     hosts.add(host);
     return host;
   }

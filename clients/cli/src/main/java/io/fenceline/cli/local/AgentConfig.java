@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One agent's configuration file.
@@ -21,22 +20,28 @@ import org.jspecify.annotations.Nullable;
  * @param directory shared with the host's guards
  * @param logs the agent-link addresses of the log's nodes
  * @param credential the directory with the host's credential
- * @param relay the address of the host's relay, if it has one
+ * @param feeders the addresses of the feeders that it may use, or none
  */
 public record AgentConfig(
-    Path directory, List<String> logs, Path credential, Pace pace, @Nullable String relay) {
+    Path directory, List<String> logs, Path credential, Pace pace, List<String> feeders) {
   public static final String USUAL_DIRECTORY = "/run/fenceline";
 
-  /** The last has no effect, and is accepted so that files which have it still open. */
+  /** The last two have no effect, and are accepted so that files which have them still open. */
   private static final List<String> KEYS =
-      List.of("directory", "logs", "credential", "relay", "round_spacing_millis", "grace_millis");
+      List.of(
+          "directory",
+          "logs",
+          "credential",
+          "feeders",
+          "round_spacing_millis",
+          "relay",
+          "grace_millis");
 
   public AgentConfig {
     logs = List.copyOf(logs);
     logs.forEach(Addresses::parse);
-    if (relay != null) {
-      Addresses.parse(relay);
-    }
+    feeders = List.copyOf(feeders);
+    feeders.forEach(Addresses::parse);
   }
 
   /** Where a host's file is kept, beside its credential. */
@@ -47,7 +52,7 @@ public record AgentConfig(
   /** For a host that dials every log node that the cluster's directory knows. */
   public static AgentConfig of(ClusterFiles files, String host, Path directory) throws IOException {
     List<String> logs = files.configs().stream().map(ServerConfig::agentListen).toList();
-    return new AgentConfig(directory, logs, files.hostDirectory(host), Pace.DEFAULT, null);
+    return new AgentConfig(directory, logs, files.hostDirectory(host), Pace.DEFAULT, List.of());
   }
 
   public static AgentConfig read(Path file) throws IOException {
@@ -60,7 +65,7 @@ public record AgentConfig(
                 keys.texts("logs"),
                 keys.path("credential"),
                 new Pace(millis(keys, "round_spacing_millis", Pace.DEFAULT.roundSpacing())),
-                keys.has("relay") ? keys.text("relay") : null));
+                keys.has("feeders") ? keys.texts("feeders") : List.of()));
   }
 
   private static Duration millis(ConfigFile keys, String key, Duration otherwise) {
@@ -68,7 +73,7 @@ public record AgentConfig(
   }
 
   public AgentConfig withLogs(List<String> logs) {
-    return new AgentConfig(directory, logs, credential, pace, relay);
+    return new AgentConfig(directory, logs, credential, pace, feeders);
   }
 
   /** Leaves the usual pace out, so that the file follows a later release's. */
@@ -77,8 +82,8 @@ public record AgentConfig(
     values.put("directory", directory);
     values.put("logs", logs);
     values.put("credential", credential);
-    if (relay != null) {
-      values.put("relay", relay);
+    if (!feeders.isEmpty()) {
+      values.put("feeders", feeders);
     }
     if (!pace.equals(Pace.DEFAULT)) {
       values.put("round_spacing_millis", pace.roundSpacing().toMillis());
@@ -90,6 +95,6 @@ public record AgentConfig(
     return AgentOptions.of(
             directory, logs.stream().map(Addresses::parse).toList(), Credential.load(credential))
         .withPace(pace)
-        .withRelay(relay == null ? null : Addresses.parse(relay));
+        .withFeeders(feeders.stream().map(Addresses::parse).toList());
   }
 }

@@ -119,7 +119,7 @@ final class EnrolCommands {
           Credential.of(root, HostCertificates.readChain(chain), keys.getPrivate());
       credential.save(out);
       Path config = out.resolve("agent.json");
-      new AgentConfig(shared, enrolment.logs(), out, Pace.DEFAULT, null).write(config);
+      new AgentConfig(shared, enrolment.logs(), out, Pace.DEFAULT, List.of()).write(config);
       print(
           Map.of("id", credential.id(), "name", credential.name(), "config", config.toString()),
           () ->

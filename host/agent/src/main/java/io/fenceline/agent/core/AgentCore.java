@@ -12,7 +12,6 @@ import io.fenceline.base.TicketTags;
 import io.fenceline.guard.internal.shm.DamagedFileException;
 import io.fenceline.guard.internal.shm.Table;
 import io.fenceline.protocol.AgentLink;
-import io.fenceline.protocol.AgentLinkTimings;
 import io.fenceline.protocol.pb.Amend;
 import io.fenceline.protocol.pb.ClockAnswer;
 import io.fenceline.protocol.pb.Feed;
@@ -22,7 +21,6 @@ import io.fenceline.protocol.pb.Join;
 import io.fenceline.protocol.pb.Lease;
 import io.fenceline.protocol.pb.NodeState;
 import io.fenceline.protocol.pb.Renew;
-import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.Roster;
 import io.fenceline.protocol.pb.Subscribe;
 import io.fenceline.protocol.pb.TablePart;
@@ -62,32 +60,37 @@ public final class AgentCore {
   private final GuardSet guards;
 
   private Roster roster = Roster.getDefaultInstance();
-  private Report reported = Report.getDefaultInstance();
-  private long reportSequence;
-  private boolean reportWanted;
+  private final Reporter reporter;
 
-  /** A node that has sent a feed unasked, since the feeder's reports reach it late. */
-  private int hedging = Nodes.NONE;
+  /** How far the primary has brought the table. Leases come through it, so its lag must show. */
+  private long primaryPosition;
 
-  private long hedgingUntilNanos = LONG_AGO;
-  private long feederPosition;
   private long amendAtNanos = LONG_AGO;
   private long choresAtNanos = LONG_AGO;
   private long subscribedNanos = LONG_AGO;
+  private long avoidAtNanos = LONG_AGO;
   private long catchUpTo;
   private long sealedThrough;
   private int cellsToScrub;
   private String linkTrouble = "";
   private @Nullable Shutdown shutdown;
 
+  /** The outbox numbers the feeders first, and then the log's nodes. */
   public AgentCore(
-      TableWriter table, Slots slots, Outbox outbox, int nodeCount, Clock clock, Pace pace) {
+      TableWriter table,
+      Slots slots,
+      Outbox outbox,
+      int feeders,
+      int logNodes,
+      Clock clock,
+      Pace pace) {
     this.table = table;
     this.slots = slots;
     this.outbox = outbox;
     this.clock = clock;
     Stagger stagger = Stagger.of(table.table().generation());
-    nodes = new Nodes(nodeCount, stagger);
+    nodes = new Nodes(feeders + logNodes, feeders, stagger);
+    reporter = new Reporter(outbox, nodes);
     lease = new AgentLease(stagger);
     guards = new GuardSet(table, slots, lease, clock, pace);
     guards.discover();
@@ -115,6 +118,11 @@ public final class AgentCore {
       ClockAnswer.Builder answer = ClockAnswer.newBuilder().setQuestion(message.getClockQuestion());
       answer.setWallMicros(clock.wallMicros());
       outbox.send(node, FromAgent.newBuilder().setClockAnswer(answer).build());
+      return;
+    }
+    if (message.hasStartOver()) {
+      nodes.lost(node);
+      outbox.send(node, hello());
       return;
     }
     long now = clock.bootNanos();
@@ -177,25 +185,26 @@ public final class AgentCore {
     }
     sealedThrough = Math.max(sealedThrough, state.getSealedThrough());
     NodeState before = nodes.state(node);
-    if (node == nodes.feeder() && (state.getTerm() != before.getTerm() || !before.getInTouch())) {
+    if (node == nodes.primary() && (state.getTerm() != before.getTerm() || !before.getInTouch())) {
       askAgain();
+    } else if (node == nodes.backup()
+        && (state.getTerm() != before.getTerm() || !before.getInTouch())) {
+      reporter.owe(node);
     }
     nodes.introduced(node, state, table.position());
   }
 
   private void onFeed(int node, Feed feed, long now) throws IOException, BadMessage {
     if (feed.getAfter() > table.position()) {
-      if (node == nodes.feeder() && now - subscribedNanos > RESEND_NANOS) {
+      if (node == nodes.primary() && now - subscribedNanos > RESEND_NANOS) {
         subscribe(now);
       }
       return;
     }
-    if (node != nodes.feeder()) {
-      hedging = node;
-      hedgingUntilNanos = now + AgentLinkTimings.HEDGE_NANOS;
-      reportWanted = true;
-    } else {
-      feederPosition = feed.getThrough();
+    reporter.owe(node);
+    if (node == nodes.primary()) {
+      primaryPosition = feed.getThrough();
+      nodes.fed(now, false);
     }
     long before = table.position();
     if (TableFeed.apply(feed, table)) {
@@ -204,7 +213,6 @@ public final class AgentCore {
       } else {
         guards.scan(feed);
       }
-      nodes.fed(now, false);
     }
     if (feed.getThrough() == table.position()) {
       nodes.setOtherHistory(node, false);
@@ -217,7 +225,8 @@ public final class AgentCore {
     if (TableFeed.apply(part, table)) {
       guards.scanBlind(before);
     }
-    if (node == nodes.feeder()) {
+    if (node == nodes.primary()) {
+      primaryPosition = part.getLast() ? part.getPosition() : primaryPosition;
       nodes.fed(now, !part.getLast());
     }
   }
@@ -265,9 +274,15 @@ public final class AgentCore {
       guards.offerLeases(renewed, now);
     }
     guards.poll();
-    chooseFeeder(now);
-    boolean inTouch = nodes.feederState().getInTouch();
+    chooseParents(now);
+    boolean inTouch = nodes.primaryState().getInTouch();
     long due = shutdown == null ? Times.NEVER : stepShutdown(shutdown, now, inTouch);
+    if (isJoined() && !hasStopped()) {
+      if (inTouch && isTimeToRenew(now)) {
+        reporter.owe(nodes.primary());
+      }
+      due = Math.min(due, reporter.step(guards.report(roster.getVersion(), sealedThrough), now));
+    }
     if (inTouch && !hasStopped()) {
       due = Math.min(due, talk(now));
     }
@@ -292,7 +307,7 @@ public final class AgentCore {
   private long stepShutdown(Shutdown stopping, long now, boolean inTouch)
       throws DamagedFileException {
     boolean wasLeaving = stopping.isLeaving();
-    long due = stopping.step(now, isJoined(), inTouch && nodes.hearsFeeder(now));
+    long due = stopping.step(now, isJoined(), inTouch && nodes.hearsPrimary(now));
     if (stopping.isLeaving() && !wasLeaving) {
       amendAtNanos = LONG_AGO;
     }
@@ -317,38 +332,65 @@ public final class AgentCore {
     return cellsToScrub > 0 ? now : choresAtNanos;
   }
 
-  private void chooseFeeder(long now) {
-    int before = nodes.feeder();
-    // Leases come through the feeder, so a hedge must not hide that it lags.
-    long fedThrough = now < hedgingUntilNanos ? feederPosition : table.position();
-    if (nodes.choose(now, fedThrough)) {
-      if (before != Nodes.NONE) {
-        outbox.send(
-            before,
-            FromAgent.newBuilder().setUnsubscribe(Unsubscribe.getDefaultInstance()).build());
-      }
+  private void chooseParents(long now) {
+    int primary = nodes.primary();
+    int backup = nodes.backup();
+    if (nodes.choose(now, Math.min(primaryPosition, table.position()))) {
+      unsubscribe(primary);
       subscribe(now);
       askAgain();
     }
+    // A host that is catching up would only double the work.
+    if (lease.leftNanos(now) > 0 && nodes.chooseBackup(now)) {
+      unsubscribe(backup == nodes.primary() ? Nodes.NONE : backup);
+      outbox.send(nodes.backup(), subscription(true).build());
+    }
+    keepPathsApart(now);
+  }
+
+  /** Two feeders that have the same log node would stall together. */
+  private void keepPathsApart(long now) {
+    int backup = nodes.backup();
+    String shared = nodes.primaryState().getNode();
+    if (backup != Nodes.NONE
+        && nodes.isFeeder(backup)
+        && now >= avoidAtNanos
+        && nodes.state(backup).getNode().equals(shared)) {
+      avoidAtNanos = now + REFUSED_NANOS;
+      outbox.send(backup, FromAgent.newBuilder().setAvoidNode(shared).build());
+    }
+  }
+
+  private void unsubscribe(int node) {
+    if (node != Nodes.NONE) {
+      outbox.send(
+          node, FromAgent.newBuilder().setUnsubscribe(Unsubscribe.getDefaultInstance()).build());
+    }
+  }
+
+  private FromAgent.Builder subscription(boolean asBackup) {
+    return FromAgent.newBuilder()
+        .setSubscribe(
+            Subscribe.newBuilder()
+                .setPosition(table.position())
+                .setDigest(table.digest())
+                .setBackup(asBackup));
   }
 
   private void subscribe(long now) {
     subscribedNanos = now;
-    feederPosition = table.position();
-    catchUpTo = nodes.feederState().getPosition();
-    send(
-        FromAgent.newBuilder()
-            .setSubscribe(
-                Subscribe.newBuilder().setPosition(table.position()).setDigest(table.digest())));
+    primaryPosition = table.position();
+    catchUpTo = nodes.primaryState().getPosition();
+    send(subscription(false));
   }
 
   private void askAgain() {
     lease.renewSoon();
     amendAtNanos = LONG_AGO;
-    reportWanted = true;
+    reporter.owe(nodes.primary());
   }
 
-  /** Sends what is due to the feeder, and returns when something next will be. */
+  /** Sends what is due to the primary, and returns when something next will be. */
   private long talk(long now) {
     if (!isJoined()) {
       if (now >= amendAtNanos) {
@@ -358,12 +400,7 @@ public final class AgentCore {
       }
       return amendAtNanos;
     }
-    // The log turns down an agent that lags, so there is no point in asking before then.
-    // Requests to a silent node would pile up on the way, and all arrive stale at once.
-    boolean mayAsk = table.position() >= catchUpTo && nodes.hearsFeeder(now);
-    boolean renew = mayAsk && now >= lease.renewAtNanos();
-    report(renew, now);
-    if (renew) {
+    if (isTimeToRenew(now)) {
       nodes.asked(now);
       Renew.Builder request = lease.request(now, table.position(), table.digest());
       request.setTrouble(trouble(now)).setDeadlineKills(guards.deadlineKills());
@@ -372,21 +409,19 @@ public final class AgentCore {
     if (now >= amendAtNanos) {
       amend(now);
     }
-    return mayAsk ? lease.renewAtNanos() : Times.NEVER;
+    return mayAsk(now) ? lease.renewAtNanos() : Times.NEVER;
   }
 
-  private void report(boolean evenIfUnchanged, long now) {
-    Report report = guards.report(roster.getVersion(), sealedThrough);
-    if (evenIfUnchanged || reportWanted || !report.equals(reported)) {
-      reported = report;
-      reportWanted = false;
-      FromAgent.Builder message =
-          FromAgent.newBuilder().setReport(report.toBuilder().setSequence(++reportSequence));
-      send(message);
-      if (now < hedgingUntilNanos && hedging != nodes.feeder() && nodes.isIntroduced(hedging)) {
-        outbox.send(hedging, message.build());
-      }
-    }
+  private boolean isTimeToRenew(long now) {
+    return now >= lease.renewAtNanos() && mayAsk(now);
+  }
+
+  /**
+   * The log turns down an agent that lags. And requests to a silent node would pile up on the way,
+   * and all arrive stale at once.
+   */
+  private boolean mayAsk(long now) {
+    return table.position() >= catchUpTo && nodes.hearsPrimary(now);
   }
 
   private void amend(long now) {
@@ -405,7 +440,7 @@ public final class AgentCore {
   }
 
   private void send(FromAgent.Builder message) {
-    outbox.send(nodes.feeder(), message.build());
+    outbox.send(nodes.primary(), message.build());
   }
 
   private boolean isJoined() {
@@ -421,26 +456,26 @@ public final class AgentCore {
 
   /** A log that has gone back says nothing, as it takes itself for a node that lags. */
   private String rewoundLog(long now) {
-    NodeState feeder = nodes.feederState();
-    boolean behind = feeder.getInTouch() && nodes.feederWasBehind();
+    NodeState primary = nodes.primaryState();
+    boolean behind = primary.getInTouch() && nodes.primaryWasBehind();
     return behind && lease.leftNanos(now) == 0 && now - subscribedNanos > RESEND_NANOS
-        ? BadMessage.rewound(feeder.getPosition(), table.position()).from(feeder.getNode())
+        ? BadMessage.rewound(primary.getPosition(), table.position()).from(primary.getNode())
         : "";
   }
 
   public AgentStatus status() {
     long now = clock.bootNanos();
     return new AgentStatus(
-        nodes.feederState().getNode(),
+        nodes.primaryState().getNode(),
         nodes.countInTouch(now),
         table.table().generation(),
         table.incarnation(),
         table.position(),
-        reported.getThrough(),
+        reporter.latest().getThrough(),
         table.grants(),
         lease.leftNanos(now) / MILLIS,
         roster.getMembersCount(),
-        reported.getLaggardsCount() + reported.getSilentCount(),
+        reporter.latest().getLaggardsCount() + reporter.latest().getSilentCount(),
         trouble(now));
   }
 }

@@ -11,7 +11,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** What the agent knows of each log node, and which should feed it. Any choice is safe. */
+/**
+ * What an agent or a feeder knows of each possible parent, and which two it should have. Any choice
+ * is safe. The primary is left when it fails. The backup takes its place, and already has the feed.
+ */
 final class Nodes {
   static final int NONE = -1;
 
@@ -28,10 +31,13 @@ final class Nodes {
   /** The followers of a lost leader all find that out within this long of each other. */
   private static final long ELECTION_NANOS = 300 * MILLIS;
 
-  /** A node that failed as the feeder is chosen last for this long, doubled at each repeat. */
+  /** A node that failed as the primary is chosen last for this long, doubled at each repeat. */
   private static final long BACK_OFF_NANOS = 10_000 * MILLIS;
 
   private static final long MAX_BACK_OFF_NANOS = 32 * BACK_OFF_NANOS;
+
+  /** After a cut-off, this gives a host's feeders the time to return before it goes to the log. */
+  private static final long FALLBACK_NANOS = 500 * MILLIS;
 
   private static final class Node {
     final int number;
@@ -39,6 +45,8 @@ final class Nodes {
     boolean introduced;
     boolean rejected;
     boolean behind;
+    boolean caughtUp;
+    long tableAtLastState;
     boolean otherHistory;
     long heardNanos = LONG_AGO;
     long changedNanos = LONG_AGO;
@@ -65,7 +73,7 @@ final class Nodes {
     }
 
     boolean spokeLately(long nowNanos) {
-      return nowNanos - heardNanos < silentNanos() / 2;
+      return nowNanos - heardNanos < AgentLinkTimings.silentAfterNanos(false) / 2;
     }
 
     private long silentNanos() {
@@ -86,7 +94,9 @@ final class Nodes {
 
   private final List<Node> nodes;
   private final Stagger stagger;
-  private @Nullable Node feeder;
+  private final int feeders;
+  private @Nullable Node primary;
+  private @Nullable Node backup;
 
   private long chosenNanos = LONG_AGO;
   private long progressNanos = LONG_AGO;
@@ -97,22 +107,36 @@ final class Nodes {
   private int unansweredNodes;
   private long timeoutNanos = FIRST_TIMEOUT_NANOS;
 
-  Nodes(int count, Stagger stagger) {
+  /** The first few may be feeders, in order of preference. The log's nodes are then a fallback. */
+  Nodes(int count, int feeders, Stagger stagger) {
+    this.feeders = feeders;
     this.stagger = stagger;
     nodes = IntStream.range(0, count).mapToObj(Node::new).toList();
   }
 
-  int feeder() {
-    return feeder == null ? NONE : feeder.number;
+  int primary() {
+    return primary == null ? NONE : primary.number;
   }
 
-  /** The feeder's last word about itself; empty if there is no feeder. */
-  NodeState feederState() {
-    return feeder == null ? NodeState.getDefaultInstance() : feeder.state;
+  /** The primary's last word about itself; empty if there is no primary. */
+  NodeState primaryState() {
+    return primary == null ? NodeState.getDefaultInstance() : primary.state;
   }
 
-  boolean hearsFeeder(long nowNanos) {
-    return feeder != null && feeder.inTouch(nowNanos);
+  int backup() {
+    return backup == null ? NONE : backup.number;
+  }
+
+  boolean isFeeder(int node) {
+    return node < feeders;
+  }
+
+  boolean speaks(int node, long nowNanos) {
+    return node != NONE && nodes.get(node).speaks(nowNanos);
+  }
+
+  boolean hearsPrimary(long nowNanos) {
+    return primary != null && primary.inTouch(nowNanos);
   }
 
   NodeState state(int node) {
@@ -140,14 +164,22 @@ final class Nodes {
     nodes.get(node).heardNanos = nowNanos;
   }
 
-  /** Whether the feeder's last word put it behind what the table held at that moment. */
-  boolean feederWasBehind() {
-    return feeder != null && feeder.behind;
+  /** Whether the primary's last word put it behind what the table held at that moment. */
+  boolean primaryWasBehind() {
+    return primary != null && primary.behind;
   }
 
   void introduced(int node, NodeState state, long tablePosition) {
-    nodes.get(node).behind = state.getPosition() < tablePosition;
-    if (node == feeder() && state.getTerm() > feederState().getTerm()) {
+    Node speaker = nodes.get(node);
+    speaker.behind = state.getPosition() < tablePosition;
+    speaker.caughtUp =
+        state.getPosition() >= (speaker.introduced ? speaker.tableAtLastState : tablePosition);
+    speaker.tableAtLastState = tablePosition;
+    if (feeders > 0 && !isFeeder(node) && !speaker.introduced) {
+      speaker.busyUntilNanos =
+          Math.max(speaker.busyUntilNanos, speaker.heardNanos + FALLBACK_NANOS);
+    }
+    if (node == primary() && state.getTerm() > primaryState().getTerm()) {
       // What a lost leader left unanswered is no fault of this node's.
       unansweredSinceNanos = NEVER;
     }
@@ -157,8 +189,11 @@ final class Nodes {
   void lost(int node) {
     nodes.get(node).introduced = false;
     nodes.get(node).rejected = false;
-    if (node == feeder()) {
-      feeder = null;
+    if (node == primary()) {
+      primary = null;
+    }
+    if (node == backup()) {
+      backup = null;
     }
   }
 
@@ -188,17 +223,17 @@ final class Nodes {
     timeoutNanos = FIRST_TIMEOUT_NANOS;
   }
 
-  /** Picks the feeder; true if it is another one now. */
+  /** Picks the primary; true if it is another one now. */
   boolean choose(long nowNanos, long position) {
     if (position >= target) {
       noteTarget(nowNanos);
     }
-    Node current = feeder;
+    Node current = primary;
     boolean failing = current == null || isFailing(current, nowNanos, position);
-    if (current != null && !failing && (loadingTable || !isMisplaced(current))) {
+    if (current != null && !failing && (loadingTable || !isMisplaced(current, nowNanos))) {
       return false;
     }
-    Node best = bestOther(nowNanos);
+    Node best = bestOther(failing, nowNanos);
     if (best == null || !(failing || isTimeToJoin(best, nowNanos))) {
       return false;
     }
@@ -209,7 +244,8 @@ final class Nodes {
       // No node has answered in time, so the network may just be slow.
       timeoutNanos = Math.min(2 * timeoutNanos, MAX_TIMEOUT_NANOS);
     }
-    feeder = best;
+    primary = best;
+    backup = best.equals(backup) ? null : backup;
     chosenNanos = nowNanos;
     unansweredSinceNanos = NEVER;
     fed(nowNanos, false);
@@ -217,13 +253,57 @@ final class Nodes {
     return true;
   }
 
-  private static boolean isMisplaced(Node node) {
-    return node.state.getInTouch() && !node.state.getPreferred();
+  /** Picks the backup, if some node should be that; true if it is another one now. */
+  boolean chooseBackup(long nowNanos) {
+    Node before = backup;
+    // In an election no node is in touch, and what they advise means nothing.
+    if (before != null
+        && before.speaks(nowNanos)
+        && (!before.state.getInTouch() || suitsAsBackup(before, nowNanos))) {
+      return false;
+    }
+    for (Node node : nodes) {
+      if (node.inTouch(nowNanos)
+          && nowNanos >= node.busyUntilNanos
+          && suitsAsBackup(node, nowNanos)) {
+        backup = node;
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean suitsAsBackup(Node node, long nowNanos) {
+    if (primary == null || node.equals(primary) || !node.caughtUp) {
+      return false;
+    }
+    return feeders > 0
+        ? node.equals(firstFeederInTouch(primary, nowNanos))
+        : node.state.getBackup() || node.state.getPreferred();
+  }
+
+  private @Nullable Node firstFeederInTouch(@Nullable Node except, long nowNanos) {
+    for (Node node : nodes.subList(0, feeders)) {
+      if (!node.equals(except) && node.inTouch(nowNanos)) {
+        return node;
+      }
+    }
+    return null;
+  }
+
+  private boolean isPreferred(Node node, long nowNanos) {
+    Node first = firstFeederInTouch(null, nowNanos);
+    return first == null ? node.state.getPreferred() : node.equals(first);
+  }
+
+  private boolean isMisplaced(Node node, long nowNanos) {
+    return node.state.getInTouch() && !isPreferred(node, nowNanos);
   }
 
   private boolean isTimeToJoin(Node node, long nowNanos) {
     long fromNanos = Math.max(chosenNanos + SETTLE_NANOS, node.changedNanos);
-    return node.state.getPreferred()
+    return isPreferred(node, nowNanos)
+        && node.caughtUp
         && nowNanos >= node.avoidUntilNanos
         && nowNanos >= fromNanos + stagger.within(SPREAD_NANOS);
   }
@@ -258,18 +338,20 @@ final class Nodes {
                 || nowNanos - Math.max(node.changedNanos, other.changedNanos) > ELECTION_NANOS);
   }
 
-  private @Nullable Node bestOther(long nowNanos) {
+  private @Nullable Node bestOther(boolean failing, long nowNanos) {
     // If the agent itself is cut off, trying the other nodes would back off from them all.
-    boolean maybeCutOff = feeder != null && !feeder.speaks(nowNanos);
+    boolean maybeCutOff = primary != null && !primary.speaks(nowNanos);
     return nodes.stream()
-        .filter(node -> node.number != feeder() && (!maybeCutOff || node.spokeLately(nowNanos)))
+        .filter(node -> node.number != primary() && (!maybeCutOff || node.spokeLately(nowNanos)))
         .filter(node -> node.inTouch(nowNanos) && nowNanos >= node.busyUntilNanos)
         .max(
             // Among avoided nodes, the one whose back-off ends first, so that all are tried in
             // turn.
             Comparator.<Node>comparingLong(node -> -Math.max(nowNanos, node.avoidUntilNanos))
                 .thenComparingLong(node -> node.state.getTerm())
-                .thenComparing(node -> node.state.getPreferred())
+                .thenComparing(node -> failing && node.equals(backup))
+                .thenComparing(node -> isPreferred(node, nowNanos))
+                .thenComparing(node -> isFeeder(node.number))
                 .thenComparingLong(node -> node.state.getPosition()))
         .orElse(null);
   }

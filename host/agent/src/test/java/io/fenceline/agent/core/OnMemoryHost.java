@@ -82,7 +82,8 @@ abstract class OnMemoryHost {
     table = writer;
     discovered = 0;
     arriving.clear();
-    agent = new AgentCore(table, new MemorySlots(), new MemoryLinks(), NODES, clock, Pace.DEFAULT);
+    agent =
+        new AgentCore(table, new MemorySlots(), new MemoryLinks(), 0, NODES, clock, Pace.DEFAULT);
   }
 
   void deliver(int node, ToAgent message) {

@@ -61,11 +61,14 @@ class ReportsTest extends OnMemoryHost {
   }
 
   @Test
-  void aNodeThatFeedsUnaskedGetsReportsForAWhile() throws Exception {
+  void theBackupAloneCompletesAReceiptAndHearsOfAnEffectsEnd() throws Exception {
+    nodeStates = (node, state) -> state.setBackup(node == 1);
     Component component = enrolled();
+    Permit open = component.begin(2);
     inbound = (_, message) -> !message.hasFeed();
     outbound = (node, message) -> node == 1 || !message.hasReport();
     long revoke = log.revoke(1);
+    long held = log.revoke(2);
     run(5);
     assertThat(component.receipt(revoke)).isEqualTo(PENDING);
 
@@ -73,11 +76,11 @@ class ReportsTest extends OnMemoryHost {
     withheld.forEach(feed -> deliver(1, feed));
     run(1);
     assertThat(component.receipt(revoke)).isEqualTo(BLOCKED_AT_HOST);
+    assertThat(component.receipt(held)).isEqualTo(PENDING);
 
-    run(110);
-    long later = log.revoke(2);
-    run(5);
-    assertThat(component.receipt(later)).isEqualTo(PENDING);
+    open.close();
+    run(2);
+    assertThat(component.receipt(held)).isEqualTo(BLOCKED_AT_HOST);
   }
 
   @Test

@@ -6,7 +6,7 @@ import io.fenceline.base.Clock;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.log.feed.AgentConnection;
 import io.fenceline.log.feed.AgentSessions;
-import io.fenceline.log.feed.Hedger;
+import io.fenceline.log.feed.Forwarder;
 import io.fenceline.log.feed.Placement;
 import io.fenceline.log.intake.Reads;
 import io.fenceline.log.ledger.Ledger;
@@ -29,13 +29,14 @@ import io.fenceline.protocol.pb.LogEntry;
 import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.NodeState;
 import io.fenceline.protocol.pb.PeerMessage;
+import io.fenceline.protocol.pb.PeerMessageOrBuilder;
 import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Renewals;
 import io.fenceline.protocol.pb.Reply;
+import io.fenceline.protocol.pb.TableReport;
 import io.fenceline.protocol.pb.TableRow;
 import io.fenceline.raft.ReplicatedLog;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -53,12 +54,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Core {
   private static final long CHORES_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-  private static final int FORWARD_BATCH_BYTES = 256 << 10;
-
-  /** A thousand agents' reports would otherwise reach the leader in a packet each. */
-  private static final long FORWARD_SPACING_PER_TABLE_NANOS = 2_000;
-
-  private static final long MAX_FORWARD_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /**
    * What a core runs in.
@@ -91,13 +86,10 @@ public final class Core {
   private final HostStates hosts;
   private final HostClockPoller clocks;
   private final AgentSessions agents;
-  private final Hedger hedger;
+  private final Forwarder forwarder;
   private final Calls calls;
   private final StageTimers stages;
   private final long clockId;
-  private final List<AgentMessage> forLeader = new ArrayList<>();
-  private int forLeaderBytes;
-  private long forwardedNanos;
   private final PeerVersions versions;
   private @Nullable Election election;
   private @Nullable Leader leader;
@@ -117,13 +109,12 @@ public final class Core {
     clocks =
         new HostClockPoller(
             setting.hostClocks(), clockId, setting.random(), this::toPeers, nowNanos);
-    agents = new AgentSessions(ledger, this::toLeader, clocks, nowNanos);
-    hedger = new Hedger(ledger, hosts, agents, nowNanos);
+    forwarder = new Forwarder(ledger, this::toLeader, nowNanos);
+    agents = new AgentSessions(ledger, forwarder, clocks, nowNanos);
     calls = new Calls(setting.random().nextLong());
     versions = new PeerVersions(setting.node(), log);
     stages = new StageTimers(clock, setting.meters());
     lastChoresNanos = nowNanos;
-    forwardedNanos = nowNanos;
   }
 
   public void apply(Committed entry) {
@@ -181,7 +172,6 @@ public final class Core {
   public void following() {
     if (leader != null) {
       leader.stop();
-      hedger.stop();
     }
     leader = null;
     election = null;
@@ -195,7 +185,7 @@ public final class Core {
   /** A message from another log node. */
   public void received(String node, PeerMessage sent) {
     PeerMessage message = versions.received(node, sent);
-    message.getFromAgentsList().forEach(this::fromAgent);
+    fromAgents(message);
     if (message.hasReply()) {
       calls.complete(message.getReply().getId(), message.getReply());
     }
@@ -258,18 +248,15 @@ public final class Core {
   public void step() {
     long nowNanos = clock.bootNanos();
     noticeLeader(nowNanos);
-    if (leader != null) {
-      hedger.step(followers.size(), nowNanos);
+    if (nanosUntilForward(nowNanos) <= 0) {
+      forwarder.flush(nowNanos);
     }
     if (ledger.founded()) {
-      agents.feeder().step(nowNanos);
+      agents.feeds().step(nowNanos);
+      agents.flush();
     }
     if (leader != null) {
       leader.step(nowNanos);
-    }
-    if (nanosUntilForward(nowNanos) <= 0) {
-      forwardedNanos = nowNanos;
-      forward();
     }
     clocks.step(agents.links(), nowNanos);
     if (nowNanos - lastChoresNanos >= CHORES_NANOS) {
@@ -281,12 +268,13 @@ public final class Core {
       calls.expire(nowNanos);
       announce(false, nowNanos);
     }
+    agents.flush();
   }
 
   /** How soon after a step the next one has something to send, even if nothing else happens. */
   public long nanosUntilDue() {
     long nowNanos = clock.bootNanos();
-    long untilFeed = ledger.founded() ? agents.feeder().nanosUntilDue(nowNanos) : Long.MAX_VALUE;
+    long untilFeed = ledger.founded() ? agents.feeds().nanosUntilDue(nowNanos) : Long.MAX_VALUE;
     long untilSeal = leader == null ? Long.MAX_VALUE : leader.nanosUntilDue(nowNanos);
     return Math.min(Math.min(untilFeed, untilSeal), nanosUntilForward(nowNanos));
   }
@@ -324,7 +312,6 @@ public final class Core {
     } else if (evicted != null) {
       rosterChanged(TableKey.of(evicted), nowNanos);
     } else if (entry.hasRequest() || entry.hasExpiry()) {
-      agents.feeder().ledgerChanged();
       if (ledger.position() > positionBefore) {
         stages.applied(positionBefore + 1, nowNanos);
       }
@@ -337,8 +324,7 @@ public final class Core {
 
   private void renewed(Renewals renewals, long nowNanos) {
     for (int i = 0; i < renewals.getTablesCount(); i++) {
-      TableRow row = ledger.registry().table(renewals.getTables(i));
-      HostState table = row == null ? null : hosts.get(TableKey.of(row));
+      HostState table = hosts.get(renewals.getTables(i));
       if (table != null && table.row().getIncarnation() == renewals.getIncarnations(i)) {
         table.renewed(ledger.position(), nowNanos);
         agents.sendLease(
@@ -349,8 +335,7 @@ public final class Core {
                 .setPosition(ledger.position())
                 .setRosterVersion(table.row().getVersion())
                 .setClockId(clockId)
-                .setClockNanos(nowNanos)
-                .build());
+                .setClockNanos(nowNanos));
       }
     }
   }
@@ -360,32 +345,21 @@ public final class Core {
     agents.sendRoster(table);
   }
 
-  private void toLeader(AgentMessage message) {
+  private void toLeader(PeerMessage.Builder gathered) {
     if (knownLeader.equals(setting.node())) {
-      fromAgent(message);
-      return;
-    }
-    forLeader.add(message);
-    forLeaderBytes += message.getSerializedSize();
-    if (forLeaderBytes > FORWARD_BATCH_BYTES) {
-      forward();
+      fromAgents(gathered);
+    } else if (hasLeaderOfThisRelease()) {
+      send(knownLeader, gathered);
     }
   }
 
   private long nanosUntilForward(long nowNanos) {
-    long spacingNanos =
-        Math.min(hosts.all().size() * FORWARD_SPACING_PER_TABLE_NANOS, MAX_FORWARD_SPACING_NANOS);
-    return forLeader.isEmpty() ? Long.MAX_VALUE : forwardedNanos + spacingNanos - nowNanos;
-  }
-
-  private void forward() {
-    if (knownLeader.equals(setting.node())) {
-      forLeader.forEach(this::fromAgent);
-    } else if (hasLeaderOfThisRelease()) {
-      send(knownLeader, PeerMessage.newBuilder().addAllFromAgents(forLeader));
+    if (forwarder.isEmpty()) {
+      return Long.MAX_VALUE;
     }
-    forLeader.clear();
-    forLeaderBytes = 0;
+    return knownLeader.equals(setting.node())
+        ? 0
+        : forwarder.nanosUntilDue(agents.feeds().isAnswered(), nowNanos);
   }
 
   /** An older leader would take a report of blocked components for their acknowledgement. */
@@ -393,18 +367,27 @@ public final class Core {
     return !knownLeader.isEmpty() && !versions.isOlder(knownLeader);
   }
 
-  private void fromAgent(AgentMessage from) {
-    if (ledger.withdrawn(from.getCredential())) {
+  /** A node that lags behind a withdrawal may have admitted whoever was withdrawn. */
+  private void fromAgents(PeerMessageOrBuilder gathered) {
+    if (gathered.getWithdrawals() < ledger.withdrawals()) {
       return;
     }
+    for (TableReport each : gathered.getReportsList()) {
+      HostState table = hosts.get(each.getTable());
+      if (table != null) {
+        hosts.reported(table, each.getIncarnation(), each.getReport());
+      }
+    }
+    gathered.getFromAgentsList().forEach(this::fromAgent);
+  }
+
+  private void fromAgent(AgentMessage from) {
     FromAgent message = from.getMessage();
     HostState table = hosts.get(TableKey.of(from));
-    if (message.hasReport() && table != null) {
-      hosts.reported(table, from.getIncarnation(), message.getReport());
-    } else if (message.hasRenew() && table != null && leader != null) {
+    if (message.hasRenew() && table != null && leader != null) {
       leader.renew(table, from.getIncarnation(), message.getRenew());
     } else if ((message.hasJoin() || message.hasAmend()) && leader != null && ledger.founded()) {
-      leader.amend(from.toBuilder().clearCredential().build());
+      leader.amend(from);
     }
   }
 
@@ -484,9 +467,10 @@ public final class Core {
       ledger.ticketKey().ifPresent(state::setTicketKey);
       // In a cold start the agents are connected long before they are in the registry.
       int size = Math.max(hosts.all().size(), agents.links().size());
+      List<String> before = followers;
       followers = Placement.liveFollowers(knownLeader, log.nodes());
-      var preferred = Placement.on(setting.node(), knownLeader, followers, size);
-      agents.announce(state.build(), changed, preferred, nowNanos);
+      var placement = Placement.on(setting.node(), knownLeader, followers, size);
+      agents.announce(state.build(), changed || !followers.equals(before), placement, nowNanos);
     }
   }
 

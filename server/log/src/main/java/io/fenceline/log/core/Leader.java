@@ -3,6 +3,7 @@ package io.fenceline.log.core;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.fenceline.log.feed.Placement;
+import io.fenceline.log.feed.Trial;
 import io.fenceline.log.intake.Expirer;
 import io.fenceline.log.intake.Intake;
 import io.fenceline.log.intake.Reads;
@@ -97,6 +98,7 @@ final class Leader {
   private final TokenBucket sealRate;
   private long lastRenewalsNanos;
   private long lastEvictionNanos;
+  private long nextBeatNanos;
   private boolean sealWaits;
 
   Leader(
@@ -125,6 +127,7 @@ final class Leader {
     this.weigher = new RequestWeigher(ledger.loads(), intake);
     this.lastRenewalsNanos = nowNanos - RENEWAL_SPACING_NANOS;
     this.lastEvictionNanos = nowNanos;
+    this.nextBeatNanos = nowNanos;
     this.sealRate = new TokenBucket(SEAL_BURST_NANOS, nowNanos);
   }
 
@@ -208,7 +211,6 @@ final class Leader {
       return;
     }
     boolean contradicts = ledger.recent().contradicts(renew.getPosition(), renew.getDigest());
-    table.sharesHistory(!contradicts && ledger.recent().reaches(renew.getPosition()));
     if (contradicts) {
       table.trouble("its table holds another history");
     } else if (renew.getPosition() < dueAtAgents.get()) {
@@ -236,12 +238,19 @@ final class Leader {
     }
     intake.step(nowNanos);
     reads.step();
-    gatherer.flush();
+    if (!gatherer.isEmpty() && nowNanos - nextBeatNanos >= 0) {
+      Trial trial = Trial.now();
+      nextBeatNanos =
+          nowNanos + Math.min(hosts.all().size() / 4, 100) * trial.price() * trial.beat() / 100;
+      gatherer.flush();
+    }
   }
 
   /** How soon a look for seals that had to wait can be made. */
   long nanosUntilDue(long nowNanos) {
-    return sealWaits ? sealRate.nanosUntilReady(nowNanos) : Long.MAX_VALUE;
+    return Math.min(
+        sealWaits ? sealRate.nanosUntilReady(nowNanos) : Long.MAX_VALUE,
+        gatherer.isEmpty() ? Long.MAX_VALUE : nextBeatNanos - nowNanos);
   }
 
   private void seal(long nowNanos) {

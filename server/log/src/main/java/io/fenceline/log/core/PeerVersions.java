@@ -32,7 +32,7 @@ final class PeerVersions {
     versions.put(node, version);
     return version == Ledger.FORMAT_VERSION
         ? message
-        : message.toBuilder().clearFromAgents().clearCall().build();
+        : message.toBuilder().clearReports().clearFromAgents().clearCall().build();
   }
 
   PeerMessage addressed(String node, PeerMessage.Builder message) {

@@ -8,7 +8,7 @@ import io.fenceline.log.ledger.Registry.TableKey;
 import io.fenceline.log.time.HostClockPoller;
 import io.fenceline.protocol.AgentLink;
 import io.fenceline.protocol.AgentLinkTimings;
-import io.fenceline.protocol.pb.AgentMessage;
+import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.pb.Cause;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.Hello;
@@ -17,99 +17,79 @@ import io.fenceline.protocol.pb.NodeState;
 import io.fenceline.protocol.pb.Refusal;
 import io.fenceline.protocol.pb.Roster;
 import io.fenceline.protocol.pb.ToAgent;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import java.util.function.LongPredicate;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongFunction;
 
-/** The agents that are connected to this node. */
+/** The agents and feeders that are connected to this node, and the agents behind those feeders. */
 public final class AgentSessions {
-  /**
-   * Spare links beyond this many are quiet. Heartbeats at the full rate to the agents that other
-   * nodes feed would be most of a large fleet's traffic.
-   */
-  private static final int FULL_RATE_LINKS = 500;
-
-  private static final class Session {
-    final AgentConnection link;
-    final TableKey table;
-    final int incarnation;
-    long announcedNanos;
-    @Nullable Subscriber subscriber;
-    boolean toldQuiet;
-
-    Session(AgentConnection link, Hello hello, long nowNanos) {
-      this.link = link;
-      this.table = new TableKey(link.host(), hello.getGeneration());
-      this.incarnation = hello.getIncarnation();
-      this.announcedNanos = nowNanos - AgentLinkTimings.heartbeatNanos(false);
-    }
-
-    /** Each agent has its own phase, so that a fleet's heartbeats never go out in one burst. */
-    boolean isHeartbeatDue(long intervalNanos, long nowNanos) {
-      long intoInterval = Math.floorMod(announcedNanos + table.generation(), intervalNanos);
-      return nowNanos - announcedNanos >= intervalNanos - intoInterval;
-    }
-  }
+  /** What varies between the heartbeats of one moment. */
+  private record Heartbeat(Placement.Role role, boolean quiet) {}
 
   private final Ledger ledger;
-  private final Consumer<AgentMessage> toLeader;
+  private final Forwarder forwarder;
   private final HostClockPoller clocks;
-  private final Feeder feeder;
+  private final Feeds feeds;
   private final Map<AgentConnection, Session> sessions = new LinkedHashMap<>();
+  private final Set<AgentConnection> hosts = new LinkedHashSet<>();
+  private final Map<AgentConnection, FeederLink> feeders = new LinkedHashMap<>();
 
   /** A late Subscribe on a link that the agent has given up must not displace the live one. */
-  private final Multimap<TableKey, Subscriber> subscribed = ArrayListMultimap.create(0, 1);
+  private final Multimap<TableKey, Subscriber> primaries = ArrayListMultimap.create(0, 1);
 
-  public AgentSessions(
-      Ledger ledger, Consumer<AgentMessage> toLeader, HostClockPoller clocks, long nowNanos) {
+  public AgentSessions(Ledger ledger, Forwarder forwarder, HostClockPoller clocks, long nowNanos) {
     this.ledger = ledger;
     this.clocks = clocks;
-    this.toLeader = toLeader;
-    this.feeder = new Feeder(ledger, (link, reason) -> refuse(link, reason, true), nowNanos);
+    this.forwarder = forwarder;
+    this.feeds = new Feeds(ledger, (link, reason) -> refuse(link, reason, true), nowNanos);
   }
 
-  public Feeder feeder() {
-    return feeder;
+  public Feeds feeds() {
+    return feeds;
   }
 
-  /** The links that have said Hello. */
+  /** The hosts' links that have said Hello. */
   public Set<AgentConnection> links() {
-    return sessions.keySet();
-  }
-
-  /** Visits the links of agents that take no feed from this node. */
-  void forEachFedElsewhere(BiConsumer<AgentConnection, TableKey> visitor) {
-    for (Session session : sessions.values()) {
-      if (session.subscriber == null) {
-        visitor.accept(session.link, session.table);
-      }
-    }
+    return hosts;
   }
 
   public void received(AgentConnection link, FromAgent message, long nowNanos) {
     Session session = sessions.get(link);
+    FeederLink feeder = link.isFeeder() ? feeders.get(link) : null;
     if (session == null) {
       greet(link, message, nowNanos);
-      return;
+    } else if (feeder == null) {
+      fromHost(session, message, nowNanos);
+    } else if (message.hasChildren()) {
+      feeder.received(message.getChildren(), nowNanos);
+    } else {
+      refuse(link, "a feeder speaks only for its agents", false);
     }
+  }
+
+  private void fromHost(Session session, FromAgent message, long nowNanos) {
+    AgentConnection link = session.link;
     switch (message.getKindCase()) {
       case SUBSCRIBE -> subscribe(session, new Subscriber(link, message.getSubscribe()));
       case UNSUBSCRIBE -> unsubscribe(session);
       case JOIN, AMEND, RENEW, REPORT -> forward(session, message);
-      case FETCH -> feeder.fetch(link, message.getFetch());
       case CLOCK_ANSWER -> clocks.answered(link.host(), message.getClockAnswer(), nowNanos);
-      case HELLO, NEW_KEY, KIND_NOT_SET -> refuse(link, "that message has no place here", false);
+      case HELLO, NEW_KEY, CHILDREN, AVOID_NODE, KIND_NOT_SET ->
+          refuse(link, "that message has no place here", false);
     }
   }
 
   public void closed(AgentConnection link) {
     Session session = sessions.remove(link);
-    if (session != null) {
+    FeederLink feeder = feeders.remove(link);
+    hosts.remove(link);
+    if (feeder != null) {
+      feeder.closed();
+    } else if (session != null) {
       unsubscribe(session);
     }
   }
@@ -118,18 +98,23 @@ public final class AgentSessions {
     List.copyOf(sessions.keySet()).forEach(AgentConnection::close);
   }
 
+  /** Sends each feeder what has been said to its agents since the last call. */
+  public void flush() {
+    feeders.values().forEach(FeederLink::flush);
+  }
+
   public void sendRoster(TableKey table) {
-    for (Subscriber subscriber : subscribed.get(table)) {
+    for (Subscriber subscriber : primaries.get(table)) {
       Roster roster = ledger.registry().roster(table);
       subscriber.link().send(ToAgent.newBuilder().setRoster(roster).build());
     }
   }
 
   /** A lease is of no use before the feed has reached its position, so the two go together. */
-  public void sendLease(TableKey table, Lease lease) {
-    for (Subscriber subscriber : subscribed.get(table)) {
+  public void sendLease(TableKey table, Lease.Builder lease) {
+    for (Subscriber subscriber : primaries.get(table)) {
       if (subscriber.link().writable()) {
-        feeder.sendWithFeed(subscriber, ToAgent.newBuilder().setLease(lease).build());
+        feeds.sendWithFeed(subscriber, Framing.frame(ToAgent.newBuilder().setLease(lease).build()));
       }
     }
   }
@@ -137,32 +122,48 @@ public final class AgentSessions {
   /**
    * Sends this node's state: to all agents if it has changed, else to those due a heartbeat.
    *
-   * @param preferred whether the agent of a generation should take its feed from this node
+   * @param placement what this node should be to the agent of a generation
    */
-  public void announce(NodeState state, boolean changed, LongPredicate preferred, long nowNanos) {
-    int visited = 0;
+  public void announce(
+      NodeState state, boolean changed, LongFunction<Placement.Role> placement, long nowNanos) {
+    feeders.values().forEach(feeder -> feeder.review(nowNanos));
+    Map<Heartbeat, byte[]> frames = new HashMap<>();
     for (Session session : sessions.values()) {
-      boolean quiet = ++visited > FULL_RATE_LINKS && session.subscriber == null;
+      AgentConnection link = session.link;
+      boolean quiet = session.subscriber == null && !link.isFeeder();
       long intervalNanos = AgentLinkTimings.heartbeatNanos(quiet && session.toldQuiet);
-      if ((changed || session.isHeartbeatDue(intervalNanos, nowNanos)) && session.link.writable()) {
+      if ((changed || session.isHeartbeatDue(intervalNanos, nowNanos)) && link.writable()) {
         session.announcedNanos = nowNanos;
         session.toldQuiet = quiet;
-        NodeState.Builder own =
-            state.toBuilder()
-                .setQuiet(quiet)
-                .setPreferred(preferred.test(session.table.generation()));
-        tell(session, ToAgent.newBuilder().setNodeState(own).build(), changed);
+        // An agent behind feeders chooses among them by itself.
+        Placement.Role role =
+            link instanceof ChildLink
+                ? Placement.Role.NONE
+                : placement.apply(session.table.generation());
+        tell(
+            session,
+            frames.computeIfAbsent(new Heartbeat(role, quiet), kind -> frame(state, kind)),
+            changed);
       }
     }
   }
 
-  private void tell(Session session, ToAgent message, boolean urgent) {
+  private static byte[] frame(NodeState state, Heartbeat kind) {
+    NodeState.Builder own =
+        state.toBuilder()
+            .setQuiet(kind.quiet)
+            .setPreferred(kind.role == Placement.Role.PRIMARY)
+            .setBackup(kind.role == Placement.Role.BACKUP);
+    return Framing.frame(ToAgent.newBuilder().setNodeState(own).build());
+  }
+
+  private void tell(Session session, byte[] frame, boolean urgent) {
     Subscriber subscriber = session.subscriber;
     if (subscriber == null) {
-      session.link.send(message);
+      session.link.send(frame);
       return;
     }
-    feeder.sendWithFeed(subscriber, message);
+    feeds.sendWithFeed(subscriber, frame);
     if (urgent) {
       subscriber.flush();
     }
@@ -178,6 +179,11 @@ public final class AgentSessions {
       refuse(link, versions.formatted(hello.getVersion(), AgentLink.VERSION), false);
     } else {
       sessions.put(link, new Session(link, hello, nowNanos));
+      if (link.isFeeder()) {
+        feeders.put(link, new FeederLink(link, this, nowNanos));
+      } else {
+        hosts.add(link);
+      }
     }
   }
 
@@ -192,18 +198,11 @@ public final class AgentSessions {
       return;
     }
     if (message.hasRenew() && session.subscriber != null) {
-      feeder.renewing(session.subscriber);
+      feeds.renewing(session.subscriber);
     } else if (message.hasReport() && session.subscriber != null) {
-      feeder.reported(session.subscriber, message.getReport().getThrough());
+      feeds.reported(session.subscriber);
     }
-    toLeader.accept(
-        AgentMessage.newBuilder()
-            .setHost(session.table.host())
-            .setGeneration(session.table.generation())
-            .setIncarnation(session.incarnation)
-            .setCredential(session.link.credential())
-            .setMessage(message)
-            .build());
+    forwarder.add(session, message);
   }
 
   private static void checkAbsence(Cause cause) {
@@ -222,17 +221,19 @@ public final class AgentSessions {
   private void subscribe(Session session, Subscriber subscriber) {
     unsubscribe(session);
     session.subscriber = subscriber;
-    subscribed.put(session.table, subscriber);
-    feeder.subscribe(subscriber);
-    sendRoster(session.table);
+    feeds.subscribe(subscriber);
+    if (!subscriber.isBackup()) {
+      primaries.put(session.table, subscriber);
+      sendRoster(session.table);
+    }
   }
 
   private void unsubscribe(Session session) {
     Subscriber subscriber = session.subscriber;
     if (subscriber != null) {
       session.subscriber = null;
-      subscribed.remove(session.table, subscriber);
-      feeder.unsubscribe(subscriber);
+      primaries.remove(session.table, subscriber);
+      feeds.unsubscribe(subscriber);
     }
   }
 

@@ -2,7 +2,6 @@ package io.fenceline.log.feed;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.protobuf.ByteString;
 import io.fenceline.log.feed.Subscriber.Extent;
 import io.fenceline.log.ledger.Cells;
 import io.fenceline.log.ledger.Ledger;
@@ -48,10 +47,7 @@ final class CatchUpEncoder {
   private record Page(TableSnapshot snapshot, int number) {}
 
   private final Ledger ledger;
-  private final Map<Record, CatchUpMessage> kept =
-      LruCache.weighing(KEPT_BYTES, CatchUpMessage::bytes);
-  private final Map<ByteString, ByteString> chunks =
-      LruCache.weighing(KEPT_BYTES, ByteString::size);
+  private final Map<Record, byte[]> kept = LruCache.weighing(KEPT_BYTES, frame -> frame.length);
   private @Nullable TableSnapshot snapshot;
   private long snapshotNanos;
   private long work;
@@ -74,8 +70,7 @@ final class CatchUpEncoder {
   void addBlock(Subscriber subscriber) {
     Block block = nextBlock(subscriber.position());
     // The counts may have grown since the block was encoded.
-    subscriber.hold(
-        frame(subscriber, block, () -> encode(block)), new Extent(block.through(), -1, -1));
+    subscriber.hold(frame(block, () -> encode(block)), new Extent(block.through(), -1, -1));
   }
 
   /** A block starts at a multiple of the step, to be shared. The agent ignores what it has. */
@@ -120,7 +115,7 @@ final class CatchUpEncoder {
 
   void addPage(Subscriber subscriber, TableSnapshot of, int number) {
     Page page = new Page(of, number);
-    subscriber.hold(frame(subscriber, page, () -> encode(page)));
+    subscriber.hold(frame(page, () -> encode(page)));
   }
 
   private ToAgent encode(Page page) {
@@ -142,14 +137,7 @@ final class CatchUpEncoder {
     return Framing.frame(of.label(part.setLast(end == of.extent().appCount())));
   }
 
-  /** A chunk that a subscriber was lately told the name of. */
-  @Nullable ByteString chunk(ByteString name) {
-    return chunks.get(name);
-  }
-
-  private byte[] frame(Subscriber subscriber, Record key, Supplier<ToAgent> encode) {
-    CatchUpMessage encoded =
-        kept.computeIfAbsent(key, _ -> new CatchUpMessage(encode.get(), stepRevokes(ledger) / 2));
-    return subscriber.usesRelay(ledger) ? encoded.brief(chunks) : encoded.whole();
+  private byte[] frame(Record key, Supplier<ToAgent> encode) {
+    return kept.computeIfAbsent(key, _ -> Framing.frame(encode.get()));
   }
 }

@@ -1,16 +1,16 @@
 package io.fenceline.log.feed;
 
-import com.google.common.primitives.Bytes;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.Subscribe;
 import io.fenceline.protocol.pb.ToAgent;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A link that takes its feed from this node, and how much of the ledger it has been sent. */
+/** A link that takes a feed from this node, and how much of the ledger it has been sent. */
 final class Subscriber {
-  private static final byte[] NOTHING = {};
-
   /** How much of the ledger a table holds. */
   record Extent(long position, int grantCount, int appCount) {
     static Extent of(Ledger ledger) {
@@ -28,44 +28,32 @@ final class Subscriber {
 
   private final AgentConnection link;
   private final Subscribe request;
-  private final boolean hedge;
+  private final List<byte[]> held = new ArrayList<>();
+  private int heldBytes;
   private Extent sent;
-  private byte[] held = NOTHING;
 
-  // Where its last two live feeds ended, and what its agent has reported since.
-  private long lastFedPosition;
-  private long previousFedPosition;
-  private long reported;
-  private long lastFedNanos;
+  /** Set while it takes the live feed. */
+  @Nullable FeedGroup group;
+
+  /** Whether it has been sent a catch-up, and has not been heard from since. */
+  boolean returning;
+
+  /** Whether it has yet to answer its group's last round. */
+  boolean owesReport;
 
   Subscriber(AgentConnection link, Subscribe subscribe) {
-    this(link, subscribe, false);
-  }
-
-  private Subscriber(AgentConnection link, Subscribe subscribe, boolean hedge) {
     this.link = link;
-    this.hedge = hedge;
     request = subscribe;
     sent = new Extent(subscribe.getPosition(), -1, -1);
   }
 
-  /** For an agent that subscribes at another node. It gets the live feed only, never a transfer. */
-  static Subscriber hedge(AgentConnection link, long position) {
-    return new Subscriber(link, Subscribe.newBuilder().setPosition(position).build(), true);
+  boolean isBackup() {
+    return request.getBackup();
   }
 
-  /** A withdrawn relay sees no further chunk, as its agents are told no further name. */
-  boolean usesRelay(Ledger ledger) {
-    return !request.getRelay().isEmpty() && !ledger.withdrawn(request.getRelay());
-  }
-
-  /** Whether it has reported past where it subscribed. Until then it may be busy catching up. */
-  boolean hasAnswered() {
-    return reported > request().getPosition();
-  }
-
-  boolean isHedge() {
-    return hedge;
+  /** The feeder that carries its link, if one does. */
+  @Nullable FeederLink feeder() {
+    return link instanceof ChildLink child ? child.feeder : null;
   }
 
   AgentConnection link() {
@@ -80,25 +68,6 @@ final class Subscriber {
     return request;
   }
 
-  void fed(long nowNanos) {
-    lastFedNanos = nowNanos;
-    if (position() > lastFedPosition) {
-      previousFedPosition = lastFedPosition;
-      lastFedPosition = position();
-    }
-  }
-
-  void reported(long through) {
-    reported = through;
-  }
-
-  /**
-   * Whether its agent has answered neither of its last two feeds, the later one sent since then.
-   */
-  boolean owesTwoReportsSince(long nanos) {
-    return !hedge && reported < previousFedPosition && lastFedNanos - nanos > 0;
-  }
-
   boolean has(Extent extent) {
     return sent.equals(extent);
   }
@@ -108,24 +77,26 @@ final class Subscriber {
     hold(Framing.frame(message));
   }
 
-  void hold(byte[] frames) {
-    held = held.length == 0 ? frames : Bytes.concat(held, frames);
+  void hold(byte[] frame) {
+    held.add(frame);
+    heldBytes += frame.length;
   }
 
-  /** Keeps frames that bring the table to an extent. */
-  void hold(byte[] frames, Extent reached) {
-    hold(frames);
+  /** Keeps a frame that brings the table to an extent. */
+  void hold(byte[] frame, Extent reached) {
+    hold(frame);
     sent = reached;
   }
 
   int heldBytes() {
-    return held.length;
+    return heldBytes;
   }
 
   void flush() {
-    if (held.length > 0) {
+    if (!held.isEmpty()) {
       link.send(held);
-      held = NOTHING;
+      held.clear();
+      heldBytes = 0;
     }
   }
 }

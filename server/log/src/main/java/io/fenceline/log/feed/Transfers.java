@@ -4,7 +4,6 @@ import static com.google.common.base.Verify.verify;
 import static io.fenceline.protocol.AgentLinkTimings.REMINDER_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.google.protobuf.ByteString;
 import io.fenceline.log.ledger.Cells;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.protocol.Framing;
@@ -29,8 +28,8 @@ final class Transfers {
 
   private static final int MAX_SHARE_BYTES = 16 << 20;
 
-  /** An agent with a relay is sent little more than the names of its chunks. */
-  private static final int RELAYED_SHARE_BYTES = 16 << 10;
+  /** The agents behind a feeder share one copy of what they are sent. */
+  private static final int FEEDER_SHARE_BYTES = 16 << 10;
 
   private static final int PACKETS_PER_ROUND = 128;
   private static final int SENT_BYTES_PER_ROUND = 2 << 20;
@@ -92,16 +91,6 @@ final class Transfers {
     release(unconfirmed, subscriber);
   }
 
-  /** Sends a chunk that an agent's relay lacks. Without it, the link is of no more use. */
-  void fetch(AgentConnection link, ByteString name) {
-    ByteString chunk = encoder.chunk(name);
-    if (chunk != null && link.writable()) {
-      link.send(ToAgent.newBuilder().setChunk(chunk).build());
-    } else {
-      link.close();
-    }
-  }
-
   long nanosUntilDue(long nowNanos) {
     return isIdle() ? Long.MAX_VALUE : roundNanos + ROUND_NANOS - nowNanos;
   }
@@ -137,8 +126,8 @@ final class Transfers {
     while (!waiting.isEmpty() && windowUsed < WINDOW_BYTES) {
       Entry entry = waiting.pollFirstEntry().getValue();
       entry.shareBytes =
-          entry.transfer.subscriber().usesRelay(ledger)
-              ? RELAYED_SHARE_BYTES
+          entry.transfer.subscriber().feeder() != null
+              ? FEEDER_SHARE_BYTES
               : Math.clamp(entry.transfer.bytesLeft(), MIN_SHARE_BYTES, MAX_SHARE_BYTES);
       entry.sinceNanos = nowNanos;
       windowUsed += entry.shareBytes;
@@ -159,7 +148,8 @@ final class Transfers {
       Entry entry = sending.pollFirstEntry().getValue();
       Subscriber subscriber = entry.transfer.subscriber();
       if (subscriber.link().writable()) {
-        sent += entry.transfer.sendNext(workLimit, nowNanos);
+        int bytes = entry.transfer.sendNext(workLimit, nowNanos);
+        sent += subscriber.feeder() == null ? bytes : 0;
         entry.sinceNanos = nowNanos;
         packets++;
         blocked = 0;

@@ -326,6 +326,11 @@ public final class Ledger {
     return settings().containsKey(WITHDRAWN + credential);
   }
 
+  /** How many credentials and tokens are withdrawn. */
+  public int withdrawals() {
+    return settings.withdrawals();
+  }
+
   /** The highest version among the entries that have been applied. */
   public int entryVersion() {
     return head.getVersion() - 1;

@@ -12,9 +12,20 @@ final class Settings {
   private final Rows rows;
   private final Map<String, String> values = new ConcurrentHashMap<>();
 
+  private int withdrawals;
+
   Settings(Rows rows) {
     this.rows = rows;
     rows.scan(Rows.SETTING, SettingRequest.parser(), s -> values.put(s.getKey(), s.getValue()));
+    withdrawals = (int) values.keySet().stream().filter(Settings::isWithdrawal).count();
+  }
+
+  private static boolean isWithdrawal(String key) {
+    return key.startsWith(Ledger.WITHDRAWN);
+  }
+
+  int withdrawals() {
+    return withdrawals;
   }
 
   /** A live view that any thread may read. */
@@ -29,10 +40,12 @@ final class Settings {
       return;
     }
     if (setting.getValue().isEmpty()) {
-      values.remove(setting.getKey());
+      boolean had = values.remove(setting.getKey()) != null;
+      withdrawals -= had && isWithdrawal(setting.getKey()) ? 1 : 0;
       rows.delete(key);
     } else if (values.size() < Limits.SETTINGS || values.containsKey(setting.getKey())) {
-      values.put(setting.getKey(), setting.getValue());
+      boolean had = values.put(setting.getKey(), setting.getValue()) != null;
+      withdrawals += !had && isWithdrawal(setting.getKey()) ? 1 : 0;
       rows.put(key, setting);
     } else {
       throw new Rejected(

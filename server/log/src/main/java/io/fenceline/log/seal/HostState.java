@@ -53,7 +53,6 @@ public final class HostState {
   private long answeredThrough;
   private String trouble = "";
   private int deadlineKills;
-  private boolean sharesHistory;
 
   /** Counts from now, as if the host had renewed just before every revoke that is still open. */
   public HostState(TableRow row, long fenceWaitNanos, long nowNanos) {
@@ -93,15 +92,6 @@ public final class HostState {
     }
     lastRenewalNanos = nowNanos;
     dropExpired(nowNanos);
-  }
-
-  /** Whether its last request for a lease showed that it holds a part of this log. */
-  public boolean sharesHistory() {
-    return sharesHistory;
-  }
-
-  public void sharesHistory(boolean shown) {
-    sharesHistory = shown;
   }
 
   public void renewalProposed() {
@@ -292,6 +282,14 @@ public final class HostState {
 
   /** An agent speaks only for its own members, and only for those that it knew of. */
   private void derive() {
+    if (report.getLaggardsCount() + report.getSilentCount() == 0
+        && lastJoinedVersion <= report.getRosterVersion()) {
+      laggards = List.of();
+      silent = List.of();
+      accountedThrough = Math.max(report.getThrough(), firstJoinedAt);
+      answeredThrough = Math.max(report.getAcknowledgedThrough(), firstJoinedAt);
+      return;
+    }
     laggards = new ArrayList<>();
     for (Laggard laggard : report.getLaggardsList()) {
       Member member = reportedOn(laggard.getComponent());

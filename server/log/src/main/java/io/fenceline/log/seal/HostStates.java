@@ -9,6 +9,8 @@ import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.OpenWork;
 import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.TableRow;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -35,6 +37,8 @@ public final class HostStates {
   private final Ledger ledger;
   private final Map<TableKey, HostState> byKey = new LinkedHashMap<>();
 
+  private final IntObjectMap<HostState> byNumber = new IntObjectHashMap<>();
+
   /** A name has several generations after a reboot, or if it is misused. The newest is last. */
   private final ListMultimap<String, HostState> byName = ArrayListMultimap.create(0, 1);
 
@@ -52,6 +56,10 @@ public final class HostStates {
 
   public @Nullable HostState get(TableKey key) {
     return byKey.get(key);
+  }
+
+  public @Nullable HostState get(int table) {
+    return byNumber.get(table);
   }
 
   /** The generations that have this one's host name, itself included. */
@@ -106,9 +114,11 @@ public final class HostStates {
     HostState host = byKey.get(key);
     if (row == null) {
       byName.remove(key.host(), byKey.remove(key));
+      byNumber.remove(host == null ? 0 : host.row().getNumber());
     } else if (host == null) {
       byKey.put(key, new HostState(row, ledger.terms().fenceWaitNanos(), nowNanos));
       byName.put(key.host(), byKey.get(key));
+      byNumber.put(row.getNumber(), byKey.get(key));
     } else {
       host.changed(row);
     }

@@ -33,7 +33,9 @@ class PlacementTest {
   private static String nodeOf(long generation, int hosts) {
     List<String> preferring =
         Stream.concat(Stream.of("n1"), FOLLOWERS.stream())
-            .filter(node -> Placement.on(node, "n1", FOLLOWERS, hosts).test(generation))
+            .filter(node ->
+                Placement.on(node, "n1", FOLLOWERS, hosts).apply(generation)
+                    == Placement.Role.PRIMARY)
             .toList();
     assertThat(preferring).hasSize(1);
     return preferring.getFirst();

@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
-import io.fenceline.agent.relay.Relay;
+import io.fenceline.agent.Feeder;
 import io.fenceline.base.Addresses;
 import io.fenceline.cli.common.BaseCommand;
 import io.fenceline.cli.common.Exit;
 import io.fenceline.cli.common.ShutdownHook;
-import io.fenceline.protocol.Credential;
+import io.fenceline.cli.local.FeederConfig;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -25,22 +25,15 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 @Command(
-    name = "relay",
-    description = "Lets nearby agents share one copy of what they missed. Runs until SIGTERM.")
-public final class RelayCommand extends BaseCommand {
+    name = "feeder",
+    description = "Feeds about a hundred hosts from one connection to the log. Runs until SIGTERM.")
+public final class FeederCommand extends BaseCommand {
   @Option(
-      names = "--credential",
+      names = "--config",
       required = true,
-      paramLabel = "DIR",
-      description = "A host's credential, from 'fenceline credential issue'.")
-  Path credential = Path.of("");
-
-  @Option(
-      names = "--listen",
-      required = true,
-      paramLabel = "HOST:PORT",
-      description = "What agents have as 'relay' in their agent.json.")
-  String listen = "";
+      paramLabel = "FILE",
+      description = "The feeder's feeder.json, from 'fenceline credential issue --feeder'.")
+  Path file = Path.of("");
 
   @Option(
       names = "--metrics",
@@ -50,22 +43,26 @@ public final class RelayCommand extends BaseCommand {
 
   @Override
   protected Exit run() throws IOException, InterruptedException {
-    Relay relay = new Relay(Addresses.resolve(listen), Credential.load(credential));
-    ShutdownHook.stopAtExit(relay::close);
+    FeederConfig config = FeederConfig.read(file);
+    Feeder feeder = config.start();
+    ShutdownHook.stopAtExit(feeder::close);
     if (metrics != null) {
-      serveMetrics(relay, metrics);
+      serveMetrics(feeder, metrics);
     }
-    print(Map.of("listen", listen), () -> "The relay listens on " + listen);
+    print(Map.of("listen", config.listen()), () -> "The feeder listens on " + config.listen());
     new CountDownLatch(1).await();
     return Exit.DONE;
   }
 
-  private static void serveMetrics(Relay relay, String address) throws IOException {
+  private static void serveMetrics(Feeder feeder, String address) throws IOException {
     var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    Gauge.builder("fenceline.relay.agents", () -> relay.counts().agents()).register(meters);
-    FunctionCounter.builder("fenceline.relay.chunks.wanted", relay, r -> r.counts().wanted())
+    Gauge.builder("fenceline.feeder.agents", () -> feeder.counts().agents()).register(meters);
+    Gauge.builder("fenceline.feeder.in.touch", () -> feeder.counts().node().isEmpty() ? 0 : 1)
         .register(meters);
-    FunctionCounter.builder("fenceline.relay.chunks.fetched", relay, r -> r.counts().fetched())
+    FunctionCounter.builder(
+            "fenceline.feeder.received.bytes", feeder, f -> f.counts().bytesFromLog())
+        .register(meters);
+    FunctionCounter.builder("fenceline.feeder.sent.bytes", feeder, f -> f.counts().bytesToAgents())
         .register(meters);
     HttpServer server =
         HttpServer.create(Addresses.resolve(address), 0, "/metrics", page(meters::scrape));

@@ -10,13 +10,13 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import org.junit.jupiter.api.Test;
 
-class RelayCommandTest {
+class FeederCommandTest {
   @Test
   void metricsAreServedWithoutHoldingTheRequestsBody() throws IOException {
     InetAddress loopback = InetAddress.getLoopbackAddress();
     HttpServer server =
         HttpServer.create(
-            new InetSocketAddress(loopback, 0), 0, "/metrics", RelayCommand.page(() -> "up 1\n"));
+            new InetSocketAddress(loopback, 0), 0, "/metrics", FeederCommand.page(() -> "up 1\n"));
     server.start();
     try (Socket socket = new Socket(loopback, server.getAddress().getPort())) {
       socket.setSoTimeout(30_000);

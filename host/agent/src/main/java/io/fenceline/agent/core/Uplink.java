@@ -1,0 +1,149 @@
+package io.fenceline.agent.core;
+
+import static io.fenceline.agent.core.Times.MILLIS;
+import static io.fenceline.agent.core.Times.NEVER;
+
+import com.google.protobuf.ByteString;
+import io.fenceline.agent.core.FeederCore.Link;
+import io.fenceline.protocol.KeptFrames;
+import io.fenceline.protocol.pb.FromAgent;
+import io.fenceline.protocol.pb.FromChild;
+import io.fenceline.protocol.pb.FromChildren;
+import io.fenceline.protocol.pb.ToChildren;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+
+/** A feeder's end of its connection to one node: it fans frames out, and gathers the answers. */
+final class Uplink {
+  /** A child that has not answered by then holds up the others no longer. */
+  private static final long GATHER_NANOS = 2 * MILLIS;
+
+  private static final int MESSAGE_BYTES = 256 << 10;
+
+  private final int node;
+  private final Outbox outbox;
+  private final Map<Integer, Link> children = new LinkedHashMap<>();
+  private final SequencedMap<Long, byte[]> keptByName = new LinkedHashMap<>();
+  private KeptFrames kept = new KeptFrames();
+  private int lastNumber;
+  private int owing;
+  private FromChildren.Builder gathered = FromChildren.newBuilder();
+  private int gatheredBytes;
+  private long dueNanos = NEVER;
+
+  Uplink(int node, Outbox outbox) {
+    this.node = node;
+    this.outbox = outbox;
+  }
+
+  void open(Link link, FromAgent hello, long nowNanos) {
+    link.uplink = this;
+    link.number = ++lastNumber;
+    children.put(link.number, link);
+    gather(FromChild.newBuilder().setOpened(link.terms), link, nowNanos);
+    add(link, hello, nowNanos);
+  }
+
+  void close(Link link, long nowNanos) {
+    gather(FromChild.newBuilder().setClosed(true), link, nowNanos);
+    detach(link);
+  }
+
+  private void detach(Link link) {
+    setOwing(link, false);
+    children.remove(link.number);
+    link.uplink = null;
+  }
+
+  /** The connection has ended. Returns the children that it carried. */
+  List<Link> reset() {
+    List<Link> carried = List.copyOf(children.values());
+    carried.forEach(this::detach);
+    keptByName.clear();
+    kept = new KeptFrames();
+    clear();
+    return carried;
+  }
+
+  void add(Link link, FromAgent message, long nowNanos) {
+    gather(FromChild.newBuilder().setMessage(message), link, nowNanos);
+    boolean completes = message.hasReport() && link.owesReport && owing == 1;
+    if (message.hasReport()) {
+      setOwing(link, false);
+    }
+    // A clock's answer is worth less for every moment that it waits.
+    if (completes || message.hasClockAnswer()) {
+      dueNanos = nowNanos;
+    }
+  }
+
+  private void gather(FromChild.Builder item, Link link, long nowNanos) {
+    FromChild built = item.setChild(link.number).build();
+    gathered.addItems(built);
+    gatheredBytes += built.getSerializedSize();
+    dueNanos = Math.min(dueNanos, nowNanos + GATHER_NANOS);
+    if (gatheredBytes >= MESSAGE_BYTES) {
+      send();
+    }
+  }
+
+  private void setOwing(Link link, boolean owes) {
+    owing += Boolean.compare(owes, link.owesReport);
+    link.owesReport = owes;
+  }
+
+  /** Sends what is due, and returns when more will be. */
+  long step(long nowNanos) {
+    if (nowNanos >= dueNanos) {
+      send();
+    }
+    return dueNanos;
+  }
+
+  private void send() {
+    if (gathered.getItemsCount() > 0) {
+      outbox.send(node, FromAgent.newBuilder().setChildren(gathered).build());
+    }
+    clear();
+  }
+
+  private void clear() {
+    gathered = FromChildren.newBuilder();
+    gatheredBytes = 0;
+    dueNanos = NEVER;
+  }
+
+  void deliver(ToChildren message) {
+    List<byte[]> frames = message.getFramesList().stream().map(ByteString::toByteArray).toList();
+    for (byte[] frame : frames) {
+      if (KeptFrames.isKept(frame.length)) {
+        keptByName.put(kept.add(frame.length), frame);
+      }
+    }
+    for (int i = 0; i < message.getChildrenCount(); i++) {
+      Link link = children.get(message.getChildren(i));
+      long pick = message.getPicks(i);
+      byte[] frame = pick >= 0 ? frames.get((int) pick) : keptByName.get(-1 - pick);
+      if (frame == null) {
+        throw new IllegalStateException("the node named a frame that this feeder does not have");
+      } else if (link != null && frame.length > 0) {
+        link.child.send(frame);
+      } else if (link != null) {
+        detach(link);
+        link.hello = null;
+        link.child.close();
+      }
+    }
+    for (int i = 0; i < message.getAnsweringCount(); i++) {
+      Link link = children.get(message.getAnswering(i));
+      if (link != null) {
+        setOwing(link, true);
+      }
+    }
+    while (!keptByName.isEmpty() && !kept.has(keptByName.firstEntry().getKey())) {
+      keptByName.pollFirstEntry();
+    }
+  }
+}

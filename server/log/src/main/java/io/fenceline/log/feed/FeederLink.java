@@ -1,0 +1,175 @@
+package io.fenceline.log.feed;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.fenceline.log.feed.AgentConnection.Admission;
+import io.fenceline.protocol.CertificateTerms;
+import io.fenceline.protocol.Framing;
+import io.fenceline.protocol.KeptFrames;
+import io.fenceline.protocol.pb.FromChild;
+import io.fenceline.protocol.pb.FromChildren;
+import io.fenceline.protocol.pb.HostTerms;
+import io.fenceline.protocol.pb.Refusal;
+import io.fenceline.protocol.pb.ToAgent;
+import io.fenceline.protocol.pb.ToChildren;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
+import java.time.DateTimeException;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The node's end of a feeder's connection, which multiplexes the links of many agents. All that one
+ * step of the core says to them goes in one message, with each distinct frame in it once.
+ */
+final class FeederLink {
+  private static final int MOST_CHILDREN = 1_024;
+  private static final int MESSAGE_BYTES = 1 << 20;
+  private static final long REVIEW_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final byte[] CLOSE = {};
+  private static final ToAgent VISIT = ToAgent.newBuilder().setRenewCredential(true).build();
+
+  private final AgentConnection connection;
+  private final AgentSessions sessions;
+  private final IntObjectMap<ChildLink> children = new IntObjectHashMap<>();
+  private final List<ChildLink> closing = new ArrayList<>();
+  private final KeptFrames kept = new KeptFrames();
+
+  // Frames are told apart by identity, since whoever sends one to many children encodes it once.
+  private final Map<byte[], Long> keptNames = new WeakHashMap<>();
+  private final Map<byte[], Integer> inMessage = new IdentityHashMap<>();
+
+  private ToChildren.Builder message = ToChildren.newBuilder();
+  private int messageBytes;
+  private long reviewedNanos;
+
+  FeederLink(AgentConnection connection, AgentSessions sessions, long nowNanos) {
+    this.connection = connection;
+    this.sessions = sessions;
+    reviewedNanos = nowNanos;
+  }
+
+  AgentConnection connection() {
+    return connection;
+  }
+
+  void received(FromChildren said, long nowNanos) {
+    for (FromChild item : said.getItemsList()) {
+      ChildLink child = children.get(item.getChild());
+      if (child == null && item.hasOpened()) {
+        open(item.getChild(), item.getOpened());
+      } else if (child != null && !item.hasMessage()) {
+        children.remove(child.number);
+        sessions.closed(child);
+      } else if (child != null && child.admission != Admission.ONLY_VISIT) {
+        sessions.received(child, item.getMessage(), nowNanos);
+      }
+    }
+  }
+
+  private void open(int number, HostTerms terms) {
+    ChildLink child;
+    try {
+      child = new ChildLink(this, number, CertificateTerms.of(terms));
+    } catch (IllegalArgumentException | DateTimeException _) {
+      connection.close();
+      return;
+    }
+    children.put(number, child);
+    if (children.size() > MOST_CHILDREN) {
+      refuse(child, "its feeder has " + MOST_CHILDREN + " agents, the limit");
+    } else {
+      child.admission = connection.admit(child.terms);
+      follow(child, child.admission);
+    }
+  }
+
+  /** Judges the children's certificates again, every so often. */
+  void review(long nowNanos) {
+    if (nowNanos - reviewedNanos >= REVIEW_NANOS) {
+      reviewedNanos = nowNanos;
+      List.copyOf(children.values()).forEach(child -> follow(child, connection.admit(child.terms)));
+    }
+  }
+
+  private void follow(ChildLink child, Admission now) {
+    if (now == Admission.REFUSE) {
+      refuse(
+          child, "this host's credential, or that of the node that issued it, has been withdrawn");
+    } else if ((now == Admission.ONLY_VISIT) != (child.admission == Admission.ONLY_VISIT)) {
+      close(child);
+    } else if (now != Admission.SERVE) {
+      child.send(VISIT);
+    }
+  }
+
+  private void refuse(ChildLink child, String reason) {
+    child.send(
+        Framing.frame(
+            ToAgent.newBuilder().setRefusal(Refusal.newBuilder().setReason(reason)).build()));
+    close(child);
+  }
+
+  void send(ChildLink child, byte[] frame) {
+    Long name = KeptFrames.isKept(frame.length) ? keptNames.get(frame) : null;
+    Integer index = inMessage.get(frame);
+    if (index == null && name != null && kept.has(name)) {
+      message.addPicks(-1 - name);
+    } else {
+      message.addPicks(index == null ? add(frame) : index);
+    }
+    message.addChildren(child.number);
+    messageBytes += Long.BYTES;
+    if (messageBytes >= MESSAGE_BYTES) {
+      sendMessage();
+    }
+  }
+
+  private int add(byte[] frame) {
+    if (KeptFrames.isKept(frame.length)) {
+      keptNames.put(frame, kept.add(frame.length));
+    }
+    inMessage.put(frame, message.getFramesCount());
+    message.addFrames(UnsafeByteOperations.unsafeWrap(frame));
+    messageBytes += frame.length;
+    return message.getFramesCount() - 1;
+  }
+
+  void expectAnswer(ChildLink child) {
+    message.addAnswering(child.number);
+  }
+
+  void close(ChildLink child) {
+    if (children.remove(child.number) != null) {
+      send(child, CLOSE);
+      closing.add(child);
+    }
+  }
+
+  /** Call at the end of each step. */
+  void flush() {
+    while (!closing.isEmpty()) {
+      sessions.closed(closing.removeLast());
+    }
+    sendMessage();
+  }
+
+  private void sendMessage() {
+    if (message.getChildrenCount() > 0) {
+      connection.send(ToAgent.newBuilder().setChildren(message).build());
+      message = ToChildren.newBuilder();
+      messageBytes = 0;
+      inMessage.clear();
+    }
+  }
+
+  /** The connection has ended, and every child's link with it. */
+  void closed() {
+    closing.addAll(children.values());
+    children.clear();
+    List.copyOf(closing).forEach(sessions::closed);
+  }
+}

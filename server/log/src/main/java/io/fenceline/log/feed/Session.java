@@ -1,0 +1,61 @@
+package io.fenceline.log.feed;
+
+import io.fenceline.log.ledger.Ledger;
+import io.fenceline.log.ledger.Registry.TableKey;
+import io.fenceline.protocol.AgentLinkTimings;
+import io.fenceline.protocol.pb.Hello;
+import io.fenceline.protocol.pb.TableRow;
+import org.jspecify.annotations.Nullable;
+
+/** One link that has said Hello. */
+final class Session {
+  final AgentConnection link;
+  final TableKey table;
+  final int incarnation;
+  long announcedNanos;
+  @Nullable Subscriber subscriber;
+  boolean toldQuiet;
+
+  /** Its latest report's place among those that wait for the leader, if it is there. */
+  int reportIndex;
+
+  private int tableNumber;
+  private long registryVersion = -1;
+  private int withdrawals = -1;
+  private boolean withdrawn;
+
+  Session(AgentConnection link, Hello hello, long nowNanos) {
+    this.link = link;
+    this.table = new TableKey(link.host(), hello.getGeneration());
+    this.incarnation = hello.getIncarnation();
+    this.announcedNanos = nowNanos - AgentLinkTimings.heartbeatNanos(false);
+  }
+
+  /** Each agent has its own phase, so that a fleet's heartbeats never go out in one burst. */
+  boolean isHeartbeatDue(long intervalNanos, long nowNanos) {
+    long intoInterval = Math.floorMod(announcedNanos + table.generation(), intervalNanos);
+    return nowNanos - announcedNanos >= intervalNanos - intoInterval;
+  }
+
+  /** 0 while the registry lacks it. */
+  int tableNumber(Ledger ledger) {
+    if (registryVersion != ledger.registry().version()) {
+      registryVersion = ledger.registry().version();
+      TableRow row = ledger.registry().table(table);
+      tableNumber = row == null ? 0 : row.getNumber();
+    }
+    return tableNumber;
+  }
+
+  /** Whether its credential has been withdrawn, or that of the feeder that carries it. */
+  boolean isWithdrawn(Ledger ledger) {
+    if (withdrawals != ledger.withdrawals()) {
+      withdrawals = ledger.withdrawals();
+      withdrawn =
+          ledger.withdrawn(link.credential())
+              || (link instanceof ChildLink child
+                  && ledger.withdrawn(child.feeder.connection().credential()));
+    }
+    return withdrawn;
+  }
+}

@@ -49,7 +49,8 @@ final class Consensus {
     if (from.equals(leader) && itsTerm == term) {
       uncommitted.add(entry);
       long syncNanos = time.span(200 * MICROS, 4 * MILLIS);
-      time.after(2 * network.hopNanos() + syncNanos, () -> commitThrough(entry));
+      long roundTripNanos = 2 * (network.hopNanos() + network.queueNanos(from.node.machine));
+      time.after(roundTripNanos + syncNanos, () -> commitThrough(entry));
     }
   }
 
@@ -117,7 +118,10 @@ final class Consensus {
     for (Node node : nodes) {
       NodeRun run = node.run();
       if (from != null && inTouch(from, run)) {
-        long delayNanos = network.extraNanos(from.node.machine, node.machine);
+        long delayNanos =
+            network.extraNanos(from.node.machine, node.machine)
+                + network.queueNanos(from.node.machine)
+                + network.queueNanos(node.machine);
         // A leader may be slower to apply an entry than its followers are.
         time.after(
             run.equals(from) ? time.span(MICROS, 5 * MILLIS) : delayNanos + network.hopNanos(),

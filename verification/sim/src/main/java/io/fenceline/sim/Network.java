@@ -7,7 +7,9 @@ import static io.fenceline.sim.Timeline.SECONDS;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiPredicate;
 
 /** Splits, delays and replays between machines. */
@@ -18,12 +20,25 @@ final class Network {
   /** Until then, traffic from one machine to another that it covers takes this much longer. */
   private record Trouble(BiPredicate<Machine, Machine> covers, long extraNanos, long untilNanos) {}
 
+  /** A machine's link, which takes one packet at a time, in or out. */
+  private static final class Bottleneck {
+    final long packetNanos;
+    long freeAtNanos;
+
+    Bottleneck(long packetNanos) {
+      this.packetNanos = packetNanos;
+    }
+  }
+
   /** The share of messages that are delivered a second time, up to a minute later. */
   double replayShare;
 
   private final Timeline time;
   private final List<Trouble> troubles = new ArrayList<>();
-  private final long slowestNanos;
+  private final Map<Machine, Bottleneck> bottlenecks = new HashMap<>();
+
+  /** A hop takes any time up to this. */
+  long slowestNanos;
 
   Network(Timeline time) {
     this.time = time;
@@ -56,6 +71,25 @@ final class Network {
     return extraNanos(one, other) != CUT && extraNanos(other, one) != CUT;
   }
 
+  void limitPackets(Machine machine, int perSecond) {
+    bottlenecks.put(machine, new Bottleneck(SECONDS / perSecond));
+  }
+
+  /** How long a packet would now wait for that machine's link. */
+  long queueNanos(Machine machine) {
+    Bottleneck link = bottlenecks.get(machine);
+    return link == null ? 0 : Math.max(0, link.freeAtNanos - time.now());
+  }
+
+  /** Queues a packet at that machine's link, and returns how long it waits. */
+  private long enqueue(Machine machine) {
+    Bottleneck link = bottlenecks.get(machine);
+    if (link != null) {
+      link.freeAtNanos = Math.max(link.freeAtNanos, time.now()) + link.packetNanos;
+    }
+    return queueNanos(machine);
+  }
+
   long hopNanos() {
     return time.random.nextLong(50 * MICROS, slowestNanos);
   }
@@ -64,7 +98,7 @@ final class Network {
   void post(Machine from, Machine to, Runnable arrival) {
     long extra = extraNanos(from, to);
     if (extra != CUT) {
-      time.after(extra + hopNanos(), arrival);
+      time.after(extra + hopNanos() + enqueue(from) + enqueue(to), arrival);
       mayReplay(arrival);
     }
   }
@@ -82,6 +116,7 @@ final class Network {
     private final Machine from;
     private final Machine to;
     private final Deque<Sent> onTheWay = new ArrayDeque<>();
+    private long wroteNanos = -1;
 
     Stream(Machine from, Machine to) {
       this.from = from;
@@ -95,6 +130,9 @@ final class Network {
     void send(Runnable arrival) {
       long extra = extraNanos(from, to);
       long delayNanos = hopNanos() + (extra == CUT ? 0 : extra);
+      // What is written at one moment shares a packet.
+      delayNanos += time.now() == wroteNanos ? 0 : enqueue(from) + enqueue(to);
+      wroteNanos = time.now();
       onTheWay.add(new Sent(time.now() + delayNanos, arrival));
       if (onTheWay.size() == 1) {
         time.after(delayNanos, this::deliver);

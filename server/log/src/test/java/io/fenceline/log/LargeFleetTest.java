@@ -49,10 +49,13 @@ class LargeFleetTest {
   void aLeaseGoesInOnePacketWithTheFeedThatItNeeds() {
     List<OneNode.Agent> fleet = subscribe(640);
     node.pass(50);
-    OneNode.Agent last = fleet.getLast();
-    last.say(FromAgent.newBuilder().setJoin(Join.getDefaultInstance()));
-    node.pass(50);
+    var join = FromAgent.newBuilder().setJoin(Join.getDefaultInstance()).build();
+    fleet.forEach(agent -> node.core.received(agent, join));
+    node.pass(100);
+
     long position = revoke(1);
+    OneNode.Agent last =
+        fleet.reversed().stream().filter(a -> through(a) == 0).findFirst().orElseThrow();
     last.say(FromAgent.newBuilder().setRenew(Renew.getDefaultInstance()));
     node.pass(50);
 

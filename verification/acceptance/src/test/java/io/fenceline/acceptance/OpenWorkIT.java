@@ -1,5 +1,6 @@
 package io.fenceline.acceptance;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -26,8 +27,9 @@ class OpenWorkIT extends OnSite {
 
     Revocation<Receipt> held = client.revoke(Targets.patient("ada"));
     held.accepted().get();
+    Instant accepted = Instant.now();
     assertThat(client.revoke(Targets.patient("bob")).await().openWork()).isEmpty();
-    Thread.sleep(1_600);
+    Thread.sleep(Duration.between(Instant.now(), accepted.plusMillis(1_600)));
     Instant ending = Instant.now();
     slow.tell("end");
     assertThat(stuck.process().waitFor(Site.PATIENCE)).isTrue();

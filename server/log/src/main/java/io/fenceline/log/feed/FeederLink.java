@@ -40,7 +40,7 @@ final class FeederLink {
 
   // Frames are told apart by identity, since whoever sends one to many children encodes it once.
   private final Map<byte[], Long> keptNames = new WeakHashMap<>();
-  private final Map<byte[], Integer> inMessage = new IdentityHashMap<>();
+  private final IdentityHashMap<byte[], Integer> inMessage = new IdentityHashMap<>();
 
   private ToChildren.Builder message = ToChildren.newBuilder();
   private int messageBytes;

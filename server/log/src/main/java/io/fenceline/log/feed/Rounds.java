@@ -33,6 +33,7 @@ final class Rounds {
   private static final long RETRY_NANOS = 2_000_000;
 
   /** A run of revokes, encoded once for all the subscribers that are at its start. */
+  @SuppressWarnings("ArrayRecordComponent") // Feeders are sent each array once, by identity.
   private record Batch(byte[] frame, Extent end) {}
 
   private final Ledger ledger;

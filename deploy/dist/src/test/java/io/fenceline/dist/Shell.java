@@ -27,9 +27,12 @@ record Shell(Path directory, Path launcher) {
     }
   }
 
-  static Shell in(Path directory) {
+  Shell {
     // A test that opens a guard goes on playing the operator.
     Gate.declare("code:io.fenceline.dist.", "file:" + directory);
+  }
+
+  static Shell in(Path directory) {
     return new Shell(directory, HOME.resolve("bin/fenceline"));
   }
 

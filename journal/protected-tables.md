@@ -80,7 +80,24 @@ Each checked write is a subtransaction, and the server's cache holds 64 for a tr
 | Foreign keys saw revoked rows, in both directions | The row trigger follows them |
 | `SET x = DEFAULT` through a view gives null | The view gets the defaults |
 | A function that claims to be immutable left a revoked value in a cached plan | The session's plans are discarded |
-| A role that owns the table is not bound by its policy | Still so, since `pg_dump` needs it. The library refuses such a role's statement that names the stored table, which is the one place where text serves safety, and only against a mistake. |
+| A role that owns the table is not bound by its policy | Still so, since `pg_dump` needs it. The library refuses such a role's statement that names the stored table, and `verify()` refuses an owner's definer function that does. These are the only places where text serves safety, and only against a mistake. |
+
+A run of 100,800 statements (seeds 21 to 28, `STATEMENTS=4200`, on 15, 15 behind PgBouncer, and 18) found no wrong answer. Of its 40 forms, 34 were never refused.
+
+| form | statements | refused | why |
+| --- | --- | --- | --- |
+| copy many rows | 2,548 | 67% | Stores rows of several grants; refused in 0.2.0 too |
+| copy to a plain table | 2,504 | 90% | It must be, unless it finds no row |
+| copy under another ticket | 2,381 | 87% | It must be, unless it finds no row |
+| error from a row | 2,501 | 6% | A later batch of a stream failed |
+| move to a plain table | 2,563 | 58% | It must be, unless it finds no row |
+| update a few | 2,529 | 67% | An update with a subquery; refused in 0.2.0 too |
+
+## The upgrade
+The first test of the rolling upgrade only read as the old release does, and passed. Running the old release's own tests against a table in that state showed that every
+write of theirs was refused, and then that an open cursor broke, since they expect the planner to decide their admission. Reading it again showed that the old row trigger
+would have kept a revoked ticket on a row that the new release replaced. With those mended, its `GuardedTableIT`, `GuardedDataSourceIT` and `UpdatesIT` pass there. That was
+one run with the old jars; `OwnersIT` sends their SQL.
 
 ## The reader's grant
 A row keeps the tickets that it came under, and many apps read it. Storing each reader's ticket on the row would make one app's revoke

@@ -43,7 +43,7 @@ abstract class Forwarder implements InvocationHandler {
         Object own = own(proxy, arguments);
         yield own != null ? own : handle(proxy, method, arguments);
       }
-      default -> handle(proxy, method, arguments);
+      default -> DriverObjects.exempt(handle(proxy, method, arguments));
     };
   }
 

@@ -539,6 +539,10 @@ LANGUAGE sql STABLE AS $$
     WHERE t.oid = target AND o.oid = c.relowner AND (rolsuper OR rolbypassrls OR NOT t.relforcerowsecurity AND pg_has_role(o.oid, t.relowner, 'USAGE'))))
   UNION ALL SELECT format('the function %s is bound to it, and would read it unchecked; create it again', objid::regprocedure)
   FROM pg_depend WHERE (classid, refclassid, refobjid) = ('pg_proc'::regclass, 'pg_class'::regclass, target)
+  UNION ALL SELECT format('the function %s runs as its owner and names the stored table; have it use the protected name', p.oid::regprocedure)
+  FROM fenceline_guard.tables JOIN pg_class t ON t.oid = stored, pg_proc p JOIN pg_roles o ON o.oid = proowner
+  WHERE stored = target AND shown IS NOT NULL AND p.oid >= 16384 AND prosecdef AND proname !~ '_make_room$'
+    AND strpos(lower(prosrc), lower(relname)) > 0 AND (rolbypassrls OR pg_has_role(o.oid, relowner, 'USAGE'))
   UNION ALL SELECT format('the trigger %I would change rows after their tickets are settled; give it an earlier name', tgname)
   FROM pg_trigger WHERE tgrelid = target AND tgtype & 3 = 3 AND tgname > 'zz_fenceline' AND tgname !~ '^zz_fenceline_'
   UNION ALL SELECT format('its rows can be read through %s, which is not protected', inhparent::regclass)

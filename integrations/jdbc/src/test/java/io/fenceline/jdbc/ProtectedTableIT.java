@@ -199,7 +199,10 @@ class ProtectedTableIT extends Database {
     verifyAs("chatty");
     postgres.execute("CREATE VIEW texts AS TABLE notes_stored; GRANT SELECT ON texts TO chatty");
     assertThatThrownBy(() -> verifyAs("chatty")).hasMessageContaining("the view texts");
-    postgres.execute("DROP VIEW texts; CREATE MATERIALIZED VIEW copied AS TABLE notes");
+    postgres.execute(
+        "DROP VIEW texts; CREATE FUNCTION peek() RETURNS text LANGUAGE sql SECURITY DEFINER AS 'SELECT note_text FROM notes_stored'");
+    assertThatThrownBy(() -> verifyAs("chatty")).hasMessageContaining("the function peek()");
+    postgres.execute("DROP FUNCTION peek; CREATE MATERIALIZED VIEW copied AS TABLE notes");
     assertThatThrownBy(() -> verifyAs("chatty")).hasMessageContaining("materialized view copied");
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Ticketed;
+import io.fenceline.harness.FaultProxy;
 import java.io.ByteArrayInputStream;
 import java.io.StringWriter;
 import java.sql.Connection;
@@ -145,6 +146,27 @@ class StatementsIT extends Patients {
     connection.rollback();
     run("DECLARE c CURSOR FOR SELECT value FROM t WHERE id > 1 ORDER BY value");
     assertFails("FETCH 1 FROM c", "use setFetchSize");
+  }
+
+  /** The test kit declares the server's own port to the gate, and not a proxy's. */
+  @Test
+  void theDriversOwnLookUpsPassTheGate() throws Exception {
+    create("CREATE TYPE mood AS ENUM ('calm')");
+    try (var proxy = new FaultProxy(postgres.port());
+        var remote = pool(proxy.port(), 1, "&currentSchema=s");
+        Connection own = new GuardedDataSource(guard, remote).getConnection();
+        var query =
+            own.prepareStatement("SELECT id, ARRAY['calm'::mood], ?::inet FROM t WHERE id = 2")) {
+      assertThat(query.getParameterMetaData().getParameterTypeName(1)).isEqualTo("inet");
+      query.setString(1, "::1");
+      ResultSet row = query.executeQuery();
+      assertThat(row.next() && !row.getMetaData().isAutoIncrement(1)).isTrue();
+      assertThat(row.getArray(2).getBaseTypeName()).isEqualTo("mood");
+      try (var echo = own.prepareStatement("SELECT ?")) {
+        echo.setArray(1, row.getArray(2));
+        assertThat(firstColumn(echo.executeQuery())).containsExactly("{calm}");
+      }
+    }
   }
 
   @Test

@@ -4,6 +4,7 @@ import static io.fenceline.protocol.pb.LogEntry.KindCase.EXPIRY;
 import static io.fenceline.protocol.pb.LogEntry.KindCase.RENEWALS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.log.core.Committed;
 import io.fenceline.protocol.pb.ClockAnswer;
 import io.fenceline.protocol.pb.ClockSample;
 import io.fenceline.protocol.pb.Event;
@@ -17,6 +18,7 @@ import io.fenceline.protocol.pb.Renew;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.Revoked;
 import io.fenceline.protocol.pb.RevokedItem;
+import io.fenceline.protocol.pb.Subscribe;
 import io.fenceline.protocol.pb.Target;
 import io.fenceline.protocol.pb.ToAgent;
 import io.fenceline.raft.Replica;
@@ -169,6 +171,46 @@ class EndDatesTest extends OnOneNode {
     assertThat(node.entries)
         .map(entry -> LogEntry.parseFrom(entry.data().duplicate()).getKindCase())
         .containsSequence(EXPIRY, RENEWALS);
+  }
+
+  @Test
+  void aMassOfEndsAndARenewalAreProposedBeforeAnyOfThemCommits() {
+    for (int batch = 0; batch < 30_000; batch += 10_000) {
+      var request = GrantRequest.newBuilder();
+      IntStream.range(batch, batch + 10_000)
+          .forEach(i -> request.addItems(item(OneNode.target("p" + i, "a", "s"), 0, 1_000)));
+      node.ask(Request.newBuilder().setGrant(request).build());
+    }
+    OneNode.Agent agent = node.connect("host", 1, 1);
+    agent.say(FromAgent.newBuilder().setJoin(Join.getDefaultInstance()));
+    agent.say(FromAgent.newBuilder().setSubscribe(Subscribe.getDefaultInstance()));
+    node.commits = false;
+    passUntil(1_600);
+    agent.say(FromAgent.newBuilder().setRenew(Renew.newBuilder().setRequest(1)));
+    assertThat(node.entries.getLast())
+        .matches(entry -> Committed.decode(entry, node.ledger::readAhead).entry().hasRenewals());
+
+    node.commits = true;
+    node.pass(1);
+    assertThat(agent.heard(ToAgent::hasLease, message -> message.getLease().getPosition()))
+        .containsExactly(30_000L);
+  }
+
+  @Test
+  void anEndThatIsExtendedWhileItsRevokeCommitsIsKept() {
+    grant(item(LABS, 0, 500));
+    passUntil(480);
+    node.commits = false;
+    var extension = item(LABS, 0, 2_000).setExtendsMicros(500_000);
+    var _ =
+        node.offer(
+            Request.newBuilder().setGrant(GrantRequest.newBuilder().addItems(extension)).build());
+    passUntil(520);
+    node.commits = true;
+    passUntil(1_999);
+    assertThat(revoked()).isEmpty();
+    passUntil(2_011);
+    assertThat(revoked()).containsExactly(LABS);
   }
 
   @Test

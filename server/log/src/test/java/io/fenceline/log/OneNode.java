@@ -60,6 +60,7 @@ final class OneNode implements ReplicatedLog, Clock {
   String leader = "n1";
   List<NodeView> members = List.of(new NodeView("n1", "localhost:1", true, null));
   List<String> offeredTo = List.of();
+  boolean commits = true;
   private int applied;
   private long nanos;
   private long term = 1;
@@ -143,7 +144,7 @@ final class OneNode implements ReplicatedLog, Clock {
     for (int i = 0; i < millis; i++) {
       nanos += 1_000_000;
       core.step();
-      while (applied < entries.size()) {
+      while (commits && applied < entries.size()) {
         Replica.Entry entry = entries.get(applied++);
         apply(new Replica.Entry(entry.index(), entry.data().duplicate(), entry.proposal()));
         core.step();

@@ -3,9 +3,12 @@ package io.fenceline.sim;
 import static io.fenceline.sim.Timeline.MICROS;
 import static io.fenceline.sim.Timeline.MILLIS;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.fenceline.protocol.pb.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,10 +24,25 @@ final class Consensus {
 
   /** Its index in the log is its place in {@link #committed} plus one. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  record Entry(byte[] data, long proposedNanos, Object proposal) {}
+  record Entry(byte[] data, long proposedNanos, Object proposal) {
+    LogEntry parsed() {
+      try {
+        return LogEntry.parseFrom(data);
+      } catch (InvalidProtocolBufferException e) {
+        throw new IllegalStateException(e);
+      }
+    }
+  }
 
   final List<Entry> committed = new ArrayList<>();
   final List<Node> nodes = new ArrayList<>();
+
+  /** What a slow disk adds to each commit, while heartbeats go on. */
+  long slownessNanos;
+
+  /** The proposals that the log turns down, though it takes the next. */
+  Predicate<Entry> drops = _ -> false;
+
   private final List<Entry> uncommitted = new ArrayList<>();
   private final Timeline time;
   private final Network network;
@@ -46,9 +64,11 @@ final class Consensus {
   }
 
   void propose(NodeRun from, long itsTerm, Entry entry) {
-    if (from.equals(leader) && itsTerm == term) {
+    if (drops.test(entry)) {
+      time.after(time.span(MICROS, 1_000 * MILLIS), () -> from.dropped(entry.proposal));
+    } else if (from.equals(leader) && itsTerm == term) {
       uncommitted.add(entry);
-      long syncNanos = time.span(200 * MICROS, 4 * MILLIS);
+      long syncNanos = time.span(200 * MICROS, 4 * MILLIS) + slownessNanos;
       long roundTripNanos = 2 * (network.hopNanos() + network.queueNanos(from.node.machine));
       time.after(roundTripNanos + syncNanos, () -> commitThrough(entry));
     }
@@ -87,7 +107,7 @@ final class Consensus {
       electionDueNanos = time.now() + time.random.nextLong(300 * MILLIS, 700 * MILLIS);
       spread();
       uncommitted.stream()
-          .filter(entry -> time.now() - entry.proposedNanos > HEARTBEAT_NANOS)
+          .filter(entry -> time.now() - entry.proposedNanos > HEARTBEAT_NANOS + slownessNanos)
           .reduce((_, later) -> later)
           .ifPresent(this::commitThrough);
     } else if (time.now() >= electionDueNanos) {

@@ -61,6 +61,8 @@ final class Nemesis {
     NODE_KILL(Harm.ALL),
     NODE_DISK_LOSS(Harm.ALL),
     LEADER_STALL(Harm.ALL),
+    SLOW_COMMITS(Harm.ALL),
+    PROPOSALS_DROPPED(Harm.ALL),
     LOG_RESTART(Harm.ALL),
     LOG_SPLIT(Harm.ALL),
     ANY_SPLIT(Harm.ALL),
@@ -128,6 +130,8 @@ final class Nemesis {
       case NODE_KILL -> node.restartAfter(nanos);
       case NODE_DISK_LOSS -> loseDisk(node, nanos);
       case LEADER_STALL -> leader.run().stalledUntilNanos = time.now() + nanos;
+      case SLOW_COMMITS -> slowCommits(nanos);
+      case PROPOSALS_DROPPED -> dropProposals(nanos);
       case LOG_RESTART -> world.consensus.nodes.forEach(n -> n.restartAfter(time.span(1, nanos)));
       case LOG_SPLIT -> disturb(world.logMachines(), Network.CUT, nanos);
       case ANY_SPLIT -> disturb(anySide(node), Network.CUT, nanos);
@@ -148,6 +152,18 @@ final class Nemesis {
     if (time.chance(0.5) && !host.living().isEmpty()) {
       pauseInCheck(time.pick(host.living()), SECONDS, time.span(MILLIS, SECONDS));
     }
+  }
+
+  private void slowCommits(long nanos) {
+    world.consensus.slownessNanos = time.span(100 * MILLIS, SECONDS);
+    time.after(nanos, () -> world.consensus.slownessNanos = 0);
+  }
+
+  /** Dropping all ends and nothing else is the worst that the log can do to an end date. */
+  private void dropProposals(long nanos) {
+    world.consensus.drops =
+        time.chance(0.5) ? entry -> entry.parsed().hasExpiry() : _ -> time.chance(0.3);
+    time.after(nanos, () -> world.consensus.drops = _ -> false);
   }
 
   private void loseLeader(Node leader) {

@@ -95,6 +95,14 @@ final class NodeRun implements ReplicatedLog {
     }
   }
 
+  void dropped(Object proposal) {
+    input(running -> {
+      if (proposals.remove(proposal)) {
+        running.abandoned(proposal);
+      }
+    });
+  }
+
   void noticeSilence() {
     if (knownLeader != null && replicating() && time.now() - heardNanos > SILENCE_NANOS) {
       knownLeader = null;

@@ -1,6 +1,5 @@
 package io.fenceline.sim;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.fenceline.protocol.pb.Ending;
 import io.fenceline.protocol.pb.LogEntry;
 import io.fenceline.protocol.pb.Request;
@@ -47,12 +46,7 @@ final class Truth {
   }
 
   void committed(Consensus.Entry entry) {
-    LogEntry parsed;
-    try {
-      parsed = LogEntry.parseFrom(entry.data());
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException(e);
-    }
+    LogEntry parsed = entry.parsed();
     time.trace(() -> "committed " + parsed);
     Request request = parsed.getRequest().getRequest();
     committed(request.getRevoke(), entry);

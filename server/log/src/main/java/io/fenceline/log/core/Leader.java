@@ -301,7 +301,7 @@ final class Leader {
     if (renewals.isEmpty()) {
       return;
     }
-    Renewals.Builder batch = Renewals.newBuilder();
+    Renewals.Builder batch = Renewals.newBuilder().setAfterExpiries(expirer.proposed());
     renewals.forEach((table, asked) -> {
       table.renewalProposed();
       batch.addTables(table.row().getNumber());
@@ -330,7 +330,7 @@ final class Leader {
 
   private void propose(LogEntry.Builder builder, Consumer<@Nullable Answer> then) {
     LogEntry entry = builder.setVersion(Ledger.FORMAT_VERSION).build();
-    boolean revokes = Requests.revokes(entry.getRequest().getRequest());
+    boolean revokes = entry.hasExpiry() || Requests.revokes(entry.getRequest().getRequest());
     boolean fedByFollowers = revokes && Placement.usesFollowers(hosts.all().size());
     CompletableFuture<ReadAhead> ahead =
         revokes ? reader.apply(entry) : CompletableFuture.completedFuture(ReadAhead.NONE);

@@ -20,77 +20,95 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Revokes grants as their ends come, one entry at a time. An end has come once the cluster's time
- * is surely past it: a revoke cannot be taken back, so one wrong clock must not bring it early.
+ * Revokes grants as their ends come. An end has come once the cluster's time is surely past it: a
+ * revoke cannot be taken back, so one wrong clock must not bring it early.
+ *
+ * <p>A renewal follows every overdue end in the log, but does not wait for it to commit. The log
+ * may drop one proposal and take the next, so a renewal names the count of such entries that it
+ * follows, and is void if fewer have been applied. verification/models/ends.pml checks this.
  */
 public final class Expirer {
   /** A single revoke waits behind no more than this, unless the fleet is waiting for leases. */
-  private static final int MOST_IN_AN_ENTRY = 1_000;
+  private static final int WEIGHT_IN_FLIGHT = 1_000;
 
-  /** Ends can come without a gap, so renewals wait only for those that are older than this. */
+  /** Enough to keep the ledger busy though a commit takes half a second. */
+  private static final int OVERDUE_WEIGHT_IN_FLIGHT = 150_000;
+
+  /** Ends can come without a gap, so renewals follow only those that are older than this. */
   private static final long OVERDUE_MICROS = TimeUnit.MILLISECONDS.toMicros(500);
 
+  private final Ledger ledger;
   private final EndDates ends;
-  private final RequestCosts loads;
   private final Supplier<Moment> time;
   private final Supplier<EndTime> endTime;
   private final BiConsumer<LogEntry.Builder, Consumer<@Nullable Answer>> propose;
-  private @Nullable Ending firstProposed;
+  private int entriesInFlight;
+  private int weightInFlight;
 
+  /** For a leader that has applied every entry of earlier terms. */
   public Expirer(
       Ledger ledger,
       Supplier<Moment> time,
       Supplier<EndTime> endTime,
       BiConsumer<LogEntry.Builder, Consumer<@Nullable Answer>> propose) {
+    this.ledger = ledger;
     this.ends = ledger.endDates();
-    this.loads = ledger.loads();
     this.time = time;
     this.endTime = endTime;
     this.propose = propose;
+    // This node may not have heard yet that a proposal from its last term was dropped.
+    ends.rewind();
   }
 
   /** Proposes what is due, and returns whether leases may be renewed after it. */
   public boolean step() {
-    if (firstProposed == null && ends.nextMicros() == Long.MAX_VALUE) {
+    if (ends.nextMicros() == Long.MAX_VALUE) {
       return true;
     }
     EndTime now = endTime.get();
-    if (firstProposed == null && ends.nextMicros() <= now.passedMicros()) {
-      proposeDue(now);
+    int room = (isOverdue(now) ? OVERDUE_WEIGHT_IN_FLIGHT : WEIGHT_IN_FLIGHT) - weightInFlight;
+    if (room > 0 && ends.nextMicros() <= now.passedMicros()) {
+      proposeFirstOf(ends.take(now.passedMicros(), Math.min(room, Limits.BATCH_ITEMS)));
     }
-    long proposed = firstProposed == null ? Long.MAX_VALUE : firstProposed.getEndsMicros();
-    return Math.min(proposed, ends.nextMicros()) > now.likelyMicros() - OVERDUE_MICROS;
+    return !isOverdue(now);
   }
 
-  private void proposeDue(EndTime now) {
-    boolean overdue = ends.nextMicros() <= now.likelyMicros() - OVERDUE_MICROS;
-    List<Ending> due =
-        ends.take(now.passedMicros(), overdue ? Limits.BATCH_ITEMS : MOST_IN_AN_ENTRY);
+  /** What {@link Ledger#expiries} will be once all that has been proposed is applied. */
+  public long proposed() {
+    return ledger.expiries() + entriesInFlight;
+  }
+
+  private boolean isOverdue(EndTime now) {
+    return ends.nextMicros() <= now.likelyMicros() - OVERDUE_MICROS;
+  }
+
+  /** Proposes as many as one entry can bear, and gives the others back. */
+  private void proposeFirstOf(List<Ending> due) {
     if (due.isEmpty()) {
       return;
     }
-    while (due.size() > 1 && isTooHeavy(due)) {
+    Request request = EndDates.asRevoke(due);
+    long load = ledger.loads().of(request, Map.of());
+    boolean tooHeavy =
+        request.getSerializedSize() > Limits.REQUEST_BYTES || RequestCosts.excess(load) != null;
+    if (tooHeavy && due.size() > 1) {
       ends.giveBack(due.get(due.size() / 2));
-      due = due.subList(0, due.size() / 2);
+      proposeFirstOf(due.subList(0, due.size() / 2));
+      return;
     }
     Ending first = due.getFirst();
-    firstProposed = first;
+    int weight = RequestWeigher.weigh(request, load);
+    entriesInFlight++;
+    weightInFlight += weight;
     propose.accept(
         LogEntry.newBuilder()
             .setExpiry(Expiry.newBuilder().addAllEndings(due).setOrdered(time.get())),
         answer -> {
-          firstProposed = null;
+          entriesInFlight--;
+          weightInFlight -= weight;
           if (answer == null) {
             ends.giveBack(first);
           }
         });
-  }
-
-  private boolean isTooHeavy(List<Ending> due) {
-    Request.Builder asRevoke = Request.newBuilder();
-    due.forEach(ending -> asRevoke.getRevokeBuilder().addTargets(ending.getTarget()));
-    Request request = asRevoke.build();
-    return request.getSerializedSize() > Limits.REQUEST_BYTES
-        || RequestCosts.excess(loads.of(request, Map.of())) != null;
   }
 }

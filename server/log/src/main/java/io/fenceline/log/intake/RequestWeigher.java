@@ -40,10 +40,13 @@ public final class RequestWeigher {
       return;
     }
     long load = Math.min(costs.of(request, growing), Limits.REQUEST_LOAD);
-    int items = Math.max(Requests.targets(request).size(), (int) load / RequestCosts.OF_AN_ITEM);
-    int weight = ENTRY_WEIGHT + Math.max(items, request.getSerializedSize() / BYTES_PER_ITEM);
     Consumer<Reply> answer = request.hasGrant() ? growingUntil(request.getGrant(), reply) : reply;
-    intake.offer(new Intake.PendingRequest(request, weight, answer, nowNanos));
+    intake.offer(new Intake.PendingRequest(request, weigh(request, load), answer, nowNanos));
+  }
+
+  static int weigh(Request request, long load) {
+    int items = Math.max(Requests.targets(request).size(), (int) load / RequestCosts.OF_AN_ITEM);
+    return ENTRY_WEIGHT + Math.max(items, request.getSerializedSize() / BYTES_PER_ITEM);
   }
 
   private Consumer<Reply> growingUntil(GrantRequest request, Consumer<Reply> reply) {

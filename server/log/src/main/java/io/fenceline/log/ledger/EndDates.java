@@ -1,8 +1,11 @@
 package io.fenceline.log.ledger;
 
+import com.google.common.collect.Lists;
 import io.fenceline.protocol.pb.Ending;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.GrantRow;
+import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.protocol.pb.Target;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -27,6 +30,8 @@ public final class EndDates {
 
   /** Every entry below this key has been taken. */
   private byte[] next = FIRST;
+
+  private long moved;
 
   EndDates(Rows rows, Epochs epochs) {
     this.rows = rows;
@@ -62,6 +67,18 @@ public final class EndDates {
     }
   }
 
+  /** Gives back every entry that is still listed. */
+  public void rewind() {
+    next = FIRST;
+  }
+
+  /** The request that would do the same work as ending these grants. */
+  public static Request asRevoke(List<Ending> endings) {
+    var revoke = RevokeRequest.newBuilder();
+    endings.forEach(ending -> revoke.addTargets(ending.getTarget()));
+    return Request.newBuilder().setRevoke(revoke).build();
+  }
+
   static boolean hasPassed(long endsMicros, long nowMicros) {
     return endsMicros != 0 && endsMicros <= nowMicros;
   }
@@ -77,6 +94,7 @@ public final class EndDates {
     boolean earlier = asked != 0 && (current == 0 || asked < current);
     boolean extended = item.getExtendsMicros() == current && current > nowMicros;
     if (isNew || earlier || extended) {
+      moved += isNew ? 0 : 1;
       patient.endAt(place, asked);
       if (asked != 0) {
         Ending ending =
@@ -91,24 +109,33 @@ public final class EndDates {
     }
   }
 
-  /** Drops the entries, and returns those grants of theirs that are live and do end then. */
-  List<Target> settle(List<Ending> endings) {
-    Patients patients = new Patients(rows, endings.stream().map(Ending::getTarget).toList());
-    Set<Integer> seen = new HashSet<>();
-    List<Target> ended = new ArrayList<>();
+  /** Rises whenever a live grant's end is changed. It is not stored. */
+  long moved() {
+    return moved;
+  }
+
+  /** Drops the entries, and returns the places of those whose grants are live and do end then. */
+  List<Integer> settle(List<Ending> endings, ReadAhead ahead) {
+    List<Target> targets = Lists.transform(endings, Ending::getTarget);
+    Patients patients = new Patients(rows, targets, ahead, Patient::read);
+    Set<Integer> seen = HashSet.newHashSet(endings.size());
+    List<Integer> due = new ArrayList<>();
     for (int i = 0; i < endings.size(); i++) {
       Ending ending = endings.get(i);
       rows.delete(key(ending));
-      for (int place : epochs.find(patients.of(i), ending.getTarget())) {
-        GrantRow grant = patients.of(i).get(place);
+      List<GrantRow> grants =
+          ahead.has(i)
+              ? List.of(ahead.grant(i))
+              : Lists.transform(epochs.find(patients.of(i), targets.get(i)), patients.of(i)::get);
+      for (GrantRow grant : grants) {
         if (grant.getEndsMicros() == ending.getEndsMicros()
             && epochs.isLive(grant)
             && seen.add(grant.getNumber())) {
-          ended.add(ending.getTarget());
+          due.add(i);
         }
       }
     }
-    return ended;
+    return due;
   }
 
   private static byte[] key(Ending ending) {

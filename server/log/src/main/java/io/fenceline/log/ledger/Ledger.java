@@ -8,6 +8,7 @@ import com.google.common.collect.TreeRangeSet;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Event;
+import io.fenceline.protocol.pb.Expiry;
 import io.fenceline.protocol.pb.Founded;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.HeadRow;
@@ -158,7 +159,10 @@ public final class Ledger {
   /** Does an entry's slowest part before its turn. Any thread may call. */
   public ReadAhead readAhead(LogEntry entry) {
     ReadAhead.AsOf asOf = stored;
-    Request request = entry.getRequest().getRequest();
+    Request request =
+        entry.hasExpiry()
+            ? EndDates.asRevoke(entry.getExpiry().getEndingsList())
+            : entry.getRequest().getRequest();
     return asOf == null || !Requests.revokes(request)
         ? ReadAhead.NONE
         : ReadAhead.of(request, rows, apps, costs, keys, asOf);
@@ -190,11 +194,7 @@ public final class Ledger {
         registry.apply(entry.getRegistry());
         stamps.beginTagsUnlessWaiting(registry.tables(), this::highestStamp);
       }
-      case EXPIRY -> {
-        stamps.beginTagsIfDue(
-            entry.getExpiry().getOrdered(), registry.tables(), this::highestStamp);
-        revokeRequests.expire(entry.getExpiry(), ends.settle(entry.getExpiry().getEndingsList()));
-      }
+      case EXPIRY -> expire(entry.getExpiry(), ahead);
       case SEALS -> seal(entry.getSeals());
       case ROLL_CALL -> rollCall(entry.getRollCall());
       case EVICT_TABLE -> {
@@ -275,6 +275,11 @@ public final class Ledger {
 
   public EndDates endDates() {
     return ends;
+  }
+
+  /** Counts the entries that revoke at end dates, so that a renewal can name those it follows. */
+  public long expiries() {
+    return head.getExpiries();
   }
 
   public RequestCosts loads() {
@@ -430,6 +435,16 @@ public final class Ledger {
     }
   }
 
+  private void expire(Expiry expiry, ReadAhead read) {
+    stamps.beginTagsIfDue(expiry.getOrdered(), registry.tables(), this::highestStamp);
+    ReadAhead ahead = read.hasEndsAsOf(ends.moved()) ? read : ReadAhead.NONE;
+    ahead.confirm(grants.grantedAgain(), epochs::isLive);
+    revokeRequests.expire(expiry, ends.settle(expiry.getEndingsList(), ahead), ahead);
+    if (entryVersion() >= 3) {
+      head.setExpiries(expiries() + 1);
+    }
+  }
+
   private void grant(List<GrantItem> items, Moment ordered, Answer.Builder answer, boolean answered)
       throws Rejected {
     if (isUpgraded()) {
@@ -493,6 +508,8 @@ public final class Ledger {
     rows.put(new byte[] {Rows.HEAD}, head.build());
     rows.commit();
     stored =
-        isUpgraded() ? new ReadAhead.AsOf(grants.grantedAgain(), head.getKeyedRequests()) : null;
+        isUpgraded()
+            ? new ReadAhead.AsOf(grants.grantedAgain(), head.getKeyedRequests(), ends.moved())
+            : null;
   }
 }

@@ -17,22 +17,24 @@ import org.jspecify.annotations.Nullable;
  * The rows of a revoke's grants, and its keys, read while it commits or while earlier entries are
  * still applied. Whatever it lacks is read when the entry's turn comes.
  *
- * <p>Only one part of such a row can change, the epoch in which it was last granted, and only once
- * the grant has ended. So a row that is live when its turn comes is right, however early it was
- * read. So is any other, unless something has been granted again meanwhile.
+ * <p>Apart from its end date, only one part of such a row can change, the epoch in which it was
+ * last granted, and only once the grant has ended. So a row that is live when its turn comes is
+ * right, however early it was read. So is any other, unless something has been granted again
+ * meanwhile.
  */
 public final class ReadAhead {
-  public static final ReadAhead NONE = new ReadAhead(0, new AsOf(0, 0));
+  public static final ReadAhead NONE = new ReadAhead(0, new AsOf(0, 0, 0));
 
   /** Items that one thread reads in a row. For fewer, waking it costs as much as the reads. */
   private static final int SLICE = 16;
 
   /**
-   * Two counts as of an entry that the store holds, by which to tell what has changed since.
+   * Counts as of an entry that the store holds, by which to tell what has changed since.
    *
    * @param grantedAgain see {@link Grants#grantedAgain}
+   * @param endsMoved see {@link EndDates#moved}
    */
-  record AsOf(long grantedAgain, long keyedRequests) {}
+  record AsOf(long grantedAgain, long keyedRequests, long endsMoved) {}
 
   private final @Nullable GrantRow[] grants;
   private final @Nullable HashedKey[] unusedKeys;
@@ -84,6 +86,11 @@ public final class ReadAhead {
         grants[i] = null;
       }
     }
+  }
+
+  /** Whether the live rows' end dates are right too. */
+  boolean hasEndsAsOf(long endsMovedByNow) {
+    return endsMovedByNow == asOf.endsMoved();
   }
 
   /** What was read for these items, in this order. */

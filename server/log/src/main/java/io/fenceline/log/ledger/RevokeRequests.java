@@ -79,8 +79,12 @@ record RevokeRequests(
     revoked.accept(event.setCaseReference(request.getCaseReference()));
   }
 
-  /** Revokes grants whose ends have come. Their receipts give those as the time of the request. */
-  void expire(Expiry expiry, List<Target> due) {
+  /**
+   * Revokes grants whose ends have come. Their receipts give those as the time of the request.
+   *
+   * @param due the places of those grants among the entry's endings
+   */
+  void expire(Expiry expiry, List<Integer> due, ReadAhead ahead) {
     Moment requested =
         Moment.newBuilder()
             .setEarliestMicros(expiry.getEndingsList().getFirst().getEndsMicros())
@@ -88,9 +92,10 @@ record RevokeRequests(
             .build();
     if (!due.isEmpty()) {
       Moment accepted = expiry.getOrdered();
+      List<Target> targets = due.stream().map(i -> expiry.getEndings(i).getTarget()).toList();
       revoked.accept(
           next(END_DATE, requested, accepted)
-              .addAllItems(revokes.revoke(due, ReadAhead.NONE, accepted.getLatestMicros())));
+              .addAllItems(revokes.revoke(targets, ahead.only(due), accepted.getLatestMicros())));
     }
   }
 

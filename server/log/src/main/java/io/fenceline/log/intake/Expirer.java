@@ -32,7 +32,7 @@ public final class Expirer {
   private static final int WEIGHT_IN_FLIGHT = 1_000;
 
   /** Enough to keep the ledger busy though a commit takes half a second. */
-  private static final int OVERDUE_WEIGHT_IN_FLIGHT = 150_000;
+  private static final int OVERDUE_WEIGHT_IN_FLIGHT = 100_000;
 
   /** Ends can come without a gap, so renewals follow only those that are older than this. */
   private static final long OVERDUE_MICROS = TimeUnit.MILLISECONDS.toMicros(500);

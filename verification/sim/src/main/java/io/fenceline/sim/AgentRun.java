@@ -12,20 +12,18 @@ import io.fenceline.agent.shm.TableWriter;
 import io.fenceline.guard.internal.shm.DamagedFileException;
 import io.fenceline.guard.internal.shm.Table;
 import io.fenceline.protocol.pb.FromAgent;
+import io.fenceline.protocol.pb.ToAgent;
 import io.fenceline.sim.Host.SlotFile;
 import io.fenceline.sim.Host.TableFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 
 /** One run of an agent: the product's core, with files and sockets that the simulator owns. */
-final class AgentRun implements Slots, Outbox {
-  private static final long DIAL_NANOS = 200 * MILLIS;
-
+final class AgentRun implements Slots, Outbox, Connection.Child {
   /** Something to tell the core. */
   interface Input {
     void into(AgentCore core) throws IOException;
@@ -38,7 +36,7 @@ final class AgentRun implements Slots, Outbox {
   private final TableFile file;
   private final TableWriter table;
   private final AgentCore core;
-  private final Map<Integer, Connection> connections = new TreeMap<>();
+  private final Connections connections;
   private final List<SlotFile> opened = new ArrayList<>();
   private long timerNanos = Long.MAX_VALUE;
   private long downNanos;
@@ -54,8 +52,16 @@ final class AgentRun implements Slots, Outbox {
       throw new UncheckedIOException(e);
     }
     file = Objects.requireNonNull(host.table);
-    core = new AgentCore(table, this, this, 0, world.consensus.nodes.size(), program, Pace.DEFAULT);
-    program.after(0, this::dial);
+    core =
+        new AgentCore(
+            table,
+            this,
+            this,
+            world.feeders.size(),
+            world.consensus.nodes.size(),
+            program,
+            Pace.DEFAULT);
+    connections = new Connections(world, this, world.parentsOf(host));
   }
 
   void input(Input input) {
@@ -90,7 +96,7 @@ final class AgentRun implements Slots, Outbox {
   }
 
   void dropConnections() {
-    List.copyOf(connections.values()).forEach(Connection::hangUp);
+    connections.hangUpAll();
   }
 
   @Override
@@ -151,37 +157,48 @@ final class AgentRun implements Slots, Outbox {
 
   @Override
   public void hangUp(int node) {
-    Connection connection = connections.get(node);
-    if (connection != null) {
-      connection.hangUp();
-    }
+    connections.hangUp(node);
   }
 
   @Override
   public void send(int node, FromAgent message) {
     file.position.reached(table.position(), time.now());
     program.mayBeHeldUp();
-    Connection connection = connections.get(node);
-    if (connection != null) {
-      connection.sendUp(message);
-    }
+    connections.send(node, message);
   }
 
-  private void dial() {
-    program.after(time.random.nextLong(2 * DIAL_NANOS), this::dial);
-    for (int number = 0; number < world.consensus.nodes.size(); number++) {
-      Connection connection = connections.get(number);
-      NodeRun node = world.consensus.nodes.get(number).run();
-      if (connection != null && connection.open()) {
-        if (time.now() - connection.heardNanos > world.hangUpNanos) {
-          connection.hangUp();
-        }
-      } else if (node.program.awake() && world.network.joins(host.machine, node.node.machine)) {
-        connection = new Connection(world, this, node, number);
-        connections.put(number, connection);
-        connection.sendUp(core.hello());
+  @Override
+  public Program program() {
+    return program;
+  }
+
+  @Override
+  public String certified() {
+    return host.certified;
+  }
+
+  @Override
+  public FromAgent hello() {
+    return core.hello();
+  }
+
+  @Override
+  public void received(int parent, ToAgent message, BooleanSupplier wanted) {
+    input(running -> {
+      if (wanted.getAsBoolean()) {
+        running.received(parent, message);
       }
-    }
+    });
+  }
+
+  @Override
+  public void disconnected(int parent) {
+    input(running -> running.disconnected(parent));
+  }
+
+  @Override
+  public long holdBackNanos(ToAgent message) {
+    return host.holdBackNanos.applyAsLong(message);
   }
 
   private final class Opened implements Found {

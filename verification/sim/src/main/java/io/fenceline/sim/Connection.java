@@ -1,68 +1,107 @@
 package io.fenceline.sim;
 
+import io.fenceline.agent.core.FeederCore;
 import io.fenceline.log.feed.AgentConnection;
 import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.ToAgent;
+import java.util.List;
+import java.util.function.BooleanSupplier;
 
-/** A connection between an agent and a log node. Each end hears late that the other has closed. */
-final class Connection implements AgentConnection {
+/**
+ * A connection from an agent to a feeder or a log node, or from a feeder to a log node. Each end
+ * hears late that the other has closed.
+ */
+final class Connection implements AgentConnection, FeederCore.Child {
   private static final int WRITABLE_BACKLOG = 32;
 
-  private final World world;
-  private final AgentRun agent;
-  private final NodeRun node;
-  private final int number;
-  private final Network.Stream up;
-  private final Network.Stream down;
-  private boolean nodeClosed;
-  private boolean agentClosed;
-  long heardNanos;
+  /** The end that listens. Each input runs on its thread, if it is still wanted by then. */
+  interface Parent {
+    Program program();
 
-  Connection(World world, AgentRun agent, NodeRun node, int number) {
-    this.world = world;
-    this.agent = agent;
-    this.node = node;
-    this.number = number;
-    up = world.network.new Stream(agent.program.machine, node.node.machine);
-    down = world.network.new Stream(node.node.machine, agent.program.machine);
-    heardNanos = world.time.now();
-    node.connections.add(this);
+    List<Connection> connections();
+
+    default void opened(Connection from) {}
+
+    void received(Connection from, FromAgent message, BooleanSupplier wanted);
+
+    void closed(Connection from);
   }
 
-  boolean open() {
-    return !agentClosed;
-  }
+  /** The end that dials. */
+  interface Child {
+    Program program();
 
-  void sendUp(FromAgent message) {
-    world.time.trace(() -> agent.host + " to " + node.node + ": " + message);
-    if (!agentClosed) {
-      up.send(() ->
-          node.input(core -> {
-            if (!nodeClosed) {
-              core.received(this, message);
-            }
-          }));
+    /** The name in its certificate. */
+    String certified();
+
+    FromAgent hello();
+
+    void received(int parent, ToAgent message, BooleanSupplier wanted);
+
+    void disconnected(int parent);
+
+    /** How long to hold back a message, while later ones overtake it. */
+    default long holdBackNanos(ToAgent message) {
+      return 0;
     }
   }
 
-  /** The agent's end closes. */
+  private final World world;
+  private final Child child;
+  private final Parent parent;
+  private final int number;
+  private final Network.Stream up;
+  private final Network.Stream down;
+  private boolean parentClosed;
+  private boolean childClosed;
+  long heardNanos;
+
+  Connection(World world, Child child, Parent parent, int number) {
+    this.world = world;
+    this.child = child;
+    this.parent = parent;
+    this.number = number;
+    up = world.network.new Stream(child.program().machine, parent.program().machine);
+    down = world.network.new Stream(parent.program().machine, child.program().machine);
+    heardNanos = world.time.now();
+    parent.connections().add(this);
+    parent.opened(this);
+  }
+
+  boolean open() {
+    return !childClosed;
+  }
+
+  void sendUp(FromAgent message) {
+    world.time.trace(() -> child.program() + " to " + parent.program() + ": " + message);
+    if (!childClosed) {
+      up.send(() -> parent.received(this, message, () -> !parentClosed));
+    }
+  }
+
+  /** The child's end closes. */
   void hangUp() {
-    if (!agentClosed) {
-      agentClosed = true;
+    if (!childClosed) {
+      childClosed = true;
       up.send(this::close);
-      agent.input(core -> core.disconnected(number));
+      child.disconnected(number);
     }
   }
 
   @Override
   public String host() {
-    return agent.host.certified;
+    return child.certified();
   }
 
   @Override
   public String credential() {
     return host();
+  }
+
+  @Override
+  public boolean isFeeder() {
+    return child instanceof FeederRun;
   }
 
   @Override
@@ -72,7 +111,7 @@ final class Connection implements AgentConnection {
 
   @Override
   public void send(ToAgent message) {
-    if (!nodeClosed) {
+    if (!parentClosed) {
       down.send(() -> arrive(message));
     }
   }
@@ -84,16 +123,16 @@ final class Connection implements AgentConnection {
 
   @Override
   public void close() {
-    if (!nodeClosed) {
-      nodeClosed = true;
-      node.connections.remove(this);
-      down.send(() -> agent.program.run(this::hangUp));
-      world.time.after(0, () -> node.input(core -> core.closed(this)));
+    if (!parentClosed) {
+      parentClosed = true;
+      parent.connections().remove(this);
+      down.send(() -> child.program().run(this::hangUp));
+      world.time.after(0, () -> parent.closed(this));
     }
   }
 
   private void arrive(ToAgent message) {
-    long heldNanos = agent.host.holdBackNanos.applyAsLong(message);
+    long heldNanos = child.holdBackNanos(message);
     if (heldNanos > 0) {
       world.time.after(heldNanos, () -> deliver(message));
     } else {
@@ -103,12 +142,15 @@ final class Connection implements AgentConnection {
   }
 
   private void deliver(ToAgent message) {
-    agent.input(core -> {
-      if (!agentClosed) {
-        heardNanos = world.time.now();
-        world.time.trace(() -> node.node + " to " + agent.host + ": " + message);
-        core.received(number, message);
-      }
-    });
+    child.received(
+        number,
+        message,
+        () -> {
+          if (!childClosed) {
+            heardNanos = world.time.now();
+            world.time.trace(() -> parent.program() + " to " + child.program() + ": " + message);
+          }
+          return !childClosed;
+        });
   }
 }

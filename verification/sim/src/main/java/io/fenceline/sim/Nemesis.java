@@ -40,6 +40,8 @@ final class Nemesis {
     WORKER_JOIN(Harm.NONE),
     WORKER_LEAVE(Harm.NONE),
     HOST_JOIN(Harm.NONE),
+    FEEDER_LOST(Harm.NONE),
+    FEEDER_DELAY(Harm.HOSTS),
     AGENT_STOP(Harm.HOSTS),
     AGENT_PAUSE(Harm.HOSTS),
     AGENT_KILL(Harm.HOSTS),
@@ -108,6 +110,10 @@ final class Nemesis {
       case WORKER_JOIN -> host.addWorker();
       case WORKER_LEAVE -> withWorker(Worker::leave);
       case HOST_JOIN -> addHost("h" + (world.hosts.size() + 1));
+      case FEEDER_LOST -> withFeeder(this::loseFeeder);
+      case FEEDER_DELAY ->
+          withFeeder(
+              each -> disturb(List.of(each.machine), time.span(MILLIS, LONGEST_NANOS), nanos));
       case TWIN_HOST -> addHost(host.certified);
       case AGENT_HANDOVER -> host.agent().stopFor(time.span(MILLIS, SECONDS));
       case AGENT_STOP -> stopAgent(host, nanos);
@@ -172,6 +178,21 @@ final class Nemesis {
       case 0 -> leader.restartAfter(nanos);
       case 1 -> leader.run().program.pause(nanos);
       default -> world.network.isolate(List.of(leader.machine), nanos);
+    }
+  }
+
+  private void withFeeder(Consumer<Feeder> action) {
+    if (!world.feeders.isEmpty()) {
+      action.accept(time.pick(world.feeders));
+    }
+  }
+
+  private void loseFeeder(Feeder feeder) {
+    long nanos = 3 * SECONDS;
+    switch (time.random.nextInt(3)) {
+      case 0 -> feeder.restartAfter(nanos);
+      case 1 -> feeder.run().program().pause(nanos);
+      default -> disturb(List.of(feeder.machine), Network.CUT, nanos);
     }
   }
 

@@ -7,6 +7,7 @@ import io.fenceline.log.core.Committed;
 import io.fenceline.log.core.Core;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.time.HostClockSamples;
+import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.PeerMessage;
 import io.fenceline.raft.Replica;
 import io.fenceline.raft.ReplicatedLog;
@@ -18,18 +19,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a log node: the product's core, and its view of the fake replicated log. */
-final class NodeRun implements ReplicatedLog {
+final class NodeRun implements ReplicatedLog, Connection.Parent {
   private static final long TICK_NANOS = 20 * MILLIS;
   private static final long FOLLOW_UP_NANOS = 2 * MILLIS;
   private static final long SILENCE_NANOS = 500 * MILLIS;
 
   final Node node;
   final Program program;
-  final List<Connection> connections = new ArrayList<>();
+  private final List<Connection> connections = new ArrayList<>();
 
   /** Until then its disk hangs: it replicates and learns nothing, while its core runs on. */
   long stalledUntilNanos;
@@ -66,6 +68,30 @@ final class NodeRun implements ReplicatedLog {
         program.after(FOLLOW_UP_NANOS, this::followUp);
       }
     });
+  }
+
+  @Override
+  public Program program() {
+    return program;
+  }
+
+  @Override
+  public List<Connection> connections() {
+    return connections;
+  }
+
+  @Override
+  public void received(Connection from, FromAgent message, BooleanSupplier wanted) {
+    input(running -> {
+      if (wanted.getAsBoolean()) {
+        running.received(from, message);
+      }
+    });
+  }
+
+  @Override
+  public void closed(Connection from) {
+    input(running -> running.closed(from));
   }
 
   long position() {

@@ -42,7 +42,8 @@ final class Simulation {
                 : new LeaseTerms(
                     time.random.nextInt(LeaseTerms.MIN_LEASE_MILLIS, LeaseTerms.MAX_LEASE_MILLIS)),
             time.pick(List.of(4, 16, 1_024)),
-            time.pick(List.of(1_500 * MILLIS, 60 * SECONDS)));
+            time.pick(List.of(1_500 * MILLIS, 60 * SECONDS)),
+            time.chance(0.4) ? time.random.nextInt(1, 4) : 0);
     time.trace(() -> shape + ", harm " + harm);
     world = new World(time, shape);
     nemesis = new Nemesis(world);

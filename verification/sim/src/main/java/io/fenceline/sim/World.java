@@ -3,7 +3,9 @@ package io.fenceline.sim;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.log.ledger.Ledger;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** A cluster, its fleet, and those who watch them. */
@@ -21,7 +23,18 @@ final class World {
       int workersEach,
       LeaseTerms terms,
       int recentRevokes,
-      long hangUpNanos) {}
+      long hangUpNanos,
+      int feeders) {
+    Shape(
+        int nodes,
+        int hosts,
+        int workersEach,
+        LeaseTerms terms,
+        int recentRevokes,
+        long hangUpNanos) {
+      this(nodes, hosts, workersEach, terms, recentRevokes, hangUpNanos, 0);
+    }
+  }
 
   final Timeline time;
   final LeaseTerms terms;
@@ -32,6 +45,7 @@ final class World {
   final Consensus consensus;
   final Client client;
   final Judge judge;
+  final List<Feeder> feeders = new ArrayList<>();
   final List<Host> hosts = new ArrayList<>();
 
   /** Replaced only when the log is made to go back. */
@@ -53,6 +67,9 @@ final class World {
     for (int i = 1; i <= shape.nodes; i++) {
       consensus.nodes.add(new Node("n" + i, this));
     }
+    for (int i = 1; i <= shape.feeders; i++) {
+      feeders.add(new Feeder("f" + i, this));
+    }
     for (int i = 0; i < shape.hosts; i++) {
       addHost(shape.workersEach);
     }
@@ -71,12 +88,30 @@ final class World {
     return consensus.nodes.get(Integer.parseInt(name.substring(1)) - 1);
   }
 
+  List<Supplier<Connection.Parent>> logNodes() {
+    return consensus.nodes.stream().<Supplier<Connection.Parent>>map(node -> node::run).toList();
+  }
+
+  /** The feeders, in an order of the host's own, and then the log's nodes. */
+  List<Supplier<Connection.Parent>> parentsOf(Host host) {
+    List<Supplier<Connection.Parent>> parents = new ArrayList<>();
+    feeders.forEach(feeder -> parents.add(feeder::run));
+    Collections.rotate(parents, host.machine.name.hashCode());
+    parents.addAll(logNodes());
+    return parents;
+  }
+
   List<Machine> logMachines() {
     return consensus.nodes.stream().map(node -> node.machine).toList();
   }
 
   List<Machine> machines() {
-    return Stream.concat(logMachines().stream(), hosts.stream().map(host -> host.machine)).toList();
+    return Stream.of(
+            logMachines().stream(),
+            feeders.stream().map(feeder -> feeder.machine),
+            hosts.stream().map(host -> host.machine))
+        .flatMap(each -> each)
+        .toList();
   }
 
   List<Worker> workers() {

@@ -16,6 +16,7 @@ class SimulatorTest {
                 "effects that met a revoke",
                 "revokes by end date",
                 "killed at a deadline",
+                "reports through a feeder",
                 "named as open work",
                 "named as killed",
                 "refused as revoked",

@@ -1,6 +1,5 @@
 package io.fenceline.acceptance;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -11,6 +10,7 @@ import io.fenceline.harness.Child;
 import io.fenceline.harness.JavaCommand;
 import io.fenceline.receipt.OpenWork;
 import io.fenceline.receipt.Receipt;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;

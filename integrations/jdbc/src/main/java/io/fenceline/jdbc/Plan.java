@@ -4,11 +4,14 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import javax.xml.parsers.DocumentBuilder;
 import javax.xml.parsers.DocumentBuilderFactory;
 import javax.xml.parsers.ParserConfigurationException;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +20,7 @@ import org.w3c.dom.Node;
 import org.w3c.dom.NodeList;
 import org.xml.sax.InputSource;
 import org.xml.sax.SAXException;
+import org.xml.sax.helpers.DefaultHandler;
 
 /**
  * The server's plan for a statement. Each question allows a shortcut, and is answered from a short
@@ -67,6 +71,9 @@ final class Plan {
   /** It matches names too, so as to pass over the digits in them. */
   private static final Pattern ANY_CONSTANT = Pattern.compile(CONSTANT + "|" + NAME);
 
+  /** A new parser costs as much as a small plan does. */
+  private static final Queue<DocumentBuilder> IDLE_PARSERS = new ArrayBlockingQueue<>(16);
+
   private final Element top;
   private final List<Element> nodes;
 
@@ -81,14 +88,24 @@ final class Plan {
       return null;
     }
     try {
-      var parser = DocumentBuilderFactory.newDefaultInstance().newDocumentBuilder();
-      parser.setErrorHandler(null);
+      DocumentBuilder idle = IDLE_PARSERS.poll();
+      DocumentBuilder parser = idle == null ? newParser() : idle;
       Element root = parser.parse(new InputSource(new StringReader(xml))).getDocumentElement();
+      IDLE_PARSERS.offer(parser);
       List<Element> plans = children(root, "Query").flatMap(q -> children(q, "Plan")).toList();
       return plans.size() == 1 ? new Plan(plans.get(0)) : null;
     } catch (SAXException | IOException | ParserConfigurationException unreadable) {
       return null;
     }
+  }
+
+  private static DocumentBuilder newParser() throws ParserConfigurationException {
+    DocumentBuilderFactory factory = DocumentBuilderFactory.newDefaultInstance();
+    factory.setFeature("http://apache.org/xml/features/dom/defer-node-expansion", false);
+    DocumentBuilder parser = factory.newDocumentBuilder();
+    // Its own handler would print errors.
+    parser.setErrorHandler(new DefaultHandler());
+    return parser;
   }
 
   /** Whether it calls none of these functions. */

@@ -22,6 +22,7 @@ import picocli.CommandLine.ScopeType;
       FencelineGuardsCommand.class,
       EtcdReceipts.class,
       EtcdPeak.class,
+      FleetFeedersCommand.class,
       FleetHostsCommand.class,
       FleetRevokerCommand.class,
       FleetReturnCommand.class,

@@ -69,8 +69,9 @@ final class FleetHostsCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     ClusterFiles files = ClusterFiles.open(plan.cluster);
-    var logs = files.configs().stream().map(c -> Addresses.resolve(c.agentListen())).toList();
+    List<InetSocketAddress> logs = plan.logs();
     List<AgentOptions> hosts = hosts(logs);
+    long beganMillis = plan.nowMillis();
     FleetStages stages = new FleetStages(plan);
     Future<?> started = Background.start(() -> start(hosts, stages));
     // A guard polls while its agent is not serving, and thousands of them would starve the agents.
@@ -83,10 +84,12 @@ final class FleetHostsCommand implements Callable<Integer> {
         guards.add(Guard.open(GuardOptions.of(host.directory(), "worker-" + i, "cache", "bench")));
       }
     }
+    long setUpMillis = plan.nowMillis() - beganMillis;
     Future<List<FleetProbe.Cut>> cuts = Background.start(new FleetProbe(plan, logs)::watch);
     FleetChecks checks = new FleetChecks(tickets(files), plan::nowMillis);
 
     ObjectNode report = Report.of("fleet-hosts").put("agents", agents).put("guards", guards.size());
+    report.put("set_up_ms", setUpMillis);
     // Otherwise the first young collection copies every agent, and stops them all meanwhile.
     plan.sleepUntil(-SETTLE_MILLIS);
     System.gc();
@@ -108,7 +111,7 @@ final class FleetHostsCommand implements Callable<Integer> {
 
   private List<AgentOptions> hosts(List<InetSocketAddress> logs) throws IOException {
     AgentThreads threads = new AgentThreads(Runtime.getRuntime().availableProcessors());
-    Authority authority = Authority.load(plan.cluster.resolve("secrets"));
+    Authority authority = plan.authority();
     return IntStream.range(index * agents, (index + 1) * agents)
         .parallel()
         .mapToObj(number -> "host-" + plan.startEpochSeconds + "-" + number)

@@ -1,8 +1,14 @@
 package io.fenceline.bench;
 
+import io.fenceline.api.ClusterFiles;
+import io.fenceline.base.Addresses;
+import io.fenceline.protocol.Authority;
 import io.fenceline.receipt.Target;
+import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -34,6 +40,17 @@ final class FleetPlan {
       throw new IllegalArgumentException("this run needs over " + (KEPT + ticks()) + " grants");
     }
     return new Population(Long.toString(startEpochSeconds, Character.MAX_RADIX), grants, APPS);
+  }
+
+  /** The log nodes' agent ports. */
+  List<InetSocketAddress> logs() throws IOException {
+    return ClusterFiles.open(cluster).configs().stream()
+        .map(node -> Addresses.resolve(node.agentListen()))
+        .toList();
+  }
+
+  Authority authority() throws IOException {
+    return Authority.load(cluster.resolve("secrets"));
   }
 
   int millis() {

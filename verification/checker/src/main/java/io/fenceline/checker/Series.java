@@ -55,7 +55,7 @@ final class Series {
     columns.put(Column.QUEUE_DEPTH, sum(history, Metric.QUEUE_DEPTH, ""));
     columns.put(Column.CPU_CORES, sum(history, Metric.CPU_CORES, ""));
     columns.put(Column.LOG_REQUESTS_PER_S, logRequests(history));
-    for (String role : List.of("log", "agent", "components", "drill")) {
+    for (String role : List.of("log", "feeder", "agent", "components", "drill")) {
       double[] cores = sum(history, Metric.CPU_CORES, role + "/");
       meanCoresByRole.put(role, Arrays.stream(cores).average().orElse(0));
     }

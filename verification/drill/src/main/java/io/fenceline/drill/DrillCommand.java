@@ -99,7 +99,7 @@ public final class DrillCommand implements Callable<Integer> {
 
   @Command(name = "secrets", description = "Makes the keys for a drill on many machines.")
   void secrets(
-      @Parameters(paramLabel = "WORKLOAD", description = "Gives the number of nodes and hosts.")
+      @Parameters(paramLabel = "WORKLOAD", description = "Gives the number of each part.")
           Path workload,
       @Option(
               names = "--out",
@@ -120,8 +120,13 @@ public final class DrillCommand implements Callable<Integer> {
   @Command(name = "generate", description = "Prints a small workload with a mix of all faults.")
   void generate(
       @Option(names = "--seed", required = true, paramLabel = "N", description = "Picks the mix.")
-          long seed) {
-    System.out.println(RandomMix.json(seed));
+          long seed,
+      @Option(
+              names = "--feeders",
+              paramLabel = "N",
+              description = "Adds feeders, and their faults.")
+          int feeders) {
+    System.out.println(RandomMix.json(seed, feeders));
   }
 
   static int judge(Path out) throws IOException {

@@ -14,6 +14,7 @@ final class Footprint {
   private static final long DRIVER = 1_000 * MIB;
   private static final long PART = 200 * MIB;
   private static final long LOG_NODE = 1_500 * MIB;
+  private static final long FEEDER = 200 * MIB;
   private static final long AGENT = 100 * MIB;
   private static final long COMPONENT = 45 * MIB;
 
@@ -29,6 +30,7 @@ final class Footprint {
     return DRIVER
         + SMALL_PER_GRANT * grants
         + workload.logNodes() * (PART + LOG_NODE + NODE_PER_GRANT * grants)
+        + workload.fleet().feeders() * (PART + FEEDER)
         + workload.fleet().hosts() * ofBareHost(workload)
         + new Plan(workload).members().size() * COMPONENT;
   }

@@ -41,7 +41,8 @@ record OneMachine(Path file, Path out, LeaseTerms lease, TuningOptions tuning) {
     DrillCommand.requireNoHistory(out);
     Footprint.requireRoom(Footprint.ofAll(workload));
     Path data = Files.createTempDirectory(Files.createDirectories(out), "data-");
-    List<Address> addresses = freeAddresses(workload.logNodes() + 1);
+    int firstFeeder = 1 + workload.logNodes();
+    List<Address> addresses = freeAddresses(firstFeeder + workload.fleet().feeders());
     List<Process> parts = new CopyOnWriteArrayList<>();
     Thread onInterrupt = new Thread(() -> cleanUp(parts, data));
     Runtime.getRuntime().addShutdownHook(onInterrupt);
@@ -50,7 +51,8 @@ record OneMachine(Path file, Path out, LeaseTerms lease, TuningOptions tuning) {
           new Site(
               workload,
               DrillCommand.sha256(file),
-              addresses.subList(1, addresses.size()),
+              addresses.subList(1, firstFeeder),
+              addresses.subList(firstFeeder, addresses.size()),
               addresses.getFirst(),
               null,
               "",
@@ -62,6 +64,9 @@ record OneMachine(Path file, Path out, LeaseTerms lease, TuningOptions tuning) {
       try (Driver driver = new Driver(site)) {
         for (int node = 0; node < workload.logNodes(); node++) {
           parts.add(start(site, driver, "log", node));
+        }
+        for (int feeder = 0; feeder < workload.fleet().feeders(); feeder++) {
+          parts.add(start(site, driver, "feeder", feeder));
         }
         List<Process> hosts = new ArrayList<>();
         driver.run(() -> {
@@ -100,6 +105,7 @@ record OneMachine(Path file, Path out, LeaseTerms lease, TuningOptions tuning) {
     List<Object> arguments = new ArrayList<>(List.of("part", file, "--beside-driver"));
     arguments.addAll(List.of("--role", role, "--index", index, "--driver", site.driver()));
     arguments.add("--logs=" + site.logs().stream().map(Address::toString).collect(joining(",")));
+    site.feeders().forEach(feeder -> arguments.add("--feeders=" + feeder));
     arguments.addAll(List.of("--secrets", site.secrets().files().directory()));
     arguments.addAll(List.of("--data", site.data(), "--out", out));
     LOG_JVM.forEach(option -> arguments.add("--log-jvm=" + option));

@@ -3,6 +3,7 @@ package io.fenceline.drill;
 import io.fenceline.client.Address;
 import io.fenceline.drill.driver.Dispatcher;
 import io.fenceline.drill.driver.Driver;
+import io.fenceline.drill.feeder.FeederPart;
 import io.fenceline.drill.host.HostPart;
 import io.fenceline.drill.log.LogPart;
 import io.fenceline.drill.part.Part;
@@ -30,9 +31,11 @@ final class PartCommand implements Callable<Integer> {
   private static final int LOG_PORT = 7401;
   private static final int DRIVER_PORT = 7400;
   private static final int DISPATCHER_PORT = 7404;
+  private static final int FEEDER_PORT = 7405;
 
   enum Role {
     LOG,
+    FEEDER,
     HOST,
     DISPATCHER,
     DRIVER
@@ -41,10 +44,13 @@ final class PartCommand implements Callable<Integer> {
   @Parameters(paramLabel = "WORKLOAD", description = "The same file on every machine.")
   private Path file;
 
-  @Option(names = "--role", required = true, description = "log, host, dispatcher or driver.")
+  @Option(
+      names = "--role",
+      required = true,
+      description = "log, feeder, host, dispatcher or driver.")
   private Role role;
 
-  @Option(names = "--index", paramLabel = "N", description = "Which log node or host, from 0.")
+  @Option(names = "--index", paramLabel = "N", description = "Which of its role, from 0.")
   private int index;
 
   @Option(
@@ -54,6 +60,13 @@ final class PartCommand implements Callable<Integer> {
       paramLabel = "HOST[:PORT]",
       description = "The log machines. Each uses three ports, by default from " + LOG_PORT + ".")
   private List<String> logs;
+
+  @Option(
+      names = "--feeders",
+      split = ",",
+      paramLabel = "HOST[:PORT]",
+      description = "The workload's feeders, by default with port " + FEEDER_PORT + ".")
+  private List<String> feeders = List.of();
 
   @Option(
       names = "--driver",
@@ -111,6 +124,7 @@ final class PartCommand implements Callable<Integer> {
             workload,
             DrillCommand.sha256(file),
             logs.stream().map(log -> address(log, LOG_PORT)).toList(),
+            feeders.stream().map(feeder -> address(feeder, FEEDER_PORT)).toList(),
             address(driver, DRIVER_PORT),
             dispatcher == null ? null : address(dispatcher, DISPATCHER_PORT),
             listen,
@@ -123,6 +137,10 @@ final class PartCommand implements Callable<Integer> {
       case LOG -> {
         checkIndex(workload.logNodes(), "log nodes");
         Part.run(site, Names.logNode(index), (stage, link) -> new LogPart(stage, link, index));
+      }
+      case FEEDER -> {
+        checkIndex(workload.fleet().feeders(), "feeders");
+        Part.run(site, Names.feeder(index), (stage, link) -> new FeederPart(stage, link, index));
       }
       case HOST -> {
         checkIndex(workload.fleet().hosts(), "hosts");

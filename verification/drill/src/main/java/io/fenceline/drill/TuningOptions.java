@@ -29,7 +29,7 @@ final class TuningOptions {
   @Option(names = "--log-jvm", paramLabel = "OPTION", description = "For the log nodes' JVMs.")
   private List<String> logJvm = new ArrayList<>();
 
-  @Option(names = "--agent-jvm", paramLabel = "OPTION", description = "For the agents' JVMs.")
+  @Option(names = "--agent-jvm", paramLabel = "OPTION", description = "For agents and feeders.")
   private List<String> agentJvm = new ArrayList<>();
 
   Tuning of(Workload workload) {

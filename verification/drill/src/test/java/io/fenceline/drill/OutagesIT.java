@@ -54,6 +54,18 @@ class OutagesIT {
     assertThat(summary.at("/jobs/valid_refused").asInt()).isZero();
   }
 
+  /** A receipt that waited for a feeder would take 2.5 s or more. */
+  @Test
+  void hostsRideOutFeedersThatPauseLagAreSplitOffAndDie() throws Exception {
+    JsonNode summary = run("small-feeders");
+    assertThat(summary.at("/revokes/complete_ms/max").asDouble()).isLessThan(2_400);
+    assertThat(summary.at("/jobs/valid_refused").asInt()).isZero();
+    assertThat(directory.resolve("out/logs/feeder-0-feeder.log"))
+        .as("the hosts did use it")
+        .content()
+        .containsPattern("agents=4, .*bytesToAgents=[1-9]");
+  }
+
   private JsonNode run(String name) throws Exception {
     JsonNode summary = Drill.run(name, directory.resolve("out"));
     assertThat(summary.at("/revokes/complete")).isEqualTo(summary.at("/revokes/sent"));

@@ -88,6 +88,9 @@ final class Parts implements AutoCloseable {
       hosts.add(new Peer(host));
       peers.put(Names.host(host), hosts.getLast());
     }
+    for (int feeder = 0; feeder < stage.workload().fleet().feeders(); feeder++) {
+      peers.put(Names.feeder(feeder), new Peer(-1));
+    }
     peers.put(Site.DISPATCHER, dispatcher);
   }
 

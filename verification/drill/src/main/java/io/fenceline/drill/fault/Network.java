@@ -81,12 +81,16 @@ public final class Network {
   }
 
   private static boolean isMachine(Place place) {
-    return place.type() == Place.Type.LOG_NODE || place.type() == Place.Type.AGENT;
+    return switch (place.type()) {
+      case LOG_NODE, FEEDER, AGENT -> true;
+      case MEMBER, CLIENT, QUEUE, SINK -> false;
+    };
   }
 
   private static Set<Place> victims(ScheduledFault strike, List<Integer> logNodes) {
     Set<Place> victims = new HashSet<>();
     logNodes.forEach(node -> victims.add(Place.logNode(node)));
+    strike.feeders().forEach(feeder -> victims.add(Place.feeder(feeder)));
     strike.hosts().forEach(host -> victims.add(Place.agent(host)));
     Target target = strike.fault().target();
     if (target == Target.HOST || target == Target.COMPONENT) {

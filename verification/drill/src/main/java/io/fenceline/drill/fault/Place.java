@@ -9,6 +9,7 @@ public record Place(Type type, int index) {
   /** What is there. */
   public enum Type {
     LOG_NODE,
+    FEEDER,
     AGENT,
     MEMBER,
     CLIENT,
@@ -18,6 +19,10 @@ public record Place(Type type, int index) {
 
   public static Place logNode(int index) {
     return new Place(Type.LOG_NODE, index);
+  }
+
+  public static Place feeder(int index) {
+    return new Place(Type.FEEDER, index);
   }
 
   public static Place agent(int host) {

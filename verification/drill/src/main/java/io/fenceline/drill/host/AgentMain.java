@@ -3,23 +3,19 @@ package io.fenceline.drill.host;
 import io.fenceline.agent.Agent;
 import io.fenceline.agent.AgentOptions;
 import io.fenceline.agent.Pace;
-import io.fenceline.client.Address;
 import io.fenceline.drill.fault.Signals;
 import io.fenceline.drill.fault.SkewFile;
-import io.fenceline.drill.part.Site;
+import io.fenceline.drill.part.Routes;
 import io.fenceline.drill.part.Supervised;
 import io.fenceline.guard.internal.linux.Priority;
 import io.fenceline.protocol.Credential;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
- * An agent on its host's clock: {@code HOST_DIRECTORY SKEW_FILE CREDENTIAL LOG,LOG,... SPACING}.
+ * An agent on its host's clock: {@code HOST_DIRECTORY SKEW_FILE CREDENTIAL LOGS SPACING FEEDERS}.
  */
 public final class AgentMain {
   private AgentMain() {}
@@ -27,10 +23,9 @@ public final class AgentMain {
   public static void main(String[] args) throws IOException, InterruptedException {
     Signals.dieWithParent();
     Priority.raise();
-    List<InetSocketAddress> logs =
-        Stream.of(args[3].split(",")).map(Address::parse).map(Site::socket).toList();
     AgentOptions options =
-        AgentOptions.of(Path.of(args[0]), logs, Credential.load(Path.of(args[2])))
+        AgentOptions.of(Path.of(args[0]), Routes.parse(args[3]), Credential.load(Path.of(args[2])))
+            .withFeeders(Routes.parse(args[5]))
             .withPace(new Pace(Duration.parse(args[4])))
             .withClock(SkewFile.clockAt(Path.of(args[1])));
     Optional<ProcessHandle> predecessor =

@@ -1,7 +1,5 @@
 package io.fenceline.drill.host;
 
-import static java.util.stream.Collectors.joining;
-
 import io.fenceline.checker.Line.Ending;
 import io.fenceline.drill.fault.Place;
 import io.fenceline.drill.fault.Skew;
@@ -21,7 +19,6 @@ import io.fenceline.drill.workload.Fault;
 import io.fenceline.drill.workload.ScheduledFault;
 import java.io.IOException;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,10 +50,6 @@ public final class HostPart implements Part {
     strikes = new FaultInjector(stage, this::concerns);
     boolean skewed = stage.plan().strikes().stream().anyMatch(this::skewsThisHost);
     skews = skewed ? SkewFile.open(files.skews()) : null;
-    String logs =
-        IntStream.range(0, stage.workload().logNodes())
-            .mapToObj(node -> routes.to(node, Port.AGENT, Place.agent(host)).toString())
-            .collect(joining(","));
     Tuning tuning = stage.site().tuning();
     ProcessBuilder command =
         Jvm.of(Jvm.optionsIn("agent.options"), AgentMain.class, stage.output("agent.log"))
@@ -65,8 +58,9 @@ public final class HostPart implements Part {
                 files.agent(),
                 files.skews(),
                 stage.site().secrets().hostKeys(host),
-                logs,
-                tuning.pace().roundSpacing());
+                routes.toLogs(Place.agent(host)),
+                tuning.pace().roundSpacing(),
+                routes.toFeeders(Place.agent(host)));
     command.environment().put("MALLOC_ARENA_MAX", "2");
     agent = new Supervised(stage, "the agent", () -> command, ending -> {});
   }
@@ -113,7 +107,11 @@ public final class HostPart implements Part {
     return strike.hosts().contains(host)
         || !components.among(strike.members()).isEmpty()
         || (strike.fault().target() == Fault.Target.SINK && host == 0)
-        || (strike.fault().target().isLog() && Routes.touches(strike, Port.AGENT));
+        || (isUpstream(strike.fault().target()) && Routes.touches(strike, Port.AGENT));
+  }
+
+  private static boolean isUpstream(Fault.Target target) {
+    return target.isLog() || target == Fault.Target.FEEDER;
   }
 
   private boolean skewsThisHost(ScheduledFault strike) {

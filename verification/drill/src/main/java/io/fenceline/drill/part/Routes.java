@@ -1,5 +1,8 @@
 package io.fenceline.drill.part;
 
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Splitter;
 import io.fenceline.client.Address;
 import io.fenceline.drill.fault.Network;
 import io.fenceline.drill.fault.Place;
@@ -9,7 +12,10 @@ import io.fenceline.drill.workload.ScheduledFault;
 import io.fenceline.harness.TcpProxy;
 import io.netty.channel.EventLoopGroup;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** Says what a process should dial: a proxy if the workload touches that link, else the node. */
 public final class Routes implements AutoCloseable {
@@ -27,17 +33,44 @@ public final class Routes implements AutoCloseable {
   }
 
   public Address to(int node, Port port, Place from) {
-    Address target = stage.site().log(node, port);
+    return route(from, Place.logNode(node), stage.site().log(node, port), port);
+  }
+
+  /** The agent ports of all log nodes, with commas between them. */
+  public String toLogs(Place from) {
+    return join(stage.workload().logNodes(), node -> to(node, Port.AGENT, from));
+  }
+
+  /** The same for all feeders. */
+  public String toFeeders(Place from) {
+    List<Address> feeders = stage.site().feeders();
+    return join(feeders.size(), n -> route(from, Place.feeder(n), feeders.get(n), Port.AGENT));
+  }
+
+  /** Reads such a list. */
+  public static List<InetSocketAddress> parse(String list) {
+    return Splitter.on(',')
+        .omitEmptyStrings()
+        .splitToStream(list)
+        .map(Address::parse)
+        .map(Site::socket)
+        .toList();
+  }
+
+  private static String join(int count, IntFunction<Address> address) {
+    return IntStream.range(0, count).mapToObj(address).map(Address::toString).collect(joining(","));
+  }
+
+  private Address route(Place from, Place to, Address target, Port port) {
     boolean slowed = stage.workload().roundTripMillis() > 0 && port != Port.API;
     if (!slowed && stage.plan().strikes().stream().noneMatch(strike -> touches(strike, port))) {
       return target;
     }
-    InetSocketAddress proxy =
-        network.proxy(threads, from, Place.logNode(node), Site.socket(target));
+    InetSocketAddress proxy = network.proxy(threads, from, to, Site.socket(target));
     return new Address(proxy.getAddress().getHostAddress(), proxy.getPort());
   }
 
-  /** Whether a strike cuts or delays some link to this port of the log nodes. */
+  /** Whether a strike cuts or delays some link to this port of the log nodes, or to a feeder. */
   public static boolean touches(ScheduledFault strike, Port port) {
     Target target = strike.fault().target();
     boolean ofTheProduct = target != Target.COMPONENT && target != Target.SINK;

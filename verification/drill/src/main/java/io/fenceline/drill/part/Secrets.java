@@ -6,6 +6,7 @@ import io.fenceline.client.Address;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.drill.workload.Names;
 import io.fenceline.drill.workload.Workload;
+import io.fenceline.protocol.Authority;
 import io.fenceline.protocol.Credential;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,7 +24,12 @@ public record Secrets(ClusterFiles files) {
     for (int host = 0; host < workload.fleet().hosts(); host++) {
       files.issueHost(Names.host(host));
     }
-    return new Secrets(files);
+    Secrets secrets = new Secrets(files);
+    Authority authority = Authority.load(directory.resolve("secrets"));
+    for (int feeder = 0; feeder < workload.fleet().feeders(); feeder++) {
+      authority.issueFeeder(Names.feeder(feeder)).save(secrets.feederKeys(feeder));
+    }
+    return secrets;
   }
 
   public static Secrets open(Path directory) throws IOException {
@@ -32,6 +38,10 @@ public record Secrets(ClusterFiles files) {
 
   public Path hostKeys(int host) {
     return files.hostDirectory(Names.host(host));
+  }
+
+  public Path feederKeys(int feeder) {
+    return files.directory().resolve("feeders").resolve(Names.feeder(feeder));
   }
 
   /** What the driver shows to its parts. */

@@ -31,6 +31,7 @@ public record Site(
     Workload workload,
     String workloadSha256,
     List<Address> logs,
+    List<Address> feeders,
     Address driver,
     @Nullable Address dispatcher,
     String listen,
@@ -56,6 +57,11 @@ public record Site(
       throw new IllegalArgumentException(
           "the workload has %d log nodes, and --logs names %d"
               .formatted(workload.logNodes(), logs.size()));
+    }
+    if (feeders.size() != workload.fleet().feeders()) {
+      throw new IllegalArgumentException(
+          "the workload has %d feeders, and --feeders names %d"
+              .formatted(workload.fleet().feeders(), feeders.size()));
     }
   }
 

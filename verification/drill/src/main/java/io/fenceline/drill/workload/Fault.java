@@ -68,7 +68,8 @@ public record Fault(
     HOST,
     HOST_SERVICE,
     COMPONENT,
-    SINK;
+    SINK,
+    FEEDER;
 
     public boolean isLog() {
       return this == LEADER || this == FOLLOWER || this == LOG;

@@ -22,6 +22,10 @@ public final class Names {
     return "host-" + index;
   }
 
+  public static String feeder(int index) {
+    return "feeder-" + index;
+  }
+
   public static int hostIndex(String name) {
     return componentNumber(name);
   }

@@ -90,6 +90,7 @@ public final class Plan {
       case COMPONENT ->
           onMembers(
               atS, fault, fault.action() == Action.JOIN ? join(fault) : drawMembers(atS, fault));
+      case FEEDER -> onFeeders(atS, fault, drawFeeders(atS, fault));
       case SINK -> {
         victims(fault, 1);
         yield onMembers(atS, fault, range(members.size()));
@@ -106,6 +107,7 @@ public final class Plan {
     Target was = first.fault().target();
     if (was.isLog() != fault.target().isLog()
         || (was == Target.SINK) != (fault.target() == Target.SINK)
+        || (was == Target.FEEDER) != (fault.target() == Target.FEEDER)
         || fault.action() == Action.JOIN) {
       throw new IllegalArgumentException(
           "same_as names a fault on %s, whose victims a %s on %s cannot have"
@@ -116,6 +118,7 @@ public final class Plan {
       case HOST, HOST_SERVICE ->
           onHosts(atS, fault, first.hosts().isEmpty() ? hostsOf(first.members()) : first.hosts());
       case COMPONENT, SINK -> onMembers(atS, fault, first.members());
+      case FEEDER -> onFeeders(atS, fault, first.feeders());
     };
   }
 
@@ -144,6 +147,12 @@ public final class Plan {
     Set<Integer> down = new HashSet<>();
     stopping(atS).forEach(strike -> down.addAll(strike.hosts()));
     return take(fault, range(workload.fleet().hosts()), down);
+  }
+
+  private List<Integer> drawFeeders(double atS, Fault fault) {
+    Set<Integer> down = new HashSet<>();
+    stopping(atS).forEach(strike -> down.addAll(strike.feeders()));
+    return take(fault, range(workload.fleet().feeders()), down);
   }
 
   private List<Integer> drawMembers(double atS, Fault fault) {
@@ -204,20 +213,28 @@ public final class Plan {
 
   private ScheduledFault onLog(double atS, Fault fault, LogVictims victims) {
     List<Integer> reached = victims.dependOnLeader() ? List.of() : range(members.size());
-    return new ScheduledFault(strikes.size(), atS, fault, List.of(), reached, victims);
+    return new ScheduledFault(strikes.size(), atS, fault, List.of(), List.of(), reached, victims);
   }
 
   private ScheduledFault onHosts(double atS, Fault fault, List<Integer> hosts) {
     List<Integer> reached =
         members.stream().filter(m -> hosts.contains(m.host())).map(Member::index).toList();
-    return new ScheduledFault(strikes.size(), atS, fault, hosts, reached, LogVictims.NONE);
+    return new ScheduledFault(
+        strikes.size(), atS, fault, hosts, List.of(), reached, LogVictims.NONE);
+  }
+
+  /** It reaches no member, since every host is expected to find another way to the log. */
+  private ScheduledFault onFeeders(double atS, Fault fault, List<Integer> feeders) {
+    return new ScheduledFault(
+        strikes.size(), atS, fault, List.of(), feeders, List.of(), LogVictims.NONE);
   }
 
   /** A host is the unit of clocks, so a component's wrong clock is its host's. */
   private ScheduledFault onMembers(double atS, Fault fault, List<Integer> victims) {
     return fault.action().hitsClock()
         ? onHosts(atS, fault, hostsOf(victims))
-        : new ScheduledFault(strikes.size(), atS, fault, List.of(), victims, LogVictims.NONE);
+        : new ScheduledFault(
+            strikes.size(), atS, fault, List.of(), List.of(), victims, LogVictims.NONE);
   }
 
   private List<Integer> hostsOf(List<Integer> indexes) {

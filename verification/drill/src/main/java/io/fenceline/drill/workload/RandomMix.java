@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /**
  * Makes a small workload with every pick and every kind of fault, at random times and on random
@@ -25,16 +26,18 @@ public final class RandomMix {
 
   private final SplittableRandom random;
   private final int logNodes;
+  private final int feeders;
   private int disksToLose;
 
-  private RandomMix(long seed) {
+  private RandomMix(long seed, int feeders) {
+    this.feeders = feeders;
     random = new SplittableRandom(seed);
     logNodes = oneOf(List.of(3, 5, 5));
     disksToLose = logNodes / 2;
   }
 
-  public static String json(long seed) {
-    return new RandomMix(seed).workload(seed).toPrettyString();
+  public static String json(long seed, int feeders) {
+    return new RandomMix(seed, feeders).workload(seed).toPrettyString();
   }
 
   private ObjectNode workload(long seed) {
@@ -74,7 +77,13 @@ public final class RandomMix {
     }
     Collections.shuffle(actions, random);
     ArrayNode faults = root.putArray("faults");
-    actions.forEach(action -> fault(faults.addObject(), action));
+    actions.forEach(action -> fault(faults.addObject(), action, target(action)));
+    if (feeders > 0) {
+      fleet.put("feeders", feeders);
+      Stream.of(Action.values())
+          .filter(action -> WorkloadReader.targets(action).contains(Target.FEEDER))
+          .forEach(action -> fault(faults.addObject(), action, Target.FEEDER));
+    }
     return root;
   }
 
@@ -88,8 +97,7 @@ public final class RandomMix {
     }
   }
 
-  private void fault(ObjectNode fault, Action action) {
-    Target target = target(action);
+  private void fault(ObjectNode fault, Action action, Target target) {
     fault.put("at_s", between(1, LAST_FAULT_S)).put("kind", Names.of(action));
     fault.put("target", Names.of(target));
     if (action != Action.JOIN && action != Action.RETIRE) {
@@ -97,6 +105,8 @@ public final class RandomMix {
     }
     if (target == Target.COMPONENT) {
       fault.put("count", random.nextInt(1, 4));
+    } else if (target == Target.FEEDER) {
+      fault.put("count", 1 + random.nextInt(feeders));
     }
     switch (action) {
       case SPLIT -> {
@@ -121,7 +131,8 @@ public final class RandomMix {
           random.nextInt(4) > 0 && disksToLose-- > 0
               ? oneOf(List.of(Target.LEADER, Target.FOLLOWER))
               : oneOf(List.of(Target.HOST, Target.HOST_SERVICE));
-      default -> oneOf(WorkloadReader.targets(action));
+      default ->
+          oneOf(WorkloadReader.targets(action).stream().filter(t -> t != Target.FEEDER).toList());
     };
   }
 

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
  * One occurrence of a fault, with its victims as far as the seed decides them.
  *
  * @param hosts the victims, if whole hosts or their agents are the target
+ * @param feeders the victims, if feeders are the target
  * @param members the members that it reaches, themselves or through their host, sink or log
  * @param logVictims how log nodes are chosen once the leader is known
  */
@@ -15,6 +16,7 @@ public record ScheduledFault(
     double atS,
     Fault fault,
     List<Integer> hosts,
+    List<Integer> feeders,
     List<Integer> members,
     LogVictims logVictims) {
 

@@ -46,7 +46,7 @@ public record Workload(
   }
 
   /** The components at second 0. */
-  public record Fleet(int hosts, Map<Kind, Integer> components, double idleShare) {
+  public record Fleet(int hosts, int feeders, Map<Kind, Integer> components, double idleShare) {
     public int size() {
       return components.values().stream().mapToInt(Integer::intValue).sum();
     }

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Turns a workload file into a {@link Workload}, or says what is wrong with it. */
 final class WorkloadReader {
@@ -25,6 +26,7 @@ final class WorkloadReader {
   private static final int MAX_RATE_PER_S = 1_000_000;
   private static final int MAX_GRANTS = 1_000_000_000;
   private static final int MAX_PROCESSES = 100_000;
+  private static final int MAX_FEEDERS = 1_000;
   private static final int MAX_ZIPF = 10;
 
   private WorkloadReader() {}
@@ -89,7 +91,10 @@ final class WorkloadReader {
       components.put(kind, fields.count(Names.of(kind), 0, MAX_PROCESSES, 0));
     }
     return new Workload.Fleet(
-        fields.count("hosts", 1, MAX_PROCESSES), components, fields.number("idle_share", 0, 1, 0));
+        fields.count("hosts", 1, MAX_PROCESSES),
+        fields.count("feeders", 0, MAX_FEEDERS, 0),
+        components,
+        fields.number("idle_share", 0, 1, 0));
   }
 
   private static Workload.Grants grants(Fields fields) {
@@ -186,8 +191,13 @@ final class WorkloadReader {
       case UPGRADE -> List.of(Target.HOST_SERVICE);
       case PAUSE_IN_EFFECT -> List.of(Target.COMPONENT, Target.HOST);
       case PAUSE, SPLIT -> List.of(Target.values());
-      default -> List.of(Target.values()).stream().filter(t -> t != Target.SINK).toList();
+      case KILL, RESTART, DELAY -> allBut(Target.SINK);
+      default -> allBut(Target.SINK, Target.FEEDER);
     };
+  }
+
+  private static List<Target> allBut(Target... others) {
+    return Stream.of(Target.values()).filter(t -> !List.of(others).contains(t)).toList();
   }
 
   private static double amount(Fields fields, Action action) {

@@ -65,10 +65,12 @@ class WorkloadReaderTest {
   @Test
   void everyRandomMixIsValidAndHasEveryKindOfFault() {
     for (long seed = 0; seed < 100; seed++) {
-      Workload mix = Workloads.parse(RandomMix.json(seed));
+      Workload mix = Workloads.parse(RandomMix.json(seed, (int) (seed % 2) * 4));
       assertThat(mix.faults()).extracting(Fault::action).contains(Fault.Action.values());
       assertThat(mix.revokes()).extracting(Workload.Phase::pick).contains(Workload.Pick.values());
     }
-    assertThat(RandomMix.json(7)).isEqualTo(RandomMix.json(7)).isNotEqualTo(RandomMix.json(8));
+    assertThat(RandomMix.json(7, 0))
+        .isEqualTo(RandomMix.json(7, 0))
+        .isNotEqualTo(RandomMix.json(8, 0));
   }
 }

@@ -20,7 +20,6 @@ import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -78,12 +77,7 @@ final class FleetHostsCommand implements Callable<Integer> {
     if (!cold) {
       started.get();
     }
-    List<Guard> guards = new ArrayList<>();
-    for (AgentOptions host : hosts) {
-      for (int i = 0; i < guardsPerAgent; i++) {
-        guards.add(Guard.open(GuardOptions.of(host.directory(), "worker-" + i, "cache", "bench")));
-      }
-    }
+    List<Guard> guards = openGuards(hosts);
     long setUpMillis = plan.nowMillis() - beganMillis;
     Future<List<FleetProbe.Cut>> cuts = Background.start(new FleetProbe(plan, logs)::watch);
     FleetChecks checks = new FleetChecks(tickets(files), plan::nowMillis);
@@ -139,6 +133,19 @@ final class FleetHostsCommand implements Callable<Integer> {
           last.set(agent);
         });
     return requireNonNull(last.get()).awaitServing(Duration.ofMillis(-plan.nowMillis()));
+  }
+
+  private List<Guard> openGuards(List<AgentOptions> hosts) throws Exception {
+    Guard[] guards = new Guard[agents * guardsPerAgent];
+    ClosedLoop.forCalls(
+        guards.length,
+        STARTERS,
+        (_, n) -> {
+          Path host = hosts.get((int) n / guardsPerAgent).directory();
+          guards[(int) n] =
+              Guard.open(GuardOptions.of(host, "worker-" + n % guardsPerAgent, "cache", "bench"));
+        });
+    return List.of(guards);
   }
 
   /** Waits for the revoker to load the grants. */

@@ -49,7 +49,7 @@ Five nodes, 240 hosts, 667 revokes a second for 2 s, hops of up to 3 ms, one see
 | 20,000 | 506 / 1,005 | 2,174 / 2,542 | 323 / 505 | 1,157 / 1,695 |
 
 That is the shape of the real runs, where hedging took the median from 49 to 432 ms. It also shows that the old window did not protect a link much narrower than its fixed price assumed.
-NEWFIGS
+Feeding from two parents (a4cf5965) gives 5 / 9 and 25 / 31 at 40,000. With one follower's paths to the hosts stalled for 250 ms, its slowest receipt takes 46 ms, against 571 with the hedger.
 
 ## Feeders in the drill
 A fault on a feeder names no component. So the checker excuses none: each must stay in every receipt, and counts as healthy throughout. A split of the log is also applied, and recorded, by each feeder's part,

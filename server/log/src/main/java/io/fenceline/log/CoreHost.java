@@ -8,12 +8,14 @@ import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.PeerMessage;
 import io.fenceline.raft.Replica;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -30,6 +32,7 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
   private static final int LARGE_ENTRY_BYTES = 16 << 10;
 
   private final WorkingState state;
+  private final AppendedEntries appended;
   private final CoreThread thread;
   private final Consumer<Core> afterStep;
 
@@ -43,6 +46,7 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
   CoreHost(WorkingState state, Consumer<Core> afterStep, Consumer<Throwable> onFatal) {
     this.state = state;
     this.afterStep = afterStep;
+    appended = new AppendedEntries(state::readAhead, ForkJoinPool.commonPool());
     thread = new CoreThread(this::step, onFatal);
     thread.start();
   }
@@ -66,13 +70,18 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
     return thread.submit(() -> question.apply(core()));
   }
 
+  @Override
+  public void appended(long index, ByteBuffer data) {
+    appended.add(index, data);
+  }
+
   /** The log prepares its next entries while these are applied, and no further ahead. */
   @Override
   public void apply(List<Entry> entries) {
     List<Committed> ready = new ArrayList<>();
     for (Entry entry : entries) {
       boolean large = entry.data().remaining() > LARGE_ENTRY_BYTES;
-      ready.add(Committed.decode(entry, state::readAhead));
+      ready.add(appended.prepare(entry));
       if (large) {
         handOver(ready);
         ready = new ArrayList<>();

@@ -6,13 +6,22 @@ import static io.fenceline.log.OneNode.target;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.log.core.Committed;
+import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.ReadAhead;
+import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.LogEntry;
+import io.fenceline.protocol.pb.OrderedRequest;
+import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.Target;
 import io.fenceline.raft.Replica;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -57,6 +66,92 @@ class ReadAheadTest extends OnOneNode {
     }
   }
 
+  @Test
+  void aPatientWhoWasReadEarlyLosesWhatWasGrantedMeanwhile() {
+    node.grant(LABS, 0);
+    LogEntry revoke = entry(revoking("", target("p1", "", "")));
+    ReadAhead ahead = node.ledger.readAhead(revoke);
+    node.grant(NOTES, 0);
+
+    assertThat(node.ledger.apply(1_000, revoke, ahead, true).getTally().getEnded()).isEqualTo(2);
+  }
+
+  @Test
+  void whatWasReadBeforeASnapshotWasLoadedIsReadAgain() throws IOException {
+    node.grant(LABS, 0);
+    node.grant(OTHER, 0);
+    LogEntry revoke = entry(revoking("", target("p1", "", ""), OTHER));
+    ReadAhead ahead = node.ledger.readAhead(revoke);
+    node.grant(NOTES, 0);
+    node.ask(revoking("", OTHER));
+    node.grant(OTHER, 1);
+    node.checkpoint(directory.resolve("snapshot"));
+
+    try (OneNode loaded = new OneNode(directory.resolve("snapshot"))) {
+      Answer answer = loaded.ledger.apply(1_000, revoke, ahead, true);
+      assertThat(answer.getTally().getEnded()).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void aFollowerReadsAnEntryOnceAsItIsAppendedUnlessAnotherTakesItsPlace() {
+    List<LogEntry> read = new ArrayList<>();
+    AppendedEntries appended = recording(read);
+    LogEntry kept = large("kept");
+    LogEntry replaced = large("lost");
+    LogEntry replacement = large("next");
+
+    appended.add(1, bytes(kept));
+    appended.add(1, bytes(kept));
+    appended.add(2, bytes(replaced));
+    assertThat(read).containsExactly(kept, replaced);
+
+    assertThat(appended.prepare(new Replica.Entry(1, bytes(kept), null)).entry()).isEqualTo(kept);
+    assertThat(appended.prepare(new Replica.Entry(2, bytes(replacement), null)).entry())
+        .isEqualTo(replacement);
+    assertThat(read).containsExactly(kept, replaced, replacement);
+  }
+
+  @Test
+  void aFollowerThatCatchesUpHoldsOnlySoMuchAndFreesWhatItSkips() {
+    List<LogEntry> read = new ArrayList<>();
+    AppendedEntries appended = recording(read);
+    LogEntry entry = large("any");
+    int room = AppendedEntries.MAX_HELD_BYTES / entry.getSerializedSize();
+
+    LongStream.rangeClosed(1, 2L * room).forEach(index -> appended.add(index, bytes(entry)));
+    assertThat(read).hasSize(room);
+
+    appended.prepare(new Replica.Entry(2L * room, bytes(entry), null));
+    read.clear();
+    LongStream.rangeClosed(1, 4L * room).forEach(index -> appended.add(index, bytes(entry)));
+    assertThat(read).hasSize(room);
+  }
+
+  private static AppendedEntries recording(List<LogEntry> read) {
+    return new AppendedEntries(
+        entry -> {
+          read.add(entry);
+          return ReadAhead.NONE;
+        },
+        Runnable::run);
+  }
+
+  private static LogEntry large(String name) {
+    return entry(revoking("", target(name.repeat(AppendedEntries.MIN_BYTES), "", "")));
+  }
+
+  private static ByteBuffer bytes(LogEntry entry) {
+    return ByteBuffer.wrap(entry.toByteArray());
+  }
+
+  private static LogEntry entry(Request request) {
+    return LogEntry.newBuilder()
+        .setVersion(Ledger.FORMAT_VERSION)
+        .setRequest(OrderedRequest.newBuilder().setRequest(request))
+        .build();
+  }
+
   private Target anyGrant() {
     return target("p" + random.nextInt(50), "app" + random.nextInt(4), "s" + random.nextInt(5));
   }
@@ -66,6 +161,7 @@ class ReadAheadTest extends OnOneNode {
     return switch (random.nextInt(10)) {
       case 0 -> target(grant.getPatient(), "", "");
       case 1 -> target("", grant.getApp(), "");
+      case 2 -> target(grant.getPatient(), grant.getApp(), "");
       default -> grant;
     };
   }

@@ -1,5 +1,6 @@
 package io.fenceline.raft;
 
+import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
 import com.alipay.sofa.jraft.rpc.RaftServerService;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
@@ -100,7 +101,18 @@ record InboundRpc(
     } else {
       // Entries must keep their order, and the library only queues them for its disk thread.
       run(call, work);
+      showEntries(request);
       commits.retry();
+    }
+  }
+
+  private void showEntries(AppendEntriesRequest request) {
+    long index = request.getPrevLogIndex();
+    int from = 0;
+    for (EntryMeta entry : request.getEntriesList()) {
+      int to = from + (int) entry.getDataLen();
+      replica.appended(++index, request.getData().substring(from, to).asReadOnlyByteBuffer());
+      from = to;
     }
   }
 

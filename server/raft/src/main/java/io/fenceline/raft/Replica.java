@@ -8,8 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the log replicates. It starts empty. All calls but {@link #received} and {@link #abandoned}
- * come from one thread, in log order, and an exception from them stops the node.
+ * What the log replicates. It starts empty. All calls but {@link #received}, {@link #appended} and
+ * {@link #abandoned} come from one thread, in log order, and an exception from them stops the node.
  */
 public interface Replica {
   /**
@@ -20,6 +20,12 @@ public interface Replica {
   record Entry(long index, ByteBuffer data, @Nullable Object proposal) {}
 
   void apply(List<Entry> entries);
+
+  /**
+   * The leader has sent this entry, which may come again, or never commit. Called on a network
+   * thread, so it must not block.
+   */
+  default void appended(long index, ByteBuffer data) {}
 
   /** Whether followers should hear at once that this proposal's entry is committed. */
   default boolean isUrgent(Object proposal) {

@@ -404,7 +404,7 @@ public final class Ledger {
       answer.setRejection(excess);
       return;
     }
-    ahead.confirm(grants.grantedAgain(), epochs::isLive);
+    ahead.confirm(asOf(), epochs::isLive);
     try {
       switch (request.getKindCase()) {
         case GRANT ->
@@ -438,7 +438,7 @@ public final class Ledger {
   private void expire(Expiry expiry, ReadAhead read) {
     stamps.beginTagsIfDue(expiry.getOrdered(), registry.tables(), this::highestStamp);
     ReadAhead ahead = read.hasEndsAsOf(ends.moved()) ? read : ReadAhead.NONE;
-    ahead.confirm(grants.grantedAgain(), epochs::isLive);
+    ahead.confirm(asOf(), epochs::isLive);
     revokeRequests.expire(expiry, ends.settle(expiry.getEndingsList(), ahead), ahead);
     if (entryVersion() >= 3) {
       head.setExpiries(expiries() + 1);
@@ -507,9 +507,10 @@ public final class Ledger {
     }
     rows.put(new byte[] {Rows.HEAD}, head.build());
     rows.commit();
-    stored =
-        isUpgraded()
-            ? new ReadAhead.AsOf(grants.grantedAgain(), head.getKeyedRequests(), ends.moved())
-            : null;
+    stored = isUpgraded() ? asOf() : null;
+  }
+
+  private ReadAhead.AsOf asOf() {
+    return new ReadAhead.AsOf(rows, rows.commits(), grants.grantedAgain(), head.getKeyedRequests(), ends.moved());
   }
 }

@@ -220,7 +220,7 @@ final class Patient {
     return covered.build();
   }
 
-  private byte[] key() {
+  byte[] key() {
     return Rows.key(Rows.PATIENT, name);
   }
 }

@@ -21,17 +21,30 @@ final class Patients {
     this(rows, targets, ReadAhead.NONE, Patient::read);
   }
 
-  /** Leaves out the items that were read ahead. */
+  /** Leaves out the items whose grants were read ahead, and takes the patients that were. */
   Patients(Rows rows, List<Target> targets, ReadAhead ahead, BiConsumer<Patient, Rows> reader) {
     this.rows = rows;
     byItem = new Patient[targets.size()];
     Map<String, Patient> byName = HashMap.newHashMap(targets.size());
+    List<Patient> unread = new ArrayList<>();
     for (int i = 0; i < byItem.length; i++) {
-      if (!ahead.has(i)) {
-        byItem[i] = byName.computeIfAbsent(targets.get(i).getPatient(), this::add);
+      if (ahead.has(i)) {
+        continue;
       }
+      String name = targets.get(i).getPatient();
+      Patient patient = byName.get(name);
+      if (patient == null) {
+        patient = ahead.patient(i);
+        if (patient == null) {
+          patient = new Patient(name);
+          unread.add(patient);
+        }
+        byName.put(name, patient);
+        distinct.add(patient);
+      }
+      byItem[i] = patient;
     }
-    all().forEach(patient -> reader.accept(patient, rows));
+    stream(unread).forEach(patient -> reader.accept(patient, rows));
   }
 
   /** An item that names no patient gets one with no grants. */
@@ -46,16 +59,11 @@ final class Patients {
   /** Adds the rows that have changed to the entry's. */
   void write() {
     if (distinct.stream().anyMatch(Patient::changed)) {
-      all().filter(Patient::changed).map(Patient::row).toList().forEach(rows::add);
+      stream(distinct).filter(Patient::changed).map(Patient::row).toList().forEach(rows::add);
     }
   }
 
-  private Patient add(String name) {
-    distinct.add(new Patient(name));
-    return distinct.getLast();
-  }
-
-  private Stream<Patient> all() {
-    return distinct.size() > PARALLEL_ABOVE ? distinct.parallelStream() : distinct.stream();
+  private static Stream<Patient> stream(List<Patient> patients) {
+    return patients.size() > PARALLEL_ABOVE ? patients.parallelStream() : patients.stream();
   }
 }

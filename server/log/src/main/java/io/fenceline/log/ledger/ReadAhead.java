@@ -8,22 +8,24 @@ import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.RevokeGroup;
 import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.protocol.pb.Target;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of a revoke's grants, and its keys, read while it commits or while earlier entries are
- * still applied. Whatever it lacks is read when the entry's turn comes.
+ * The rows of a revoke's grants or patients, and its keys, read while it commits or while earlier
+ * entries are still applied. Whatever it lacks is read when the entry's turn comes.
  *
- * <p>Apart from its end date, only one part of such a row can change, the epoch in which it was
- * last granted, and only once the grant has ended. So a row that is live when its turn comes is
- * right, however early it was read. So is any other, unless something has been granted again
- * meanwhile.
+ * <p>Apart from its end date, only one part of a grant's row can change, the epoch in which it was last granted, and only
+ * once the grant has ended. So a row that is live when its turn comes is right, however early it
+ * was read. So is any other, unless something has been granted again meanwhile. A target that is
+ * not one known grant needs its patient's whole row, which is right unless it has been written
+ * since.
  */
 public final class ReadAhead {
-  public static final ReadAhead NONE = new ReadAhead(0, new AsOf(0, 0, 0));
+  public static final ReadAhead NONE = new ReadAhead(0, new AsOf(null, 0, 0, 0, 0));
 
   /** Items that one thread reads in a row. For fewer, waking it costs as much as the reads. */
   private static final int SLICE = 16;
@@ -31,17 +33,20 @@ public final class ReadAhead {
   /**
    * Counts as of an entry that the store holds, by which to tell what has changed since.
    *
+   * @param rows what was read. Loading a snapshot makes another, whose counts begin anew.
    * @param grantedAgain see {@link Grants#grantedAgain}
    * @param endsMoved see {@link EndDates#moved}
    */
-  record AsOf(long grantedAgain, long keyedRequests, long endsMoved) {}
+  record AsOf(@Nullable Rows rows, long commits, long grantedAgain, long keyedRequests, long endsMoved) {}
 
   private final @Nullable GrantRow[] grants;
+  private final @Nullable Patient[] patients;
   private final @Nullable HashedKey[] unusedKeys;
   private final AsOf asOf;
 
   private ReadAhead(int items, AsOf asOf) {
     this.grants = new GrantRow[items];
+    this.patients = new Patient[items];
     this.unusedKeys = new HashedKey[items];
     this.asOf = asOf;
   }
@@ -80,10 +85,20 @@ public final class ReadAhead {
   }
 
   /** Drops the rows that may be out of date. Call it when the entry's turn has come. */
-  void confirm(long grantedAgainByNow, Predicate<GrantRow> isLive) {
-    for (int i = 0; grantedAgainByNow != asOf.grantedAgain() && i < grants.length; i++) {
-      if (has(i) && !isLive.test(grant(i))) {
+  void confirm(AsOf now, Predicate<GrantRow> isLive) {
+    Rows rows = requireNonNull(now.rows());
+    if (!rows.equals(asOf.rows())) {
+      Arrays.fill(grants, null);
+      Arrays.fill(patients, null);
+      Arrays.fill(unusedKeys, null);
+    }
+    for (int i = 0; i < grants.length; i++) {
+      if (now.grantedAgain() != asOf.grantedAgain() && has(i) && !isLive.test(grant(i))) {
         grants[i] = null;
+      }
+      Patient patient = patients[i];
+      if (patient != null && !rows.isUnchangedSince(patient.key(), asOf.commits())) {
+        patients[i] = null;
       }
     }
   }
@@ -98,6 +113,7 @@ public final class ReadAhead {
     ReadAhead part = new ReadAhead(items.size(), asOf);
     for (int i = 0; i < items.size(); i++) {
       part.grants[i] = has(items.get(i)) ? grant(items.get(i)) : null;
+      part.patients[i] = patient(items.get(i));
     }
     return part;
   }
@@ -110,6 +126,11 @@ public final class ReadAhead {
     return requireNonNull(grants[item]);
   }
 
+  /** The caller may change it. */
+  @Nullable Patient patient(int item) {
+    return item < patients.length ? patients[item] : null;
+  }
+
   private void readKey(int item, @Nullable HashedKey key, IdempotencyKeys keys) {
     if (key != null && keys.stored(key, asOf.keyedRequests()) == null) {
       unusedKeys[item] = key;
@@ -117,15 +138,17 @@ public final class ReadAhead {
   }
 
   private void read(int item, Target target, Rows rows, Apps apps) {
-    List<App> named = apps.named(target.getApp());
-    if (named.isEmpty() || target.getScope().isEmpty()) {
+    if (target.getPatient().isEmpty()) {
       return;
     }
     Patient patient = new Patient(target.getPatient());
     patient.read(rows);
-    List<Integer> places = patient.find(target, named);
+    List<Integer> places =
+        target.getScope().isEmpty() ? List.of() : patient.find(target, apps.named(target.getApp()));
     if (places.size() == 1) {
       grants[item] = patient.get(places.getFirst());
+    } else {
+      patients[item] = patient;
     }
   }
 }

@@ -2,6 +2,7 @@ package io.fenceline.log.ledger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Hashing;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -28,6 +29,13 @@ final class Rows {
   static final byte TABLE = 't';
   static final byte END_DATE = 'x';
 
+  /** Many more than rows are in flight. A row that shares one with another is only read again. */
+  private static final int BUCKETS = 1 << 16;
+
+  /** For each bucket of patients' keys, the count of commits once it had last been written. */
+  private final long[] patientWritten = new long[BUCKETS];
+
+  private long commits;
   private final Store store;
   private final List<Store.Change> changes = new ArrayList<>();
 
@@ -79,6 +87,9 @@ final class Rows {
 
   void add(Store.Put put) {
     changes.add(put);
+    if (put.key()[0] == PATIENT) {
+      patientWritten[bucket(put.key())] = commits + 1;
+    }
   }
 
   void delete(byte[] key) {
@@ -92,5 +103,20 @@ final class Rows {
   void commit() {
     store.write(changes);
     changes.clear();
+    commits++;
+  }
+
+  /** How many commits this object has made. It is not stored. */
+  long commits() {
+    return commits;
+  }
+
+  /** Whether a patient's row is certainly still as it was after so many commits. */
+  boolean isUnchangedSince(byte[] patientKey, long commitsThen) {
+    return patientWritten[bucket(patientKey)] <= commitsThen;
+  }
+
+  private static int bucket(byte[] key) {
+    return Hashing.murmur3_32_fixed().hashBytes(key).asInt() & (BUCKETS - 1);
   }
 }

@@ -1,0 +1,68 @@
+package io.fenceline.log;
+
+import io.fenceline.log.core.Committed;
+import io.fenceline.log.ledger.ReadAhead;
+import io.fenceline.protocol.pb.LogEntry;
+import io.fenceline.raft.Replica;
+import java.nio.ByteBuffer;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decodes a follower's entries and reads their rows while they are synced and committed, as the
+ * leader does for its proposals. Any thread may call.
+ */
+final class AppendedEntries {
+  /** A smaller entry is prepared in less time than it takes to wake a thread. */
+  static final int MIN_BYTES = 512;
+
+  /** A follower that is catching up appends far ahead of what it applies. */
+  static final int MAX_HELD_BYTES = 1 << 20;
+
+  private record Appended(ByteBuffer data, CompletableFuture<Committed> prepared) {}
+
+  private final Function<LogEntry, ReadAhead> reader;
+  private final Executor workers;
+  private final NavigableMap<Long, Appended> byIndex = new TreeMap<>();
+  private long takenIndex;
+  private long heldBytes;
+
+  AppendedEntries(Function<LogEntry, ReadAhead> reader, Executor workers) {
+    this.reader = reader;
+    this.workers = workers;
+  }
+
+  synchronized void add(long index, ByteBuffer data) {
+    int bytes = data.remaining();
+    if (bytes >= MIN_BYTES
+        && heldBytes + bytes <= MAX_HELD_BYTES
+        && index > takenIndex
+        && !byIndex.containsKey(index)) {
+      Replica.Entry entry = new Replica.Entry(index, data.duplicate(), null);
+      var prepared = CompletableFuture.supplyAsync(() -> Committed.decode(entry, reader), workers);
+      byIndex.put(index, new Appended(data, prepared));
+      heldBytes += bytes;
+    }
+  }
+
+  /** A later leader may have put another entry in the place of the one that was prepared. */
+  Committed prepare(Replica.Entry entry) {
+    Appended appended = take(entry.index());
+    return appended != null && entry.proposal() == null && appended.data.equals(entry.data())
+        ? appended.prepared.join()
+        : Committed.decode(entry, reader);
+  }
+
+  private synchronized @Nullable Appended take(long index) {
+    takenIndex = index;
+    Appended appended = byIndex.get(index);
+    while (!byIndex.isEmpty() && byIndex.firstKey() <= index) {
+      heldBytes -= byIndex.pollFirstEntry().getValue().data.remaining();
+    }
+    return appended;
+  }
+}

@@ -52,6 +52,9 @@ final class Lane {
     /** The attempt that is relied on; null while the call is queued or backing off. */
     @Nullable NodeLink current;
 
+    /** As of when it was queued, since a queue's order must not change under it. */
+    boolean urgent;
+
     int overloads;
     String lastRefusal = "";
 
@@ -259,14 +262,15 @@ final class Lane {
     return true;
   }
 
-  /** Revokes go first, and then the oldest call, however often it has been moved. */
+  /** Revokes not yet accepted go first, and then the oldest call, however often it has moved. */
   private void enqueue(Open entry) {
+    entry.urgent = entry.call.isUrgent();
     entry.current = null;
     queues.computeIfAbsent(entry.route, unused -> new PriorityQueue<>(Lane::byPriority)).add(entry);
   }
 
   private static int byPriority(Open one, Open other) {
-    int byUrgency = Boolean.compare(other.call.isUrgent(), one.call.isUrgent());
+    int byUrgency = Boolean.compare(other.urgent, one.urgent);
     return byUrgency != 0 ? byUrgency : Long.signum(one.deadlineNanos - other.deadlineNanos);
   }
 

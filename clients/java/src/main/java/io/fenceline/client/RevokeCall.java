@@ -44,9 +44,10 @@ record RevokeCall<T>(
     ifComplete.apply(range, document).ifPresent(revocation.complete()::complete);
   }
 
+  /** Access goes on until a revoke is accepted. After that, only its receipt is late. */
   @Override
   public boolean isUrgent() {
-    return true;
+    return revocation.acceptance() == null;
   }
 
   @Override

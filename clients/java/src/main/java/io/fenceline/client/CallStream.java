@@ -22,7 +22,14 @@ import org.jspecify.annotations.Nullable;
  * costs both ends a fraction of what a request does, and a backlog of them shares one frame.
  */
 final class CallStream {
-  static final Exchange OPENING = Exchange.of(HttpMethod.POST, "/v1/calls?" + Exchange.WAIT);
+  static final Exchange OPENING =
+      new Exchange(
+          HttpMethod.POST,
+          "/v1/calls?" + Exchange.WAIT,
+          Map.of(ApiProtocol.PREFER, ApiProtocol.MINIMAL),
+          Buffer.buffer(0),
+          1,
+          null);
 
   private static final int MAX_LINE_BYTES = 1 << 20;
 

@@ -4,6 +4,7 @@ import static io.fenceline.client.Problem.Kind.INVALID;
 import static io.fenceline.client.Problem.Kind.TOO_LARGE;
 
 import io.fenceline.receipt.Receipt;
+import io.fenceline.receipt.Target;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -79,18 +80,35 @@ final class RevokeGroupCall implements Call {
     @Override
     public void accept(byte[] line) {
       if (answered) {
-        ApiProtocol.decode(line, GroupReplies.Receipts.class).forEach(this::completed);
+        ApiProtocol.decode(line, GroupReplies.Receipts.class)
+            .each(this::target)
+            .forEach(this::completed);
         return;
       }
       answered = true;
       List<GroupReplies.Outcome> outcomes =
-          ApiProtocol.decode(line, GroupReplies.Outcomes.class).revokes();
+          ApiProtocol.decode(line, GroupReplies.Outcomes.class).each(this::targetAt);
       if (outcomes.size() != sent.size()) {
         throw new IllegalArgumentException("the node answered another number of revokes");
       }
       for (int i = 0; i < sent.size(); i++) {
         settle(sent.get(i), outcomes.get(i));
       }
+    }
+
+    private Target targetAt(int place) {
+      if (place >= sent.size()) {
+        throw new IllegalArgumentException("the node answered more revokes than were sent");
+      }
+      return sent.get(place).target();
+    }
+
+    private Target target(long id) {
+      List<SingleRevoke> revokes = byReceipt.get(id);
+      if (revokes == null) {
+        throw new IllegalArgumentException("the node sent a receipt that it had not announced");
+      }
+      return revokes.get(0).target();
     }
 
     private void settle(SingleRevoke revoke, GroupReplies.Outcome outcome) {

@@ -227,6 +227,23 @@ class ClientFailoverTest {
   }
 
   @Test
+  void afterAFailoverNewRevokesGoAheadOfOlderWaitsForReceipts() {
+    RevokeGroupCall.submit(lane, List.of(revoke("key-1"), revoke("key-2")));
+    time.pass(0);
+    n2.last()
+        .line(
+            new GroupReplies.Outcomes(
+                List.of(new GroupReplies.Outcome(accepted(41), null, List.of(1)))));
+    time.pass(1);
+    lane.submit(revoke("new").alone(), Route.HEALTHY);
+    failOverToN3();
+
+    assertThat(n3.requests).hasSize(3);
+    assertThat(n3.requests.get(0).exchange.headers())
+        .containsEntry(ApiProtocol.IDEMPOTENCY_KEY, "new");
+  }
+
+  @Test
   void revokesGoAheadOfOlderCallsThatWaitForTheWindow() {
     IntStream.range(0, WINDOW + 3).forEach(unused -> submit());
     lane.submit(revoke("key-1").alone(), Route.HEALTHY);

@@ -28,6 +28,11 @@ public final class ApiProtocol {
   /** The call that carries a group of single revokes. */
   public static final String CALL_REVOKES = "revokes";
 
+  /** The header, and its value, with which a call stream asks for groups' minimal replies. */
+  public static final String PREFER = "prefer";
+
+  public static final String MINIMAL = "return=minimal";
+
   /** The most revokes in such a group. */
   public static final int MAX_GROUP = 64;
 

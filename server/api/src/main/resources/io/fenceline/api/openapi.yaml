@@ -126,6 +126,11 @@ paths:
         `epoch`, `known` and `ended`. One that has not come by `done` is pending. A `problem` line refuses
         the whole group.
 
+        With the header `Prefer: return=minimal`, an outcome may also have `next`. Its items stand for the
+        request's next revokes, which are new and took the next ids. Each is `ended`, or -1 if nothing that
+        the target covers was ever granted. A run may then also have `asked`, whose items are
+        `[id, epoch, ended]`, again with -1. Their target is that of the first revoke that got the id.
+
         After a malformed line the node says `0 problem JSON` and reads no further.
       security: [token: [revoke], token: [grant], token: [lookup]]
       parameters:

@@ -5,23 +5,30 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.Accepted;
 import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.GroupReplies;
+import io.fenceline.client.Missed;
 import io.fenceline.client.Problem;
 import io.fenceline.client.Revocation;
 import io.fenceline.client.Targets;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.receipt.Receipt;
+import io.fenceline.receipt.Target;
 import io.fenceline.receipt.Verifier;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -127,6 +134,7 @@ class RevokeGroupsTest {
                     .toList()));
 
     assertThat(reply).containsOnlyOnce("\"fenced\":[").containsOnlyOnce("\"expired_hosts\"");
+    assertThat(reply).doesNotContain("\"next\"", "\"asked\"");
     List<GroupReplies.Run> runs =
         reply
             .lines()
@@ -137,6 +145,79 @@ class RevokeGroupsTest {
     assertThat(runs)
         .singleElement()
         .matches(run -> run.alike().size() == ApiProtocol.MAX_GROUP - 1);
+  }
+
+  @Test
+  void theMinimalFormNamesNoTargetAgainAndStandsForTheWholeReplies() throws Exception {
+    List<Target> targets = new ArrayList<>();
+    for (int n = 0; n < 40; n++) {
+      for (int app = 0; app < n % 4; app++) {
+        await(client.grant(Grant.of("m" + n, "app" + app, "labs notes")));
+      }
+      targets.add(Targets.patient("m" + n));
+    }
+    await(client.grant(Grant.of("near", "app0", "labs notes")));
+    // Ended already, a near miss, another spelling, and a key that is used twice.
+    targets.add(20, Targets.patient("m1"));
+    targets.add(10, Targets.grant("near", "app0", "labs"));
+    targets.add(5, Targets.grant("m38", "app0", "notes labs"));
+    targets.add(Targets.patient("m0"));
+    List<Map<String, String>> items = new ArrayList<>();
+    for (Target target : targets) {
+      String key = "m-" + items.size() % (targets.size() - 1);
+      items.add(
+          Maps.filterValues(
+              Map.of(
+                  "key",
+                  key,
+                  "patient",
+                  target.patient(),
+                  "app",
+                  target.app(),
+                  "scope",
+                  target.scope()),
+              value -> !value.isEmpty()));
+    }
+    String line = "1 revokes " + new String(ApiProtocol.encode(Map.of("revokes", items)), UTF_8);
+    HttpRequest request =
+        http.request("/v1/calls?wait=10s")
+            .header(ApiProtocol.PREFER, ApiProtocol.MINIMAL)
+            .POST(HttpRequest.BodyPublishers.ofString(line + "\n"))
+            .build();
+
+    String reply = http.client().send(request, HttpResponse.BodyHandlers.ofString()).body();
+
+    assertThat(reply).doesNotContain("\"m7\"", "\"m8\"");
+    List<byte[]> lines = reply.lines().map(each -> each.split(" ", 3)[2].getBytes(UTF_8)).toList();
+    List<Accepted> outcomes =
+        ApiProtocol.decode(lines.getFirst(), GroupReplies.Outcomes.class)
+            .each(targets::get)
+            .stream()
+            .map(RevokeGroupsTest::accepted)
+            .toList();
+    long first = outcomes.getFirst().first();
+    List<Receipt> receipts = new ArrayList<>();
+    for (byte[] json : lines.subList(1, lines.size())) {
+      receipts.addAll(
+          ApiProtocol.decode(json, GroupReplies.Receipts.class)
+              .each(id -> targets.get((int) (id - first))));
+    }
+    assertThat(outcomes).hasSameSizeAs(targets);
+    assertThat(outcomes.getLast()).matches(last -> last.repeated() && last.first() == first);
+    assertThat(outcomes.get(11).stillLive()).hasSize(1);
+    assertThat(receipts).hasSize(targets.size() - 1).doesNotHaveDuplicates();
+    for (Receipt receipt : receipts) {
+      assertThat(receipt).isEqualTo(await(client.receipt(receipt.id())));
+      int place = (int) (receipt.id() - first);
+      Accepted outcome = outcomes.get(place);
+      assertThat(outcome.first()).isEqualTo(receipt.id());
+      assertThat(receipt.ended()).isEqualTo((int) outcome.ended());
+      assertThat(outcome.endedNothing())
+          .isEqualTo(
+              outcome.ended() > 0
+                  ? List.of()
+                  : List.of(new Missed(0, targets.get(place), receipt.known())));
+    }
   }
 
   @Test

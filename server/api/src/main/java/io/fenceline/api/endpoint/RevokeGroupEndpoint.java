@@ -18,10 +18,13 @@ import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.RevokeGroup;
 import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.receipt.Receipt;
+import io.fenceline.receipt.Target;
 import io.vertx.core.Future;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -59,6 +62,8 @@ public record RevokeGroupEndpoint(
   private Future<Reply> accepted(ApiCall call, List<RevokeRequest> revokes, Answer whole) {
     List<Answer> answers = whole.getEachList();
     List<GroupReplies.Outcome> outcomes = new ArrayList<>(answers.size());
+    boolean minimal =
+        call.transport().header(ApiProtocol.PREFER).orElse("").equals(ApiProtocol.MINIMAL);
     Wait wait = new Wait(this, call);
     long elapsedNanos = call.elapsedNanos();
     for (int i = 0; i < answers.size(); i++) {
@@ -71,9 +76,14 @@ public record RevokeGroupEndpoint(
             new GroupReplies.Outcome(
                 RevokeReplies.accepted(answer, revokes.get(i).getTargetsList()), null));
         wait.add(answer.getFirstPosition(), answer.getRepeated(), elapsedNanos);
+        if (minimal) {
+          wait.asked.putIfAbsent(
+              answer.getFirstPosition(), RevokeReplies.named(revokes.get(i).getTargets(0)));
+        }
       }
     }
-    call.transport().sendAhead(ApiProtocol.LINE_ACCEPTED, new GroupReplies.Outcomes(outcomes));
+    GroupReplies.Outcomes line = new GroupReplies.Outcomes(outcomes);
+    call.transport().sendAhead(ApiProtocol.LINE_ACCEPTED, minimal ? line.shortened() : line);
     return wait.start(whole.getEvent());
   }
 
@@ -84,6 +94,10 @@ public record RevokeGroupEndpoint(
     private final History history;
     private final SortedSet<Long> open = new TreeSet<>();
     private final Set<Long> repeated = new HashSet<>();
+
+    /** The targets that need not be named again. */
+    private final Map<Long, Target> asked = new HashMap<>();
+
     private long endNanos;
 
     Wait(RevokeGroupEndpoint api, ApiCall call) {
@@ -110,7 +124,7 @@ public record RevokeGroupEndpoint(
 
     private Future<Reply> next() {
       if (open.isEmpty()) {
-        return Future.succeededFuture(Reply.json(GroupReplies.Receipts.of(List.of())));
+        return Future.succeededFuture(Reply.json(new GroupReplies.Receipts(List.of())));
       }
       int leftMillis = (int) Math.max(0, NANOSECONDS.toMillis(endNanos - System.nanoTime()));
       CompletableFuture<Void> progress = history.anyCompletion(open);
@@ -136,7 +150,7 @@ public record RevokeGroupEndpoint(
           api.meters.completed(elapsedNanos);
         }
       }
-      GroupReplies.Receipts line = GroupReplies.Receipts.of(complete);
+      GroupReplies.Receipts line = GroupReplies.Receipts.of(complete, asked::get);
       if (open.isEmpty() || !waitOn) {
         return Future.succeededFuture(Reply.json(line));
       }

@@ -60,7 +60,7 @@ final class RevokeReplies {
         .toList();
   }
 
-  private static io.fenceline.receipt.Target named(Target target) {
+  static io.fenceline.receipt.Target named(Target target) {
     return new io.fenceline.receipt.Target(target.getPatient(), target.getApp(), target.getScope());
   }
 }

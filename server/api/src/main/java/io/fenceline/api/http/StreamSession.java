@@ -204,7 +204,11 @@ final class StreamSession {
 
     @Override
     public Optional<String> header(String name) {
-      return Optional.ofNullable(name.equals(ApiProtocol.IDEMPOTENCY_KEY) ? key : null);
+      return switch (name) {
+        case ApiProtocol.IDEMPOTENCY_KEY -> Optional.ofNullable(key);
+        case ApiProtocol.PREFER -> http.header(name);
+        default -> Optional.empty();
+      };
     }
 
     @Override

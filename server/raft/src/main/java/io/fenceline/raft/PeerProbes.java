@@ -220,6 +220,10 @@ final class PeerProbes {
 
   Stamp now() {
     readNanos = System.nanoTime();
+    return roughlyNow();
+  }
+
+  Stamp roughlyNow() {
     List<Reading> readings = new ArrayList<>();
     heard.values().forEach(answer -> readings.add(answer.reading()));
     long nowNanos = clock.bootNanos();

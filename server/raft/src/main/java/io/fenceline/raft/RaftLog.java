@@ -262,6 +262,11 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public Stamp roughlyNow() {
+    return probes.roughlyNow();
+  }
+
+  @Override
   public List<NodeView> nodes() {
     return jraft.recentMembership().all().stream()
         .sorted(comparing(Member::name))

@@ -33,6 +33,11 @@ public interface ReplicatedLog extends AutoCloseable {
   /** The time on which a majority of the nodes agree. */
   Stamp now();
 
+  /** The same, but perhaps some 20 ms less certain. Calling it does not make a node ask oftener. */
+  default Stamp roughlyNow() {
+    return now();
+  }
+
   /** Every member, as this node sees it. */
   List<NodeView> nodes();
 

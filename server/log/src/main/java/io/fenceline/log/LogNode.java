@@ -284,7 +284,9 @@ public final class LogNode implements Service, AutoCloseable {
     boolean due = System.nanoTime() - lastChoresNanos >= CHORES_NANOS;
     if (due || agreedTime == null) {
       agreedTime =
-          inTouch() ? Instant.ofEpochSecond(log.roughlyNow().time().earliestMicros() / 1_000_000) : null;
+          inTouch()
+              ? Instant.ofEpochSecond(log.roughlyNow().time().earliestMicros() / 1_000_000)
+              : null;
     }
     if (!due) {
       return;

@@ -511,6 +511,7 @@ public final class Ledger {
   }
 
   private ReadAhead.AsOf asOf() {
-    return new ReadAhead.AsOf(rows, rows.commits(), grants.grantedAgain(), head.getKeyedRequests(), ends.moved());
+    return new ReadAhead.AsOf(
+        rows, rows.commits(), grants.grantedAgain(), head.getKeyedRequests(), ends.moved());
   }
 }

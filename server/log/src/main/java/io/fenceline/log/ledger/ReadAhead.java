@@ -18,11 +18,11 @@ import org.jspecify.annotations.Nullable;
  * The rows of a revoke's grants or patients, and its keys, read while it commits or while earlier
  * entries are still applied. Whatever it lacks is read when the entry's turn comes.
  *
- * <p>Apart from its end date, only one part of a grant's row can change, the epoch in which it was last granted, and only
- * once the grant has ended. So a row that is live when its turn comes is right, however early it
- * was read. So is any other, unless something has been granted again meanwhile. A target that is
- * not one known grant needs its patient's whole row, which is right unless it has been written
- * since.
+ * <p>Apart from its end date, only one part of a grant's row can change, the epoch in which it was
+ * last granted, and only once the grant has ended. So a row that is live when its turn comes is
+ * right, however early it was read. So is any other, unless something has been granted again
+ * meanwhile. A target that is not one known grant needs its patient's whole row, which is right
+ * unless it has been written since.
  */
 public final class ReadAhead {
   public static final ReadAhead NONE = new ReadAhead(0, new AsOf(null, 0, 0, 0, 0));
@@ -37,7 +37,8 @@ public final class ReadAhead {
    * @param grantedAgain see {@link Grants#grantedAgain}
    * @param endsMoved see {@link EndDates#moved}
    */
-  record AsOf(@Nullable Rows rows, long commits, long grantedAgain, long keyedRequests, long endsMoved) {}
+  record AsOf(
+      @Nullable Rows rows, long commits, long grantedAgain, long keyedRequests, long endsMoved) {}
 
   private final @Nullable GrantRow[] grants;
   private final @Nullable Patient[] patients;

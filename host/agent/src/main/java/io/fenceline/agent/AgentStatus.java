@@ -4,6 +4,7 @@ package io.fenceline.agent;
  * An agent's state at one moment.
  *
  * @param feeder the log node that feeds it, or empty
+ * @param backup the log node that feeds it as a backup, or empty
  * @param nodesInTouch the log nodes that it hears from and that are in touch with the majority
  * @param position how many revokes the table holds
  * @param reportedThrough the last revoke that it has reported on
@@ -14,6 +15,7 @@ package io.fenceline.agent;
  */
 public record AgentStatus(
     String feeder,
+    String backup,
     int nodesInTouch,
     long generation,
     int incarnation,
@@ -32,6 +34,7 @@ public record AgentStatus(
   AgentStatus withTrouble(String text) {
     return new AgentStatus(
         feeder,
+        backup,
         nodesInTouch,
         generation,
         incarnation,
@@ -45,6 +48,6 @@ public record AgentStatus(
   }
 
   static AgentStatus stopped(String why) {
-    return new AgentStatus("", 0, 0, 0, 0, 0, 0, 0, 0, 0, why);
+    return new AgentStatus("", "", 0, 0, 0, 0, 0, 0, 0, 0, 0, why);
   }
 }

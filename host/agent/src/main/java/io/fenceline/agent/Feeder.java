@@ -11,6 +11,7 @@ import io.fenceline.protocol.Credential;
 import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.Tls;
 import io.fenceline.protocol.pb.FromAgent;
+import io.fenceline.protocol.pb.NodeIds;
 import io.fenceline.protocol.pb.ToAgent;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -143,8 +145,9 @@ public final class Feeder implements AutoCloseable {
     }
 
     @Override
-    public void toldWithdrawn(ToAgent ids) {
-      core.announceWithdrawn(ids);
+    public void agreedWithdrawn(Set<String> ids) {
+      core.announceWithdrawn(
+          ToAgent.newBuilder().setWithdrawnNodes(NodeIds.newBuilder().addAllIds(ids)).build());
     }
 
     @Override

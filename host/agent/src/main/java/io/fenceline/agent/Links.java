@@ -1,5 +1,6 @@
 package io.fenceline.agent;
 
+import com.google.common.collect.Sets;
 import io.fenceline.agent.core.Outbox;
 import io.fenceline.base.Addresses;
 import io.fenceline.base.WithdrawnNodes;
@@ -44,8 +45,8 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
     /** One end does not accept the other's certificate. {@link #disconnected} follows. */
     default void distrusted(int node, String why) {}
 
-    /** A node has said which nodes and feeders are withdrawn. The links have acted on that. */
-    default void toldWithdrawn(ToAgent ids) {}
+    /** Most nodes now say that these nodes and feeders are withdrawn. */
+    default void agreedWithdrawn(Set<String> ids) {}
   }
 
   private final List<InetSocketAddress> addresses;
@@ -56,6 +57,7 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
   private final Redial redial;
   private final @Nullable Link[] links;
   private final int feeders;
+  private Set<String> agreedWithdrawn = Set.of();
   private String lastFailure = "";
 
   /** The feeders have the first numbers. */
@@ -145,6 +147,16 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
     open().forEach(Link::end);
   }
 
+  /** A feeder passes on only what the vote bears out, or one stolen node could speak for all. */
+  private void recount(Set<String> named) {
+    Set<String> agreed =
+        Set.copyOf(Sets.filter(Sets.union(agreedWithdrawn, named), withdrawn::isWithdrawn));
+    if (!agreed.equals(agreedWithdrawn)) {
+      agreedWithdrawn = agreed;
+      listener.agreedWithdrawn(agreed);
+    }
+  }
+
   private final class Link extends SimpleChannelInboundHandler<ToAgent> {
     private final int node;
     private final LinkRenewal renewal =
@@ -175,9 +187,8 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
       redial.heard(node, System.nanoTime());
       if (message.hasRenewCredential() && node < feeders) {
         visitLogNode();
-      } else if (message.hasWithdrawnNodes()) {
-        listener.toldWithdrawn(message);
-      } else if (node < feeders || !renewal.handle(context.channel(), message)) {
+      } else if (!message.hasWithdrawnNodes()
+          && (node < feeders || !renewal.handle(context.channel(), message))) {
         if (message.hasNodeState() || message.hasStartOver()) {
           redial.toldInTouch(node, message.getNodeState().getInTouch());
         }
@@ -198,7 +209,9 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
     private boolean closesIfWithdrawn(ChannelHandlerContext context, ToAgent message) {
       if (peer.isEmpty() || message.hasWithdrawnNodes()) {
         peer = Tls.peer(context.channel()).id();
-        withdrawn.heard(node, peer, Set.copyOf(message.getWithdrawnNodes().getIdsList()));
+        Set<String> named = Set.copyOf(message.getWithdrawnNodes().getIdsList());
+        withdrawn.heard(node, peer, named);
+        recount(named);
         open().stream()
             .filter(link -> withdrawn.isWithdrawn(link.peer))
             .forEach(

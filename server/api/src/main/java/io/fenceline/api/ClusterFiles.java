@@ -34,6 +34,7 @@ import java.util.stream.Stream;
  * secrets/                   the authority, the receipt key and the token key; stays here
  * nodes/NAME/                node.json and keys/; goes to that log node, which adds data/
  * hosts/NAME/                a host's credential; goes to that host
+ * feeders/NAME/              a feeder's credential; goes to that feeder's machine
  * issued/                    a record of each token and credential, with no secret
  * client.json, admin.token   a client profile with every role
  * authority.pem, receipt.pub public
@@ -44,6 +45,7 @@ import java.util.stream.Stream;
 public record ClusterFiles(Path directory) {
   private static final String CONFIG_FILE = "node.json";
   private static final String HOSTS = "hosts";
+  private static final String FEEDERS = "feeders";
   private static final String ISSUED = "issued";
   private static final String ADMIN_TOKEN_FILE = "admin.token";
 
@@ -136,14 +138,35 @@ public record ClusterFiles(Path directory) {
 
   /** Its agent renews it, each time for as long again. */
   public Credential issueHost(String host, Duration lifetime) throws IOException {
-    Path home = hostDirectory(host);
+    Instant now = Instant.now();
+    return issue(
+        IssueRecord.HOST,
+        hostDirectory(host),
+        authority().issueHost(host, now, now.plus(lifetime)));
+  }
+
+  /** Holds a directory for each feeder, if there are any. */
+  public Path feedersDirectory() {
+    return directory.resolve(FEEDERS);
+  }
+
+  public Path feederDirectory(String feeder) {
+    return feedersDirectory().resolve(Identity.checkName(feeder));
+  }
+
+  /** Issues and saves a feeder's credential. One that is there already is never replaced. */
+  public Credential issueFeeder(String feeder) throws IOException {
+    return issue(IssueRecord.FEEDER, feederDirectory(feeder), authority().issueFeeder(feeder));
+  }
+
+  private Credential issue(String kind, Path home, Credential credential) throws IOException {
     if (Files.exists(home.resolve(Credential.CERTIFICATE_FILE))) {
       throw new FileAlreadyExistsException(
-          home.toString(), null, "this host has a credential; withdraw it and move it away first");
+          home.toString(),
+          null,
+          "this " + kind + " has a credential; withdraw it and move it away first");
     }
-    Instant now = Instant.now();
-    Credential credential = authority().issueHost(host, now, now.plus(lifetime));
-    issued().add(credential.id(), IssueRecord.HOST, host);
+    issued().add(credential.id(), kind, credential.name());
     credential.save(home);
     return credential;
   }
@@ -218,7 +241,7 @@ public record ClusterFiles(Path directory) {
    * Replaces the authority and the token key, which ends every credential and token, and makes the
    * nodes that have files here the founders. The receipt key stays.
    *
-   * @return a new directory with what was replaced, including the hosts' directories
+   * @return a new directory with what was replaced, including the hosts' and feeders' directories
    */
   Path refound() throws IOException {
     List<ServerConfig> configs = configs();
@@ -227,7 +250,7 @@ public record ClusterFiles(Path directory) {
         List.of(Authority.CERTIFICATE_FILE, Authority.KEY_FILE, NodeKeys.TOKEN_KEY_FILE)) {
       Files.copy(secret(file), replaced.resolve(file));
     }
-    for (String ended : List.of(HOSTS, ISSUED)) {
+    for (String ended : List.of(HOSTS, FEEDERS, ISSUED)) {
       if (Files.exists(directory.resolve(ended))) {
         Files.move(directory.resolve(ended), replaced.resolve(ended));
       }

@@ -25,12 +25,13 @@ public record IssueRecord(Path directory) {
   public static final String TOKEN = "token";
   public static final String HOST = "host";
   public static final String NODE = "node";
+  public static final String FEEDER = "feeder";
   private static final int FORMAT = 2;
 
   /**
    * One token or credential.
    *
-   * @param kind {@link #TOKEN}, {@link #HOST} or {@link #NODE}
+   * @param kind {@link #TOKEN}, {@link #HOST}, {@link #NODE} or {@link #FEEDER}
    * @param issued an RFC 3339 time
    * @param ends when a token ends unless it is renewed. Format 1 and credentials have none.
    */

@@ -2,6 +2,7 @@ package io.fenceline.testkit;
 
 import io.fenceline.agent.Agent;
 import io.fenceline.agent.AgentOptions;
+import io.fenceline.agent.AgentStatus;
 import io.fenceline.base.Clock;
 import io.fenceline.harness.Directories;
 import io.fenceline.harness.FaultProxy;
@@ -40,8 +41,8 @@ final class EmbeddedAgent {
     agent = start(options);
   }
 
-  String trouble() {
-    return agent.status().trouble();
+  AgentStatus status() {
+    return agent.status();
   }
 
   void cutOff() {

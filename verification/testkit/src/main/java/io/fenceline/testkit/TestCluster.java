@@ -2,6 +2,7 @@ package io.fenceline.testkit;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fenceline.api.ClusterFiles;
 import io.fenceline.api.EmbeddedLog;
 import io.fenceline.api.ServerConfig;
 import io.fenceline.base.Clock;
@@ -67,38 +68,43 @@ public final class TestCluster implements AutoCloseable {
   /** Starts a new host's agent, and waits until it holds a lease. */
   public TestHost addHost(String name) throws IOException, InterruptedException {
     if (forked == null) {
-      return addHost(name, List.of());
+      return addHostOnClock(name, Clock.system());
     }
     TestHost host = new TestHost(directory.resolve(name), name, forked);
     hosts.add(host);
     return host;
   }
 
-  public TestHost addHost(String name, List<InetSocketAddress> feeders)
+  /** Starts a host behind these feeders. Its wires that can be cut are those to the log's nodes. */
+  public TestHost addHost(Credential host, List<InetSocketAddress> feeders)
       throws IOException, InterruptedException {
-    return addHost(name, feeders, Clock.system());
+    return addHost(host, feeders, Clock.system());
   }
 
   /** Starts a host whose agent and guards all go by that clock. */
   public TestHost addHostOnClock(String name, Clock clock)
       throws IOException, InterruptedException {
-    return addHost(name, List.of(), clock);
+    return addHost(issueHost(name), List.of(), clock);
   }
 
-  private TestHost addHost(String name, List<InetSocketAddress> feeders, Clock clock)
+  private TestHost addHost(Credential credential, List<InetSocketAddress> feeders, Clock clock)
       throws IOException, InterruptedException {
-    Path home = directory.resolve(name);
+    Path home = directory.resolve(credential.name());
     List<Integer> agentPorts =
         nodes().stream().map(node -> Address.parse(node.agentListen()).port()).toList();
     TestHost host =
         new TestHost(
-            home, clock, new EmbeddedAgent(home, issueHost(name), agentPorts, feeders, clock));
+            home, clock, new EmbeddedAgent(home, credential, agentPorts, feeders, clock));
     hosts.add(host);
     return host;
   }
 
   public Credential issueHost(String name) throws IOException {
-    return log().files().issueHost(name);
+    return files().issueHost(name);
+  }
+
+  public ClusterFiles files() {
+    return log().files();
   }
 
   /** Holds all traffic between one log node and the others. Hosts and clients still reach it. */

@@ -2,6 +2,7 @@ package io.fenceline.testkit;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fenceline.agent.AgentStatus;
 import io.fenceline.base.Clock;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
@@ -57,7 +58,11 @@ public final class TestHost {
 
   /** What its agent knows to be wrong, or empty. */
   public String trouble() {
-    return embedded().trouble();
+    return status().trouble();
+  }
+
+  public AgentStatus status() {
+    return embedded().status();
   }
 
   /** Holds all traffic between this host and the log. */

@@ -467,6 +467,7 @@ public final class AgentCore {
     long now = clock.bootNanos();
     return new AgentStatus(
         nodes.primaryState().getNode(),
+        nodes.backup() == Nodes.NONE ? "" : nodes.state(nodes.backup()).getNode(),
         nodes.countInTouch(now),
         table.table().generation(),
         table.incarnation(),

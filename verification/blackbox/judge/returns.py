@@ -46,9 +46,6 @@ def coverage(record: Record) -> Json:
     def second(at: int) -> float:
         return round(float(at - record.start["at"]) / 1e6, 1)
 
-    parcels: dict[str, Counter[str]] = defaultdict(Counter)
-    for parcel in record.events["parcel"]:
-        parcels[parcel["kind"]][parcel["fate"]] += 1
     return {
         "tickets swept, by outcome": Counter(
             "".join(s["outcomes"] for s in record.events["sweep"])
@@ -60,6 +57,5 @@ def coverage(record: Record) -> Json:
             ]
             for order in record.events["order"]
         ],
-        "fetches that the log counted": sum(each["more"] for each in record.events["fetches"]),
-        "messages through the go-between": parcels,
+        "messages that the log counted from feeders": sum(each["more"] for each in record.events["from-feeders"]),
     }

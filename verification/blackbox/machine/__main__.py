@@ -1,4 +1,4 @@
-"""Runs a log node, a relay, or a host's agent and components, and plays its part of a plan.
+"""Runs a log node, a feeder, or a host's agent and components, and plays its part of a plan.
 
 Started again after a power loss, it leaves out the steps whose time has passed.
 """
@@ -11,10 +11,10 @@ from pathlib import Path
 
 from . import plan
 from .clock import Clock
+from .feeder import Feeder
 from .host import Host
 from .log_node import LogNode
 from .machine import Machine, Setting
-from .relay import Relay
 from .stacks import StackHost
 
 TICK_S = 0.02
@@ -23,7 +23,7 @@ WHOLE_MACHINE = ("rate", "wall", "forget-mark")
 
 def arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="machine", description=__doc__)
-    parser.add_argument("name", help="a log node or a host of the cluster, or a relay's credential")
+    parser.add_argument("name", help="a log node, a feeder or a host of the cluster")
     parser.add_argument("--cluster", type=Path, required=True, help="made by 'found'")
     parser.add_argument("--checkout", type=Path, required=True, help="with its jars built")
     parser.add_argument("--first-release", type=Path, help="the same, to run until 'upgrade'")
@@ -34,10 +34,7 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--sink", required=True, metavar="HOST:PORT", help="the recorder's")
     parser.add_argument("--components", type=int, default=6, help="processes on a host")
     parser.add_argument("--stacks", action="store_true", help="also run the components in stacks/")
-    parser.add_argument("--relay", metavar="HOST:PORT", help="for this host's agent")
-    parser.add_argument(
-        "--be-relay", metavar="HOST:PORT", help="listen there, and as a go-between on the next port"
-    )
+    parser.add_argument("--feeders", nargs="+", default=[], metavar="HOST:PORT", help="for this host's agent")
     parser.add_argument(
         "--spare-machine", action="store_true", help="the plan may change its clocks and /dev/shm"
     )
@@ -67,10 +64,10 @@ def main() -> None:
     machine: Machine
     if is_node:
         machine = LogNode(setting)
-    elif args.be_relay:
-        machine = Relay(setting, args.be_relay, args.sink)
+    elif (args.cluster / "feeders" / args.name).is_dir():
+        machine = Feeder(setting)
     else:
-        machine = (StackHost if args.stacks else Host)(setting, args.components, args.sink, args.relay)
+        machine = (StackHost if args.stacks else Host)(setting, args.components, args.sink, args.feeders)
     for step in steps:
         machine.check(step)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())

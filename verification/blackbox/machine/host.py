@@ -28,9 +28,10 @@ JVM = (
 
 
 class Host(Machine):
-    def __init__(self, setting: Setting, components: int, sink: str, relay: str | None) -> None:
+    def __init__(self, setting: Setting, components: int, sink: str, feeders: list[str]) -> None:
         super().__init__(setting)
-        config = self._configure(relay)
+        self._feeders = feeders
+        config = self._configure()
         self._shared = Path(json.loads(config.read_text())["directory"])
         self._kept: dict[Path, bytes] = {}
         shutil.rmtree(self._shared, ignore_errors=True)  # As a reboot does to a tmpfs.
@@ -45,13 +46,13 @@ class Host(Machine):
             for i in range(components)
         ]
 
-    def _configure(self, relay: str | None) -> Path:
+    def _configure(self) -> Path:
         home = self.setting.cluster.resolve() / "hosts" / self.setting.name
-        if relay is None:
+        if not self._feeders or self.release() != self.setting.checkout:
             return home / "agent.json"
         keys = json.loads((home / "agent.json").read_text())
         config = self.setting.out / f"{self.setting.name}.agent.json"
-        config.write_text(json.dumps(keys | {"credential": str(home), "relay": relay}))
+        config.write_text(json.dumps(keys | {"credential": str(home), "feeders": self._feeders}))
         return config
 
     def _compile(self, release: Path) -> list[str | Path]:
@@ -74,6 +75,7 @@ class Host(Machine):
 
     def do_upgrade(self) -> None:
         self._upgraded.touch()
+        self._agent_words[-1] = self._configure()
         self._upgrade = self._upgrade_by_the_changelog()
 
     def _upgrade_by_the_changelog(self) -> Iterator[None]:

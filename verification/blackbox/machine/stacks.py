@@ -24,8 +24,8 @@ STUTTERS_S = (0.05, 0.15, 0.3, 0.5, 0.8)
 
 
 class StackHost(Host):
-    def __init__(self, setting: Setting, components: int, sink: str, relay: str | None) -> None:
-        super().__init__(setting, components, sink, relay)
+    def __init__(self, setting: Setting, components: int, sink: str, feeders: list[str]) -> None:
+        super().__init__(setting, components, sink, feeders)
         name = setting.name
         self._recorder, port = sink.rsplit(":", 1)
         self._dispatcher = int(port) + routes.DISPATCHER

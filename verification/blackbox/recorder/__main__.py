@@ -11,7 +11,7 @@ from pathlib import Path
 
 from machine import plan
 
-from . import bursts, cohort, end_dates, fetches, greedy, load, operations, reads, stacks, withdrawals
+from . import bursts, cohort, end_dates, feeders, greedy, load, operations, reads, stacks, withdrawals
 from .api import Api
 from .collect import collect
 from .run import Run
@@ -105,7 +105,7 @@ def main() -> None:
     threading.Thread(target=pass_orders_on, daemon=True).start()
     api = Api(profile)
     for node in api.nodes:
-        threading.Thread(target=fetches.watch, args=(api, node, sink), daemon=True).start()
+        threading.Thread(target=feeders.watch, args=(api, node, sink), daemon=True).start()
     asyncio.run(sink.serve(args.sink_host, args.sink_port, await_load))
     tape.write("end", **clocks())
     tape.close()

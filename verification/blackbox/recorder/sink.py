@@ -132,8 +132,6 @@ class Worker:
                 )
             case ["swept", stamp, outcomes] if self._slice:
                 self._swept(self._slice, int(stamp), outcomes)
-            case ["parcel", host, kind, fate]:
-                self._sink.record("parcel", host=host, kind=kind, fate=fate, at=now_us())
             case ["hung", process, since, until]:
                 self._sink.record("hung", process=process, since=int(since), until=int(until))
             case ["arm", millis]:

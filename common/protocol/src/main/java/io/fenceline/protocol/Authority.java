@@ -101,13 +101,13 @@ public final class Authority {
   }
 
   public Credential issueFeeder(String name) {
+    return issueFeeder(name, Instant.now().plus(NODE_LIFETIME));
+  }
+
+  /** It is never renewed. */
+  public Credential issueFeeder(String name, Instant ends) {
     Identity feeder = newIdentity(Credential.Role.FEEDER, name);
-    return issue(
-        feeder,
-        HostCertificates.newKeys(),
-        List.of(),
-        NOT_BEFORE,
-        Instant.now().plus(NODE_LIFETIME));
+    return issue(feeder, HostCertificates.newKeys(), List.of(), NOT_BEFORE, ends);
   }
 
   /** Issues the credential of a host's agent. */

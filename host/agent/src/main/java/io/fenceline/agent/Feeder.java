@@ -154,7 +154,7 @@ public final class Feeder implements AutoCloseable {
     public void distrusted(int node, String why) {
       if (!why.equals(lastRefusal)) {
         lastRefusal = why;
-        LOG.warn("A log node refuses this feeder: {}", why);
+        LOG.warn("This feeder cannot use a log node: {}", why);
       }
     }
 

@@ -156,7 +156,14 @@ public record ClusterFiles(Path directory) {
 
   /** Issues and saves a feeder's credential. One that is there already is never replaced. */
   public Credential issueFeeder(String feeder) throws IOException {
-    return issue(IssueRecord.FEEDER, feederDirectory(feeder), authority().issueFeeder(feeder));
+    return issueFeeder(feeder, Authority.NODE_LIFETIME);
+  }
+
+  public Credential issueFeeder(String feeder, Duration lifetime) throws IOException {
+    return issue(
+        IssueRecord.FEEDER,
+        feederDirectory(feeder),
+        authority().issueFeeder(feeder, Instant.now().plus(lifetime)));
   }
 
   private Credential issue(String kind, Path home, Credential credential) throws IOException {

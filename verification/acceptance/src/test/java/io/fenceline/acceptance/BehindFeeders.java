@@ -91,7 +91,11 @@ abstract class BehindFeeders {
     double sum = 0;
     for (var node : cluster.nodes()) {
       sum +=
-          cluster.client().metrics(node.apiListen()).get().lines()
+          cluster
+              .client()
+              .metrics(node.apiListen())
+              .get()
+              .lines()
               .filter(line -> line.startsWith("fenceline_agent_connections"))
               .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
               .sum();

@@ -114,30 +114,40 @@ class FeederIT extends BehindFeeders {
 
   @Test
   void whatWasMissedInACutOffCrossesTheFeedersLinkOnce() throws Exception {
-    start(1, HOSTS);
-    TestFeeder feeder = feeders.getFirst();
-    grantMany();
-    feeder.cutOff();
-    awaitAll("LEASE_EXPIRED");
-    revokeMany();
-    var before = feeder.counts();
-    feeder.heal();
-    assertExactlyThoseRevoked();
-    var after = feeder.counts();
-    System.out.println(before + " " + after);
-    long eachHostGot = (after.bytesToAgents() - before.bytesToAgents()) / HOSTS;
-    assertThat(after.bytesFromLog() - before.bytesFromLog()).isBetween(1L, 2 * eachHostGot);
+    cutOffTheFeederAndRevoke();
+    healAndExpectOneCopy();
   }
 
   @Test
-  void whatNewHostsNeedCrossesTheFeedersLinkOnce() throws Exception {
-    grantMany();
-    revokeMany();
+  void aWholeTableCrossesTheFeedersLinkOnce() throws Exception {
+    cutOffTheFeederAndRevoke();
+    // A node that starts from a snapshot has no feed from before it.
+    for (var node : cluster.nodes()) {
+      await(cluster.client().compact(node.apiListen()));
+    }
+    cluster.restartLog();
+    await(cluster.client().checkpoint());
+    healAndExpectOneCopy();
+  }
+
+  private void cutOffTheFeederAndRevoke() throws Exception {
     start(1, HOSTS);
+    grantMany();
+    feeders.getFirst().cutOff();
+    awaitAll("LEASE_EXPIRED");
+    revokeMany();
+  }
+
+  private void healAndExpectOneCopy() throws Exception {
+    TestFeeder feeder = feeders.getFirst();
+    var before = feeder.counts();
+    feeder.heal();
+    awaitAll("RAN");
+    var after = feeder.counts();
     assertExactlyThoseRevoked();
-    var counts = feeders.getFirst().counts();
-    System.out.println(counts);
-    assertThat(counts.bytesFromLog()).isBetween(1L, 2 * counts.bytesToAgents() / HOSTS);
+    System.out.println(before + " " + after);
+    long eachHostGot = (after.bytesToAgents() - before.bytesToAgents()) / HOSTS;
+    assertThat(after.bytesFromLog() - before.bytesFromLog()).isBetween(1L, 2 * eachHostGot);
   }
 
   private void grantMany() {

@@ -30,7 +30,8 @@ class FeederTrustIT extends BehindFeeders {
     }
     feeders.add(new TestFeeder(Authority.create().issueFeeder("foreign"), cluster.nodes()));
     // A log node is a server with a node's credential, and would feed an agent that accepted it.
-    TestHost host = addHost(cluster.issueHost("misled"), List.of(feeders.getFirst().address(), log));
+    TestHost host =
+        addHost(cluster.issueHost("misled"), List.of(feeders.getFirst().address(), log));
     awaitAll("RAN");
     host.cutOff();
     awaitAll("LEASE_EXPIRED");

@@ -22,7 +22,9 @@ final class TestFeeder implements AutoCloseable {
   TestFeeder(Credential credential, List<ServerConfig> nodes) throws IOException {
     this.credential = credential;
     toLog =
-        nodes.stream().map(n -> new FaultProxy(Addresses.parse(n.agentListen()).getPort())).toList();
+        nodes.stream()
+            .map(n -> new FaultProxy(Addresses.parse(n.agentListen()).getPort()))
+            .toList();
     start();
   }
 
@@ -40,7 +42,8 @@ final class TestFeeder implements AutoCloseable {
 
   void start() throws IOException {
     feeder =
-        new Feeder(loopback(port), toLog.stream().map(p -> loopback(p.port())).toList(), credential);
+        new Feeder(
+            loopback(port), toLog.stream().map(p -> loopback(p.port())).toList(), credential);
   }
 
   void stop() {

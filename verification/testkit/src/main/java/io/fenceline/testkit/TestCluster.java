@@ -93,8 +93,7 @@ public final class TestCluster implements AutoCloseable {
     List<Integer> agentPorts =
         nodes().stream().map(node -> Address.parse(node.agentListen()).port()).toList();
     TestHost host =
-        new TestHost(
-            home, clock, new EmbeddedAgent(home, credential, agentPorts, feeders, clock));
+        new TestHost(home, clock, new EmbeddedAgent(home, credential, agentPorts, feeders, clock));
     hosts.add(host);
     return host;
   }
@@ -149,11 +148,16 @@ public final class TestCluster implements AutoCloseable {
     for (TestHost host : hosts) {
       host.powerOff();
     }
-    stopServers();
-    startServers();
+    restartLog();
     for (TestHost host : hosts) {
       host.boot();
     }
+  }
+
+  /** Stops every log node, and starts them again. */
+  public void restartLog() throws IOException {
+    stopServers();
+    startServers();
   }
 
   @Override

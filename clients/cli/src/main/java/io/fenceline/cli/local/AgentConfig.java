@@ -49,10 +49,18 @@ public record AgentConfig(
     return files.hostDirectory(host).resolve("agent.json");
   }
 
-  /** For a host that dials every log node that the cluster's directory knows. */
+  /** For a host that has every log node and feeder that the cluster's directory knows. */
   public static AgentConfig of(ClusterFiles files, String host, Path directory) throws IOException {
-    List<String> logs = files.configs().stream().map(ServerConfig::agentListen).toList();
-    return new AgentConfig(directory, logs, files.hostDirectory(host), Pace.DEFAULT, List.of());
+    return new AgentConfig(
+        directory,
+        logsOf(files),
+        files.hostDirectory(host),
+        Pace.DEFAULT,
+        FeederConfig.addressesIn(files));
+  }
+
+  static List<String> logsOf(ClusterFiles files) throws IOException {
+    return files.configs().stream().map(ServerConfig::agentListen).toList();
   }
 
   public static AgentConfig read(Path file) throws IOException {

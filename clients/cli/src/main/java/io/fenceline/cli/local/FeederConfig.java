@@ -1,12 +1,17 @@
 package io.fenceline.cli.local;
 
+import com.google.common.collect.ImmutableMap;
 import io.fenceline.agent.Feeder;
+import io.fenceline.api.ClusterFiles;
 import io.fenceline.base.Addresses;
 import io.fenceline.client.ConfigFile;
 import io.fenceline.protocol.Credential;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * One feeder's configuration file.
@@ -16,10 +21,37 @@ import java.util.List;
  * @param credential the directory with the feeder's credential
  */
 public record FeederConfig(String listen, List<String> logs, Path credential) {
+  private static final String FILE = "feeder.json";
+
   public FeederConfig {
     logs = List.copyOf(logs);
     logs.forEach(Addresses::parse);
     Addresses.parse(listen);
+  }
+
+  /** Where a feeder's file is kept, beside its credential. */
+  public static Path fileOf(ClusterFiles files, String feeder) {
+    return files.feederDirectory(feeder).resolve(FILE);
+  }
+
+  /** For a feeder that dials every log node that the cluster's directory knows. */
+  public static FeederConfig of(ClusterFiles files, String feeder, String listen)
+      throws IOException {
+    return new FeederConfig(listen, AgentConfig.logsOf(files), files.feederDirectory(feeder));
+  }
+
+  /** The addresses of the feeders that have files in the cluster's directory. */
+  static List<String> addressesIn(ClusterFiles files) throws IOException {
+    List<String> addresses = new ArrayList<>();
+    if (Files.exists(files.feedersDirectory())) {
+      try (Stream<Path> homes = Files.list(files.feedersDirectory())) {
+        for (Path file :
+            homes.map(home -> home.resolve(FILE)).filter(Files::exists).sorted().toList()) {
+          addresses.add(read(file).listen());
+        }
+      }
+    }
+    return addresses;
   }
 
   public static FeederConfig read(Path file) throws IOException {
@@ -27,6 +59,11 @@ public record FeederConfig(String listen, List<String> logs, Path credential) {
         file,
         List.of("listen", "logs", "credential"),
         keys -> new FeederConfig(keys.text("listen"), keys.texts("logs"), keys.path("credential")));
+  }
+
+  public void write(Path file) throws IOException {
+    ConfigFile.write(
+        file, ImmutableMap.of("listen", listen, "logs", logs, "credential", credential));
   }
 
   public Feeder start() throws IOException {

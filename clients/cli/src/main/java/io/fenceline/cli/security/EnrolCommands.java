@@ -4,6 +4,7 @@ import static io.fenceline.client.FencelineClient.await;
 
 import com.google.protobuf.ByteString;
 import io.fenceline.agent.Pace;
+import io.fenceline.base.Addresses;
 import io.fenceline.cli.common.BaseCommand;
 import io.fenceline.cli.common.ClientCommand;
 import io.fenceline.cli.common.Exit;
@@ -24,6 +25,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.KeyPair;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -96,9 +98,17 @@ final class EnrolCommands {
         description = "Where, on a tmpfs, its guards find the agent. Default: ${DEFAULT-VALUE}.")
     Path shared = Path.of(AgentConfig.USUAL_DIRECTORY);
 
+    @Option(
+        names = "--feeders",
+        split = ",",
+        paramLabel = "HOST:PORT",
+        description = "The feeders that its agent may use. Default: none.")
+    List<String> feeders = new ArrayList<>();
+
     @Override
     protected Exit run() throws IOException {
       JoinFile join = read();
+      feeders.forEach(Addresses::parse);
       if (Files.exists(out.resolve(Credential.CERTIFICATE_FILE))) {
         throw new FileAlreadyExistsException(out.toString(), null, "it holds a credential already");
       }
@@ -119,7 +129,7 @@ final class EnrolCommands {
           Credential.of(root, HostCertificates.readChain(chain), keys.getPrivate());
       credential.save(out);
       Path config = out.resolve("agent.json");
-      new AgentConfig(shared, enrolment.logs(), out, Pace.DEFAULT, List.of()).write(config);
+      new AgentConfig(shared, enrolment.logs(), out, Pace.DEFAULT, feeders).write(config);
       print(
           Map.of("id", credential.id(), "name", credential.name(), "config", config.toString()),
           () ->

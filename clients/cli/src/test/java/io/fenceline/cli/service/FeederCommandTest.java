@@ -20,7 +20,8 @@ class FeederCommandTest {
     server.start();
     try (Socket socket = new Socket(loopback, server.getAddress().getPort())) {
       socket.setSoTimeout(30_000);
-      String request = "GET /metrics HTTP/1.1\r\nHost: relay\r\nContent-Length: 1000000000\r\n\r\n";
+      String request =
+          "GET /metrics HTTP/1.1\r\nHost: feeder\r\nContent-Length: 1000000000\r\n\r\n";
       socket.getOutputStream().write(request.getBytes(UTF_8));
       // A handler that reads the body first fails here, and sends nothing.
       socket.shutdownOutput();

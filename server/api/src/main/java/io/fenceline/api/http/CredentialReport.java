@@ -81,6 +81,10 @@ public record CredentialReport(Service service, CredentialRecords records) {
               .orElse(null);
       case CredentialRecord.NODE ->
           now.plus(NODE_NOTICE).isAfter(record.ends()) ? "run 'fenceline node renew'" : null;
+      case CredentialRecord.FEEDER ->
+          now.plus(NODE_NOTICE).isAfter(record.ends())
+              ? "issue this feeder a new credential, and withdraw this one"
+              : null;
       default -> isNear(record.ends(), now) ? "its holder has not renewed it" : null;
     };
   }

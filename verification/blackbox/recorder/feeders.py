@@ -1,4 +1,4 @@
-"""Reads each node's count of the parcels that agents fetched for a relay. A restart resets it."""
+"""Reads each node's count of the messages that feeders sent it. A restart resets it."""
 
 import time
 from contextlib import suppress
@@ -7,7 +7,7 @@ from .api import Api, NoAnswer
 from .sink import Sink
 from .tape import now_us
 
-SERIES = 'fenceline_agent_messages_total{kind="fetch"}'
+SERIES = 'fenceline_agent_messages_total{kind="children"}'
 EVERY_S = 1
 
 
@@ -19,6 +19,6 @@ def watch(api: Api, node: str, sink: Sink) -> None:
                 if line.startswith(SERIES):
                     count = round(float(line.split()[1]))
                     if more := count - last if count >= last else count:
-                        sink.record("fetches", node=node, at=now_us(), more=more)
+                        sink.record("from-feeders", node=node, at=now_us(), more=more)
                     last = count
         time.sleep(EVERY_S)

@@ -245,7 +245,7 @@ agents and guards share a process. This table has 16 host machines, 2 million gr
 | 4,000 | 40,000 | 98 / **176** (target 200); 102 / 144 in the 10 s after the cold start below | 1.7 and 7.3 |
 | 4,000, as if embedded | 4,000 | 114 / 277† | 2.4 and 10.2 |
 
-The next has 4,032 agents and 40,320 guards on 64 machines, and 10 million grants. "Relays" means [one](../docs/relays.md) on each machine. No cut had an
+The next has 4,032 agents and 40,320 guards on 64 machines, and 10 million grants. "Relays" means one on each machine. No cut had an
 election or a second expiry, requests peaked at 1.06 times normal, and revokes sent during a return were complete within 290.
 
 | cut-off | | 99% of guards work after (target 1 s) | all after (5 s) |

@@ -145,7 +145,6 @@ class FeederIT extends BehindFeeders {
     awaitAll("RAN");
     var after = feeder.counts();
     assertExactlyThoseRevoked();
-    System.out.println(before + " " + after);
     long eachHostGot = (after.bytesToAgents() - before.bytesToAgents()) / HOSTS;
     assertThat(after.bytesFromLog() - before.bytesFromLog()).isBetween(1L, 2 * eachHostGot);
   }

@@ -11,25 +11,36 @@ import io.fenceline.raft.transport.pb.Kind;
 import io.netty.channel.ChannelHandlerContext;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The dialling end of one connection. All its answers come from one run of the other node. */
 public final class ClientConnection extends Connection {
   private static final int MAX_OPEN_CALLS = 4_096;
 
-  private record Call(ReplyHandler reply, long deadlineNanos) {}
+  private record Call(ReplyHandler reply, long sentNanos, long timeoutNanos) {}
 
   private final Member to;
+  private final SpareLinks spares;
   private final int handshakeMillis;
   private final Map<Long, Call> calls = new ConcurrentHashMap<>();
   private final AtomicLong lastCall = new AtomicLong();
   private volatile boolean ready;
   private volatile boolean rejected;
 
-  public ClientConnection(
-      Member to, Predicate<String> withdrawn, AdaptiveTimeout timeout, int handshakeMillis) {
+  /** Null unless the other node takes pieces. */
+  private @Nullable PieceSender pieces;
+
+  ClientConnection(
+      Member to,
+      Predicate<String> withdrawn,
+      AdaptiveTimeout timeout,
+      SpareLinks spares,
+      int handshakeMillis) {
     super(withdrawn, timeout);
+    this.spares = spares;
     this.to = to;
     this.handshakeMillis = handshakeMillis;
   }
@@ -50,7 +61,7 @@ public final class ClientConnection extends Connection {
   /** Any thread may call. The timeout is checked several times a second. */
   public void call(Kind kind, ByteString body, long timeoutMillis, ReplyHandler reply) {
     long id = lastCall.incrementAndGet();
-    calls.put(id, new Call(reply, System.nanoTime() + MILLISECONDS.toNanos(timeoutMillis)));
+    calls.put(id, new Call(reply, System.nanoTime(), MILLISECONDS.toNanos(timeoutMillis)));
     boolean usable = ready || kind == Kind.KIND_HELLO;
     if (!usable || calls.size() > MAX_OPEN_CALLS || !write(id, kind, body)) {
       execute(() -> fail(id, "the link to " + to + " is down or full"));
@@ -63,11 +74,27 @@ public final class ClientConnection extends Connection {
       reject("expected " + to.name() + ", but " + node.name() + " answered");
       return;
     }
+    long name = ThreadLocalRandom.current().nextLong();
+    Hello hello =
+        Hello.newBuilder().setVersion(VERSION).setTo(to.toString()).setConnection(name).build();
+    ReplyHandler.Answered welcomed =
+        welcome -> {
+          if (Hello.parseFrom(welcome).getTakesPieces()) {
+            pieces = new PieceSender(this, name, spares);
+          }
+          ready = true;
+        };
     call(
         Kind.KIND_HELLO,
-        Hello.newBuilder().setVersion(VERSION).setTo(to.toString()).build().toByteString(),
+        hello.toByteString(),
         PeerTimings.LONGEST_HANDSHAKE,
-        new ReplyHandler(welcome -> ready = true, reason -> close()));
+        new ReplyHandler(welcomed, reason -> close()));
+  }
+
+  @Override
+  boolean sendInPieces(Frame frame) {
+    boolean ordered = frame.getKind() != Kind.KIND_PIECE && frame.getKind() != Kind.KIND_KEEPALIVE;
+    return ordered && pieces != null && pieces.send(frame);
   }
 
   @Override
@@ -75,6 +102,7 @@ public final class ClientConnection extends Connection {
     if (frame.getKind() == Kind.KIND_ANSWER) {
       Call call = calls.remove(frame.getCall());
       if (call != null) {
+        spares.answered(call.sentNanos());
         call.reply().answer(frame.getBody());
       }
     } else if (ready) {
@@ -88,7 +116,7 @@ public final class ClientConnection extends Connection {
   void tick() {
     long nowNanos = System.nanoTime();
     calls.forEach((id, call) -> {
-      if (nowNanos - call.deadlineNanos() > 0) {
+      if (nowNanos - call.sentNanos() > call.timeoutNanos()) {
         fail(id, to + " did not answer in time");
       }
     });

@@ -66,6 +66,11 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
   /** Called on the connection's thread, several times a second. */
   void tick() {}
 
+  /** Called on the connection's thread with each frame. False has it written here, and whole. */
+  boolean sendInPieces(Frame frame) {
+    return false;
+  }
+
   /** Queues a frame, in order, from any thread. Returns false if it was dropped. */
   final boolean write(long call, Kind kind, ByteString body) {
     long cost = body.size() + (long) FRAME_OVERHEAD_BYTES;
@@ -75,10 +80,33 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
     queuedBytes.addAndGet(cost);
     Frame frame = Frame.newBuilder().setCall(call).setKind(kind).setBody(body).build();
     // Always by way of the queue, or a write on the connection's own thread could overtake others.
-    return execute(() ->
+    return execute(() -> {
+      if (sendInPieces(frame)) {
+        queuedBytes.addAndGet(-cost);
+      } else {
         channel()
             .writeAndFlush(Unpooled.wrappedBuffer(Framing.frame(FrameCompression.deflate(frame))))
-            .addListener(written -> queuedBytes.addAndGet(-cost)));
+            .addListener(written -> queuedBytes.addAndGet(-cost));
+      }
+    });
+  }
+
+  /** Takes a frame for this connection that came by another. Any thread may call. */
+  final void receiveLater(Frame frame) {
+    execute(() -> {
+      try {
+        if (peer != null && channel().isActive()) {
+          received(peer, frame);
+        }
+      } catch (Exception e) {
+        reject(e.toString());
+      }
+    });
+  }
+
+  /** How long an open connection may be silent. */
+  final long silenceMillis() {
+    return PeerTimings.CONNECTION_SILENCE + 2L * timeout.extraMillis();
   }
 
   /** Runs a task later on the connection's thread. Returns false if the node is closing. */
@@ -180,8 +208,7 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
 
   private void watch() {
     if (readIdle.millis()
-        >= (peer == null ? handshakeMillis() : PeerTimings.CONNECTION_SILENCE)
-            + 2L * timeout.extraMillis()) {
+        >= (peer == null ? handshakeMillis() + 2L * timeout.extraMillis() : silenceMillis())) {
       tooSlowToOpen = peer == null;
       close();
     } else if (peer != null && checkNotWithdrawn(peer)) {

@@ -21,8 +21,12 @@ final class FrameCompression {
 
   /** The same frame, unless deflating it is worth while. */
   static Frame deflate(Frame frame) {
+    return frame.getKind() == Kind.KIND_APPEND ? deflate(frame, LEAST_BYTES) : frame;
+  }
+
+  static Frame deflate(Frame frame, int leastBytes) {
     int size = frame.getBody().size();
-    if (frame.getKind() != Kind.KIND_APPEND || size < LEAST_BYTES || size > MOST_BYTES) {
+    if (size < leastBytes || size > MOST_BYTES) {
       return frame;
     }
     try (Deflater deflater = new Deflater(Deflater.BEST_SPEED)) {

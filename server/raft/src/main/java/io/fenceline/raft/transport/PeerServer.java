@@ -14,11 +14,16 @@ import io.fenceline.raft.group.Member;
 import io.fenceline.raft.transport.pb.Frame;
 import io.fenceline.raft.transport.pb.Hello;
 import io.fenceline.raft.transport.pb.Kind;
+import io.fenceline.raft.transport.pb.Piece;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Listens for the other log nodes, and hands their calls on. */
 public final class PeerServer implements AutoCloseable {
@@ -41,6 +46,9 @@ public final class PeerServer implements AutoCloseable {
     void handle(Call call) throws InvalidProtocolBufferException;
   }
 
+  private record ConnectionName(String node, long drawn) {}
+
+  private final Map<ConnectionName, ServerConnection> greeted = new ConcurrentHashMap<>();
   private final EventLoopGroup threads;
   private final Channel listener;
 
@@ -77,10 +85,11 @@ public final class PeerServer implements AutoCloseable {
   }
 
   /** The answering end of one connection. */
-  private static final class ServerConnection extends Connection {
+  private final class ServerConnection extends Connection {
     private final Member self;
     private final Handler handler;
-    private boolean greeted;
+    private final PieceJoiner joiner = new PieceJoiner();
+    private @Nullable ConnectionName name;
 
     ServerConnection(
         Member self, Predicate<String> withdrawn, AdaptiveTimeout timeout, Handler handler) {
@@ -98,14 +107,44 @@ public final class PeerServer implements AutoCloseable {
     void opened(Identity node) {}
 
     @Override
-    void received(Identity node, Frame frame) throws InvalidProtocolBufferException {
+    void received(Identity node, Frame frame) throws IOException {
       Call call = new Call(node.name(), frame, this);
-      if (greeted) {
+      if (name != null && frame.getKind() == Kind.KIND_PIECE) {
+        join(call);
+      } else if (name != null) {
         handler.handle(call);
       } else if (frame.getKind() == Kind.KIND_HELLO) {
         greet(call, Hello.parseFrom(frame.getBody()));
       } else {
         reject(node.name() + " did not say hello");
+      }
+    }
+
+    @Override
+    void tick() {
+      // A connection that closed took the piece with it, and the frames after it cannot go first.
+      if (joiner.millisWaited() > silenceMillis()) {
+        close();
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      super.channelInactive(context);
+      if (name != null) {
+        greeted.remove(name, this);
+      }
+    }
+
+    private void join(Call call) throws IOException {
+      Piece piece = Piece.parseFrom(call.frame().getBody());
+      ConnectionName owner = new ConnectionName(call.from(), piece.getConnection());
+      if (owner.equals(name)) {
+        for (Frame whole : joiner.add(piece)) {
+          handler.handle(new Call(call.from(), FrameCompression.inflate(whole), this));
+        }
+      } else if (greeted.get(owner) instanceof ServerConnection other) {
+        other.receiveLater(call.frame());
       }
     }
 
@@ -119,8 +158,9 @@ public final class PeerServer implements AutoCloseable {
             "this is %s, not %s: a member keeps the address that it joined with"
                 .formatted(self, hello.getTo()));
       } else {
-        greeted = true;
-        call.answer(Hello.getDefaultInstance());
+        name = new ConnectionName(call.from(), hello.getConnection());
+        greeted.put(name, this);
+        call.answer(Hello.newBuilder().setTakesPieces(true).build());
       }
     }
   }

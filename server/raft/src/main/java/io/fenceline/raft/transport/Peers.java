@@ -8,6 +8,7 @@ import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.Tls;
 import io.fenceline.raft.RaftOptions;
 import io.fenceline.raft.group.Member;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
@@ -66,6 +67,7 @@ public final class Peers implements AutoCloseable {
           && peers.remove(member, peer)) {
         peer.close();
       }
+      peer.spares.closeIfIdle();
     });
   }
 
@@ -91,22 +93,31 @@ public final class Peers implements AutoCloseable {
 
   private final class Peer {
     final EventLoopGroup threads;
+    final SpareLinks spares;
+    final Member member;
     final Map<Lane, PeerLink> links = new EnumMap<>(Lane.class);
     volatile long usedNanos = System.nanoTime();
 
     Peer(Member member) {
+      this.member = member;
+      threads = Framing.threads("raft-to-" + member.name(), Lane.values().length);
+      spares = new SpareLinks("raft-spare-to-" + member.name(), this::link);
+      for (Lane lane : Lane.values()) {
+        links.put(lane, link(threads.next()));
+      }
+    }
+
+    private PeerLink link(EventLoop thread) {
       InetSocketAddress address =
           Addresses.parse(options.routes().getOrDefault(member.address(), member.address()));
-      threads = Framing.threads("raft-to-" + member.name(), Lane.values().length);
       IntFunction<ClientConnection> connections =
-          millis -> new ClientConnection(member, options.withdrawn(), timeout, millis);
-      for (Lane lane : Lane.values()) {
-        links.put(lane, new PeerLink(threads.next(), tls, address, timeout, connections));
-      }
+          millis -> new ClientConnection(member, options.withdrawn(), timeout, spares, millis);
+      return new PeerLink(thread, tls, address, timeout, connections);
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // Nothing needs these threads to have ended.
     void close() {
+      spares.close();
       threads.shutdownGracefully(0, 1, SECONDS);
     }
   }

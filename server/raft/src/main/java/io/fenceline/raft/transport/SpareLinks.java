@@ -1,0 +1,102 @@
+package io.fenceline.raft.transport;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.fenceline.protocol.Framing;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Further connections to one node, which are open only while the path to it is slow and busy.
+ *
+ * <p>TCP's usual congestion control takes a lost packet for congestion, so what one connection
+ * carries falls with the round trip: with 3% loss it is about seven packets in each.
+ */
+final class SpareLinks {
+  private static final int COUNT = Integer.getInteger("spares", 8);
+
+  /** Below this round trip, one connection carries a storm of revokes despite such loss. */
+  private static final long SLOW_NANOS = MILLISECONDS.toNanos(40);
+
+  /** A machine that is short of CPU still answers quickly now and then, and a long path never. */
+  private static final long SLOW_FOR_NANOS = MILLISECONDS.toNanos(500);
+
+  /** A path is busy for a while after a frame of this size. */
+  private static final int BUSY_BYTES = 1_000;
+
+  /** Half of the time after which they close, so that no piece is on its way then. */
+  private static final long BUSY_FOR_NANOS = MILLISECONDS.toNanos(PeerTimings.IDLE / 2);
+
+  private final String threadName;
+  private final Function<EventLoop, PeerLink> newLink;
+  private volatile long quickAnswerNanos = System.nanoTime();
+  private volatile boolean slow;
+  private @Nullable EventLoopGroup thread;
+  private List<PeerLink> links = List.of();
+  private long busyNanos;
+  private boolean closed;
+
+  SpareLinks(String threadName, Function<EventLoop, PeerLink> newLink) {
+    this.threadName = threadName;
+    this.newLink = newLink;
+  }
+
+  /** The node has just answered a call, on any connection. */
+  void answered(long sentNanos) {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - sentNanos < SLOW_NANOS) {
+      quickAnswerNanos = nowNanos;
+    }
+    // By the time of sending, since the calls that a pause held up are all answered at its end.
+    slow = sentNanos - quickAnswerNanos > SLOW_FOR_NANOS;
+  }
+
+  /** The connections over which to spread a frame of this size. On a good network, none. */
+  List<ClientConnection> forFrame(int bytes) {
+    return slow ? onSlowPath(bytes) : List.of();
+  }
+
+  synchronized void closeIfIdle() {
+    if (System.nanoTime() - busyNanos > 2 * BUSY_FOR_NANOS) {
+      hangUp();
+    }
+  }
+
+  synchronized void close() {
+    closed = true;
+    hangUp();
+  }
+
+  private synchronized List<ClientConnection> onSlowPath(int bytes) {
+    if (bytes >= BUSY_BYTES && !closed) {
+      busyNanos = System.nanoTime();
+      dial();
+    }
+    return System.nanoTime() - busyNanos > BUSY_FOR_NANOS
+        ? List.of()
+        : links.stream().map(PeerLink::connection).filter(Objects::nonNull).toList();
+  }
+
+  private void dial() {
+    if (thread == null) {
+      thread = Framing.threads(threadName, 1);
+      links = Stream.generate(thread::next).limit(COUNT).map(newLink).toList();
+      links.forEach(PeerLink::dial);
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Nothing needs the thread to have ended.
+  private void hangUp() {
+    if (thread != null) {
+      thread.shutdownGracefully(0, 1, SECONDS);
+      thread = null;
+      links = List.of();
+    }
+  }
+}

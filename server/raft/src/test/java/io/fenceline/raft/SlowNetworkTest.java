@@ -3,15 +3,20 @@ package io.fenceline.raft;
 import static io.fenceline.raft.TestCluster.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.base.LeaseTerms;
 import io.fenceline.harness.Latency;
 import io.fenceline.raft.TestCluster.Node;
 import io.fenceline.raft.transport.AdaptiveTimeout;
 import io.fenceline.raft.transport.RoundTrip;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -54,6 +59,61 @@ class SlowNetworkTest {
       cluster.heal();
       cluster.assertAgree(cluster.nodes, accepted);
       assertThat(old.replica.texts()).doesNotContain("stranded");
+    }
+  }
+
+  /** It takes three times what one connection carries, in bytes that do not compress. */
+  @Test
+  void theLogKeepsUpWithAStormOnALongLossyPath() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
+      cluster.slow(cluster.nodes, cluster.nodes, new Latency(60, 180, 0.03));
+      for (Node one : cluster.nodes) {
+        cluster.others(one).forEach(other -> cluster.proxy(one, other).limit(27_000));
+      }
+      cluster.commit(1);
+      Node leader = cluster.leader();
+      Random noise = new Random(1);
+      List<String> texts = new ArrayList<>();
+      List<CompletableFuture<Void>> commits = new ArrayList<>();
+      long startNanos = System.nanoTime();
+      for (int i = 0; i < 1_200; i++) {
+        NANOSECONDS.sleep(startNanos + MILLISECONDS.toNanos(10L * i) - System.nanoTime());
+        byte[] entry = new byte[820];
+        noise.nextBytes(entry);
+        texts.add("storm-" + i);
+        ByteBuffer.wrap(entry).put(texts.getLast().getBytes(UTF_8)).put((byte) 0);
+        commits.add(leader.propose(entry));
+      }
+
+      assertThat(CompletableFuture.allOf(commits.toArray(CompletableFuture<?>[]::new)))
+          .succeedsWithin(Duration.ofMillis(LeaseTerms.MAX_LEASE_MILLIS));
+      cluster.assertAgree(cluster.nodes, texts);
+    }
+  }
+
+  @Test
+  void messagesKeepTheirOrderWhileAPathTurnsSlowAndGoodAgain() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
+      Node from = cluster.others(cluster.leader()).getFirst();
+      Node to = cluster.others(cluster.leader()).getLast();
+      await()
+          .until(() -> {
+            from.log.send(to.name, new byte[0]);
+            return !to.replica.messages.isEmpty();
+          });
+      List<String> sent = new ArrayList<>();
+      for (Latency lag : List.of(Latency.NONE, new Latency(25, 90, 0), Latency.NONE)) {
+        cluster.slow(List.of(from), List.of(to), lag);
+        for (int i = 0; i < (lag.equals(Latency.NONE) ? 100 : 400); i++) {
+          String text = ("message " + sent.size()).repeat(1 + i * i % 400);
+          sent.add(from.name + ":" + text);
+          from.log.send(to.name, text.getBytes(UTF_8));
+          Thread.sleep(10);
+        }
+      }
+
+      await().until(() -> to.replica.messages.contains(sent.getLast()));
+      assertThat(to.replica.messages).filteredOn(text -> text.contains("message")).isEqualTo(sent);
     }
   }
 

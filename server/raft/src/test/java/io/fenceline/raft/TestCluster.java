@@ -155,7 +155,7 @@ final class TestCluster implements AutoCloseable {
     proxies.values().forEach(FaultProxy::heal);
   }
 
-  private FaultProxy proxy(Node from, Node to) {
+  FaultProxy proxy(Node from, Node to) {
     return proxies.computeIfAbsent(List.of(from, to), _ -> new FaultProxy(to.port));
   }
 

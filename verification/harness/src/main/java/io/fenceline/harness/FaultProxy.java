@@ -9,6 +9,8 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
@@ -28,6 +30,7 @@ public final class FaultProxy implements AutoCloseable {
   private volatile boolean dropping;
   private volatile @Nullable Pattern trigger;
   private volatile Latency latency = Latency.NONE;
+  private volatile long nanosPerByte;
 
   /** Relays from a new port to a loopback port. */
   public FaultProxy(int targetPort) {
@@ -83,6 +86,11 @@ public final class FaultProxy implements AutoCloseable {
     latency = oneWay;
   }
 
+  /** Limits what each connection carries each way, as TCP itself does on a long, lossy path. */
+  public void limit(int bytesPerSecond) {
+    nanosPerByte = TimeUnit.SECONDS.toNanos(1) / bytesPerSecond;
+  }
+
   /** Delivers what was held, and passes traffic again. */
   public void heal() {
     trigger = null;
@@ -99,6 +107,8 @@ public final class FaultProxy implements AutoCloseable {
 
   /** Sees what one end of a connection sends, before it is relayed. */
   private final class Filter extends ChannelInboundHandlerAdapter {
+    private final Queue<ByteBuf> limited = new ArrayDeque<>();
+    private long busyUntilNanos = Long.MIN_VALUE;
     private boolean lostBytes;
 
     @Override
@@ -125,7 +135,20 @@ public final class FaultProxy implements AutoCloseable {
           holding = true;
         }
       }
-      context.fireChannelRead(bytes);
+      if (nanosPerByte == 0) {
+        context.fireChannelRead(bytes);
+        return;
+      }
+      long nowNanos = System.nanoTime();
+      busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + nanosPerByte * bytes.readableBytes();
+      limited.add(bytes);
+      var unused =
+          context
+              .executor()
+              .schedule(
+                  () -> context.fireChannelRead(limited.remove()),
+                  busyUntilNanos - nowNanos,
+                  TimeUnit.NANOSECONDS);
     }
 
     @Override

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.sim.Client.Job;
 import io.fenceline.sim.Worker.Outcome;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,6 +28,21 @@ class LeasesAndEndsTest {
     assertThat(scene.keepTrying(13 * SECONDS)).containsOnly(Outcome.STARTED);
     assertThat(scene.world.truth.revokes).hasSize(100);
     scene.world.judge.safety();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void aHostThatHearsLateKeepsItsLeaseWhileCommitsAreSlowToo(long seed) {
+    Scene scene = new Scene(seed, 2, 1);
+    scene.world.consensus.slownessNanos = 600 * MILLIS;
+    scene.time.pass(SECONDS);
+    Machine far = scene.host.machine;
+    scene.world.network.disturb(
+        (from, to) -> from.equals(far) || to.equals(far), 600 * MILLIS, 20 * SECONDS);
+    for (int i = 0; i < 100; i++) {
+      scene.world.client.revoke(List.of(Scene.OTHER));
+      assertThat(scene.keepTrying(100 * MILLIS)).containsOnly(Outcome.STARTED);
+    }
   }
 
   @ParameterizedTest

@@ -97,6 +97,10 @@ final class Leader {
   private final DelayedPosition dueAtAgents = new DelayedPosition();
   private final TokenBucket sealRate;
   private long lastRenewalsNanos;
+
+  /** How long the last renewals took. News of a commit, and a request, can take as long each. */
+  private long commitNanos;
+
   private long lastEvictionNanos;
   private long nextBeatNanos;
   private boolean sealWaits;
@@ -227,7 +231,7 @@ final class Leader {
     callRoll(nowNanos);
     if (nowNanos - lastRenewalsNanos >= RENEWAL_SPACING_NANOS) {
       lastRenewalsNanos = nowNanos;
-      dueAtAgents.advance(ledger.position(), ALLOWED_LAG_NANOS, nowNanos);
+      dueAtAgents.advance(ledger.position(), ALLOWED_LAG_NANOS + 2 * commitNanos, nowNanos);
       if (ledger.founded() && expirer.step()) {
         proposeRenewals();
       }
@@ -309,8 +313,13 @@ final class Leader {
     });
     List<HostState> tables = List.copyOf(renewals.keySet());
     renewals.clear();
+    long proposedNanos = lastRenewalsNanos;
     propose(
-        LogEntry.newBuilder().setRenewals(batch), _ -> tables.forEach(HostState::renewalSettled));
+        LogEntry.newBuilder().setRenewals(batch),
+        _ -> {
+          commitNanos = lastRenewalsNanos - proposedNanos;
+          tables.forEach(HostState::renewalSettled);
+        });
   }
 
   /**

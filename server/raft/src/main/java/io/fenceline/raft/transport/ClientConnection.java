@@ -54,6 +54,10 @@ public final class ClientConnection extends Connection {
     return ready;
   }
 
+  int openCalls() {
+    return calls.size();
+  }
+
   boolean wasRejected() {
     return rejected;
   }
@@ -74,7 +78,7 @@ public final class ClientConnection extends Connection {
       reject("expected " + to.name() + ", but " + node.name() + " answered");
       return;
     }
-    long name = ThreadLocalRandom.current().nextLong();
+    long name = ThreadLocalRandom.current().nextLong() | 1;
     Hello hello =
         Hello.newBuilder().setVersion(VERSION).setTo(to.toString()).setConnection(name).build();
     ReplyHandler.Answered welcomed =

@@ -104,11 +104,6 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
     });
   }
 
-  /** How long an open connection may be silent. */
-  final long silenceMillis() {
-    return PeerTimings.CONNECTION_SILENCE + 2L * timeout.extraMillis();
-  }
-
   /** Runs a task later on the connection's thread. Returns false if the node is closing. */
   final boolean execute(Runnable task) {
     try {
@@ -208,7 +203,8 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
 
   private void watch() {
     if (readIdle.millis()
-        >= (peer == null ? handshakeMillis() + 2L * timeout.extraMillis() : silenceMillis())) {
+        >= (peer == null ? handshakeMillis() : PeerTimings.CONNECTION_SILENCE)
+            + 2L * timeout.extraMillis()) {
       tooSlowToOpen = peer == null;
       close();
     } else if (peer != null && checkNotWithdrawn(peer)) {

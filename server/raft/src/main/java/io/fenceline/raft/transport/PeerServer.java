@@ -121,14 +121,6 @@ public final class PeerServer implements AutoCloseable {
     }
 
     @Override
-    void tick() {
-      // A connection that closed took the piece with it, and the frames after it cannot go first.
-      if (joiner.millisWaited() > silenceMillis()) {
-        close();
-      }
-    }
-
-    @Override
     public void channelInactive(ChannelHandlerContext context) {
       super.channelInactive(context);
       if (name != null) {
@@ -139,12 +131,16 @@ public final class PeerServer implements AutoCloseable {
     private void join(Call call) throws IOException {
       Piece piece = Piece.parseFrom(call.frame().getBody());
       ConnectionName owner = new ConnectionName(call.from(), piece.getConnection());
+      ServerConnection other = greeted.get(owner);
       if (owner.equals(name)) {
         for (Frame whole : joiner.add(piece)) {
           handler.handle(new Call(call.from(), FrameCompression.inflate(whole), this));
         }
-      } else if (greeted.get(owner) instanceof ServerConnection other) {
+      } else if (other != null) {
         other.receiveLater(call.frame());
+        call.answer(Piece.getDefaultInstance());
+      } else {
+        call.refuse("that connection has closed");
       }
     }
 
@@ -160,7 +156,7 @@ public final class PeerServer implements AutoCloseable {
       } else {
         name = new ConnectionName(call.from(), hello.getConnection());
         greeted.put(name, this);
-        call.answer(Hello.newBuilder().setTakesPieces(true).build());
+        call.answer(Hello.newBuilder().setTakesPieces(hello.getConnection() != 0).build());
       }
     }
   }

@@ -1,7 +1,5 @@
 package io.fenceline.raft.transport;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import com.google.protobuf.ByteString;
 import io.fenceline.raft.transport.pb.Frame;
 import io.fenceline.raft.transport.pb.Piece;
@@ -22,13 +20,9 @@ final class PieceJoiner {
   private ByteString begun = ByteString.EMPTY;
   private long next;
   private long earlyBytes;
-  private long waitingSinceNanos;
 
   /** Returns the frames that this piece completes. */
   List<Frame> add(Piece piece) throws IOException {
-    if (early.isEmpty() || piece.getNumber() == next) {
-      waitingSinceNanos = System.nanoTime();
-    }
     if (piece.getNumber() >= next && early.putIfAbsent(piece.getNumber(), piece) == null) {
       earlyBytes += cost(piece);
     }
@@ -45,11 +39,6 @@ final class PieceJoiner {
       throw new IOException("over " + MAX_HELD_BYTES + " bytes of pieces make no frame");
     }
     return frames;
-  }
-
-  /** How long later pieces have been waiting for the next one. */
-  long millisWaited() {
-    return early.isEmpty() ? 0 : NANOSECONDS.toMillis(System.nanoTime() - waitingSinceNanos);
   }
 
   private static int cost(Piece piece) {

@@ -4,27 +4,30 @@ import com.google.protobuf.ByteString;
 import io.fenceline.raft.transport.pb.Frame;
 import io.fenceline.raft.transport.pb.Kind;
 import io.fenceline.raft.transport.pb.Piece;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /**
- * Cuts one connection's frames into pieces, and deals them out over the {@link SpareLinks}. A
- * {@link PieceJoiner} puts them in order again. Only that connection's thread may call.
+ * Cuts one connection's frames into pieces, and gives each to the least busy of the {@link
+ * SpareLinks}. A {@link PieceJoiner} puts them in order again. Only that connection's thread may
+ * call.
  */
 final class PieceSender {
   /** With its headers, a piece fits one packet of an ordinary network. */
   private static final int PIECE_BYTES = 1_300;
 
   private static final int MOST_PIECES = 64;
-  private static final int DEFLATED_FROM_BYTES = Integer.getInteger("deflate", 300);
+  private static final int DEFLATED_FROM_BYTES = 300;
 
   /** One lost packet holds up every later frame, so frames up to this size go by two ways. */
-  private static final int DOUBLED_UP_TO_BYTES = Integer.getInteger("doubled", 16 << 10);
+  private static final int DOUBLED_UP_TO_BYTES = 64 << 10;
 
   private final Connection own;
   private final long name;
   private final SpareLinks spares;
   private long next;
-  private int turn;
 
   PieceSender(Connection own, long name, SpareLinks spares) {
     this.own = own;
@@ -34,41 +37,62 @@ final class PieceSender {
 
   /** Returns false, and sends nothing, until a frame first has spare links to go by. */
   boolean send(Frame frame) {
-    List<? extends Connection> ways = spares.forFrame(frame.getBody().size());
-    if (ways.isEmpty()) {
-      if (next > 0) {
-        cut(FrameCompression.deflate(frame), List.of(own));
-      }
-      return next > 0;
-    }
+    List<ClientConnection> ways = spares.forFrame(frame.getBody().size());
     if (next == 0) {
+      if (ways.isEmpty()) {
+        return false;
+      }
       // This keeps every later piece behind the whole frames that are still on their way.
-      sendPiece(ByteString.EMPTY, false, List.of(own), 1);
+      sendByOwn(piece(ByteString.EMPTY, false));
     }
-    cut(FrameCompression.deflate(frame, DEFLATED_FROM_BYTES), ways);
-    return true;
-  }
-
-  private void cut(Frame frame, List<? extends Connection> ways) {
-    ByteString bytes = frame.toByteString();
-    int copies = bytes.size() <= DOUBLED_UP_TO_BYTES ? Math.min(2, ways.size()) : 1;
+    ByteString bytes =
+        (ways.isEmpty()
+                ? FrameCompression.deflate(frame)
+                : FrameCompression.deflate(frame, DEFLATED_FROM_BYTES))
+            .toByteString();
+    int copies = bytes.size() <= DOUBLED_UP_TO_BYTES ? 2 : 1;
     int size = Math.max(PIECE_BYTES, Math.ceilDiv(bytes.size(), MOST_PIECES));
     for (int from = 0; from < bytes.size(); from += size) {
       int to = Math.min(from + size, bytes.size());
-      sendPiece(bytes.substring(from, to), to == bytes.size(), ways, copies);
+      ByteString piece = piece(bytes.substring(from, to), to == bytes.size());
+      if (ways.isEmpty()) {
+        sendByOwn(piece);
+      } else {
+        sendBySpares(piece, ways, copies);
+      }
+    }
+    return true;
+  }
+
+  private ByteString piece(ByteString part, boolean last) {
+    return Piece.newBuilder()
+        .setConnection(name)
+        .setNumber(next++)
+        .setPart(part)
+        .setLast(last)
+        .build()
+        .toByteString();
+  }
+
+  /** A connection that has lost a packet has many calls open, and so is passed over. */
+  private void sendBySpares(ByteString piece, List<ClientConnection> ways, int copies) {
+    List<ClientConnection> unused = new ArrayList<>(ways);
+    Collections.rotate(unused, (int) (next % unused.size()));
+    for (int copy = 0; copy < copies && !unused.isEmpty(); copy++) {
+      ClientConnection way =
+          Collections.min(unused, Comparator.comparingInt(ClientConnection::openCalls));
+      unused.remove(way);
+      way.call(
+          Kind.KIND_PIECE,
+          piece,
+          PeerTimings.CALL_TIMEOUT,
+          new ReplyHandler(_ -> {}, _ -> sendByOwn(piece)));
     }
   }
 
-  private void sendPiece(
-      ByteString part, boolean last, List<? extends Connection> ways, int copies) {
-    Piece piece =
-        Piece.newBuilder().setConnection(name).setNumber(next++).setPart(part).setLast(last).build();
-    boolean sent = false;
-    for (int copy = 0; copy < copies; copy++) {
-      turn = (turn + 1) % ways.size();
-      sent |= ways.get(turn).write(0, Kind.KIND_PIECE, piece.toByteString());
-    }
-    if (!sent) {
+  /** So every piece arrives, or its own connection ends. Any thread may call. */
+  private void sendByOwn(ByteString piece) {
+    if (!own.write(0, Kind.KIND_PIECE, piece)) {
       own.close();
     }
   }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * carries falls with the round trip: with 3% loss it is about seven packets in each.
  */
 final class SpareLinks {
-  private static final int COUNT = Integer.getInteger("spares", 8);
+  private static final int COUNT = 16;
 
   /** Below this round trip, one connection carries a storm of revokes despite such loss. */
   private static final long SLOW_NANOS = MILLISECONDS.toNanos(40);

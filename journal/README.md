@@ -10,6 +10,8 @@ changes, so their figures are of the commit that they name, and their class name
 - [open-effects](open-effects.md): An open effect delays only the receipts of its own grants.
 - [paused-workers](paused-workers.md): A worker paused inside a direct effect is still killed, as no other design was as safe.
 - [ticket-tags](ticket-tags.md): A keyed tag keeps an altered ticket from working.
+- [hidden-pauses](hidden-pauses.md): A receiver-enforced effect that cannot read its receiver's clock waits for the next lease.
+- [crowds](crowds.md): A component aborts 16,384 open effects before its kill timer fires.
 - [end-dates](end-dates.md): The log itself revokes a grant at its end, and renews no lease while that is overdue.
 - [restore](restore.md): A restore makes a new cluster and ends every grant.
 
@@ -17,6 +19,7 @@ changes, so their figures are of the commit that they name, and their class name
 
 - [raft-library](raft-library.md): SOFAJRaft's core, with our own transport, storage and election control.
 - [log-transport](log-transport.md): Four connections for each peer, and timeouts that grow with the round trip.
+- [lossy-links](lossy-links.md): On a slow, lossy path, frames go in pieces over the least busy of 16 connections.
 - [start-gate](start-gate.md): No node trusts its own disk after a start.
 - [restart-mark](restart-mark.md): A mark in memory lets a node restart beside a dead minority.
 - [fast-failover](fast-failover.md): Followers compare their logs first, and campaign in turns.
@@ -37,6 +40,7 @@ changes, so their figures are of the commit that they name, and their class name
 - [receipt-bursts](receipt-bursts.md): Sending receipts is paced, so that acceptances overtake them.
 - [api-memory](api-memory.md): The API limits bytes as well as requests, for each token.
 - [what-a-revoke-ended](what-a-revoke-ended.md): Every revoke counts and signs the live grants that it ended.
+- [patients-answer](patients-answer.md): Which revokes ended a grant is counted backwards from its epoch, so a revoke writes nothing more.
 - [client-failover](client-failover.md): The client probes every node instead of waiting for timeouts.
 - [withdrawals](withdrawals.md): A node confirms with the majority before it trusts a token.
 - [credential-lifetimes](credential-lifetimes.md): Credentials expire and renew themselves, and no clock can lock the fleet out.
@@ -52,16 +56,16 @@ changes, so their figures are of the commit that they name, and their class name
 - [traced-rounds](traced-rounds.md): A full-size trace of where a receipt's time goes.
 - [scanning-slots](scanning-slots.md): The agent scans slots instead of waking guards, which answer later in a roll call.
 - [feeding-through-followers](feeding-through-followers.md): Followers feed any fleet of more than 16 hosts.
-- [receipt-tail](receipt-tail.md): The leader also feeds a host whose report is late.
+- [receipt-tail](receipt-tail.md): The leader also fed a host whose report was late. Feeding from two parents replaced that.
 - [doubts](doubts.md): Asking the hosts during the first commit was built, did not pay, and was removed.
 
 ## Large fleets
 
-- [large-fleet](large-fleet.md): Log nodes feed 4,000 agents directly, with no tier in between.
-- [one-pacing-rule](one-pacing-rule.md): Feeds and seals draw on token buckets, and relays stay. Its hedging of large fleets was later taken back.
-- [feed-window](feed-window.md): A window of unanswered feeds sets a large fleet's rate, after a fixed rate overran the network.
+- [large-fleet](large-fleet.md): Log nodes feed 4,000 agents directly, with no tier in between. Feeders came later.
+- [one-pacing-rule](one-pacing-rule.md): Feeds and seals drew on token buckets. Paced rounds later replaced that for feeds.
+- [feed-window](feed-window.md): A window of unanswered feeds set a large fleet's rate, after a fixed rate overran the network. Paced rounds replaced it.
 - [mass-return](mass-return.md): A returning fleet queues for its catch-up, and makes one handshake an agent.
-- [shared-catch-up](shared-catch-up.md): Catch-ups are packed, and relays let nearby hosts share one.
+- [shared-catch-up](shared-catch-up.md): Catch-ups are packed, and relays let nearby hosts share one. Feeders replaced the relays.
 - [election-bursts](election-bursts.md): Agents stay with their node through an election.
 
 ## The agent and the guard
@@ -71,31 +75,37 @@ changes, so their figures are of the commit that they name, and their class name
 - [agent-restart](agent-restart.md): A standby starts first, and waits for the lock.
 - [leaving-hosts](leaving-hosts.md): An agent that stops gives its lease back, and two releases can run together.
 - [agent-memory](agent-memory.md): The agent uses the serial collector with a small young generation.
-- [guard-lanes](guard-lanes.md): A busy guard gives its threads their own locks, timers and slot entries.
+- [guard-lanes](guard-lanes.md): A busy guard gave its threads their own locks, timers and slot entries. That was removed.
+- [rolled-back-slots](rolled-back-slots.md): Every effect is counted in the kernel, which closed an early receipt at a measured price.
 - [guard-cost](guard-cost.md): What a cache hit, a queued job and a commit pay for the guard, and which mechanisms earn their place.
 - [deferred-output](deferred-output.md): Outputs that no flush empties remember their writers' tickets.
 - [interface-timings](interface-timings.md): Each interface of 0.2.0 on small and large inputs, and three costs that were removed.
 - [plain-io](plain-io.md): The guard instruments the JDK to cover ordinary I/O.
+- [write-gate](write-gate.md): A gate beneath the hooks refuses every write that has no permit.
 - [java-17](java-17.md): The libraries run on Java 17, and reach the kernel through jffi.
 
 ## Integrations
 
 - [pipeline](pipeline.md): Data carries its tickets, and each destination checks them.
 - [postgres-commit](postgres-commit.md): PostgreSQL's own time limits refuse a late commit.
-- [protected-tables](protected-tables.md): Row security makes an unchecked query fail.
+- [protected-tables](protected-tables.md): A view reports the tickets that a statement meets, and the statement runs again until none is revoked.
 - [updated-rows](updated-rows.md): An updated row stays under the tickets of all the data in it.
 - [kafka-deadline](kafka-deadline.md): The broker's timestamp check refuses a late send.
 - [export-sockets](export-sockets.md): A permit stays open until the send queue is empty, and an abort resets the connection.
 - [file-exports](file-exports.md): An exported file gets its name only under a permit.
 - [spring-starter](spring-starter.md): A request collects the tickets of all that it touches, and the sinks check them.
+- [readers-tickets](readers-tickets.md): A reader's ticket stays off the rows that its request changes.
 - [oauth-tickets](oauth-tickets.md): The issuer signs tickets into access tokens.
 - [fhir-consent](fhir-consent.md): A Consent that a grant cannot express is refused.
+- [consent-versions](consent-versions.md): The log remembers the newest version of each Consent, and the grants follow from those.
 - [python](python.md): The sidecar enforces each kind of effect for a Python worker.
+- [sidecar-callers](sidecar-callers.md): Who may call the sidecar, and how it learns that a caller has finished.
 
 ## Receipts and history
 
 - [receipt-storage](receipt-storage.md): History stores facts, and receipts are derived from them.
 - [receipt-proof](receipt-proof.md): A proof is three Merkle leaves under a checkpoint that is signed on demand.
+- [open-work-in-receipts](open-work-in-receipts.md): A seal lists the components whose open work it waited for.
 - [majority-proofs](majority-proofs.md): A majority of nodes sign each proof, and witnesses can cosign it.
 - [incident-bundles](incident-bundles.md): A logged manifest fixes what a bundle holds.
 - [history-archive](history-archive.md): Old history leaves a node only once two directories are known to hold it.
@@ -108,6 +118,7 @@ changes, so their figures are of the commit that they name, and their class name
 - [drill-effects](drill-effects.md): What counts as an effect in the drill, so that a late one shows.
 - [drill-faults](drill-faults.md): Each part of a drill derives its faults from the workload, and takes no commands.
 - [drill-checker](drill-checker.md): A separate checker judges what clients and stores saw.
+- [drill-mends](drill-mends.md): What the drill added to its own figures, and a collapse that the simulator reproduces. [A patch](drill-mends-0.2.0.patch) gives 0.2.0 the same mends.
 - [fault-mixes](fault-mixes.md): Every batch of random fault mixes, and what they found.
 - [independent-check](independent-check.md): A second recorder and judge check the promises from outside.
 - [users-stacks](users-stacks.md): Spring, Java and Python components, timed at their destinations.
@@ -121,6 +132,7 @@ changes, so their figures are of the commit that they name, and their class name
 - [baseline](baseline.md): An early candidate against the first working version.
 - [peer-tuning](peer-tuning.md): How etcd and Valkey were tuned before the comparison.
 - [figures-0.1.0](figures-0.1.0.md): Figures that were measured only on release 0.1.0.
+- [figures-0.2.0](figures-0.2.0.md): Figures that were measured only on release 0.2.0.
 
 ## Old names
 

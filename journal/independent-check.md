@@ -162,7 +162,7 @@ Reading the change first found two faults.
 | fault | how it was known | now |
 | --- | --- | --- |
 | An agent fetched a parcel each time that its relay said it lacked it. The node then hung up, and the new link trusted the relay afresh | A relay that said so 1,000 times kept a host out for all 19 s of the lie, and the log served 162,141 fetches | One fetch for each parcel, and no answer that was not asked for. The same lie costs 1 fetch in run 10 |
-| A relay that gave a parcel every 50 ms was never given up | The real `Inbox` on a simulated clock: 22.9 s for a table of 30 million grants | 10 ms for each parcel, and [the bound is stated](../docs/relays.md#when-it-fails) |
+| A relay that gave a parcel every 50 ms was never given up | The real `Inbox` on a simulated clock: 22.9 s for a table of 30 million grants | 10 ms for each parcel, and the bound is stated in the manual |
 
 ## Run 10
 Commit 8e775dc, plan `relays`, seed `relays-4417`; the only run of it on real machines. Five log nodes and five hosts of six component

@@ -96,3 +96,27 @@ class, which failed under Boot 4 with `AbstractMethodError`: Flyway 12 changed t
 
 `GateIT` runs a service with Logback, JFR, Flyway, Kafka, PostgreSQL, an access log and uploads. Observing, it asked
 for exactly the two destinations that the test had planted: a liveness file and a monitor's address.
+
+## What it costs
+
+`RatesBench` runs one service with the starter and without, in turns, under Boot 4 with PostgreSQL 15 and one broker on
+loopback. Each figure is the median of three turns after two to warm up, and the first column has one for each version's
+run. The 32 cores were shared, with a load average over 100, and turns varied by up to a third, or twofold for the
+listener with no starter. So only the ratios mean much.
+
+| a second | no starter | 0.2.0 | now |
+| --- | --- | --- | --- |
+| JPA reads of 1 row, from 4 clients | 4,370 to 4,510 | 3,040 | 2,020 |
+| JPA reads of 20 rows of 2 grants | 4,110 to 4,790 | 2,740 | 1,390 |
+| Jobs of one listener that saves and sends | 1,230 to 1,560 | 310 | 210 |
+
+Exact answers made the starter dearer. In a profile of the reads, 90% of the time in system calls was round trips to the
+database, and no method of the starter's own took over 5% of the processor's time. A result with several grants also has
+its plan fetched, and parsing that took 14%, nearly half of it to build an XML parser. Parsers are now reused, which took
+a small plan from 25 to 10 microseconds alone. The change in the whole rate was too small to tell from the noise.
+
+`KafkaTemplate.send` waits for the broker, since its permit must stay open until the record cannot land any more. With
+the topic listed as unguarded, the listener did 310 jobs a second against 210, so the wait is about a third of a job.
+Returning early was not built. A job must still wait for its sends before it counts as done, or a lapsed lease would lose
+them, so only a batch listener would gain. Such a listener makes one round trip for each record, where
+`GuardedProducer.sendAll` makes one for the batch.

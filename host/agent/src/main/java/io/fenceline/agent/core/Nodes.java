@@ -36,7 +36,7 @@ final class Nodes {
 
   private static final long MAX_BACK_OFF_NANOS = 32 * BACK_OFF_NANOS;
 
-  /** After a cut-off, this gives a host's feeders the time to return before it goes to the log. */
+  /** After an outage, this gives a host's feeders the time to return before it goes to the log. */
   private static final long FALLBACK_NANOS = 500 * MILLIS;
 
   private static final class Node {
@@ -98,6 +98,9 @@ final class Nodes {
   private @Nullable Node primary;
   private @Nullable Node backup;
 
+  /** It has feeders, and its last primary was not a log node. */
+  private boolean expectsFeeder;
+
   private long chosenNanos = LONG_AGO;
   private long progressNanos = LONG_AGO;
   private boolean loadingTable;
@@ -110,6 +113,7 @@ final class Nodes {
   /** The first few may be feeders, in order of preference. The log's nodes are then a fallback. */
   Nodes(int count, int feeders, Stagger stagger) {
     this.feeders = feeders;
+    expectsFeeder = feeders > 0;
     this.stagger = stagger;
     nodes = IntStream.range(0, count).mapToObj(Node::new).toList();
   }
@@ -175,7 +179,8 @@ final class Nodes {
     speaker.caughtUp =
         state.getPosition() >= (speaker.introduced ? speaker.tableAtLastState : tablePosition);
     speaker.tableAtLastState = tablePosition;
-    if (feeders > 0 && !isFeeder(node) && !speaker.introduced) {
+    boolean returned = state.getInTouch() && !(speaker.introduced && speaker.state.getInTouch());
+    if (returned && expectsFeeder && !isFeeder(node)) {
       speaker.busyUntilNanos =
           Math.max(speaker.busyUntilNanos, speaker.heardNanos + FALLBACK_NANOS);
     }
@@ -245,6 +250,7 @@ final class Nodes {
       timeoutNanos = Math.min(2 * timeoutNanos, MAX_TIMEOUT_NANOS);
     }
     primary = best;
+    expectsFeeder = isFeeder(best.number);
     backup = best.equals(backup) ? null : backup;
     chosenNanos = nowNanos;
     unansweredSinceNanos = NEVER;

@@ -31,6 +31,9 @@ What the dispatcher gains can be seen only on separate machines, and was not mea
 - **Roll calls.** Where one ends is known only when it has come, so overlapping means guessing. The drill asks for the start of every gap, as before, and every 400 ms for the newest
   revoke too. That is at most twice the requests. Asking only by the timer would hear a short roll call one period late.
 - **The gate.** A component's commit goes through the gate under its permit. Only its news for the drill, such as a lost lease, is exempt. Declaring the socket would have exempted both.
+- **A stopping component.** `small-rollout` then failed once on a busy machine, with two valid jobs refused. Each was taken just after its host's agent had stopped for good, so the guard waited for
+  a next agent, and truthfully refused after 2.37 s. The component gave its last job 2 s, and had always closed its guard first, by a margin of a third of a second. It now hands back a job that has no permit after 0.5 s.
+  Such a job went back to the queue before too. Whether interception or the load used up the margin is not known.
 - **The end of a run.** The audit makes eight requests at once, not four, and records travel compressed. Loading the grants is the log's own speed, and stays the longest step.
 
 ## A collapse on one machine

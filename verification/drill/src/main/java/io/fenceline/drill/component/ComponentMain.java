@@ -16,7 +16,10 @@ public final class ComponentMain {
   /** The kind that only loads the classes that a component needs, for a shared archive. */
   public static final String REHEARSAL = "rehearsal";
 
-  private static final int LAST_JOB_SECONDS = 2;
+  /** A job that has no permit by then waits for an agent that stops too, and is handed back. */
+  private static final int TO_BEGIN_MILLIS = 500;
+
+  private static final int TO_FINISH_MILLIS = 1_500;
 
   private ComponentMain() {}
 
@@ -47,7 +50,9 @@ public final class ComponentMain {
   private static void stop(Worker worker, CountDownLatch idle, Guard guard) {
     worker.stop();
     try (guard) {
-      if (!idle.await(LAST_JOB_SECONDS, TimeUnit.SECONDS)) {
+      if (!idle.await(TO_BEGIN_MILLIS, TimeUnit.MILLISECONDS)
+          && worker.hasBegunItsJob()
+          && !idle.await(TO_FINISH_MILLIS, TimeUnit.MILLISECONDS)) {
         System.err.println("the last job has not ended, so closing the guard aborts it");
       }
     } catch (InterruptedException e) {

@@ -28,7 +28,7 @@ final class Worker {
   private final Socket socket;
   private volatile boolean stopping;
   private volatile long abortHoldsAt;
-  private long openedAt;
+  private volatile long openedAt;
   private boolean leased;
 
   /** The sink's answer and the queue's next job share a socket, so the job may come first. */
@@ -42,6 +42,11 @@ final class Worker {
   /** Makes {@link #run} return after the job in hand. */
   void stop() {
     stopping = true;
+  }
+
+  /** Whether the job in hand has been given its permit. */
+  boolean hasBegunItsJob() {
+    return openedAt != 0;
   }
 
   void run() throws IOException, InterruptedException {

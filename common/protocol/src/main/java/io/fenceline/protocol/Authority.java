@@ -66,8 +66,9 @@ public final class Authority {
   }
 
   public static Authority load(Path directory) throws IOException {
-    X509Certificate certificate = Pem.readCertificate(directory.resolve(CERTIFICATE_FILE));
-    return new Authority(certificate, Pem.readKey(directory.resolve(KEY_FILE), certificate));
+    X509Certificate certificate =
+        Pem.ofCertificates(directory.resolve(CERTIFICATE_FILE)).certificate();
+    return new Authority(certificate, Pem.ofKey(directory.resolve(KEY_FILE)).key(certificate));
   }
 
   /** Writes two PEM files. Only the owner can read the key. */

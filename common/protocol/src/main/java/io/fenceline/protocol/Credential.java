@@ -61,27 +61,30 @@ public final class Credential {
    * renewal beside them takes their place, unless it is left from another credential.
    */
   public static Credential load(Path directory) throws IOException {
-    X509Certificate authority = Pem.readCertificate(directory.resolve(AUTHORITY_FILE));
-    Credential first = read(authority, directory, CERTIFICATE_FILE, KEY_FILE);
-    Path renewed = directory.resolve(RENEWED_FILE);
-    return Files.exists(renewed)
-            && Identity.of(Pem.readCertificate(renewed)).equals(first.identity())
-        ? read(authority, directory, RENEWED_FILE, RENEWED_FILE)
+    X509Certificate authority = Pem.ofCertificates(directory.resolve(AUTHORITY_FILE)).certificate();
+    Pem certificates = Pem.ofCertificates(directory.resolve(CERTIFICATE_FILE));
+    Credential first =
+        read(authority, directory, certificates, Pem.ofKey(directory.resolve(KEY_FILE)));
+    if (!Files.exists(directory.resolve(RENEWED_FILE))) {
+      return first;
+    }
+    Pem renewed = Pem.ofCertificates(directory.resolve(RENEWED_FILE));
+    return Identity.of(renewed.certificate()).equals(first.identity())
+        ? read(authority, directory, renewed, renewed)
         : first;
   }
 
   private static Credential read(
-      X509Certificate authority, Path directory, String certificates, String keyFile)
-      throws IOException {
-    List<X509Certificate> chain = Pem.readCertificates(directory.resolve(certificates));
-    PrivateKey key = Pem.readKey(directory.resolve(keyFile), chain.get(0));
+      X509Certificate authority, Path directory, Pem certificates, Pem keyFile) throws IOException {
+    List<X509Certificate> chain = certificates.certificates();
+    PrivateKey key = keyFile.key(chain.get(0));
     try {
       HostCertificates.check(authority, chain);
       return new Credential(authority, chain, key, directory);
     } catch (GeneralSecurityException e) {
       throw new IOException(
           "%s in %s is not a credential from the authority in %s"
-              .formatted(certificates, directory, AUTHORITY_FILE),
+              .formatted(certificates.name(), directory, AUTHORITY_FILE),
           e);
     }
   }

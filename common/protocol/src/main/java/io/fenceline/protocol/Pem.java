@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.StringReader;
 import java.io.StringWriter;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
@@ -25,46 +26,69 @@ import org.bouncycastle.util.io.pem.PemReader;
 import org.bouncycastle.util.io.pem.PemWriter;
 import org.jspecify.annotations.Nullable;
 
-/** Certificates and P-256 keys as PEM files. */
+/**
+ * Certificates and P-256 keys as PEM files. An instance is a file as it was at one moment, so its
+ * parts belong together even if the file is being replaced.
+ */
 final class Pem {
   static final String SIGNATURE = "SHA256withECDSA";
   private static final String CERTIFICATE = "CERTIFICATE";
   private static final String KEY = "PRIVATE KEY";
 
-  private Pem() {}
+  private final Path file;
+  private final String text;
 
-  static X509Certificate readCertificate(Path file) throws IOException {
-    return readCertificates(file).get(0);
+  private Pem(Path file, String holds) throws IOException {
+    this.file = file;
+    try {
+      text = Files.readString(file, ISO_8859_1);
+    } catch (NoSuchFileException e) {
+      throw new IOException("the " + holds + " " + file + " is missing", e);
+    } catch (AccessDeniedException e) {
+      throw e;
+    } catch (IOException e) {
+      throw new IOException("cannot read the " + holds + " " + file + ": " + e.getMessage(), e);
+    }
+  }
+
+  static Pem ofCertificates(Path file) throws IOException {
+    return new Pem(file, "certificate");
+  }
+
+  static Pem ofKey(Path file) throws IOException {
+    return new Pem(file, "private key");
+  }
+
+  Path name() {
+    return file.getFileName();
+  }
+
+  X509Certificate certificate() throws IOException {
+    return certificates().get(0);
   }
 
   /** At least one. */
-  static List<X509Certificate> readCertificates(Path file) throws IOException {
+  List<X509Certificate> certificates() throws IOException {
     try {
       List<X509Certificate> chain = new ArrayList<>();
       CertificateFactory factory = CertificateFactory.getInstance("X.509");
-      for (byte[] encoded : read(file, CERTIFICATE)) {
+      for (byte[] encoded : objects(CERTIFICATE)) {
         chain.add((X509Certificate) factory.generateCertificate(new ByteArrayInputStream(encoded)));
       }
       return chain;
-    } catch (NoSuchFileException e) {
-      throw new IOException("the certificate " + file + " is missing", e);
-    } catch (AccessDeniedException e) {
-      throw e;
     } catch (GeneralSecurityException | IOException | IllegalStateException e) {
       throw new IOException(file + " is damaged or is not a PEM certificate", e);
     }
   }
 
-  /** Reads the private key that belongs to {@code certificate}. */
-  static PrivateKey readKey(Path file, X509Certificate certificate) throws IOException {
+  /** The private key, which must belong to {@code certificate}. */
+  PrivateKey key(X509Certificate certificate) throws IOException {
     try {
       PrivateKey key =
           KeyFactory.getInstance("EC")
-              .generatePrivate(new PKCS8EncodedKeySpec(read(file, KEY).get(0)));
+              .generatePrivate(new PKCS8EncodedKeySpec(objects(KEY).get(0)));
       checkPair(key, certificate);
       return key;
-    } catch (NoSuchFileException e) {
-      throw new IOException("the private key " + file + " is missing", e);
     } catch (GeneralSecurityException | IOException | IllegalStateException e) {
       throw new IOException("cannot use the private key " + file + ": " + e.getMessage(), e);
     }
@@ -81,9 +105,9 @@ final class Pem {
     }
   }
 
-  private static List<byte[]> read(Path file, String type) throws IOException {
+  private List<byte[]> objects(String type) throws IOException {
     List<byte[]> found = new ArrayList<>();
-    try (PemReader reader = new PemReader(Files.newBufferedReader(file, ISO_8859_1))) {
+    try (PemReader reader = new PemReader(new StringReader(text))) {
       for (PemObject pem = reader.readPemObject(); pem != null; pem = reader.readPemObject()) {
         if (pem.getType().equals(type)) {
           found.add(pem.getContent());

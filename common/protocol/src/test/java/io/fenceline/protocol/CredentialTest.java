@@ -13,6 +13,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -98,6 +99,34 @@ class CredentialTest {
     Credential other = authority.issueHost("h1");
     other.save(root);
     assertThat(Credential.load(root).terms()).isEqualTo(other.terms());
+  }
+
+  @Test
+  void aLoadDuringRenewalsGetsOneWholeRenewal() throws Exception {
+    Authority authority = Authority.create();
+    Credential node = authority.issueNode("n1", List.of());
+    Credential one = issued(authority, node, Credential.Role.HOST);
+    Credential two = issued(authority, node, Credential.Role.HOST);
+    issued(authority, node, Credential.Role.HOST).save(root);
+    one.saveAsRenewal(root);
+
+    FutureTask<Void> renewals =
+        new FutureTask<>(() -> {
+          for (int i = 0; i < 300; i++) {
+            (i % 2 == 0 ? two : one).saveAsRenewal(root);
+          }
+          return null;
+        });
+    new Thread(renewals).start();
+    try {
+      do {
+        Credential loaded = Credential.load(root);
+        assertThat(loaded.terms()).isIn(one.terms(), two.terms());
+        assertThat(loaded.key()).isEqualTo((loaded.terms().equals(one.terms()) ? one : two).key());
+      } while (!renewals.isDone());
+    } finally {
+      renewals.get();
+    }
   }
 
   private static Credential issued(Authority authority, Credential issuer, Credential.Role role)

@@ -251,7 +251,8 @@ class HostIT extends OnLiveHost {
   void noEffectIsOpenAfterItsRevokeWasReportedAcrossProcesses() throws Exception {
     Path file = scratch.resolve("stress");
     MemorySegment shared = WorkerMain.map(file);
-    try (LiveHost fast = new LiveHost(scratch.resolve("fast"), 1, Pace.DEFAULT)) {
+    // With no spacing, guards are woken as often as they can be.
+    try (LiveHost fast = new LiveHost(scratch.resolve("fast"), 1, new Pace(Duration.ZERO))) {
       List<Worker> workers = List.of(fast.worker("a"), fast.worker("b"), fast.worker("c"));
       for (Worker worker : workers) {
         worker.leased().tell("stress " + file);

@@ -1,8 +1,10 @@
 package io.fenceline.log;
 
 import static io.fenceline.log.OneNode.target;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.protocol.KeptFrames;
 import io.fenceline.protocol.RunReader;
 import io.fenceline.protocol.pb.Event;
 import io.fenceline.protocol.pb.Feed;
@@ -26,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One node that feeds hundreds of agents, and whose feed reaches far back. */
 class LargeFleetTest {
@@ -125,6 +128,53 @@ class LargeFleetTest {
     assertThat(feeds(plain)).noneMatch(Feed::hasPacked);
     assertThat(feeds(brief).getFirst().getCellsList()).isEmpty();
     assertThat(table(brief)).isEqualTo(table(plain)).containsEntry(-1, 1).containsEntry(7, 3);
+  }
+
+  /** The feed reaches 100,000 changes back, so the longer outage needs the whole table. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 11})
+  void aCatchUpIsWholeAndCrossesAFeedersLinkOnce(int batches) {
+    IntStream.range(0, batches).forEach(batch -> revoke(batch * 10_000, 10_000));
+    OneNode.Agent direct = resume("direct", Subscribe.newBuilder());
+    FakeFeeder feeder = new FakeFeeder(node, "f");
+    List<OneNode.Agent> children = IntStream.range(0, 20).mapToObj(feeder::open).toList();
+    for (int child = 0; child < children.size(); child++) {
+      feeder.say(child, FromAgent.newBuilder().setSubscribe(Subscribe.getDefaultInstance()));
+      node.pass(10);
+    }
+    node.pass(50);
+
+    assertThat(cells(direct).getFirst().hasTablePart()).isEqualTo(batches > 10);
+    assertThat(table(direct))
+        .isEqualTo(IntStream.range(0, batches * 10_000).boxed().collect(toMap(i -> i, _ -> 1)));
+    assertThat(children).allMatch(child -> cells(child).equals(cells(direct)));
+    long oneCopy = cells(direct).stream().mapToLong(ToAgent::getSerializedSize).sum();
+    long crossed = feeder.frames().stream().filter(KeptFrames::isKept).mapToLong(n -> n).sum();
+    assertThat(crossed).isBetween(oneCopy / 2, oneCopy + 100);
+
+    long position = revoke(1);
+    node.pass(100);
+    for (OneNode.Agent agent : List.of(direct, children.getFirst(), children.getLast())) {
+      assertThat(feeds(agent).getLast().getAfter()).isEqualTo(position - 1);
+      assertThat(feeds(agent).getLast().getDigest()).isEqualTo(node.ledger.recent().digest());
+    }
+  }
+
+  @Test
+  void aLongFeedToManyHostsIsPacedByItsBytes() {
+    List<OneNode.Agent> fleet = subscribe(200);
+    node.grantAll(IntStream.range(0, 10_000).mapToObj(i -> target("p" + i, "a", "s")).toList());
+    node.pass(200);
+    long position = revoke(10_000);
+    List<OneNode.Agent> fed = fleet.stream().filter(agent -> through(agent) == position).toList();
+    assertThat(fed).hasSize(100);
+    int millisAt500Megabytes = 100 * feeds(fed.getFirst()).getLast().getSerializedSize() / 500_000;
+
+    node.pass(millisAt500Megabytes);
+    assertThat(millisAt500Megabytes).as("more than the price of 100 packets").isGreaterThan(8);
+    assertThat(fleet).filteredOn(agent -> through(agent) == position).hasSize(100);
+    node.pass(2);
+    assertThat(fleet).allMatch(agent -> through(agent) == position);
   }
 
   @Test

@@ -84,6 +84,27 @@ class ReportsTest extends OnMemoryHost {
   }
 
   @Test
+  void aFeedIsAnsweredOnlyOnItsOwnPathAndOnlyToAParent() throws Exception {
+    nodeStates = (node, state) -> state.setBackup(node == 1);
+    enrolled();
+    run(100);
+    List<Integer> told = new ArrayList<>();
+    outbound = (node, message) -> !message.hasReport() || told.add(node);
+    inbound = (_, message) -> !message.hasFeed();
+    log.revoke(1);
+    run(1);
+    inbound = (_, _) -> true;
+    List<ToAgent> feeds = List.copyOf(withheld);
+
+    for (int node : List.of(0, 1, 2)) {
+      told.clear();
+      feeds.forEach(feed -> deliver(node, feed));
+      run(1);
+      assertThat(told).isEqualTo(node == 2 ? List.of() : List.of(node));
+    }
+  }
+
+  @Test
   void aFeederThatLagsIsLeftThoughAnotherNodeKeepsTheTableCurrent() throws Exception {
     enrolled();
     List<Integer> subscribed = new ArrayList<>();

@@ -1,13 +1,17 @@
 package io.fenceline.log.feed;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.log.feed.Placement.Role;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PlacementTest {
   private static final List<String> FOLLOWERS = List.of("n2", "n3", "n4", "n5");
@@ -30,12 +34,43 @@ class PlacementTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 24, 10_000})
+  void theFollowersShareTheBackupsEvenly(int hosts) {
+    assertThat(
+            generations.stream()
+                .collect(
+                    groupingBy(each -> nodeOf(each, hosts, FOLLOWERS, Role.BACKUP), counting())))
+        .containsOnlyKeys(FOLLOWERS)
+        .allSatisfy((_, backups) -> assertThat(backups).isBetween(200L, 300L));
+  }
+
+  @Test
+  void theBackupTakesTheHostsOfALostFollowerAndNoOthersMove() {
+    List<String> left = List.of("n3", "n4", "n5");
+    for (long each : generations) {
+      String primary = nodeOf(each, 1_000);
+      assertThat(nodeOf(each, 1_000, left, Role.PRIMARY))
+          .isEqualTo(primary.equals("n2") ? nodeOf(each, 1_000, FOLLOWERS, Role.BACKUP) : primary);
+    }
+  }
+
+  @Test
+  void theLeaderIsTheBackupOfItsLastFollowerAndAloneIsThePrimary() {
+    for (long each : generations) {
+      assertThat(nodeOf(each, 1_000, List.of("n2"), Role.BACKUP)).isEqualTo("n1");
+      assertThat(nodeOf(each, 1_000, List.of(), Role.PRIMARY)).isEqualTo("n1");
+    }
+  }
+
   private static String nodeOf(long generation, int hosts) {
+    return nodeOf(generation, hosts, FOLLOWERS, Role.PRIMARY);
+  }
+
+  private static String nodeOf(long generation, int hosts, List<String> followers, Role role) {
     List<String> preferring =
-        Stream.concat(Stream.of("n1"), FOLLOWERS.stream())
-            .filter(node ->
-                Placement.on(node, "n1", FOLLOWERS, hosts).apply(generation)
-                    == Placement.Role.PRIMARY)
+        Stream.concat(Stream.of("n1"), followers.stream())
+            .filter(node -> Placement.on(node, "n1", followers, hosts).apply(generation) == role)
             .toList();
     assertThat(preferring).hasSize(1);
     return preferring.getFirst();

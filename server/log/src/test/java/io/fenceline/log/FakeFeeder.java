@@ -1,0 +1,127 @@
+package io.fenceline.log;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.fenceline.log.feed.AgentConnection;
+import io.fenceline.protocol.CertificateTerms;
+import io.fenceline.protocol.Framing;
+import io.fenceline.protocol.KeptFrames;
+import io.fenceline.protocol.pb.FromAgent;
+import io.fenceline.protocol.pb.FromChild;
+import io.fenceline.protocol.pb.FromChildren;
+import io.fenceline.protocol.pb.Hello;
+import io.fenceline.protocol.pb.HostTerms;
+import io.fenceline.protocol.pb.ToAgent;
+import io.fenceline.protocol.pb.ToChildren;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The test's end of a feeder's connection. It hands each child what the node says to it. */
+final class FakeFeeder implements AgentConnection {
+  final List<ToChildren> messages = new ArrayList<>();
+  Admission admission = Admission.SERVE;
+  boolean writable = true;
+  boolean closed;
+
+  private final OneNode node;
+  private final String name;
+  private final Map<Integer, OneNode.Agent> children = new HashMap<>();
+  private final KeptFrames kept = new KeptFrames();
+  private final Map<Long, ByteString> keptByName = new HashMap<>();
+
+  FakeFeeder(OneNode node, String name) {
+    this.node = node;
+    this.name = name;
+    node.core.received(this, hello(0).build());
+  }
+
+  /** The child's host is named for its number, and so is its credential, in hex. */
+  OneNode.Agent open(int child) {
+    OneNode.Agent agent = node.new Agent("h" + child);
+    children.put(child, agent);
+    var terms = HostTerms.newBuilder().setName(agent.host).setId(Integer.toHexString(child));
+    tell(FromChild.newBuilder().setChild(child).setOpened(terms));
+    say(child, hello(child));
+    return agent;
+  }
+
+  void say(int child, FromAgent.Builder message) {
+    tell(FromChild.newBuilder().setChild(child).setMessage(message));
+  }
+
+  void tell(FromChild.Builder item) {
+    node.core.received(
+        this, FromAgent.newBuilder().setChildren(FromChildren.newBuilder().addItems(item)).build());
+  }
+
+  /** The length of each frame that has crossed the link. */
+  List<Integer> frames() {
+    return messages.stream()
+        .flatMap(message -> message.getFramesList().stream())
+        .map(ByteString::size)
+        .toList();
+  }
+
+  private static FromAgent.Builder hello(long generation) {
+    return FromAgent.newBuilder()
+        .setHello(Hello.newBuilder().setVersion(1).setGeneration(generation).setIncarnation(1));
+  }
+
+  @Override
+  public void send(byte[] frames) {
+    Framing.unframe(frames, ToAgent.parser()).stream()
+        .filter(ToAgent::hasChildren)
+        .forEach(message -> deliver(message.getChildren()));
+  }
+
+  private void deliver(ToChildren message) {
+    messages.add(message);
+    for (int i = 0; i < message.getChildrenCount(); i++) {
+      long pick = message.getPicks(i);
+      ByteString frame = pick >= 0 ? message.getFrames((int) pick) : keptByName.get(-1 - pick);
+      OneNode.Agent child = requireNonNull(children.get(message.getChildren(i)));
+      if (requireNonNull(frame, "a frame that the feeder has").isEmpty()) {
+        child.close();
+      } else if (!child.closed) {
+        child.send(frame.toByteArray());
+      }
+    }
+    message.getFramesList().stream()
+        .filter(frame -> KeptFrames.isKept(frame.size()))
+        .forEach(frame -> keptByName.put(kept.add(frame.size()), frame));
+    keptByName.keySet().removeIf(each -> !kept.has(each));
+  }
+
+  @Override
+  public String host() {
+    return name;
+  }
+
+  @Override
+  public String credential() {
+    return "id-of-" + name;
+  }
+
+  @Override
+  public boolean isFeeder() {
+    return true;
+  }
+
+  @Override
+  public Admission admit(CertificateTerms child) {
+    return admission;
+  }
+
+  @Override
+  public boolean writable() {
+    return writable;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+}

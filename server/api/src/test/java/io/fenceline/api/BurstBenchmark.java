@@ -63,12 +63,12 @@ class BurstBenchmark {
     int next = newPatients(2 * ROUNDS * (2 * BURST + 1));
     Map<String, List<Long>> nanos = new LinkedHashMap<>();
     for (int round = 0; round < 2 * ROUNDS; round++) {
-      for (String kind : List.of("lone", "grants", "patients")) {
+      for (String kind : List.of("lone", "grants", "ended grants", "patients")) {
         int count = kind.equals("lone") ? 1 : BURST;
         IntFunction<Target> target =
             kind.equals("patients") ? i -> Targets.patient(patient(i)) : i -> grant(i, 0).target();
         List<Target> targets = IntStream.range(next, next + count).mapToObj(target).toList();
-        next += count;
+        next += kind.equals("grants") ? 0 : count;
         Thread.sleep(50);
         long startNanos = System.nanoTime();
         targets.stream().map(client::revoke).toList().forEach(each -> each.complete().join());

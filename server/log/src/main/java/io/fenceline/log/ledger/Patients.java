@@ -11,7 +11,10 @@ import java.util.stream.Stream;
 /** The rows of the patients that one request names, each read once. */
 final class Patients {
   /** Reading rows is most of a large request's work, and needs no order. */
-  private static final int PARALLEL_ABOVE = 128;
+  private static final int PARALLEL_READS_ABOVE = 128;
+
+  /** Encoding a row is so quick that for a burst's entries, waking threads takes longer. */
+  private static final int PARALLEL_WRITES_ABOVE = 1_024;
 
   private final Rows rows;
   private final List<Patient> distinct = new ArrayList<>();
@@ -44,7 +47,7 @@ final class Patients {
       }
       byItem[i] = patient;
     }
-    stream(unread).forEach(patient -> reader.accept(patient, rows));
+    stream(unread, PARALLEL_READS_ABOVE).forEach(patient -> reader.accept(patient, rows));
   }
 
   /** An item that names no patient gets one with no grants. */
@@ -59,11 +62,11 @@ final class Patients {
   /** Adds the rows that have changed to the entry's. */
   void write() {
     if (distinct.stream().anyMatch(Patient::changed)) {
-      stream(distinct).filter(Patient::changed).map(Patient::row).toList().forEach(rows::add);
+      stream(distinct, PARALLEL_WRITES_ABOVE).filter(Patient::changed).map(Patient::row).toList().forEach(rows::add);
     }
   }
 
-  private static Stream<Patient> stream(List<Patient> patients) {
-    return patients.size() > PARALLEL_ABOVE ? patients.parallelStream() : patients.stream();
+  private static Stream<Patient> stream(List<Patient> patients, int parallelAbove) {
+    return patients.size() > parallelAbove ? patients.parallelStream() : patients.stream();
   }
 }

@@ -15,6 +15,7 @@ import io.vertx.core.net.TrustOptions;
 import java.io.IOException;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.logging.Logger;
 
 /**
  * Two lanes, each with its own thread and connections, so that a large body never stands in front
@@ -23,6 +24,18 @@ import java.util.concurrent.CompletableFuture;
 final class Transport implements AutoCloseable {
   private static final int WINDOW_BYTES = 8 << 20;
   private static final int MAX_OPEN = 60_000;
+
+  /**
+   * Vert.x logs a warning here when a connection closes before it has been handed over, and so
+   * before a handler can be set. That happens whenever a client is closed while it dials. The field
+   * keeps the logger, and so its filter, from being collected.
+   */
+  private static final Logger CONNECTIONS =
+      Logger.getLogger("io.vertx.core.http.impl.HttpClientConnection");
+
+  static {
+    CONNECTIONS.setFilter(line -> !"Connection evicted".equals(line.getMessage()));
+  }
 
   final TokenKeeper token;
   final Lane quick;

@@ -62,7 +62,11 @@ final class Patients {
   /** Adds the rows that have changed to the entry's. */
   void write() {
     if (distinct.stream().anyMatch(Patient::changed)) {
-      stream(distinct, PARALLEL_WRITES_ABOVE).filter(Patient::changed).map(Patient::row).toList().forEach(rows::add);
+      stream(distinct, PARALLEL_WRITES_ABOVE)
+          .filter(Patient::changed)
+          .map(Patient::row)
+          .toList()
+          .forEach(rows::add);
     }
   }
 

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -30,6 +31,9 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
 
   /** Such an entry is applied while the next is prepared, and not held back until all are. */
   private static final int LARGE_ENTRY_BYTES = 16 << 10;
+
+  /** Whatever is urgent for a follower wakes it, or is due at a time that its core names. */
+  private static final long FOLLOWER_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final WorkingState state;
   private final AppendedEntries appended;
@@ -126,6 +130,11 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
   }
 
   @Override
+  public void leaderChanged() {
+    thread.execute(() -> {});
+  }
+
+  @Override
   public CompletableFuture<Void> save(Path directory) {
     return CompletableFuture.completedFuture(directory).thenComposeAsync(state::save, thread);
   }
@@ -187,11 +196,12 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
 
   private long step() {
     if (setting.state() != Future.State.SUCCESS) {
-      return Long.MAX_VALUE;
+      return CoreThread.STEP_NANOS;
     }
     core().step();
     afterStep.accept(core());
-    return core().nanosUntilDue();
+    return Math.min(
+        core().nanosUntilDue(), core().leads() ? CoreThread.STEP_NANOS : FOLLOWER_STEP_NANOS);
   }
 
   private Core core() {

@@ -50,6 +50,9 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
   private @Nullable Future<?> ticker;
   private boolean tooSlowToOpen;
 
+  /** When a frame other than a keep-alive last went either way. */
+  private volatile long usedNanos = System.nanoTime();
+
   Connection(Predicate<String> withdrawn, AdaptiveTimeout timeout) {
     this.withdrawn = withdrawn;
     this.timeout = timeout;
@@ -78,6 +81,9 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
       return false;
     }
     queuedBytes.addAndGet(cost);
+    if (kind != Kind.KIND_KEEPALIVE) {
+      usedNanos = System.nanoTime();
+    }
     Frame frame = Frame.newBuilder().setCall(call).setKind(kind).setBody(body).build();
     // Always by way of the queue, or a write on the connection's own thread could overtake others.
     return execute(() -> {
@@ -145,11 +151,7 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
 
   @Override
   public final void channelActive(ChannelHandlerContext context) {
-    ticker =
-        context
-            .executor()
-            .scheduleWithFixedDelay(
-                this::watch, PeerTimings.KEEPALIVE, PeerTimings.KEEPALIVE, MILLISECONDS);
+    watchLater();
   }
 
   @Override
@@ -172,6 +174,7 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
     if (peer == null || frame.getKind() == Kind.KIND_KEEPALIVE) {
       return;
     }
+    usedNanos = System.nanoTime();
     if (frame.getKind() == Kind.KIND_REFUSAL && frame.getCall() == 0) {
       reject(peer.name() + " says that " + frame.getBody().toStringUtf8());
     } else {
@@ -210,6 +213,15 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
     } else if (peer != null && checkNotWithdrawn(peer)) {
       write(0, Kind.KIND_KEEPALIVE, ByteString.EMPTY);
       tick();
+    }
+    watchLater();
+  }
+
+  private void watchLater() {
+    boolean unused = System.nanoTime() - usedNanos > MILLISECONDS.toNanos(PeerTimings.CALL_TIMEOUT);
+    int millis = unused ? PeerTimings.UNUSED_KEEPALIVE : PeerTimings.KEEPALIVE;
+    if (channel().isActive()) {
+      ticker = channel().eventLoop().schedule(this::watch, millis, MILLISECONDS);
     }
   }
 

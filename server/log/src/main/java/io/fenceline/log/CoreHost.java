@@ -17,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -31,9 +30,6 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
 
   /** Such an entry is applied while the next is prepared, and not held back until all are. */
   private static final int LARGE_ENTRY_BYTES = 16 << 10;
-
-  /** Whatever is urgent for a follower wakes it, or is due at a time that its core names. */
-  private static final long FOLLOWER_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final WorkingState state;
   private final AppendedEntries appended;
@@ -130,11 +126,6 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
   }
 
   @Override
-  public void leaderChanged() {
-    thread.execute(() -> {});
-  }
-
-  @Override
   public CompletableFuture<Void> save(Path directory) {
     return CompletableFuture.completedFuture(directory).thenComposeAsync(state::save, thread);
   }
@@ -196,12 +187,11 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
 
   private long step() {
     if (setting.state() != Future.State.SUCCESS) {
-      return CoreThread.STEP_NANOS;
+      return Long.MAX_VALUE;
     }
     core().step();
     afterStep.accept(core());
-    return Math.min(
-        core().nanosUntilDue(), core().leads() ? CoreThread.STEP_NANOS : FOLLOWER_STEP_NANOS);
+    return core().nanosUntilDue();
   }
 
   private Core core() {

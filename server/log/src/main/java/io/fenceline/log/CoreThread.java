@@ -15,7 +15,7 @@ import java.util.function.LongSupplier;
 /** The one thread that owns a node's core. An exception from any task stops it for good. */
 final class CoreThread implements Executor, AutoCloseable {
   private static final int OFFER_LIMIT = 100_000;
-  static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
   private final LongSupplier step;
@@ -109,7 +109,7 @@ final class CoreThread implements Executor, AutoCloseable {
   }
 
   private void stepNow() {
-    idleNanos = step.getAsLong();
+    idleNanos = Math.min(STEP_NANOS, step.getAsLong());
     steppedNanos = System.nanoTime();
   }
 }

@@ -40,9 +40,6 @@ public interface Replica {
 
   void following();
 
-  /** This node has found, or given up, another that leads. */
-  default void leaderChanged() {}
-
   /**
    * Writes a state that holds at least the entries applied so far into an empty directory, as a
    * tree of files. The log checksums and syncs them. A file whose name ends in {@code .sst} or

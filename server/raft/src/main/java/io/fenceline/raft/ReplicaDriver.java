@@ -150,13 +150,11 @@ final class ReplicaDriver extends StateMachineAdapter {
     Member next = Member.of(change.getLeaderId());
     LOG.info("{}: following {} in term {}", self.name(), next.name(), change.getTerm());
     leader = next;
-    attempt(replica::leaderChanged);
   }
 
   @Override
   public void onStopFollowing(LeaderChangeContext change) {
     leader = null;
-    attempt(replica::leaderChanged);
   }
 
   @Override

@@ -50,9 +50,6 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
   private @Nullable Future<?> ticker;
   private boolean tooSlowToOpen;
 
-  /** When a frame other than a keep-alive last went either way. */
-  private volatile long usedNanos = System.nanoTime();
-
   Connection(Predicate<String> withdrawn, AdaptiveTimeout timeout) {
     this.withdrawn = withdrawn;
     this.timeout = timeout;
@@ -81,9 +78,6 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
       return false;
     }
     queuedBytes.addAndGet(cost);
-    if (kind != Kind.KIND_KEEPALIVE) {
-      usedNanos = System.nanoTime();
-    }
     Frame frame = Frame.newBuilder().setCall(call).setKind(kind).setBody(body).build();
     // Always by way of the queue, or a write on the connection's own thread could overtake others.
     return execute(() -> {
@@ -151,7 +145,11 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
 
   @Override
   public final void channelActive(ChannelHandlerContext context) {
-    watchLater();
+    ticker =
+        context
+            .executor()
+            .scheduleWithFixedDelay(
+                this::watch, PeerTimings.KEEPALIVE, PeerTimings.KEEPALIVE, MILLISECONDS);
   }
 
   @Override
@@ -174,7 +172,6 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
     if (peer == null || frame.getKind() == Kind.KIND_KEEPALIVE) {
       return;
     }
-    usedNanos = System.nanoTime();
     if (frame.getKind() == Kind.KIND_REFUSAL && frame.getCall() == 0) {
       reject(peer.name() + " says that " + frame.getBody().toStringUtf8());
     } else {
@@ -213,15 +210,6 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
     } else if (peer != null && checkNotWithdrawn(peer)) {
       write(0, Kind.KIND_KEEPALIVE, ByteString.EMPTY);
       tick();
-    }
-    watchLater();
-  }
-
-  private void watchLater() {
-    boolean unused = System.nanoTime() - usedNanos > MILLISECONDS.toNanos(PeerTimings.CALL_TIMEOUT);
-    int millis = unused ? PeerTimings.UNUSED_KEEPALIVE : PeerTimings.KEEPALIVE;
-    if (channel().isActive()) {
-      ticker = channel().eventLoop().schedule(this::watch, millis, MILLISECONDS);
     }
   }
 

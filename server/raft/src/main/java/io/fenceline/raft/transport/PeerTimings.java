@@ -23,12 +23,6 @@ public final class PeerTimings {
   /** Between keep-alives, and between checks of a connection's timeouts. */
   static final int KEEPALIVE = CONNECTION_SILENCE / 10;
 
-  /**
-   * The same on a connection that has long carried nothing else, as nearly half do. If it is given
-   * up by mistake, it is dialled again with nothing lost.
-   */
-  static final int UNUSED_KEEPALIVE = 3 * KEEPALIVE;
-
   /** Shorter than TCP's first retransmission of a SYN, so that a healed split is found sooner. */
   static final int CONNECT_TIMEOUT = LONGEST_LEADER_SILENCE;
 

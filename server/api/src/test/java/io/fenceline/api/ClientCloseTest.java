@@ -1,63 +1,40 @@
 package io.fenceline.api;
 
-import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
-import static io.fenceline.client.FencelineClient.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
-import io.fenceline.api.HeldService.Held;
-import io.fenceline.api.http.ApiLimits;
-import io.fenceline.client.ApiProtocol;
+
 import io.fenceline.client.FencelineClient;
-import io.fenceline.client.Grant;
-import io.fenceline.client.Profile;
-import io.fenceline.client.Revocation;
-import io.fenceline.client.Targets;
 import io.fenceline.protocol.Credential;
-import io.fenceline.protocol.pb.Answer;
-import io.fenceline.protocol.pb.Rejection;
-import io.fenceline.receipt.Receipt;
 import io.vertx.core.Vertx;
+import io.vertx.core.internal.logging.LoggerFactory;
 import io.vertx.core.net.NetServer;
 import io.vertx.core.net.NetServerOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.logging.Logger;
 import java.util.logging.SimpleFormatter;
 import java.util.logging.StreamHandler;
-import java.util.stream.IntStream;
-import org.awaitility.Awaitility;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import io.vertx.core.internal.logging.LoggerFactory;
 
 /** Without a logging library Vert.x writes to standard error, as it does in a short command. */
 @Timeout(60)
 class ClientCloseTest {
   static {
-    System.setProperty("vertx.logger-delegate-factory-class-name", "io.vertx.core.logging.JULLogDelegateFactory");
+    System.setProperty(
+        "vertx.logger-delegate-factory-class-name", "io.vertx.core.logging.JULLogDelegateFactory");
   }
 
   @Test
   void closingWhileANodeHasNotYetSpokenLogsNothing(@TempDir Path directory) throws Exception {
- ClusterFiles files;
- try (Cluster cluster = new Cluster(directory, 3)) { files = cluster.files; }
+    ClusterFiles files;
+    try (Cluster cluster = new Cluster(directory, 3)) {
+      files = cluster.files;
+    }
     Path keys = files.config("n3").keys();
     NetServerOptions options =
         new NetServerOptions()
@@ -83,7 +60,8 @@ class ClientCloseTest {
               .listen(0, "127.0.0.1")
               .await();
       try (FencelineClient _ =
-          FencelineClient.open(files.profile().withNodes(List.of("127.0.0.1:" + silent.actualPort())))) {
+          FencelineClient.open(
+              files.profile().withNodes(List.of("127.0.0.1:" + silent.actualPort())))) {
         greeted.await();
       }
       closed.await();
@@ -94,7 +72,8 @@ class ClientCloseTest {
       vertx.close().await();
     }
 
-    assertThat(logged.toString(UTF_8)).containsOnlyOnce("WARNING").contains("this would have been seen");
+    assertThat(logged.toString(UTF_8))
+        .containsOnlyOnce("WARNING")
+        .contains("this would have been seen");
   }
-
 }

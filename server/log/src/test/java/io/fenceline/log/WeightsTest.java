@@ -95,6 +95,24 @@ class WeightsTest extends OnOneNode {
   }
 
   @Test
+  void aRenewalWaitsBehindOneOfTheHeaviestRequestsAtMost() {
+    Target[] oneOfEach = new Target[49];
+    for (int patient = 0; patient < oneOfEach.length; patient++) {
+      node.grantAll(grants("p" + patient, 0, 10_000));
+      oneOfEach[patient] = grants("p" + patient, 0, 1).getFirst();
+    }
+    int before = node.entries.size();
+
+    List<CompletableFuture<Reply>> replies =
+        Stream.generate(() -> node.offer(revoking("", oneOfEach))).limit(4).toList();
+    node.core.step();
+    assertThat(node.entries).hasSize(before + 1);
+
+    node.pass(50);
+    assertThat(replies).allMatch(reply -> reply.resultNow().hasAnswer());
+  }
+
+  @Test
   void oneBatchCannotTakeAPatientPastTheLimit() {
     node.grantAll(grants("big", 0, 9_999));
 

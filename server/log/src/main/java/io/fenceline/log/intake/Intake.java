@@ -2,6 +2,8 @@ package io.fenceline.log.intake;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.fenceline.log.Limits;
+import io.fenceline.log.ledger.RequestCosts;
 import io.fenceline.log.ledger.Requests;
 import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Reply;
@@ -39,6 +41,15 @@ public final class Intake {
   /** Large grants and lookups count apart. This keeps the network, disks and ledger all busy. */
   private static final int BULK_BUDGET = 45_000;
 
+  /**
+   * For work on large rows, as {@link RequestCosts#effortOf} counts it. The heaviest request can
+   * take the core's thread for half a second, and a renewal waits behind what is in flight twice:
+   * to be heard, and to be applied. So two of those do not fit.
+   */
+  private static final int EFFORT_BUDGET = 3 * Limits.REQUEST_LOAD;
+
+  private static final int SMALL_EFFORT_BUDGET = 4 * Limits.REQUEST_LOAD;
+
   /** How long after a revoke more are expected, so that batches leave them capacity. */
   private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -60,7 +71,7 @@ public final class Intake {
 
   /** A request, and where its one reply goes. */
   public record PendingRequest(
-      Request request, int weight, Consumer<Reply> reply, long sinceNanos) {
+      Request request, int weight, int effort, Consumer<Reply> reply, long sinceNanos) {
 
     boolean isLarge() {
       return weight > LARGE_ABOVE;
@@ -83,6 +94,7 @@ public final class Intake {
   private final Deque<PendingRequest> bulk = new ArrayDeque<>();
   private int inFlight;
   private int bulkInFlight;
+  private int effortInFlight;
   private long askHostsNanos;
   private long noRevokesFromNanos;
   private long noSmallRevokesFromNanos;
@@ -109,35 +121,42 @@ public final class Intake {
       queue.add(pending);
       admitLargeRevokes(nowNanos);
     } else if (!pending.isLarge() && fits(pending, nowNanos)) {
-      inFlight += pending.weight();
-      admit.accept(pending);
+      admit(pending);
     } else {
       refuse.accept(pending);
     }
   }
 
   public void settled(PendingRequest pending) {
-    if (pending.isBulk()) {
-      bulkInFlight -= pending.weight();
-    } else {
-      inFlight -= pending.weight();
-    }
+    count(pending, -1);
     checkState(inFlight >= 0 && bulkInFlight >= 0, "a request was settled twice");
   }
 
   public void step(long nowNanos) {
     admitLargeRevokes(nowNanos);
     while (firstFits(bulk, nowNanos) && bulkFits(bulk.getFirst(), nowNanos)) {
-      bulkInFlight += bulk.getFirst().weight();
-      admit.accept(bulk.removeFirst());
+      admit(bulk.removeFirst());
+    }
+  }
+
+  private void admit(PendingRequest pending) {
+    count(pending, 1);
+    admit.accept(pending);
+  }
+
+  private void count(PendingRequest pending, int sign) {
+    effortInFlight += sign * pending.effort();
+    if (pending.isBulk()) {
+      bulkInFlight += sign * pending.weight();
+    } else {
+      inFlight += sign * pending.weight();
     }
   }
 
   private void admitLargeRevokes(long nowNanos) {
     while (firstFits(largeRevokes, nowNanos) && nowNanos - askHostsNanos >= 0) {
       if (hosts.keepUp(inFlight, nowNanos)) {
-        inFlight += largeRevokes.getFirst().weight();
-        admit.accept(largeRevokes.removeFirst());
+        admit(largeRevokes.removeFirst());
       } else {
         askHostsNanos = nowNanos + HOSTS_RETRY_NANOS;
       }
@@ -153,6 +172,10 @@ public final class Intake {
   }
 
   private boolean fits(PendingRequest pending, long nowNanos) {
+    int effortBudget = pending.isLarge() ? EFFORT_BUDGET : SMALL_EFFORT_BUDGET;
+    if (pending.effort() > 0 && effortInFlight + pending.effort() > effortBudget) {
+      return false;
+    }
     int after = inFlight + pending.weight();
     if (pending.yieldsToRevokes()) {
       // A revoke that waits only for the hosts would gain nothing by their refusal.

@@ -40,8 +40,10 @@ public final class RequestWeigher {
       return;
     }
     long load = Math.min(costs.of(request, growing), Limits.REQUEST_LOAD);
+    int effort = load == 0 ? 0 : (int) Math.min(costs.effortOf(request, growing), 2 * load);
     Consumer<Reply> answer = request.hasGrant() ? growingUntil(request.getGrant(), reply) : reply;
-    intake.offer(new Intake.PendingRequest(request, weigh(request, load), answer, nowNanos));
+    intake.offer(
+        new Intake.PendingRequest(request, weigh(request, load), effort, answer, nowNanos));
   }
 
   static int weigh(Request request, long load) {

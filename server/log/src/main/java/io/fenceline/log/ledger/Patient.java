@@ -26,8 +26,15 @@ final class Patient {
   private @Nullable Map<Key, List<Integer>> index;
   private int scans;
   private int revokes;
+
+  /** Of the first {@link #measured} grants. Only granting needs it, and it is costly. */
   private int scopeBytes;
-  private int loadAsRead;
+
+  private int measured;
+
+  /** Null until a grant is added. */
+  private @Nullable Integer loadAsRead;
+
   private boolean earlyRevokes;
   private boolean canonical = true;
   private boolean changed;
@@ -101,15 +108,18 @@ final class Patient {
   }
 
   int scopeBytes() {
+    for (; measured < size(); measured++) {
+      scopeBytes += Utf8.encodedLength(get(measured).getScope());
+    }
     return scopeBytes;
   }
 
   int load() {
-    return RequestCosts.of(size(), scopeBytes);
+    return RequestCosts.of(size(), scopeBytes());
   }
 
   boolean hasGrown() {
-    return load() > loadAsRead;
+    return loadAsRead != null && load() > loadAsRead;
   }
 
   /**
@@ -151,6 +161,7 @@ final class Patient {
 
   /** Adds a grant that has not been granted yet, and returns its place. */
   int add(int app, String scope, int number, int base) {
+    loadAsRead = loadAsRead == null ? load() : loadAsRead;
     append(
         GrantRow.newBuilder().setApp(app).setScope(scope).setNumber(number).setBase(base).build());
     changed = true;
@@ -186,7 +197,6 @@ final class Patient {
 
   private void append(GrantRow grant) {
     grants.add(grant);
-    scopeBytes += Utf8.encodedLength(grant.getScope());
     if (index != null) {
       enter(index, size() - 1);
     }
@@ -206,7 +216,7 @@ final class Patient {
       String scope = respell ? Texts.canonicalScope(grant.getScope()) : grant.getScope();
       append(scope.equals(grant.getScope()) ? grant : grant.toBuilder().setScope(scope).build());
     }
-    loadAsRead = load();
+    loadAsRead = null;
   }
 
   /**

@@ -57,6 +57,15 @@ public final class RequestCosts {
    * @param growth what requests that come before it will add to rows
    */
   public long of(Request request, Map<String, Integer> growth) {
+    return of(request, growth, 1);
+  }
+
+  /** As {@link #of}, but nearer to the time that it takes: reading a grant counts twice. */
+  public long effortOf(Request request, Map<String, Integer> growth) {
+    return of(request, growth, 2);
+  }
+
+  private long of(Request request, Map<String, Integer> growth, int timesRead) {
     if (filter == null && growth.isEmpty()) {
       return 0;
     }
@@ -70,7 +79,7 @@ public final class RequestCosts {
         load += target.getScope().isEmpty() ? row : 0;
       }
     }
-    return load + read.values().stream().mapToLong(Integer::longValue).sum();
+    return load + timesRead * read.values().stream().mapToLong(Integer::longValue).sum();
   }
 
   /** Why a request with this load cannot be served, or null if it can. */

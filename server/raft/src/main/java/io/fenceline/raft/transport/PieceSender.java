@@ -35,20 +35,21 @@ final class PieceSender {
     this.spares = spares;
   }
 
-  /** Returns false, and sends nothing, until a frame first has spare links to go by. */
+  /** Returns false, and sends nothing, until a frame first gains by being cut or compressed. */
   boolean send(Frame frame) {
-    List<ClientConnection> ways = spares.forFrame(frame.getBody().size());
+    int bodyBytes = frame.getBody().size();
+    List<ClientConnection> ways = spares.forFrame(bodyBytes);
+    // The spares take seconds to open, and every piece waits for what queues up meanwhile.
+    boolean shrink = spares.isSlow() && bodyBytes >= DEFLATED_FROM_BYTES;
     if (next == 0) {
-      if (ways.isEmpty()) {
+      if (ways.isEmpty() && !shrink) {
         return false;
       }
       // This keeps every later piece behind the whole frames that are still on their way.
       sendByOwn(piece(ByteString.EMPTY, false));
     }
     ByteString bytes =
-        (ways.isEmpty()
-                ? FrameCompression.deflate(frame)
-                : FrameCompression.deflate(frame, DEFLATED_FROM_BYTES))
+        (shrink ? FrameCompression.deflate(frame, 0) : FrameCompression.deflate(frame))
             .toByteString();
     int copies = bytes.size() <= DOUBLED_UP_TO_BYTES ? 2 : 1;
     int size = Math.max(PIECE_BYTES, Math.ceilDiv(bytes.size(), MOST_PIECES));

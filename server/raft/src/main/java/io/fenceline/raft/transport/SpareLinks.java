@@ -57,6 +57,10 @@ final class SpareLinks {
     slow = sentNanos - quickAnswerNanos > SLOW_FOR_NANOS;
   }
 
+  boolean isSlow() {
+    return slow;
+  }
+
   /** The connections over which to spread a frame of this size. On a good network, none. */
   List<ClientConnection> forFrame(int bytes) {
     return slow ? onSlowPath(bytes) : List.of();

@@ -317,6 +317,11 @@ final class AgentServer implements AutoCloseable {
     }
 
     @Override
+    public long unsentBytes() {
+      return channel.config().getWriteBufferHighWaterMark() - channel.bytesBeforeUnwritable();
+    }
+
+    @Override
     public void close() {
       var _ = channel.close();
     }

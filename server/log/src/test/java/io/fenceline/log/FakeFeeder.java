@@ -26,6 +26,10 @@ final class FakeFeeder implements AgentConnection {
   boolean writable = true;
   boolean closed;
 
+  /** What has been sent and not yet taken by {@link #carry}. It backs up as a channel does. */
+  private long unsentBytes;
+
+  private boolean slow;
   private final OneNode node;
   private final String name;
   private final Map<Integer, OneNode.Agent> children = new HashMap<>();
@@ -57,6 +61,18 @@ final class FakeFeeder implements AgentConnection {
         this, FromAgent.newBuilder().setChildren(FromChildren.newBuilder().addItems(item)).build());
   }
 
+  /** From the first call on, the link carries only as much as these calls say. */
+  void carry(int bytes) {
+    slow = true;
+    unsentBytes = Math.max(0, unsentBytes - bytes);
+    writable |= unsentBytes < 1 << 19;
+  }
+
+  @Override
+  public long unsentBytes() {
+    return unsentBytes;
+  }
+
   /** The length of each frame that has crossed the link. */
   List<Integer> frames() {
     return messages.stream()
@@ -72,6 +88,8 @@ final class FakeFeeder implements AgentConnection {
 
   @Override
   public void send(byte[] frames) {
+    unsentBytes += slow ? frames.length : 0;
+    writable &= unsentBytes <= 1 << 20;
     Framing.unframe(frames, ToAgent.parser()).stream()
         .filter(ToAgent::hasChildren)
         .forEach(message -> deliver(message.getChildren()));

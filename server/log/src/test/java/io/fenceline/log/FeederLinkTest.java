@@ -2,6 +2,7 @@ package io.fenceline.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import io.fenceline.log.feed.AgentConnection.Admission;
 import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.FromAgent;
@@ -12,6 +13,7 @@ import io.fenceline.protocol.pb.Renew;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.SettingRequest;
 import io.fenceline.protocol.pb.Subscribe;
+import io.fenceline.protocol.pb.Target;
 import io.fenceline.protocol.pb.ToAgent;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -71,6 +73,34 @@ class FeederLinkTest extends OnOneNode {
     feeder.writable = true;
     node.pass(3);
     assertThat(children).allMatch(child -> through(child) == 50);
+  }
+
+  @Test
+  void catchUpsOnASlowLinkCostAServingChildNoLeaseAndNoHeartbeat() {
+    OneNode.Agent serving = subscribe(1).getFirst();
+    join(0);
+    // Each returning child is sent its own copy of the apps' cells, which are 20 kB.
+    List<Target> grants =
+        IntStream.range(0, 20_000).mapToObj(i -> OneNode.target("p" + i, "a" + i, "s")).toList();
+    Lists.partition(grants, 5_000).forEach(node::grantAll);
+    IntStream.range(0, 100).forEach(_ -> node.revoke(LABS));
+    node.pass(100);
+    serving.heard.clear();
+    var returning = IntStream.rangeClosed(1, 200).mapToObj(i -> subscribe(feeder, i)).toList();
+
+    for (int millis = 0; millis < 5_000; millis++) {
+      if (millis % 250 == 0) {
+        var renew = Renew.newBuilder().setPosition(100).setDigest(node.ledger.recent().digest());
+        feeder.say(0, FromAgent.newBuilder().setRenew(renew));
+      }
+      feeder.carry(1_250);
+      node.pass(1);
+    }
+
+    assertThat(leases(serving)).isEqualTo(20);
+    assertThat(serving.heard).filteredOn(ToAgent::hasNodeState).hasSize(25);
+    assertThat(returning)
+        .allMatch(child -> child.heard.stream().anyMatch(each -> each.getTablePart().getLast()));
   }
 
   @Test

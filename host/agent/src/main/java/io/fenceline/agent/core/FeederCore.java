@@ -118,10 +118,11 @@ public final class FeederCore {
   }
 
   public void received(int node, ToAgent message) {
+    // On a slow link, a heartbeat can be far behind a catch-up.
+    nodes.heard(node, clock.bootNanos());
     if (message.hasChildren()) {
       uplinks.get(node).deliver(message.getChildren());
     } else if (message.hasNodeState()) {
-      nodes.heard(node, clock.bootNanos());
       nodes.introduced(node, message.getNodeState(), nodes.primaryState().getPosition());
       stateChanged = true;
     } else if (message.hasRefusal()) {

@@ -125,7 +125,7 @@ abstract class OnMemoryHost {
     return component;
   }
 
-  private static Clock clockOf(LongSupplier nanos) {
+  static Clock clockOf(LongSupplier nanos) {
     return new Clock() {
       @Override
       public long bootNanos() {

@@ -48,6 +48,11 @@ public interface AgentConnection {
   /** False while earlier messages are backed up. */
   boolean writable();
 
+  /** How much of what has been sent is still waiting in this process. */
+  default long unsentBytes() {
+    return 0;
+  }
+
   /** Ends the connection. {@code Core.closed} follows later. */
   void close();
 }

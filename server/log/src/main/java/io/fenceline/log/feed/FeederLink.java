@@ -28,6 +28,10 @@ import java.util.concurrent.TimeUnit;
 final class FeederLink {
   private static final int MOST_CHILDREN = 1_024;
   private static final int MESSAGE_BYTES = 1 << 20;
+
+  /** Well below what backs a connection up, and soon carried even by a slow one. */
+  private static final int MOST_UNSENT_FOR_CATCH_UP_BYTES = 128 << 10;
+
   private static final long REVIEW_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final byte[] CLOSE = {};
   private static final ToAgent VISIT = ToAgent.newBuilder().setRenewCredential(true).build();
@@ -54,6 +58,11 @@ final class FeederLink {
 
   AgentConnection connection() {
     return connection;
+  }
+
+  /** Serving children share the connection, and get no feed or lease while it is backed up. */
+  boolean hasRoomForCatchUp() {
+    return connection.unsentBytes() + messageBytes < MOST_UNSENT_FOR_CATCH_UP_BYTES;
   }
 
   void received(FromChildren said, long nowNanos) {

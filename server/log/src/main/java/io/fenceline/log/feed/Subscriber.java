@@ -56,6 +56,11 @@ final class Subscriber {
     return link instanceof ChildLink child ? child.feeder : null;
   }
 
+  boolean hasRoomForCatchUp() {
+    FeederLink feeder = feeder();
+    return link.writable() && (feeder == null || feeder.hasRoomForCatchUp());
+  }
+
   AgentConnection link() {
     return link;
   }

@@ -11,6 +11,7 @@ import io.fenceline.raft.transport.pb.Kind;
 import io.netty.channel.ChannelHandlerContext;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
@@ -68,7 +69,10 @@ public final class ClientConnection extends Connection {
     calls.put(id, new Call(reply, System.nanoTime(), MILLISECONDS.toNanos(timeoutMillis)));
     boolean usable = ready || kind == Kind.KIND_HELLO;
     if (!usable || calls.size() > MAX_OPEN_CALLS || !write(id, kind, body)) {
-      execute(() -> fail(id, "the link to " + to + " is down or full"));
+      Runnable failure = () -> fail(id, "the link to " + to + " is down or full");
+      if (!execute(failure)) {
+        ForkJoinPool.commonPool().execute(failure);
+      }
     }
   }
 

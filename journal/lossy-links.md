@@ -40,3 +40,11 @@ A mean would also have caught machines that are short of CPU, and given them 64 
 The leader refused a renewal from a table that was a second behind, so that a host that can send but not hear gets fenced. On this network a healthy
 follower hears of a commit, and passes a request back, in about that time. The allowance is now a second plus twice what the last renewals took to commit.
 It bears only on how soon receipts stop waiting for such a host.
+
+## What is still lost
+Leases were kept in all ten spells of 10 to 45 s that began on new nodes, or after 14 s or more of a good network. But when the trouble came back, all at once, 4 s after it had ended, a host
+was refused for up to 1.3 s in nine spells of eleven, beginning 2.3 to 3.6 s in. Once a host was also refused for 0.7 s in the middle of a spell, at a load average of 185.
+
+I do not know the cause. Compressing before the spares are open did not cure it, though it stays, since it halves what queues up then. My next guess was that the spares had learnt the good network's
+round trip, and timed out too soon. Closing them after 2 s of a good network left three spells of five with a loss, one of them of 5.3 s with an election, so that was not kept.
+The next suspects are the lanes' own connections, whose windows are still small from the last spell.

@@ -13,6 +13,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -25,6 +27,7 @@ class BurstBenchmark {
   private static final int HOSTS = Integer.getInteger("hosts", 32);
   private static final int ROUNDS = Integer.getInteger("rounds", 40);
   private static final int BURST = 1_000;
+  private static final int OPEN_AT_PEAK = 10_000;
   private static final int GRANTS_PER_PATIENT = 3;
   private static final Duration RUN = Duration.ofSeconds(Integer.getInteger("seconds", 6));
 
@@ -91,19 +94,33 @@ class BurstBenchmark {
     System.out.printf("even: %.2f cores, %s%n", (nodeSeconds() - before) / RUN.toSeconds(), load);
   }
 
-  private static void peak() {
-    even(50_000);
-    System.out.println("100,000 a second: " + even(100_000));
+  /** Keeps many single revokes open. The first pass warms up. */
+  private static void peak() throws InterruptedException {
+    int count = (int) (100_000 * RUN.toSeconds());
+    for (int pass = 0; pass < 2; pass++) {
+      int first = newPatients(count / GRANTS_PER_PATIENT + 1);
+      Semaphore room = new Semaphore(OPEN_AT_PEAK);
+      LongAdder complete = new LongAdder();
+      long startNanos = System.nanoTime();
+      for (int i = 0; i < count; i++) {
+        room.acquire();
+        var _ =
+            revoke(first, i).thenRun(complete::increment).whenComplete((_, _) -> room.release());
+      }
+      room.acquire(OPEN_AT_PEAK);
+      System.out.printf(
+          "peak: %.0f a second%n", complete.sum() * 1e9 / (System.nanoTime() - startNanos));
+    }
+  }
+
+  private static CompletableFuture<?> revoke(int firstPatient, int nth) {
+    Grant grant = grant(firstPatient + nth / GRANTS_PER_PATIENT, nth % GRANTS_PER_PATIENT);
+    return client.revoke(grant.target()).complete();
   }
 
   private static Load even(int perSecond) {
     int first = newPatients((int) (perSecond * RUN.toSeconds() / GRANTS_PER_PATIENT) + 1);
-    IntFunction<CompletableFuture<?>> revoke =
-        i ->
-            client
-                .revoke(grant(first + i / GRANTS_PER_PATIENT, i % GRANTS_PER_PATIENT).target())
-                .complete();
-    return Load.run(perSecond, RUN, revoke);
+    return Load.run(perSecond, RUN, i -> revoke(first, i));
   }
 
   /** Grants each a few apps, and returns the number of the first. */

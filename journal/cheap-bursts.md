@@ -65,6 +65,13 @@ revoke for seven serial stages, which now take 18. That needs the batch's path, 
 **A burst of grants that have already ended is slower than one of live grants,** by a third in two runs on a busy machine, where 0.2.0
 has the two level. By reading, the cause is the leader's search for near misses, which reads two rows for each on the core's thread.
 
+## The peak rate
+100,000 single revokes a second was not shown: the only machine at hand had a load of about 60, where 0.2.0 missed it too. With 10,000
+open (`peak`, four hosts), in alternating runs, 0.2.0 reached 67, 63 and 78 thousand a second, and 2d43f638 reached 54, 59 and 62.
+The warm-up passes went the other way: 40, 46 and 50, against 50, 48 and 51. That commit has many other changes, and the cause is not known.
+Switching within two runs, minimal replies raised the rate by 41 and 53%. Without reading as a follower appends it was 19 and 4% higher,
+where the share of turns alone can make 10%.
+
 ## The idle log
 Five nodes and four hosts, with variants switched every 1.5 s, on a machine with a load of over 120. The figures are cores used by
 Raft's and the log's threads, in three runs. Whole processes were too noisy to compare, since they were still compiling.

@@ -13,6 +13,7 @@ changes, so their figures are of the commit that they name, and their class name
 - [hidden-pauses](hidden-pauses.md): A receiver-enforced effect that cannot read its receiver's clock waits for the next lease.
 - [crowds](crowds.md): A component aborts 16,384 open effects before its kill timer fires.
 - [end-dates](end-dates.md): The log itself revokes a grant at its end, and renews no lease while that is overdue.
+- [leases-and-ends](leases-and-ends.md): A renewal follows the ends that are proposed, and is void if the log dropped one.
 - [restore](restore.md): A restore makes a new cluster and ends every grant.
 
 ## The replicated log
@@ -23,6 +24,7 @@ changes, so their figures are of the commit that they name, and their class name
 - [start-gate](start-gate.md): No node trusts its own disk after a start.
 - [restart-mark](restart-mark.md): A mark in memory lets a node restart beside a dead minority.
 - [fast-failover](fast-failover.md): Followers compare their logs first, and campaign in turns.
+- [cold-start](cold-start.md): No one part is most of a cold start's time, and 4 s was not reached.
 - [cluster-time](cluster-time.md): A time is an interval on which most log nodes agree.
 - [host-witnesses](host-witnesses.md): Hosts' clocks are sampled too, and disagreement widens the interval.
 - [ledger-storage](ledger-storage.md): One RocksDB row for each patient, and an epoch is a sum of cells.
@@ -57,6 +59,7 @@ changes, so their figures are of the commit that they name, and their class name
 - [scanning-slots](scanning-slots.md): The agent scans slots instead of waking guards, which answer later in a roll call.
 - [feeding-through-followers](feeding-through-followers.md): Followers feed any fleet of more than 16 hosts.
 - [receipt-tail](receipt-tail.md): The leader also fed a host whose report was late. Feeding from two parents replaced that.
+- [cheap-bursts](cheap-bursts.md): What each saving on a burst was worth, and why half the time was not reached.
 - [doubts](doubts.md): Asking the hosts during the first commit was built, did not pay, and was removed.
 
 ## Large fleets

@@ -18,13 +18,19 @@ import java.util.function.Consumer;
  *
  * <p>Every revoke must reach every host, and a packet costs the same whether it holds one revoke or
  * a thousand. So feeds are cumulative, and groups take turns, round robin. After a round, the node
- * rests for a fixed price for each packet that it sent, and the group for that price for each of
+ * rests for a fixed price for each feed that it sent, and the group for that price for each of
  * its hosts. A lone revoke goes out at once. In a storm a host gets several at a time, one cycle
  * apart.
  */
 final class Rounds {
   /** A longer burst would be partly dropped by the network, and would delay Raft's packets. */
   private static final int PACKETS_AT_ONCE = 100;
+
+  /**
+   * Hosts behind a feeder share a packet, but the leader still reads a report from each. At this
+   * share of the price, it gets at most 62,500 a second from each follower, whatever the fleet.
+   */
+  private static final int CHEAPER_BEHIND_FEEDER = 4;
 
   /** 500 MB a second, so that a large batch leaves the network room for Raft. */
   private static final long NANOS_PER_BYTE = 2;
@@ -148,8 +154,8 @@ final class Rounds {
     hedge.sent(backup, feeds);
     group.roundStarted(
         nowNanos, Math.max(feeds * price(), blocked && feeds == 0 ? RETRY_NANOS : 0));
-    int packets = group.feeder == null ? feeds : Math.min(feeds, 1);
-    return Math.max(packets * price(), bytes * NANOS_PER_BYTE);
+    long feedsNanos = feeds * price() / (group.feeder == null ? 1 : CHEAPER_BEHIND_FEEDER);
+    return Math.max(feedsNanos, bytes * NANOS_PER_BYTE);
   }
 
   private static void send(Batch batch, Subscriber subscriber, FeedGroup group) {

@@ -3,7 +3,6 @@ package io.fenceline.log.core;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.fenceline.log.feed.Placement;
-import io.fenceline.log.feed.Trial;
 import io.fenceline.log.intake.Expirer;
 import io.fenceline.log.intake.Intake;
 import io.fenceline.log.intake.Reads;
@@ -102,7 +101,6 @@ final class Leader {
   private long commitNanos;
 
   private long lastEvictionNanos;
-  private long nextBeatNanos;
   private boolean sealWaits;
 
   Leader(
@@ -131,7 +129,6 @@ final class Leader {
     this.weigher = new RequestWeigher(ledger.loads(), intake);
     this.lastRenewalsNanos = nowNanos - RENEWAL_SPACING_NANOS;
     this.lastEvictionNanos = nowNanos;
-    this.nextBeatNanos = nowNanos;
     this.sealRate = new TokenBucket(SEAL_BURST_NANOS, nowNanos);
   }
 
@@ -242,19 +239,12 @@ final class Leader {
     }
     intake.step(nowNanos);
     reads.step();
-    if (!gatherer.isEmpty() && nowNanos - nextBeatNanos >= 0) {
-      Trial trial = Trial.now();
-      nextBeatNanos =
-          nowNanos + Math.min(hosts.all().size() / 4, 100) * trial.price() * trial.beat() / 100;
-      gatherer.flush();
-    }
+    gatherer.flush();
   }
 
   /** How soon a look for seals that had to wait can be made. */
   long nanosUntilDue(long nowNanos) {
-    return Math.min(
-        sealWaits ? sealRate.nanosUntilReady(nowNanos) : Long.MAX_VALUE,
-        gatherer.isEmpty() ? Long.MAX_VALUE : nextBeatNanos - nowNanos);
+    return sealWaits ? sealRate.nanosUntilReady(nowNanos) : Long.MAX_VALUE;
   }
 
   private void seal(long nowNanos) {

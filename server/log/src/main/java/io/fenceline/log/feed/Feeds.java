@@ -28,7 +28,6 @@ public final class Feeds {
   private final Transfers transfers;
   private final Rounds primaries;
   private final Rounds backups;
-  private final TrialHedge hedge;
   private long steppedNanos;
 
   Feeds(Ledger ledger, BiConsumer<AgentConnection, String> otherHistory, long nowNanos) {
@@ -36,9 +35,8 @@ public final class Feeds {
     this.otherHistory = otherHistory;
     steppedNanos = nowNanos;
     transfers = new Transfers(ledger, this::addReturning, nowNanos);
-    hedge = new TrialHedge(ledger);
-    primaries = new Rounds(ledger, false, this::fellBehind, hedge, nowNanos);
-    backups = new Rounds(ledger, true, this::fellBehind, hedge, nowNanos);
+    primaries = new Rounds(ledger, Rounds.PRIMARY_FEED_NANOS, this::fellBehind, nowNanos);
+    backups = new Rounds(ledger, Rounds.BACKUP_FEED_NANOS, this::fellBehind, nowNanos);
   }
 
   /** Only the primary brings a host back from so far behind. */
@@ -119,9 +117,6 @@ public final class Feeds {
     steppedNanos = nowNanos;
     if (!unchecked.isEmpty()) {
       List.copyOf(unchecked).forEach(this::check);
-    }
-    if (Boolean.getBoolean("fenceline.hedging")) {
-      hedge.step(nowNanos);
     }
     transfers.round(nowNanos);
     primaries.step(nowNanos);

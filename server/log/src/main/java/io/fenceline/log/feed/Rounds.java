@@ -18,11 +18,15 @@ import java.util.function.Consumer;
  *
  * <p>Every revoke must reach every host, and a packet costs the same whether it holds one revoke or
  * a thousand. So feeds are cumulative, and groups take turns, round robin. After a round, the node
- * rests for a fixed price for each feed that it sent, and the group for that price for each of
- * its hosts. A lone revoke goes out at once. In a storm a host gets several at a time, one cycle
- * apart.
+ * rests for a fixed price for each feed that it sent, and the group for that price for each of its
+ * hosts. A lone revoke goes out at once. In a storm a host gets several at a time, one cycle apart.
  */
 final class Rounds {
+  /** The prices of a feed. With 200 hosts, a follower's cycles are 4 and 16 ms. */
+  static final long PRIMARY_FEED_NANOS = 80_000;
+
+  static final long BACKUP_FEED_NANOS = 4 * PRIMARY_FEED_NANOS;
+
   /** A longer burst would be partly dropped by the network, and would delay Raft's packets. */
   private static final int PACKETS_AT_ONCE = 100;
 
@@ -43,23 +47,16 @@ final class Rounds {
   private record Batch(byte[] frame, Extent end) {}
 
   private final Ledger ledger;
-  private final boolean backup;
+  private final long feedNanos;
   private final Consumer<Subscriber> tooFarBehind;
   private final Deque<FeedGroup> groups = new ArrayDeque<>();
   private final Map<Long, Batch> encoded = new HashMap<>();
   private long readyNanos;
-  final TrialHedge hedge;
 
-  Rounds(
-      Ledger ledger,
-      boolean backup,
-      Consumer<Subscriber> tooFarBehind,
-      TrialHedge hedge,
-      long nowNanos) {
+  Rounds(Ledger ledger, long feedNanos, Consumer<Subscriber> tooFarBehind, long nowNanos) {
     this.ledger = ledger;
-    this.backup = backup;
+    this.feedNanos = feedNanos;
     this.tooFarBehind = tooFarBehind;
-    this.hedge = hedge;
     readyNanos = nowNanos;
   }
 
@@ -96,9 +93,6 @@ final class Rounds {
     for (FeedGroup group : groups) {
       until = whole.equals(group.served) ? until : Math.min(until, group.nanosUntilReady(nowNanos));
     }
-    if (backup && Trial.now().hedge() && !hedge.mayHedge(nowNanos)) {
-      return Math.max(until, 1_000_000);
-    }
     return Math.max(until, readyNanos - nowNanos);
   }
 
@@ -109,7 +103,9 @@ final class Rounds {
     Extent whole = Extent.of(ledger);
     List<Subscriber> behind = new ArrayList<>();
     long costNanos = 0;
-    for (int left = groups.size(); left > 0 && costNanos < PACKETS_AT_ONCE * price() / 2; left--) {
+    for (int left = groups.size();
+        left > 0 && costNanos < PACKETS_AT_ONCE * feedNanos / 2;
+        left--) {
       FeedGroup group = groups.removeFirst();
       groups.addLast(group);
       if (!whole.equals(group.served) && group.nanosUntilReady(nowNanos) <= 0) {
@@ -120,10 +116,6 @@ final class Rounds {
     encoded.clear();
     behind.forEach(this::remove);
     behind.forEach(tooFarBehind);
-  }
-
-  private long price() {
-    return backup ? Trial.now().backupPrice() : Trial.now().price();
   }
 
   /** Returns how long the node must rest for it. */
@@ -151,11 +143,10 @@ final class Rounds {
             group.feeder == null ? bytes + batch.frame.length : Math.max(bytes, batch.frame.length);
       }
     }
-    hedge.sent(backup, feeds);
     group.roundStarted(
-        nowNanos, Math.max(feeds * price(), blocked && feeds == 0 ? RETRY_NANOS : 0));
-    long feedsNanos = feeds * price() / (group.feeder == null ? 1 : CHEAPER_BEHIND_FEEDER);
-    return Math.max(feedsNanos, bytes * NANOS_PER_BYTE);
+        nowNanos, Math.max(feeds * feedNanos, blocked && feeds == 0 ? RETRY_NANOS : 0));
+    long restNanos = feeds * feedNanos / (group.feeder == null ? 1 : CHEAPER_BEHIND_FEEDER);
+    return Math.max(restNanos, bytes * NANOS_PER_BYTE);
   }
 
   private static void send(Batch batch, Subscriber subscriber, FeedGroup group) {

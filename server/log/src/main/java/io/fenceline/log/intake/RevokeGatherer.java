@@ -68,10 +68,6 @@ public final class RevokeGatherer {
     group.weight += weight - RequestWeigher.ENTRY_WEIGHT;
   }
 
-  public boolean isEmpty() {
-    return byRequester.isEmpty();
-  }
-
   public void flush() {
     List<Group> groups = List.copyOf(byRequester.values());
     byRequester.clear();

@@ -1,0 +1,54 @@
+# A feeder that holds nothing
+
+## The problem
+With 4,000 agents, 0.2.0 took 115 ms at the median and 152 at p99. A bare C program that only sent and gathered one message for each agent took 104 and 154 on the same
+machines, so no tuning could help. Through a tree it took 31 and 51. Relays did not help either, since they shared only catch-ups.
+
+## Options
+| option | |
+| --- | --- |
+| A feeder with a mirror of the table, which serves its hosts as a log node does | Rejected on paper. It would need the ledger's digests to check a host's history, its own catch-up, and 400 MB. It would answer for hosts with one position, so a stalled host would need exceptions, and open work would need merging |
+| Leases from the feeder | Rejected on paper. A dead feeder would hold every receipt for 4.4 s |
+| **A multiplexer with multicast** | Built. The log node keeps a session for each host as before. It sends each distinct frame once, with the list of the children that get it, and the feeder returns their answers in one message |
+
+The multiplexer has no state to lose or restore, and the log's history checks, leases and admission work through it unchanged. It also replaces the relay. Both ends of a link
+count its long frames, as HPACK's dynamic table does, so a catch-up crosses once. With 8 hosts behind one feeder, the log sent 5 to 6 KB and the feeder 34 to 35 KB.
+
+Each host uses three feeders, chosen by rendezvous hashing. Its backup asks for another log node than its primary has, since two feeders on one node would be one path.
+
+## What I had wrong
+**I priced a round through a feeder as one packet.** The packets then stopped growing with the fleet, but the reports did not: the leader reads one from each host in each round.
+A host behind a feeder now costs a quarter of a direct feed, which limits the leader to about 250,000 reports a second. 0.2.0's leader had [read 186,000](one-pacing-rule.md) with half of a core.
+In the simulator, with a feeder for each hundred hosts, one seed and half a second of storm:
+
+| hosts | price of a round | reports a second | complete, p50 / p99 (simulated ms) |
+| --- | --- | --- | --- |
+| 1,000 | one packet | 151,000 | 30 / 38 |
+| 1,000 | a quarter of a feed for each host | 128,000 | 32 / 38 |
+@@SIM@@
+
+The simulator models no CPU, so it shows the price of this limit and not its gain.
+
+A feeder first passed on any one node's list of withdrawn credentials, so one stolen node could have spoken through all of them. It now passes on what most nodes say.
+
+## Faults
+`small-feeders` ran once on a busy machine. With one of three feeders paused, lagging, split off or killed, the slowest receipt took 63 ms. With all three killed at once it took 1,304 ms, while
+the hosts fell back to the log, and no job was refused. Another run, at a load average of 230, had a receipt of 3.8 s, of which acceptance took 2.4 s.
+
+@@BENCH@@
+
+## What ends at 100,000 hosts
+This is arithmetic, and was not run.
+
+| | 4,000 | 10,000 | 100,000 |
+| --- | --- | --- | --- |
+| feeders | 40 | 100 | 1,000 |
+| a primary's cycle | 20 ms | 50 ms | 500 ms |
+| renewals a second, at the leader and in the log | 16,000 | 40,000 | 400,000 |
+
+- **The cycle grows with the fleet,** since the log's work is held constant and is for each host. At 500 ms it is half of the lag after which an agent gets no lease.
+  To go further, a feeder must answer for its hosts with one position and a list of exceptions.
+- **Renewals are not limited by any price,** and at 400,000 a second would fill the leader's one core thread. They would have to be granted for a feeder's hosts at once.
+- **The registry holds 100,000 hosts,** counting each generation, so it would be full before the first restart.
+
+So this design ends at a few tens of thousands of hosts. One host's credential can also take all of a feeder's 1,024 connections.

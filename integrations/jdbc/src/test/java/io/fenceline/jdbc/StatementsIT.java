@@ -122,6 +122,7 @@ class StatementsIT extends Patients {
         "ROLLBACK; INSERT INTO plain VALUES (1)",
         "INSERT INTO plain VALUES (1); COMMIT",
         "CLOSE ALL; END",
+        "PREPARE TRANSACTION 'later'",
         "/* done */ COMMIT AND CHAIN",
         "DECLARE c CURSOR WITH HOLD FOR TABLE t; FETCH 1 FROM c"
       })
@@ -134,6 +135,20 @@ class StatementsIT extends Patients {
             failure -> assertThat(failure.getSQLState()).isEqualTo(SqlStates.UNCHECKED));
     connection.rollback();
     assertThat(postgres.number("SELECT count(*) FROM s.plain")).isZero();
+  }
+
+  @Test
+  void aScrollingResultHoldsOnlyTheLiveRows() throws Exception {
+    cluster.revoke(patient, "cy");
+    try (var statement =
+            connection.createStatement(
+                ResultSet.TYPE_SCROLL_INSENSITIVE, ResultSet.CONCUR_READ_ONLY);
+        var rows = statement.executeQuery("SELECT id FROM t WHERE id > 1 ORDER BY id")) {
+      assertThat(rows.last()).isTrue();
+      assertThat(rows.getInt(1)).isEqualTo(2);
+      assertThat(rows.getRow()).isEqualTo(1);
+      assertThat(rows.absolute(2)).isFalse();
+    }
   }
 
   @Test

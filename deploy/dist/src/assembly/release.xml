@@ -53,8 +53,9 @@
         <include>server/log/src/main/java/io/fenceline/log/LogNode.java</include>
         <include>server/log/src/main/java/io/fenceline/log/core/Core.java</include>
         <include>server/log/src/main/java/io/fenceline/log/core/Leader.java</include>
-        <include>server/log/src/main/java/io/fenceline/log/feed/Feeder.java</include>
+        <include>server/log/src/main/java/io/fenceline/log/feed/Feeds.java</include>
         <include>server/log/src/main/java/io/fenceline/log/feed/Placement.java</include>
+        <include>server/log/src/main/java/io/fenceline/log/feed/Rounds.java</include>
         <include>server/log/src/main/java/io/fenceline/log/feed/Transfers.java</include>
         <include>server/log/src/main/java/io/fenceline/log/intake/Intake.java</include>
         <include>server/log/src/main/java/io/fenceline/log/ledger/Ledger.java</include>

@@ -67,6 +67,8 @@ changes, so their figures are of the commit that they name, and their class name
 - [large-fleet](large-fleet.md): Log nodes feed 4,000 agents directly, with no tier in between. Feeders came later.
 - [one-pacing-rule](one-pacing-rule.md): Feeds and seals drew on token buckets. Paced rounds later replaced that for feeds.
 - [feed-window](feed-window.md): A window of unanswered feeds set a large fleet's rate, after a fixed rate overran the network. Paced rounds replaced it.
+- [two-parents](two-parents.md): Two log nodes feed each host all the time, and nothing is sent because something is late.
+- [feeders](feeders.md): A feeder multiplexes a hundred hosts over one connection, and holds no state.
 - [mass-return](mass-return.md): A returning fleet queues for its catch-up, and makes one handshake an agent.
 - [shared-catch-up](shared-catch-up.md): Catch-ups are packed, and relays let nearby hosts share one. Feeders replaced the relays.
 - [election-bursts](election-bursts.md): Agents stay with their node through an election.

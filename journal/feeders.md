@@ -25,7 +25,6 @@ In the simulator, with a feeder for each hundred hosts, one seed and half a seco
 | --- | --- | --- | --- |
 | 1,000 | one packet | 151,000 | 30 / 38 |
 | 1,000 | a quarter of a feed for each host | 128,000 | 32 / 38 |
-@@SIM@@
 
 The simulator models no CPU, so it shows the price of this limit and not its gain.
 
@@ -34,8 +33,6 @@ A feeder first passed on any one node's list of withdrawn credentials, so one st
 ## Faults
 `small-feeders` ran once on a busy machine. With one of three feeders paused, lagging, split off or killed, the slowest receipt took 63 ms. With all three killed at once it took 1,304 ms, while
 the hosts fell back to the log, and no job was refused. Another run, at a load average of 230, had a receipt of 3.8 s, of which acceptance took 2.4 s.
-
-@@BENCH@@
 
 ## What ends at 100,000 hosts
 This is arithmetic, and was not run.

@@ -34,8 +34,6 @@ In the second case one follower's paths to the hosts stall for 250 ms. Each cell
 
 Most of the gain over 0.2.0 comes from not hedging. What the second parent adds is that a stall stays hidden.
 
-@@BENCH@@
-
 ## The choice
 - **C cannot hide a stalled node.** A stall makes every seal late at once, so a budget of 5% is gone after a few rounds, and the rest wait for the agents to move.
   A larger budget is the old collapse again.

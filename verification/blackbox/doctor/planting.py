@@ -24,4 +24,8 @@ def breaks(promise: str, needs: str = "start") -> Callable[[Doctoring], None]:
 
 def pick(record: Record, kind: str, wanted: Callable[[Json], object] = bool) -> Json:
     matches = [event for event in record.events[kind] if wanted(event)]
+    if kind == "effect":
+        # No receipt speaks of a component that started after the last revoke, so none can lie about it.
+        listed = {member["name"] for each in record.events["registry"] for member in each["components"]}
+        matches = [event for event in matches if event["by"] in listed]
     return matches[len(matches) // 2]

@@ -48,12 +48,14 @@ class FeederLinkTest extends OnOneNode {
   }
 
   @Test
-  void tenFeedersOfAHundredHostsAreAllFedAtOnce() {
+  void aThousandHostsBehindFeedersAreFedInOneCycleOfTwentyMilliseconds() {
     List<FakeFeeder> feeders =
         IntStream.range(0, 10).mapToObj(i -> new FakeFeeder(node, "f" + i)).toList();
     var fleet = IntStream.range(0, 1_000).mapToObj(i -> subscribe(feeders.get(i % 10), i)).toList();
     node.pass(100);
     long position = node.revoke(LABS);
+    assertThat(fleet.stream().filter(child -> through(child) == position)).hasSize(200);
+    node.pass(20);
     assertThat(fleet).allMatch(child -> through(child) == position);
   }
 

@@ -3,6 +3,7 @@ package io.fenceline.example.effects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
@@ -16,6 +17,7 @@ import java.io.DataOutputStream;
 import java.io.FileOutputStream;
 import java.io.FileWriter;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.io.Writer;
@@ -28,6 +30,7 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
@@ -43,6 +46,28 @@ import org.junit.jupiter.api.Test;
 /** The code that people write first: plain JDK I/O in {@code guard.run}, with default options. */
 @Tag("java17")
 class BareIoIT extends OnCluster {
+  @Test
+  void effectsThatShareAPrintStreamDoNotDeadlock() throws Exception {
+    Path path = directory.resolve("lines");
+    var printer =
+        new PrintStream(
+            new BufferedOutputStream(new FileOutputStream(path.toFile())), false, UTF_8);
+    ExecutorService pool = Executors.newFixedThreadPool(4);
+    Callable<Boolean> print =
+        () -> {
+          for (int i = 0; i < 2_000; i++) {
+            guard.run(ticket, permit -> printer.println("line"));
+          }
+          return true;
+        };
+    for (Future<Boolean> done : pool.invokeAll(nCopies(4, print), 30, TimeUnit.SECONDS)) {
+      assertThat(done.get()).isTrue();
+    }
+    pool.shutdown();
+    assertThat(Files.readAllLines(path)).hasSize(8_000);
+    printer.close();
+  }
+
   @Test
   void buffersHoldNothingOnceTheEffectIsOver() throws Exception {
     Path path = directory.resolve("records");

@@ -41,7 +41,7 @@ final class Buffers {
         if (buffer instanceof DeflaterOutputStream compressor) {
           Compressors.flush(compressor);
         } else {
-          buffer.flush();
+          PrintStreams.ownerOrSelf(buffer).flush();
         }
       } catch (IOException e) {
         // Whoever closed it has flushed it.

@@ -25,14 +25,37 @@ In the simulator, with a feeder for each hundred hosts, one seed and half a seco
 | --- | --- | --- | --- |
 | 1,000 | one packet | 151,000 | 30 / 38 |
 | 1,000 | a quarter of a feed for each host | 128,000 | 32 / 38 |
+| 3,000 | one packet | 115,000 | 332 / 423 |
+| 3,000 | a quarter of a feed for each host | 117,000 | 147 / 194 |
 
-The simulator models no CPU, so it shows the price of this limit and not its gain.
+The simulator models no CPU, and the limit was not reached in these runs. Its hosts also keep a link to every feeder and log node, which real ones do not, and at 3,000 that probably fills the log's links.
+On real machines, 4,000 agents sent 242,000 and 254,000 reports a second, which is the limit. They were not run without it.
 
 A feeder first passed on any one node's list of withdrawn credentials, so one stolen node could have spoken through all of them. It now passes on what most nodes say.
 
 ## Faults
 `small-feeders` ran once on a busy machine. With one of three feeders paused, lagging, split off or killed, the slowest receipt took 63 ms. With all three killed at once it took 1,304 ms, while
 the hosts fell back to the log, and no job was refused. Another run, at a load average of 230, had a receipt of 3.8 s, of which acceptance took 2.4 s.
+
+A catch-up and the serving hosts share a feeder's one connection. On a modelled link of 10 Mbit/s, 200 returning hosts kept it full, and a serving host got 11 of its 20 leases. A node now queues only 128 KiB of
+catch-up for a feeder, and the host gets all 20. The feeder also counted only heartbeats as a sign of life, so a long catch-up made it start every child over.
+
+## On real machines
+[The manual](../docs/performance.md#fleets) has the table. The log's CPU stayed between 5.6 and 7.5 cores from 16 agents to 4,000, and the bottleneck moved to the machines that the agents shared with the feeders.
+With 200 agents on each, 2.5 times the price gave 105 / 209 ms in place of 147 / 295, and those machines were still 83 to 95% busy. So the wait for answers does not slow a round enough when the hosts are the limit.
+A late report for an earlier round counts as an answer, which may be why.
+
+One 32-core machine showed the same, worse. Agents and feeders shared 16 cores, and each release ran three times in turn (60f61fd6 and 5eb175c7, before the limit on reports):
+
+| agents | 0.2.0, complete p99 | with feeders | the log's cores |
+| --- | --- | --- | --- |
+| 1,000 | 60, 74, 79 | 71, 85, 92 | 12.7, against 9.6 |
+| 4,000 | 224, 286, 949 | 1,261, 1,421, 1,511 | 10.7 to 12.7, against 9.9 |
+
+The feeders took 6 to 8 of those cores. At 4,000, as few as 3,226 guards were working for a time, where 0.2.0 kept them all. Its agents had a larger heap.
+
+**10,000 agents on 40 machines failed.** They had their leases within 15 s of a cold start. Once the revokes began, the one machine that I read lost all of its 250 for a time, and its agents were dialling the log.
+I did not find the cause. A host that leaves its feeders makes five handshakes with the log, which is work that grows when things are slow, and is the first thing to examine.
 
 ## What ends at 100,000 hosts
 This is arithmetic, and was not run.
@@ -48,4 +71,4 @@ This is arithmetic, and was not run.
 - **Renewals are not limited by any price,** and at 400,000 a second would fill the leader's one core thread. They would have to be granted for a feeder's hosts at once.
 - **The registry holds 100,000 hosts,** counting each generation, so it would be full before the first restart.
 
-So this design ends at a few tens of thousands of hosts. One host's credential can also take all of a feeder's 1,024 connections.
+So even on paper this design ends at a few tens of thousands of hosts. One host's credential can also take all of a feeder's 1,024 connections.

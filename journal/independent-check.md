@@ -377,3 +377,18 @@ Commit d22954bf, with that fix, and the seed of run 15. Only `operations` was ru
 The latest stale effect came after 3.76 s, and the longest of 24,483 bystanders' receipts was open for 270 ms. Acceptance stopped for 13.4 s and 7.5 s at the power cuts.
 
 Two things were not looked into. The slowest revoke that the recorder counts as calm took 5.1 s, which no rule flags. And acceptance stopped three times where earlier runs had no gap: for 2.3, 3.7 and 3.8 s.
+
+## Feeders under faults
+One run of 170 s at 47b23f70 had three log nodes, two feeders and three hosts, each in a network namespace. All three kinds were killed, paused and cut off, under 71,111 revokes and 146,350 effects.
+It had no violation. The latest stale effect came 3,422 ms after acceptance, against a bound of 4,000.
+
+The doctor once missed two planted faults. It had picked a worker that restarted after the last revoke, which no receipt lists, so they changed nothing. It now picks a listed one. A second reader confirmed that from the record.
+
+The simulator's seed 800280 fails, and still does. A host that was evicted unheard names no open work, which the manual allows and the judge does not. A second reader found the proposed excuse too wide, so it was not added.
+
+## From 0.2.0 under load
+The same cluster went from 0.2.0 to 47b23f70 in the changelog's order, with kills, pauses and cuts, under 42,143 revokes. The project's black box knows only 0.1.0, so this used a changed copy, once, on a busy machine.
+The latest stale effect came 3,386 ms after acceptance, and the longest gap in acceptance was 1.3 s. The last old node stopped once an upgraded one led, and returned when it was upgraded.
+
+**The judge reported 136 violations,** all that two components were missing from 68 receipts within 0.15 s. That was their host's hand-over between agents, which the judge excuses for 7 s from the new agent's launch, and it came after 7.4 s.
+The record shows no work by either component in that time. The run was not repeated.

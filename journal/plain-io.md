@@ -82,3 +82,8 @@ the effect, and a wait for a file's write would never end on the channel's own e
 Under load the abort's own interrupt harmed others: with eight threads on one `HttpClient`, two of them revoked all the time, 5 of 89,000
 valid requests failed, four traced to "connection closed locally". None did when no `send` was interrupted, and the client alone, with no guard, failed one
 bystander in 56,000 under interrupts. So a `send` now counts as a sink, and is interrupted only after half the lead: 0 of 108,800.
+
+## A deadlock in the last flush
+`DeadLettersIT` hung in one full run, and then in 3 of 32 runs side by side. A `PrintStream` writes text through two writers of its own, which lead back into it. The hooks noted them as buffers, and the effect's end flushed them.
+That locks the writer and then the stream, while `println` locks the stream and then the writer. 0.2.0 has the same code. The guard now flushes the stream that owns them.
+Hooking `flushBuffer` instead would have been wrong, since a `BufferedWriter` calls it in the middle of a long write. The new case in `BareIoIT` did not finish within 50 s on the old code.

@@ -286,7 +286,7 @@ in that time, because it keeps idempotency keys: after the fifth minute its 1.2 
 from 16 to 57 MB. Over 60 million requests the keys level off at 1.2 to 1.6 GB of disk and 326 MB outside the heap.
 
 ### Beside the peers
-[Peers](../docs/peers.md) has the method and what favours whom. etcd had 3 members, and no TLS. Rows with three runs alternate the two
+[Peers](../verification/bench/README.md) has the method and what favours whom. etcd had 3 members, and no TLS. Rows with three runs alternate the two
 sides on the same machines.
 
 | job | peer | Fenceline |

@@ -8,7 +8,7 @@ Times are milliseconds from when a revoke was due to its complete receipt. The m
 Machines differ by more than most changes do, so compare only figures of one table. Those beside 0.1.0, and those of failover, interception, aborts, the agent and bundles, are from
 an earlier build of 0.2.0.
 
-"0.1.0" is its second build, 0e5b84c. It ran [the drill](../docs/drill.md#on-many-machines) on the same machines as 0.2.0, just before or after. Three things differ besides speed:
+"0.1.0" is its second build, 0e5b84c. It ran [the drill](../verification/drill/README.md#on-many-machines) on the same machines as 0.2.0, just before or after. Three things differ besides speed:
 
 - **A 0.1.0 receipt waited for each guard's own answer.** A 0.2.0 receipt waits for each host's agent, and the guards answer in the [roll call](../docs/receipts.md).
 - Only 0.2.0's warm-up has bursts. Without that, a process's first burst takes two to three times as long as later ones.
@@ -44,7 +44,7 @@ On a slower set of machines, 3 ms apart, 0.2.0 gave a p50 of 17.6 ms and a p99 o
 
 ## Even traffic
 `full-storm`: the same fleet on 16 eight-core hosts, with 667 revokes a second for 180 s and no faults, on two sets of machines.
-etcd 3.4.23 ran on them for 45 s at a time, with 3 members, no TLS and [a watcher for each host](../docs/peers.md).
+etcd 3.4.23 ran on them for 45 s at a time, with 3 members, no TLS and [a watcher for each host](../verification/bench/README.md).
 
 | ms | complete, p50 | complete, p99 | accepted, p50 / p99 | roll call, p99 |
 | --- | --- | --- | --- | --- |
@@ -99,7 +99,7 @@ One 32-core virtual machine holds three log nodes, four agents, their guards and
 | --- | --- | --- | --- |
 | single revokes with receipts, from two clients | `bench fenceline-singles --every-ms 0 --grants 2500000 --warmup 14 --seconds 8 --clients 2 --open 12000` | **105,000**, 112,000 and 113,000 a second | 100,000 |
 | batch revokes with receipts | `bench fenceline-peak --grants 4000000 --revokes 4000000 --callers 32` | **226,000**, 291,000 and 299,000 a second | twice etcd: **missed** |
-| the same on [etcd](../docs/peers.md) | `bench etcd-peak --batch 5000` | 198,000, 204,000 and 225,000 a second | |
+| the same on [etcd](../verification/bench/README.md) | `bench etcd-peak --batch 5000` | 198,000, 204,000 and 225,000 a second | |
 | `small-storm`, p99 | `drill` | 18.1, 19.6 and **21.3** ms | |
 | `small-bursts`, p99 | `drill` | 39, 49 and **52** ms | |
 

@@ -7,7 +7,7 @@ changes. A script removed moves, imports, layout and renamed types, which left a
 
 With only the README and the folder names, the reader named a file for each stage of a revoke. `Intake`, `Ledger`, `Guard` and `Sealer` were right, and so was
 every folder. Two guesses were near: `Feeder` and `RevokeEndpoints`. The README does not lead to `log/core/Leader`, which proposes both the revoke and its
-seal, and "accepted" suggests `intake`, which only admits. [The code path](../docs/code-path.md) has both.
+seal, and "accepted" suggests `intake`, which only admits. [The code path](../docs/architecture.md#a-revoke-through-the-code) has both.
 
 ## Weaker, and made as strict again
 

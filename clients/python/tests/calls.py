@@ -65,7 +65,7 @@ class Files(unittest.TestCase):
 
 class Manual(unittest.TestCase):
     def test_the_examples_run(self) -> None:
-        page = (Path(__file__).parents[3] / "docs/python.md").read_text()
+        page = (Path(__file__).parents[3] / "docs/other-languages.md").read_text()
         with psycopg.connect(os.environ["DATABASE"]) as connection:
             names: dict[str, Any] = {
                 "port": int(os.environ["API_PORT"]),

@@ -17,6 +17,8 @@
         <include>bin/drill-part.options</include>
         <include>bin/log-node.options</include>
         <include>docs/**</include>
+        <include>verification/README.md</include>
+        <include>verification/*/README.md</include>
         <include>receipt/verifier/**</include>
         <include>deploy/**</include>
         <include>workloads/**</include>
@@ -33,7 +35,7 @@
         <include>examples/spring/src/main/**</include>
         <include>verification/checker/src/main/java/io/fenceline/checker/Line.java</include>
         <include>server/raft/src/main/protobuf/peer.proto</include>
-        <!-- docs/code-path.md links to these. -->
+        <!-- docs/architecture.md links to these. -->
         <include>host/agent/src/main/java/io/fenceline/agent/core/AgentCore.java</include>
         <include>host/agent/src/main/java/io/fenceline/agent/core/AgentLease.java</include>
         <include>host/agent/src/main/java/io/fenceline/agent/core/GuardSet.java</include>

@@ -16,7 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * One log node's configuration file. docs/configuration.md describes each key.
+ * One log node's configuration file. docs/deployment.md describes each key.
  *
  * @param data where the node keeps its log, state and history
  * @param keys the directory with its credential, the receipt key and the token key

@@ -6,7 +6,7 @@ import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
 /**
- * One line of a drill's history. docs/drill-history.md describes the files.
+ * One line of a drill's history. verification/checker/README.md describes the files.
  *
  * <p>Every time is in microseconds since 1970 on the writing machine's real clock ({@link
  * Recorder#now}), which no fault touches. Grants, patients, apps, jobs, requests and components

@@ -24,8 +24,8 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Kinds of failure that other systems have met; docs/testing.md names the reports. Each runs under
- * several seeds, which vary the timing and who leads, and ends before the simulator's judge.
+ * Kinds of failure that other systems have met; verification/README.md names the reports. Each runs
+ * under several seeds, which vary the timing and who leads, and ends before the simulator's judge.
  */
 @ParameterizedClass
 @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})

@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.SplittableRandom;
 
 /**
- * A fleet, its traffic and its faults, as docs/workloads.md describes them. Times are seconds from
- * the end of set-up.
+ * A fleet, its traffic and its faults, as workloads/README.md describes them. Times are seconds
+ * from the end of set-up.
  *
  * @param compactEveryS infinite if the product keeps its own schedule
  */

@@ -103,21 +103,22 @@ record Edges(FencelineClient client, Sockets raw, Guard guard, long seed) {
     assertThat(await(client.lookUpBatch(full))).hasSize(MAX_BATCH);
     assertThat(await(client.preview(full)).ended()).isEqualTo(MAX_BATCH);
 
-    assertRefused("10", () -> grant(tooMany));
+    assertRefused("at most 10000 items", () -> grant(tooMany));
     String scope = name("s", SCOPE_BYTES);
     List<Target> wordy = targets(1_100, i -> Targets.grant("wordy" + i, "a", scope));
     assertRefused("split it", () -> grant(wordy));
     assertThat(grant(wordy.subList(0, 1_000)).granted()).isEqualTo(1_000);
-    assertRefused("10", () -> await(client.lookUpBatch(tooMany)));
-    assertRefused("10", () -> client.revokeBatch(tooMany).await());
+    assertRefused("at most 10000 items", () -> await(client.lookUpBatch(tooMany)));
+    assertRefused("at most 10000 items", () -> client.revokeBatch(tooMany).await());
 
     Accepted revoked = client.revokeBatch(full).await();
     assertThat(revoked.ended()).isEqualTo(MAX_BATCH);
     assertThat(await(client.summary(revoked.first(), revoked.last()))).isNotNull();
-    assertRefused("10", () -> await(client.summary(revoked.first(), revoked.last() + 1)));
+    assertRefused(
+        "at most 10000 receipts", () -> await(client.summary(revoked.first(), revoked.last() + 1)));
     Search search = Search.of(Targets.app(app));
     assertThat(await(client.search(search.withLimit(1_000))).receipts()).isNotEmpty();
-    assertRefused("1", () -> await(client.search(search.withLimit(1_001))));
+    assertRefused("from 1 to 1000", () -> await(client.search(search.withLimit(1_001))));
   }
 
   private List<Target> fillPatient(String patient) {

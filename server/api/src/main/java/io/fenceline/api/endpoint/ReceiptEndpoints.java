@@ -1,6 +1,7 @@
 package io.fenceline.api.endpoint;
 
 import static io.fenceline.client.Problem.Kind.FORBIDDEN;
+import static io.fenceline.client.Problem.Kind.INVALID;
 
 import io.fenceline.api.Role;
 import io.fenceline.api.Token;
@@ -120,7 +121,10 @@ public record ReceiptEndpoints(HistoryReader receipts, Cosigning cosigning, Exec
 
   private Future<Reply> summary(ApiCall call) {
     long first = call.parameters().number("first", 1, Long.MAX_VALUE);
-    long last = call.parameters().number("last", first, first + ApiProtocol.MAX_BATCH - 1);
+    long last = call.parameters().number("last", first, Long.MAX_VALUE);
+    if (last - first >= ApiProtocol.MAX_BATCH) {
+      throw INVALID.because("a summary covers at most " + ApiProtocol.MAX_BATCH + " receipts");
+    }
     return receipts
         .upToDate(call)
         .compose(_ -> receipts.exists(call, last))

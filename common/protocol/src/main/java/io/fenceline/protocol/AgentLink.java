@@ -18,6 +18,9 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 public final class AgentLink {
   public static final int VERSION = 3;
 
+  /** A log node still serves the agents of the release before its own. */
+  public static final int OLDEST_VERSION = 2;
+
   private static final int UNREACHABLE_MILLIS =
       (int) (AgentLinkTimings.UNREACHABLE_NANOS / 1_000_000);
   private static final int CONNECT_TIMEOUT_MILLIS = 5_000;

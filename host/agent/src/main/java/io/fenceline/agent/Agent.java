@@ -1,6 +1,7 @@
 package io.fenceline.agent;
 
 import io.fenceline.guard.internal.shm.DamagedFileException;
+import io.fenceline.guard.internal.shm.HostDirectory;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
@@ -38,15 +39,14 @@ public final class Agent implements AutoCloseable {
 
   private Agent(AgentOptions options) throws IOException {
     this.options = options;
-    recovery = new FdRecovery(OtherRelease.chooseNames(options.directory()));
+    recovery = new FdRecovery(HostDirectory.find(options.directory()));
     credential = new CredentialKeeper(options.credential());
     threads = options.threads() == null ? new AgentThreads(1) : options.threads();
     loop = threads.next();
   }
 
   /**
-   * Takes over the host directory, and connects in the background. Beside an agent of a release
-   * with another slot format, it serves this release's guards and leaves that one its own.
+   * Takes over the host directory, and connects in the background.
    *
    * @throws IOException if another agent has the directory, or its table has another format version
    */
@@ -129,16 +129,6 @@ public final class Agent implements AutoCloseable {
       return AgentStatus.stopped("the agent is closed");
     }
     return onLoop(() -> running == null ? AgentStatus.stopped(whyStopped) : running.status());
-  }
-
-  /** Whether guards of another release are on this host, so that their agent must keep running. */
-  public boolean isBesideOtherGuards() throws IOException {
-    return OtherRelease.hasGuards(recovery.directory());
-  }
-
-  /** Whether another release's agent runs in the same directory. */
-  public boolean isBesideOtherAgent() throws IOException {
-    return OtherRelease.isRunning(recovery.directory());
   }
 
   /** Waits until the agent holds a lease, and returns false if it has none in time. */

@@ -174,7 +174,7 @@ class DirectoryIT extends OnLiveHost {
 
   /** The other release is played by a listener that hands out a table with no slot format in it. */
   @Test
-  void anAgentRunsBesideOneOfAnotherReleaseUntilItsGuardsHaveMoved() throws Exception {
+  void aGuardTakesNoLeaseFromAnAgentThatReadsAnotherFormatOfSlot() throws Exception {
     HostDirectory old = new HostDirectory(Files.createDirectories(scratch.resolve("old")));
     new GenerationFile(42, 1).post(old.generationFile());
     try (var table =
@@ -190,21 +190,21 @@ class DirectoryIT extends OnLiveHost {
       try (GuardListener listener = new GuardListener(old, bundle::sendTo);
           Guard guard = Guard.open(GuardOptions.of(old.root(), "g", "test", "tests"))) {
         assertThatThrownBy(guard::requireLease).hasMessageContaining("another release");
-        try (LiveHost next = new LiveHost(old.root(), GRANTS, Pace.DEFAULT)) {
-          assertThat(guard.awaitLease(LiveHost.PATIENCE)).isTrue();
-          guard.run(next.log.ticket(VALID), _ -> {});
-          try (Descriptor oldGuard = Descriptor.open(old.generationFile(), Access.READ)) {
-            oldGuard.tryLockShared();
-            assertThat(next.agent().isBesideOtherGuards()).isTrue();
-          }
-          assertThat(next.agent().isBesideOtherGuards()).isFalse();
-          assertThat(next.agent().isBesideOtherAgent()).isTrue();
-          assertThat(listener.isOpen()).isTrue();
-          assertThat(GenerationFile.read(old.generationFile()))
-              .isEqualTo(new GenerationFile(42, 1));
-          assertThatThrownBy(next::startAgent).hasMessageContaining("another agent");
-        }
       }
+    }
+  }
+
+  /** Release 0.2.0 took these names where it was started beside 0.1.0, and its guards keep them. */
+  @Test
+  void anAgentKeepsTheNamesThatItsPredecessorTook() throws Exception {
+    HostDirectory names = new HostDirectory(Files.createDirectories(scratch.resolve("old")), ".2");
+    Files.createFile(names.lock());
+    try (LiveHost next = new LiveHost(names.root(), GRANTS, Pace.DEFAULT);
+        Guard guard = Guard.open(GuardOptions.of(names.root(), "g", "test", "tests"))) {
+      assertThat(guard.awaitLease(LiveHost.PATIENCE)).isTrue();
+      guard.run(next.log.ticket(VALID), _ -> {});
+      assertThat(names.listener()).exists();
+      assertThat(new HostDirectory(names.root()).listener()).doesNotExist();
     }
   }
 

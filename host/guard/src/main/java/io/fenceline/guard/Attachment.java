@@ -34,7 +34,7 @@ final class Attachment implements AutoCloseable {
     table = new Table(tableFile.memory());
     if (!table.servesThisRelease()) {
       throw new ConnectException(
-          "the agent in %s is of another release; start this release's agent beside it"
+          "the agent in %s is of another release; replace it with this release's"
               .formatted(options.directory()));
     }
     if (table.state() == Table.State.RETIRED || table.position() < 0 || table.leaseSerial() < 0) {

@@ -122,8 +122,8 @@ final class AgentServer implements AutoCloseable {
     /** It had expired when it connected, so the core never hears of it. */
     private boolean onlyRenews;
 
-    /** Whether the agent is of a version that knows the messages about credentials. */
-    private boolean canRenew;
+    /** Nothing about credentials is sent before the agent has said Hello. */
+    private boolean greeted;
 
     private boolean asked;
     private boolean answeredBefore;
@@ -169,10 +169,7 @@ final class AgentServer implements AutoCloseable {
         return;
       }
       if (message.hasHello()) {
-        canRenew = message.getHello().getVersion() >= 2;
-        if (onlyRenews && !canRenew) {
-          from.refuse("this host's credential has expired, and its agent is too old to renew it");
-        }
+        greeted = true;
         review(from);
       }
       if (message.hasNewKey()) {
@@ -225,7 +222,7 @@ final class AgentServer implements AutoCloseable {
     private void review(HostLink own) {
       follow(own, admission.judge(own.terms));
       Set<String> withdrawn = admission.withdrawnNodes();
-      if (canRenew && !withdrawn.equals(toldWithdrawn)) {
+      if (greeted && !withdrawn.equals(toldWithdrawn)) {
         toldWithdrawn = withdrawn;
         NodeIds.Builder ids = NodeIds.newBuilder().addAllIds(withdrawn);
         own.send(ToAgent.newBuilder().setWithdrawnNodes(ids).build());
@@ -238,7 +235,7 @@ final class AgentServer implements AutoCloseable {
       } else if ((verdict == Verdict.EXPIRED) != onlyRenews) {
         own.close();
       } else if (verdict != Verdict.SERVE
-          && canRenew
+          && greeted
           && System.nanoTime() - askedNanos >= ASK_AGAIN_NANOS) {
         asked = true;
         askedNanos = System.nanoTime();

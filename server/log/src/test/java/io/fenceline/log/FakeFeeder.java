@@ -83,7 +83,7 @@ final class FakeFeeder implements AgentConnection {
 
   private static FromAgent.Builder hello(long generation) {
     return FromAgent.newBuilder()
-        .setHello(Hello.newBuilder().setVersion(1).setGeneration(generation).setIncarnation(1));
+        .setHello(Hello.newBuilder().setVersion(2).setGeneration(generation).setIncarnation(1));
   }
 
   @Override

@@ -343,7 +343,7 @@ class HostClockSamplesTest {
   }
 
   private List<OneNode.Agent> connect(int count) {
-    var hello = FromAgent.newBuilder().setHello(Hello.newBuilder().setVersion(1).setIncarnation(1));
+    var hello = FromAgent.newBuilder().setHello(Hello.newBuilder().setVersion(2).setIncarnation(1));
     var hosts = IntStream.range(0, count).mapToObj(i -> node.new Agent("host-" + i)).toList();
     hosts.forEach(host -> node.core.received(host, hello.build()));
     return hosts;

@@ -196,7 +196,7 @@ final class OneNode implements ReplicatedLog, Clock {
 
   Agent connectAtOnce(String host, long generation, int incarnation) {
     Agent agent = new Agent(host);
-    var hello = Hello.newBuilder().setVersion(1).setGeneration(generation);
+    var hello = Hello.newBuilder().setVersion(2).setGeneration(generation);
     core.received(
         agent, FromAgent.newBuilder().setHello(hello.setIncarnation(incarnation)).build());
     return agent;

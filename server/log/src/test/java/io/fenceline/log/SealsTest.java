@@ -238,33 +238,6 @@ class SealsTest extends OnOneNode {
     assertThat(node.ledger.registry().tables()).hasSize(1);
   }
 
-  @Test
-  void anOldReleasesTableLeavesOnceOnlyTheAgentBesideItRenews() {
-    var old = host("a", 1);
-    var next = node.connect("a", 2, 1);
-    next.say(FromAgent.newBuilder().setJoin(Join.newBuilder().setReadsTags(true)));
-    keepRenewing(6_000, old, next);
-
-    node.pass(10_000);
-    keepRenewing(3_000, next);
-    assertThat(node.ledger.registry().tables()).as("after a cut-off").hasSize(2);
-    keepRenewing(3_000, old, next);
-
-    keepRenewing(FENCE_WAIT_MILLIS - 400, next);
-    assertThat(node.ledger.registry().tables()).hasSize(2);
-    keepRenewing(1_500, next);
-    assertThat(node.ledger.registry().tables())
-        .extracting(row -> row.getGeneration())
-        .containsExactly(2L);
-  }
-
-  private void keepRenewing(int millis, OneNode.Agent... agents) {
-    for (int passed = 0; passed < millis; passed += 250) {
-      List.of(agents).forEach(agent -> renew(agent, 0, 0));
-      node.pass(250);
-    }
-  }
-
   private OneNode.Agent host(String name, long generation) {
     var agent = node.connect(name, generation, 1);
     agent.say(FromAgent.newBuilder().setSubscribe(Subscribe.getDefaultInstance()));

@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
@@ -61,25 +60,11 @@ public final class AgentCommand extends BaseCommand {
     print(
         Map.of("host", host, "directory", options.directory().toString()),
         () -> "The agent of " + host + " serves the guards in " + options.directory());
-    awaitMove(agent);
     if (readyFile != null && agent.awaitServing(ChronoUnit.FOREVER.getDuration())) {
       markReady();
     }
     new CountDownLatch(1).await();
     return Exit.DONE;
-  }
-
-  /**
-   * A rollout stops the old agent once this one is ready, which would strand the old one's guards.
-   */
-  private void awaitMove(Agent agent) throws IOException, InterruptedException {
-    if (agent.isBesideOtherGuards() || agent.isBesideOtherAgent()) {
-      note("Another release runs here. Keep its agent until its components are upgraded.");
-      while (agent.isBesideOtherGuards()) {
-        Thread.sleep(Duration.ofSeconds(1));
-      }
-      note("All components have moved: stop the other release's agent.");
-    }
   }
 
   private void awaitTurn() {

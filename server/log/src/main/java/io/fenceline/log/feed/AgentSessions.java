@@ -173,7 +173,8 @@ public final class AgentSessions {
     Hello hello = message.getHello();
     if (!message.hasHello() || hello.getIncarnation() <= 0) {
       refuse(link, "a connection starts with a Hello that names an incarnation", false);
-    } else if (hello.getVersion() < 1 || hello.getVersion() > AgentLink.VERSION) {
+    } else if (hello.getVersion() < AgentLink.OLDEST_VERSION
+        || hello.getVersion() > AgentLink.VERSION) {
       // An earlier version is served, as its reports are still true when read as this version's.
       String versions = "the agent speaks link version %d, and this node version %d";
       refuse(link, versions.formatted(hello.getVersion(), AgentLink.VERSION), false);

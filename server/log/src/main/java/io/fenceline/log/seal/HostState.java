@@ -34,9 +34,6 @@ public final class HostState {
   private final Deque<Renewal> unexpired = new ArrayDeque<>();
   private long lastRenewalNanos;
 
-  /** Its renewals have come without a long gap since then. */
-  private long steadySinceNanos;
-
   private int renewalsInFlight;
   private TableRow row;
 
@@ -59,7 +56,6 @@ public final class HostState {
     this.row = row;
     this.fenceWaitNanos = fenceWaitNanos;
     this.firstSeenNanos = nowNanos;
-    this.steadySinceNanos = nowNanos;
     renewed(0, nowNanos);
     changed(row);
   }
@@ -87,9 +83,6 @@ public final class HostState {
         unexpired.isEmpty() || unexpired.getLast().position() <= position,
         "renewals are applied in the log's order");
     unexpired.addLast(new Renewal(position, nowNanos));
-    if (nanosSinceRenewal(nowNanos) > fenceWaitNanos / 4) {
-      steadySinceNanos = nowNanos;
-    }
     lastRenewalNanos = nowNanos;
     dropExpired(nowNanos);
   }
@@ -125,17 +118,6 @@ public final class HostState {
         && Stream.of(this, other)
             .allMatch(each ->
                 !each.lapsed(nowNanos) && each.lastRenewalNanos - bothSeenNanos > fenceWaitNanos);
-  }
-
-  /**
-   * Whether the other is an agent of release 0.1.0 that has stopped for good: those never leave by
-   * themselves. The host was not merely cut off, since this one has renewed all the while.
-   */
-  boolean isUpgradeOf(HostState other) {
-    return row.getReadsTags()
-        && !other.row.getReadsTags()
-        && lastRenewalNanos - steadySinceNanos > fenceWaitNanos
-        && lastRenewalNanos - other.lastRenewalNanos > fenceWaitNanos;
   }
 
   boolean joinedAfterLastRenewalOf(HostState other) {

@@ -151,8 +151,7 @@ public final class HostStates {
     for (HostState host : byKey.values()) {
       if (host.lapsed(nowNanos)
           && (host.nanosSinceRenewal(nowNanos) > EVICT_AFTER_NANOS
-              || namesakes(host).getLast().joinedAfterLastRenewalOf(host)
-              || namesakes(host).getLast().isUpgradeOf(host))) {
+              || namesakes(host).getLast().joinedAfterLastRenewalOf(host))) {
         evictable.add(host);
       }
     }

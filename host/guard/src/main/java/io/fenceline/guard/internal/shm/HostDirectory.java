@@ -7,7 +7,8 @@ import java.nio.file.Path;
  * The names by which an agent and its guards find each other. None holds anything that an effect or
  * a receipt depends on: the table and the slots are memory that is in no directory.
  *
- * @param suffix ends each name of an agent that was started beside one of another slot format
+ * @param suffix ends each name where release 0.2.0 was started beside 0.1.0. Its guards go on using
+ *     those names, so later agents keep them until the directory is emptied.
  */
 public record HostDirectory(Path root, String suffix) {
   public HostDirectory(Path root) {
@@ -16,13 +17,8 @@ public record HostDirectory(Path root, String suffix) {
 
   /** The names that this release's agent and guards use there. */
   public static HostDirectory find(Path root) {
-    HostDirectory beside = beside(root);
+    HostDirectory beside = new HostDirectory(root, ".2");
     return Files.exists(beside.lock()) ? beside : new HostDirectory(root);
-  }
-
-  /** The names to take while an agent of another slot format has the plain ones. */
-  public static HostDirectory beside(Path root) {
-    return new HostDirectory(root, "." + SlotLayout.FORMAT.version());
   }
 
   public Path lock() {

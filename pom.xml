@@ -16,6 +16,7 @@
     <module>common/base</module>
     <module>common/protocol</module>
     <module>common/http-types</module>
+    <module>common/harness</module>
     <module>receipt</module>
     <module>server/raft</module>
     <module>server/history</module>
@@ -47,7 +48,6 @@
     <module>verification/checker</module>
     <module>verification/sim</module>
     <module>verification/drill</module>
-    <module>verification/harness</module>
     <module>verification/testkit</module>
     <module>verification/acceptance</module>
     <module>verification/bench</module>
@@ -58,6 +58,8 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <fenceline.home>${maven.multiModuleProjectDirectory}</fenceline.home>
+    <!-- A module that is no part of the product sets this, if it needs a module of verification/. -->
+    <fenceline.test.tool>false</fenceline.test.tool>
     <!-- Seconds after which a hung test JVM fails the build. -->
     <surefire.timeout>600</surefire.timeout>
     <failsafe.timeout>600</failsafe.timeout>
@@ -225,6 +227,38 @@
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <version>3.5.1</version>
+      </plugin>
+      <plugin>
+        <artifactId>maven-enforcer-plugin</artifactId>
+        <version>3.6.2</version>
+        <executions>
+          <execution>
+            <id>no-test-tools-in-the-product</id>
+            <goals>
+              <goal>enforce</goal>
+            </goals>
+            <configuration>
+              <skip>${fenceline.test.tool}</skip>
+              <rules>
+                <bannedDependencies>
+                  <message>The product may use a module of verification/ only in its tests.</message>
+                  <excludes>
+                    <exclude>io.fenceline:fenceline-acceptance</exclude>
+                    <exclude>io.fenceline:fenceline-bench</exclude>
+                    <exclude>io.fenceline:fenceline-blackbox*</exclude>
+                    <exclude>io.fenceline:fenceline-checker</exclude>
+                    <exclude>io.fenceline:fenceline-drill</exclude>
+                    <exclude>io.fenceline:fenceline-sim</exclude>
+                    <exclude>io.fenceline:fenceline-testkit</exclude>
+                  </excludes>
+                  <includes>
+                    <include>io.fenceline:*:*:*:test</include>
+                  </includes>
+                </bannedDependencies>
+              </rules>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>

@@ -22,11 +22,6 @@
     </dependency>
     <dependency>
       <groupId>io.fenceline</groupId>
-      <artifactId>fenceline-drill</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.fenceline</groupId>
       <artifactId>fenceline-testkit</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

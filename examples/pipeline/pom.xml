@@ -10,6 +10,7 @@
   <artifactId>fenceline-example-pipeline</artifactId>
   <description>An importer, a view builder, a cache and an exporter on Kafka and PostgreSQL.</description>
   <properties>
+    <fenceline.test.tool>true</fenceline.test.tool>
     <maven.deploy.skip>true</maven.deploy.skip>
     <maven.javadoc.skip>true</maven.javadoc.skip>
   </properties>

@@ -8,8 +8,9 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>fenceline-bench</artifactId>
-  <description>The same jobs on Fenceline, etcd and Valkey, side by side.</description>
+  <description>The same jobs on Fenceline, etcd and Valkey, side by side. It also gathers the jars of the drill.</description>
   <properties>
+    <fenceline.test.tool>true</fenceline.test.tool>
     <fenceline.jars>${fenceline.home}/build/bench</fenceline.jars>
     <grpc.version>1.70.0</grpc.version>
     <maven.deploy.skip>true</maven.deploy.skip>
@@ -18,7 +19,7 @@
   <dependencies>
     <dependency>
       <groupId>io.fenceline</groupId>
-      <artifactId>fenceline-checker</artifactId>
+      <artifactId>fenceline-drill</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

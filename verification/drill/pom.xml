@@ -10,6 +10,7 @@
   <artifactId>fenceline-drill</artifactId>
   <description>Runs a workload against real processes.</description>
   <properties>
+    <fenceline.test.tool>true</fenceline.test.tool>
     <maven.deploy.skip>true</maven.deploy.skip>
     <maven.javadoc.skip>true</maven.javadoc.skip>
   </properties>

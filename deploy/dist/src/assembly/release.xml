@@ -1,8 +1,9 @@
 <assembly xmlns="http://maven.apache.org/ASSEMBLY/2.2.0">
   <id>release</id>
   <formats>
-    <format>tar</format>
+    <format>dir</format>
   </formats>
+  <includeBaseDirectory>false</includeBaseDirectory>
   <fileSets>
     <fileSet>
       <directory>${fenceline.home}</directory>
@@ -14,14 +15,9 @@
         <include>bin/fenceline</include>
         <include>bin/common.sh</include>
         <include>bin/agent.options</include>
-        <include>bin/drill-part.options</include>
         <include>bin/log-node.options</include>
         <include>docs/**</include>
-        <include>verification/README.md</include>
-        <include>verification/*/README.md</include>
-        <include>receipt/verifier/**</include>
         <include>deploy/**</include>
-        <include>workloads/**</include>
         <include>clients/python/pyproject.toml</include>
         <include>clients/python/fenceline/*</include>
         <include>examples/README.md</include>
@@ -29,43 +25,8 @@
         <include>examples/consent/**</include>
         <include>receipt/verifier/**</include>
         <include>server/api/src/main/resources/io/fenceline/api/openapi.yaml</include>
-        <!-- The manual links to these. -->
-        <include>journal/**</include>
         <include>examples/pipeline/src/main/**</include>
         <include>examples/spring/src/main/**</include>
-        <include>verification/checker/src/main/java/io/fenceline/checker/Line.java</include>
-        <include>server/raft/src/main/protobuf/peer.proto</include>
-        <!-- docs/architecture.md links to these. -->
-        <include>host/agent/src/main/java/io/fenceline/agent/core/AgentCore.java</include>
-        <include>host/agent/src/main/java/io/fenceline/agent/core/AgentLease.java</include>
-        <include>host/agent/src/main/java/io/fenceline/agent/core/GuardSet.java</include>
-        <include>host/agent/src/main/java/io/fenceline/agent/core/TableFeed.java</include>
-        <include>host/agent/src/main/java/io/fenceline/agent/shm/TableWriter.java</include>
-        <include>host/guard/src/main/java/io/fenceline/guard/Guard.java</include>
-        <include>host/guard/src/main/java/io/fenceline/guard/internal/core/GuardCore.java</include>
-        <include>host/guard/src/main/java/io/fenceline/guard/internal/core/KernelTimer.java</include>
-        <include>host/guard/src/main/java/io/fenceline/guard/internal/shm/Table.java</include>
-        <include>receipt/src/main/java/io/fenceline/receipt/Verifier.java</include>
-        <include>server/api/src/main/java/io/fenceline/api/endpoint/Cosigning.java</include>
-        <include>server/api/src/main/java/io/fenceline/api/endpoint/RevokeEndpoints.java</include>
-        <include>server/api/src/main/java/io/fenceline/api/http/Dispatcher.java</include>
-        <include>server/api/src/main/java/io/fenceline/api/http/StreamSession.java</include>
-        <include>server/history/src/main/java/io/fenceline/history/History.java</include>
-        <include>server/history/src/main/java/io/fenceline/history/ReceiptBuilder.java</include>
-        <include>server/log/src/main/java/io/fenceline/log/LogNode.java</include>
-        <include>server/log/src/main/java/io/fenceline/log/core/Core.java</include>
-        <include>server/log/src/main/java/io/fenceline/log/core/Leader.java</include>
-        <include>server/log/src/main/java/io/fenceline/log/feed/Feeds.java</include>
-        <include>server/log/src/main/java/io/fenceline/log/feed/Placement.java</include>
-        <include>server/log/src/main/java/io/fenceline/log/feed/Rounds.java</include>
-        <include>server/log/src/main/java/io/fenceline/log/feed/Transfers.java</include>
-        <include>server/log/src/main/java/io/fenceline/log/intake/Intake.java</include>
-        <include>server/log/src/main/java/io/fenceline/log/ledger/Ledger.java</include>
-        <include>server/log/src/main/java/io/fenceline/log/ledger/Revokes.java</include>
-        <include>server/log/src/main/java/io/fenceline/log/seal/HostState.java</include>
-        <include>server/log/src/main/java/io/fenceline/log/seal/RollCaller.java</include>
-        <include>server/log/src/main/java/io/fenceline/log/seal/Sealer.java</include>
-        <include>server/raft/src/main/java/io/fenceline/raft/RaftLog.java</include>
       </includes>
       <excludes>
         <exclude>**/target/**</exclude>

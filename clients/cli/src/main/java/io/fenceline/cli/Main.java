@@ -91,8 +91,8 @@ public final class Main {
 
   private static final String FOOTER =
       """
-        drill       Runs a workload with faults on real processes, and judges it.
-        bench       Runs the same jobs on Fenceline, etcd and Valkey.
+        drill       In a checkout, runs a workload with faults, and judges it.
+        bench       In a checkout, runs the same jobs on Fenceline, etcd and Valkey.
 
       New here? Run 'fenceline demo'.
       Exit status: 0 done; 1 refused, or failed a check; 2 bad input; 3 no answer, so the outcome is

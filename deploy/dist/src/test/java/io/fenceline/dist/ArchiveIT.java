@@ -80,8 +80,12 @@ class ArchiveIT {
   @Test
   void itHasNoTestsAndNothingLeftOverFromABuild() throws IOException {
     assertThat(files(home, ".*/(src/test|tests|target|__pycache__|node_modules)/.*")).isEmpty();
-    assertThat(files(home.resolve("lib"), ".*/(junit|assertj|fenceline-(sim|testkit|bench)).*"))
+    assertThat(
+            files(
+                home.resolve("lib"),
+                ".*/(junit|assertj|fenceline-(sim|testkit|bench|drill|checker)).*"))
         .isEmpty();
+    assertThat(files(home, "/(verification|workloads|journal)(/.*)?")).isEmpty();
   }
 
   @Test

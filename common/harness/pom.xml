@@ -8,11 +8,11 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>fenceline-harness</artifactId>
-  <description>Free ports, child processes and network faults, for tests, the drill and the demo.</description>
+  <description>Free ports, child processes and a TCP proxy, for the commands that run a cluster on one machine.</description>
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
   </properties>
-  <!-- It needs no other module, so that the tests of every module can use it. -->
+  <!-- It needs no other module, so that the tests of every module can use it too. -->
   <dependencies>
     <dependency>
       <groupId>io.netty</groupId>

@@ -22,6 +22,25 @@ Only the last two were built. The wait is a real cost: one thread gets about 4 s
 limit under about 0.3 s is often missed. It sends no message, and all threads share each renewal. The refusal names both remedies. Reusing a lease that came "a moment ago" would not
 do, since that moment is measured on the clock that stopped.
 
+## Why no design is as safe and does not wait
+The wait breaks the speed of a sink written for 0.2.0, so a way round it was sought again. Compare two runs that are the same until the receiver has
+answered one effect. In the first, the sink starts the next countdown at once. In the second, the machine stops with all its clocks, the grant is revoked,
+the receipt completes, the machine is cut off from the log and resumes, and the sink starts the countdown. The guard has the same memory and reads the same clocks
+in both. So if it gives the permit at once in the first run, it does in the second, and the receiver takes the write inside its limit.
+
+The guard must therefore learn something from outside that was asked for after the countdown began. A message that merely arrives then will not do, since it may have
+been queued through the pause. That is one round trip for each permit, or for all that wait together, and the only choice is where it goes.
+
+| the round trip goes to | a thread's permits | verdict |
+| --- | --- | --- |
+| the log, with the next renewal | about 4 a second | The default. It costs the log nothing |
+| the receiver, in the call that starts its countdown | as many as the sink makes such calls | `ReceiverClock`. It adds no message. Any one clock outside the machine will do, if it is read after the countdown starts |
+| the log, with a renewal on demand | at best one for each commit | Not built. Every busy host would keep an entry in the log that revokes share, and a thread would still be over 1,000 times slower than in 0.2.0 |
+| the hypervisor, through a PTP device or the RTC | no wait | Not built. Many guests and containers have neither, and a guest cannot tell whether its RTC stops with it |
+| nowhere | as in 0.2.0 | `withReceiverClock()`. It is safe where the boot clock counts pauses, which only the operator knows. Direct effects assume that anyway |
+
+So the default stays. What changed is that the slowness is no longer silent: a guard's first wait prints both remedies.
+
 ## What I had wrong
 A guard knew only that its lease was at most 3.5 s long, so it could not tell when a shorter one had been asked for. On a cluster with
 2 s leases every permit would have waited 1.5 s more. The agent now writes the length into the table.

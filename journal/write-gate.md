@@ -21,6 +21,13 @@ stay: they are what keeps one patient's task from running inside another's effec
 A virtual-thread executor's `submit` was added to the point for its `execute`, because the gate alone refused its valid
 writes too, and the manual had promised them.
 
+A parallel stream's `map` was refused on every thread but the caller's. That needed no new hook: the stream's parts already passed the hook on `fork`, which
+ignored the JDK's classes. Inside an effect they now run as effects, whatever the stage. A unit of work still follows only `forEach`, since a stage that
+read a row would hand its value back without its tickets.
+
+A task that a library wraps, as Guava's executors do, stays refused, and the exception now names `HandOff`. The guard sees only the library's class, and cannot
+tell a wrapper of this effect's code from a worker that drains every patient's queue, as OkHttp's does. To follow the second would put one patient's bytes under another's permit.
+
 ## Decisions within it
 
 **Refuse at the top of the JDK's buffers, not only at the descriptor.** The prototype refused at the descriptor, and the

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.LockSupport;
@@ -38,6 +39,7 @@ final class HostGuard implements Guard {
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition woken = lock.newCondition();
   private final AtomicInteger waiters = new AtomicInteger();
+  private final AtomicBoolean hasExplainedWait = new AtomicBoolean();
   private final GuardThread guardThread;
 
   HostGuard(GuardOptions options) throws IOException {
@@ -131,6 +133,11 @@ final class HostGuard implements Guard {
    */
   private void awaitNextLease(List<Ticket> tickets, Duration limit) throws Refused {
     long sinceNanos = clock.bootNanos();
+    if (!hasExplainedWait.getAndSet(true)) {
+      System.err.println(
+          "fenceline: each receiver-enforced permit waits up to 0.3 s for a new lease, in case this machine was paused. "
+              + "To start at once, use ReceiverClock.begin, or withReceiverClock() where the machine's clock counts pauses.");
+    }
     long startNanos = System.nanoTime();
     // A limit that is usually enough is not refused for one late renewal, only for a lost lease.
     long mostMillis =

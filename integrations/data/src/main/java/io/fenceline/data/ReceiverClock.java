@@ -50,7 +50,10 @@ public final class ReceiverClock {
   /** Starts a receiver's time limit, or starts it afresh. */
   @FunctionalInterface
   public interface Countdown<X extends Exception> {
-    /** Returns the receiver's own time, in milliseconds, at which the limit began to run. */
+    /**
+     * Returns a time, in milliseconds, by which the limit had begun to run. It is read on the
+     * receiver's clock, or on any one clock that is not paused with this machine.
+     */
     long start() throws X;
   }
 

@@ -59,6 +59,12 @@ public final class EffectsBench {
             medianRate(platform, THREADS, work) / one,
             medianRate(virtual, THREADS, work) / one);
       }
+      var plain = EffectOptions.receiverEnforced(Duration.ofMillis(500));
+      int count = 0;
+      for (long end = System.nanoTime() + 3_000_000_000L; System.nanoTime() < end; count++) {
+        guard.run(ticket, plain, ignored -> {});
+      }
+      System.out.printf("RECEIVER with no clock: %.1f a second%n", count / 3.0);
     } finally {
       platform.shutdown();
       virtual.shutdown();

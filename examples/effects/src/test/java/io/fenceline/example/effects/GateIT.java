@@ -10,11 +10,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.util.concurrent.MoreExecutors;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.sink.HandOff;
 import io.fenceline.harness.Threads;
 import io.fenceline.harness.Wait;
 import java.io.BufferedOutputStream;
@@ -101,8 +103,22 @@ class GateIT extends OnCluster {
     ExecutorService virtual = Threads.virtual();
     Callable<Path> task = () -> Files.writeString(path, "valid");
     guard.<Exception>run(ticket, permit -> virtual.submit(task).get());
+    guard.<Exception>run(ticket, permit -> virtual.invokeAll(List.of(task)).get(0).get());
     assertThat(path).hasContent("valid");
     virtual.shutdown();
+  }
+
+  @Test
+  void taskThatALibraryWrapsIsRefusedWithARemedyThatWorks() throws Exception {
+    Path path = directory.resolve("wrapped");
+    ExecutorService guava = MoreExecutors.listeningDecorator(Executors.newSingleThreadExecutor());
+    Callable<Path> task = () -> Files.writeString(path, "valid");
+    assertThatThrownBy(() -> guard.<Exception>run(ticket, permit -> guava.submit(task).get()))
+        .hasMessageContainingAll(path.toString(), "HandOff");
+    assertThat(Gate.refusedDestinations()).contains("file:" + path);
+    guard.<Exception>run(ticket, permit -> guava.submit(HandOff.callable(task)).get());
+    assertThat(path).hasContent("valid");
+    guava.shutdown();
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.fenceline.example.effects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Permit;
 import io.fenceline.harness.Wait;
 import java.io.Writer;
@@ -10,14 +11,17 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.Timer;
 import java.util.TimerTask;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.RecursiveAction;
 import java.util.concurrent.RecursiveTask;
@@ -25,7 +29,9 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -208,6 +214,46 @@ class HandOffsIT extends OnCluster {
     stages.forEach(OnCluster::assertRevoked);
     assertRevoked(told.get());
     assertThat(sawResult).isFalse();
+  }
+
+  @Test
+  void everyStageOfAParallelStreamWritesUntilTheRevokeAndNoLonger() throws Exception {
+    Path path = directory.resolve("rows");
+    Set<Thread> threads = ConcurrentHashMap.newKeySet();
+    try (Writer out = Files.newBufferedWriter(path)) {
+      LongUnaryOperator write =
+          row -> {
+            try {
+              Thread.sleep(1);
+              out.write('x');
+              threads.add(Thread.currentThread());
+              return row;
+            } catch (Exception e) {
+              throw new IllegalStateException(e);
+            }
+          };
+      guard.run(
+          ticket,
+          permit -> assertThat(LongStream.range(0, 256).parallel().map(write).sum()).isPositive());
+      assertThat(threads).hasSizeGreaterThan(1);
+      out.flush();
+      assertThat(path).hasSize(256);
+
+      FutureTask<Long> endless =
+          new FutureTask<>(() ->
+              guard.call(
+                  List.of(ticket),
+                  EffectOptions.DEFAULT,
+                  permit -> LongStream.range(0, 1 << 30).parallel().map(write).sum()));
+      // The log node in this JVM needs the common pool.
+      new ForkJoinPool(4).execute(endless);
+      Wait.until("more rows", PATIENCE, () -> path.toFile().length() > 256);
+      revoke();
+      long atReceipt = Files.size(path);
+      assertRevoked(endless);
+      out.flush();
+      assertThat(path).hasSize(atReceipt);
+    }
   }
 
   @Test

@@ -106,6 +106,6 @@ abstract class OnCluster {
 
   static void assertRevoked(Throwable failure) {
     assertThat(Refused.find(failure)).as("the refusal in %s", failure).isNotNull();
-    assertThat(Refused.find(failure).reason()).isEqualTo(Refused.Reason.REVOKED);
+    assertThat(Refused.find(failure).reason()).as("%s", failure).isEqualTo(Refused.Reason.REVOKED);
   }
 }

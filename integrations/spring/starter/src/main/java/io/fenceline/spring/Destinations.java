@@ -37,8 +37,8 @@ final class Destinations {
   static void log(String destination, boolean refused, @Nullable Throwable stack) {
     LogFactory.getLog(Destinations.class)
         .warn(
-            ("%s a write to %s, which had no permit. Write patient data in work that has its tickets."
-                    + " If this destination never gets any, add it to: fenceline.gate.declare=%2$s")
+            ("%s a write to %s, which had no permit. Write patient data in work that has its tickets,"
+                    + " and give other threads a HandOff. If this destination never gets any, add it to: fenceline.gate.declare=%2$s")
                 .formatted(refused ? "refused" : "would refuse", destination),
             stack);
   }

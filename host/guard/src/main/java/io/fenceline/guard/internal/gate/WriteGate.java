@@ -133,7 +133,7 @@ public final class WriteGate {
       Refusals.record(output.destination(), isEnforcing());
       if (isEnforcing()) {
         throw new NoPermitException(
-            "the guard refused a write to %s, which had no permit"
+            "the guard refused a write to %s, which had no permit. Write inside guard.run, give a task on another thread a HandOff, or declare the destination"
                 .formatted(output.destination().declaration()));
       }
     }

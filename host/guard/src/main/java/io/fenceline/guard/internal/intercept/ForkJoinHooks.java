@@ -9,9 +9,7 @@ import java.util.concurrent.RecursiveAction;
 import java.util.concurrent.RecursiveTask;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Hands off an application's fork-join tasks, which cannot be wrapped as their caller joins them.
- */
+/** Hands off fork-join tasks, which cannot be wrapped as their caller joins them. */
 final class ForkJoinHooks {
   private static final WeakIdentityMap<TaskWrapper> WAITING = new WeakIdentityMap<>();
 
@@ -31,12 +29,10 @@ final class ForkJoinHooks {
 
   /** Runs the task's body as an effect. A refusal completes the task exceptionally. */
   static @Nullable Object executing(@Nullable Object task, @Nullable Object unused) {
-    TaskWrapper wrapper =
-        task == null || task.getClass().getClassLoader() == null ? null : WAITING.get(task);
+    TaskWrapper wrapper = task == null ? null : WAITING.remove(task);
     if (task == null || wrapper == null) {
       return null;
     }
-    WAITING.remove(task);
     return wrapper.get(() -> Exec.call(task));
   }
 

@@ -26,9 +26,10 @@ final class TaskHooks {
   /** Beneath these, a thread is being made for a pool or for a class, and not for the effect. */
   private static final Set<String> SHARED_START = Set.of("addWorker", "createWorker", "<clinit>");
 
-  /** A framework's tasks that do nothing but call the application's code, as for {@code @Async}. */
+  /** Tasks that only call their submitter's code: a parallel stream's parts, and Spring's. */
   private static final List<String> WRAPPERS =
       List.of(
+          "java.util.stream.",
           "org.springframework.aop.interceptor.AsyncExecutionInterceptor$",
           "org.springframework.util.concurrent.FutureUtils$",
           "org.springframework.scheduling.support.DelegatingErrorHandlingRunnable");
@@ -89,7 +90,8 @@ final class TaskHooks {
   }
 
   private static boolean isEffectsOwn(Class<?> task) {
-    if (isPlumbing(task)) {
+    boolean isWrapper = WRAPPERS.stream().anyMatch(task.getName()::startsWith);
+    if (!isWrapper && isPlumbing(task)) {
       return false;
     }
     List<StackFrame> frames =
@@ -102,7 +104,7 @@ final class TaskHooks {
       }
       effect = isPlumbing(frame.getDeclaringClass()) ? effect : frame.getDeclaringClass();
     }
-    if (WRAPPERS.stream().anyMatch(task.getName()::startsWith)) {
+    if (isWrapper) {
       return true;
     }
     // One jar may hold an application and its libraries, which their package names tell apart.

@@ -127,7 +127,9 @@ record InboundRpc(
   }
 
   private void vote(Call call, RequestVoteRequest request) {
-    if (admit(call, request.getServerId(), gate.admits(request))) {
+    if (request.getPreVote() && !election.grantsPreVotes()) {
+      call.refuse("this node has not given its leader up");
+    } else if (admit(call, request.getServerId(), gate.admits(request))) {
       offload(
           call,
           later -> {

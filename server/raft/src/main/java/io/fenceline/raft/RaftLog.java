@@ -156,7 +156,8 @@ public final class RaftLog implements ReplicatedLog {
     parts.push(compactor::stop);
     parts.push(() -> jraft.stop().get(10, SECONDS));
     OutboundRpc outbound = new OutboundRpc(self.member(), peers, gate, sender, jraft::membership);
-    jraft.start(driver, outbound, directory.snapshots(), election::isLeaderless, timeout);
+    jraft.start(
+        driver, outbound, directory.snapshots(), election::isLeaderless, peers::hears, timeout);
     mark.check(jraft.term(), jraft.syncedLogEnd());
 
     Executor workers = pool("raft-worker", MAX_WORKERS, new SynchronousQueue<>());

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.raft.ProcessCluster.Node;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,6 +27,31 @@ class CrashIT {
 
       await().until(() -> cluster.nodes.stream().allMatch(n -> n.number("count") >= accepted));
       assertThat(cluster.nodes).noneMatch(n -> n.home.resolve("log/damaged-1").toFile().exists());
+    }
+  }
+
+  /** As when a hypervisor freezes their machines. The leader wakes first, and hears nobody. */
+  @Test
+  void aPauseOfEveryNodeAtOnceKeepsTheLeader() throws Exception {
+    try (ProcessCluster cluster = new ProcessCluster(root, 3).start()) {
+      cluster.tellAll("load 100 200");
+      await().until(() -> cluster.leader().number("count") > 200);
+      Node leader = cluster.leader();
+      long term = leader.number("term");
+      List<Node> inOrder =
+          Stream.concat(Stream.of(leader), cluster.others(leader).stream()).toList();
+
+      for (Node node : inOrder.reversed()) {
+        node.signal("STOP");
+      }
+      Thread.sleep(1_500);
+      for (Node node : inOrder) {
+        node.signal("CONT");
+      }
+
+      long before = leader.number("count");
+      await().until(() -> leader.number("count") > before + 200);
+      assertThat(leader.number("term")).isEqualTo(term);
     }
   }
 

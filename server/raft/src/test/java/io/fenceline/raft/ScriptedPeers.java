@@ -70,7 +70,8 @@ final class ScriptedPeers implements Outbound, AutoCloseable {
             entries.forEachRemaining(_ -> {});
           }
         };
-    jraft.start(machine, this, directory.snapshots(), () -> leaderless, new AdaptiveTimeout());
+    jraft.start(
+        machine, this, directory.snapshots(), () -> leaderless, _ -> false, new AdaptiveTimeout());
   }
 
   static @Nullable Message agree(Call call) {

@@ -1,5 +1,7 @@
 package io.fenceline.raft.election;
 
+import static com.google.common.base.Verify.verify;
+
 import io.fenceline.raft.group.LogEnd;
 import io.fenceline.raft.group.Member;
 import io.fenceline.raft.group.Membership;
@@ -12,12 +14,29 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when this node campaigns. It has no thread, socket or timer, so that a seeded test can
- * run it, and none of it bears on safety.
+ * Decides when this node campaigns, and whether it supports another's campaign.
  *
- * <p>Nodes that stop hearing their leader first ask each other where their logs end. They then take
- * turns, those that can win first, so the first campaign usually succeeds. Each election that fails
- * doubles the waits, since slow disks need more time.
+ * <p><b>The problem.</b> Nothing commits between a leader's failure and the end of the next
+ * election. Raft's usual remedy for split votes is a random timeout, which must be several times
+ * the time that an election takes. It may also wake a node whose log is too short to win. And a
+ * timeout that is short enough for a quick failover deposes a sound leader when the network slows.
+ *
+ * <p><b>The algorithm</b> is Raft's election with a pre-vote (Ongaro's thesis, section 9.6), with
+ * ranked turns in place of random timeouts, as in Redis Cluster's election of a replica. Followers
+ * that stop hearing their leader ask each other where their logs end. Each sorts the answers in the
+ * same way, those that can win first, and waits one turn for each node that is before it. So the
+ * first campaign usually succeeds. Each election that fails doubles the waits, for slow disks.
+ *
+ * <p><b>Invariants,</b> which each step checks:
+ *
+ * <ol>
+ *   <li>A node that leads, or whose start gate is shut, is {@link State#SETTLED}.
+ *   <li>A node campaigns, or grants pre-votes, only if it has no leader or has given its leader up.
+ *   <li>The term never falls.
+ * </ol>
+ *
+ * <p>None of this bears on safety, which rests on the Raft library's rules for votes. The class has
+ * no thread, socket or timer, so that a seeded test can run it.
  */
 public final class Election {
   public static final int PERIOD_MILLIS = 5;
@@ -89,23 +108,40 @@ public final class Election {
     void campaign(Role role);
   }
 
+  private enum State {
+    /** The node leads, has just heard its leader, or is kept out of Raft by the start gate. */
+    SETTLED,
+    /** The leader is late, or there is none. The node asks where the others' logs end. */
+    POLLING,
+    /** An election is due. The node waits for its turn, and then asks for pre-votes repeatedly. */
+    CAMPAIGNING
+  }
+
   private final Member self;
   private final Node node;
   private final LongSupplier millis;
   private final FailureDetector detector = new FailureDetector();
+
+  private State state = State.SETTLED;
   private volatile boolean leaderless = true;
+  private volatile boolean grantsPreVotes = true;
+
+  /** The node's role, term and extra timeout, as of the last step. */
   private Role role = Role.STARTING;
+
   private long term;
+  private int extraMillis;
   private long steppedMillis;
 
-  /** When the node took its role or its term. */
-  private long changedMillis;
+  /** Until then, an election that began with that role or term is left to finish. */
+  private long undisturbedUntilMillis;
 
-  /** How long after that it leaves an election that is under way to finish. */
-  private long waitMillis;
+  /** When the node last left {@link State#SETTLED}. Only later questions' answers count. */
+  private long pollingSinceMillis;
 
-  private @Nullable Long askingSinceMillis;
-  private @Nullable Long dueSinceMillis;
+  /** When the node last entered {@link State#CAMPAIGNING}. Turns are counted from then. */
+  private long dueSinceMillis;
+
   private long campaignedMillis;
 
   public Election(Member self, Node node, LongSupplier millis) {
@@ -115,9 +151,14 @@ public final class Election {
     steppedMillis = millis.getAsLong();
   }
 
-  /** Whether this node has given its leader up, and so may grant pre-votes. */
+  /** Whether this node knows no leader of its term, or has given that one up. */
   public boolean isLeaderless() {
     return leaderless;
+  }
+
+  /** Whether this node is leaderless, and not merely because the whole network has slowed. */
+  public boolean grantsPreVotes() {
+    return grantsPreVotes;
   }
 
   /** Any thread calls this for each of a leader's requests. */
@@ -125,6 +166,7 @@ public final class Election {
     if (leaderTerm >= node.term() && leaderTerm >= detector.term()) {
       detector.heard(leader, leaderTerm, millis.getAsLong());
       leaderless = false;
+      grantsPreVotes = false;
     }
   }
 
@@ -140,32 +182,48 @@ public final class Election {
     detector.discountOwnPause(Math.max(0, nowMillis - steppedMillis - LATE_MILLIS), nowMillis);
     steppedMillis = nowMillis;
     noteChange(nowMillis);
-    int extraMillis = node.extraMillis();
-    if (role == Role.LEADER) {
-      detector.heard(self, term, nowMillis);
-    }
-    boolean led = role != Role.CANDIDATE && detector.leader() != null && detector.term() >= term;
-    leaderless = !led || detector.isGone(this::isConnected, extraMillis, nowMillis);
-    if (role == Role.STARTING
-        || !(leaderless || nowMillis - detector.heardMillis() >= ASK_AFTER_MILLIS)) {
-      askingSinceMillis = null;
-      dueSinceMillis = null;
+    judgeLeader(nowMillis);
+    boolean campaign =
+        switch (state) {
+          case SETTLED -> settled(nowMillis);
+          case POLLING -> polling(nowMillis);
+          case CAMPAIGNING -> campaigning(nowMillis);
+        };
+    verify(state == State.SETTLED || role == Role.FOLLOWER || role == Role.CANDIDATE);
+    verify(leaderless || !(grantsPreVotes || state == State.CAMPAIGNING));
+    return campaign;
+  }
+
+  private boolean settled(long nowMillis) {
+    state = State.SETTLED;
+    if (isSettled(nowMillis)) {
       return false;
     }
+    pollingSinceMillis = nowMillis;
+    return polling(nowMillis);
+  }
+
+  private boolean polling(long nowMillis) {
+    if (isSettled(nowMillis)) {
+      return settled(nowMillis);
+    }
+    state = State.POLLING;
+    if (!isDue(nowMillis)) {
+      node.askAll();
+      return false;
+    }
+    dueSinceMillis = nowMillis;
+    campaignedMillis = nowMillis - LONGEST_VOTE_MILLIS;
+    return campaigning(nowMillis);
+  }
+
+  private boolean campaigning(long nowMillis) {
+    if (!isDue(nowMillis)) {
+      return polling(nowMillis);
+    }
+    state = State.CAMPAIGNING;
     node.askAll();
-    if (askingSinceMillis == null) {
-      askingSinceMillis = nowMillis;
-    }
-    boolean due = led ? leaderless : nowMillis - changedMillis >= waitMillis + extraMillis;
-    if (!due || awaitsAnswers(askingSinceMillis, nowMillis)) {
-      dueSinceMillis = null;
-      return false;
-    }
-    if (dueSinceMillis == null) {
-      dueSinceMillis = nowMillis;
-      campaignedMillis = nowMillis - LONGEST_VOTE_MILLIS;
-    }
-    int rank = rank(askingSinceMillis, nowMillis);
+    int rank = rank(pollingSinceMillis, nowMillis);
     long inTurnMillis = nowMillis - dueSinceMillis - rank * (TURN_MILLIS + extraMillis / 2L);
     int retryMillis =
         Math.clamp(inTurnMillis / 4, QUICK_RETRY_MILLIS, SLOW_RETRY_MILLIS)
@@ -177,14 +235,61 @@ public final class Election {
     return true;
   }
 
+  private boolean isSettled(long nowMillis) {
+    return role == Role.STARTING
+        || (!leaderless && nowMillis - detector.heardMillis() < ASK_AFTER_MILLIS);
+  }
+
+  private boolean isDue(long nowMillis) {
+    return role != Role.STARTING
+        && leaderless
+        && (hadLeader() || nowMillis >= undisturbedUntilMillis + extraMillis)
+        && !awaitsAnswers(pollingSinceMillis, nowMillis);
+  }
+
+  /** Whether a leader has been heard in this term. */
+  private boolean hadLeader() {
+    return role != Role.CANDIDATE && detector.leader() != null && detector.term() >= term;
+  }
+
+  /**
+   * When every path slows at once, the leader is overdue before any round trip has shown why. So
+   * its silence counts against it only once a majority has answered questions that were sent as its
+   * time ran out. On a good network those answers are already there.
+   */
+  private void judgeLeader(long nowMillis) {
+    extraMillis = node.extraMillis();
+    if (role == Role.LEADER) {
+      detector.heard(self, term, nowMillis);
+    }
+    if (!hadLeader() || detector.hasDied(this::isConnected, nowMillis)) {
+      leaderless = true;
+      grantsPreVotes = true;
+      return;
+    }
+    long overdueMillis = detector.overdueAtMillis() + extraMillis;
+    leaderless = nowMillis >= overdueMillis;
+    grantsPreVotes = leaderless && majorityAnsweredSince(overdueMillis - QUICK_ANSWER_MILLIS);
+  }
+
+  private boolean majorityAnsweredSince(long askedMillis) {
+    return node.membership()
+        .isQuorum(member -> {
+          Report report = node.report(member);
+          return member.equals(self) || (report != null && report.askedMillis() >= askedMillis);
+        });
+  }
+
   private void noteChange(long nowMillis) {
     Role nextRole = node.role();
     long nextTerm = node.term();
     if (nextRole == role && nextTerm == term) {
       return;
     }
+    verify(nextTerm >= term, "the term fell from %s to %s", term, nextTerm);
     int doublings = Math.clamp(nextTerm - node.own().last().term() - 1, 0, 10);
     int voteMillis = Math.min(QUICK_VOTE_MILLIS << doublings, LONGEST_VOTE_MILLIS);
+    int waitMillis;
     if (role == Role.STARTING) {
       waitMillis = 0;
     } else if (nextRole == Role.CANDIDATE) {
@@ -197,8 +302,10 @@ public final class Election {
     }
     role = nextRole;
     term = nextTerm;
-    changedMillis = nowMillis;
-    dueSinceMillis = null;
+    undisturbedUntilMillis = nowMillis + waitMillis;
+    if (state == State.CAMPAIGNING) {
+      state = State.POLLING;
+    }
   }
 
   private boolean isConnected(Member member) {
@@ -212,8 +319,7 @@ public final class Election {
         Report report = node.report(other);
         int usualMillis = QUICK_ANSWER_MILLIS + (report == null ? 0 : 2 * report.roundTripMillis());
         if ((report == null || report.askedMillis() < sinceMillis)
-            && nowMillis - sinceMillis
-                < Math.min(usualMillis, ANSWER_MILLIS + node.extraMillis())) {
+            && nowMillis - sinceMillis < Math.min(usualMillis, ANSWER_MILLIS + extraMillis)) {
           return true;
         }
       }
@@ -229,7 +335,7 @@ public final class Election {
       Report report = other.equals(self) ? null : node.report(other);
       if (report != null
           && report.askedMillis() >= sinceMillis
-          && nowMillis - report.answeredMillis() < ANSWER_MILLIS + node.extraMillis()) {
+          && nowMillis - report.answeredMillis() < ANSWER_MILLIS + extraMillis) {
         reports.put(other, report);
       }
     }

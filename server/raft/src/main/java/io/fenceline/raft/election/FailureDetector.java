@@ -58,17 +58,20 @@ public final class FailureDetector {
     return heardMillis;
   }
 
-  /** Call often: it also notes when the connection to the leader closed. */
-  boolean isGone(Predicate<Member> connected, int extraMillis, long nowMillis) {
-    if (leader == null) {
-      return true;
-    }
-    closedMillis = connected.test(leader) ? CONNECTED : Math.min(closedMillis, nowMillis);
+  /** Whether the leader fell silent as its connection closed. Call often, to note when that was. */
+  boolean hasDied(Predicate<Member> connected, long nowMillis) {
+    boolean open = leader != null && connected.test(leader);
+    closedMillis = open ? CONNECTED : Math.min(closedMillis, nowMillis);
     // A leader that speaks after the close is alive, and only this node's way to it is broken.
-    boolean died = closedMillis != CONNECTED && heardMillis - closedMillis < IN_FLIGHT_MILLIS;
-    long limitMillis =
-        Math.clamp(
+    return !open
+        && heardMillis - closedMillis < IN_FLIGHT_MILLIS
+        && nowMillis - heardMillis >= IN_FLIGHT_MILLIS;
+  }
+
+  /** When the leader will have been silent for too long, on a healthy network. */
+  long overdueAtMillis() {
+    return heardMillis
+        + Math.clamp(
             2 * longestGapMillis, PeerTimings.LEADER_SILENCE, PeerTimings.LONGEST_LEADER_SILENCE);
-    return nowMillis - heardMillis >= (died ? IN_FLIGHT_MILLIS : limitMillis + extraMillis);
   }
 }

@@ -31,6 +31,7 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** The Raft library's node: its settings, and what the rest of this module needs to know of it. */
 public final class JRaftNode {
@@ -96,6 +97,7 @@ public final class JRaftNode {
       Outbound outbound,
       Path snapshots,
       BooleanSupplier leaderless,
+      Predicate<Member> heard,
       AdaptiveTimeout timeout)
       throws IOException {
     NodeOptions options =
@@ -106,13 +108,22 @@ public final class JRaftNode {
           @Override
           public int getElectionTimeoutMs() {
             boolean following = node.getNodeState() == State.STATE_FOLLOWER;
-            return following && leaderless.getAsBoolean() && started
-                ? 0
-                : getLeaderLeaseTimeoutMs();
+            return following && leaderless.getAsBoolean() && started ? 0 : usualMillis();
           }
 
+          /**
+           * A leader steps down unless a majority has answered a request sent within this long. One
+           * heartbeat is out at a time, so on a lossy path that can take seconds with nothing
+           * wrong.
+           */
           @Override
           public int getLeaderLeaseTimeoutMs() {
+            boolean inTouch =
+                recentMembership.isQuorum(each -> each.equals(self.member()) || heard.test(each));
+            return inTouch ? PeerTimings.CALL_TIMEOUT + usualMillis() : usualMillis();
+          }
+
+          private int usualMillis() {
             return PeerTimings.LONGEST_LEADER_SILENCE + timeout.extraMillis();
           }
         };

@@ -100,6 +100,11 @@ public final class ClientConnection extends Connection {
   }
 
   @Override
+  boolean isOnSlowPath() {
+    return spares.isSlow();
+  }
+
+  @Override
   boolean sendInPieces(Frame frame) {
     boolean ordered = frame.getKind() != Kind.KIND_PIECE && frame.getKind() != Kind.KIND_KEEPALIVE;
     return ordered && pieces != null && pieces.send(frame);

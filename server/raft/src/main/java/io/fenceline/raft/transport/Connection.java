@@ -66,6 +66,10 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
   /** Called on the connection's thread, several times a second. */
   void tick() {}
 
+  boolean isOnSlowPath() {
+    return false;
+  }
+
   /** Called on the connection's thread with each frame. False has it written here, and whole. */
   boolean sendInPieces(Frame frame) {
     return false;
@@ -81,11 +85,12 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
     Frame frame = Frame.newBuilder().setCall(call).setKind(kind).setBody(body).build();
     // Always by way of the queue, or a write on the connection's own thread could overtake others.
     return execute(() -> {
-      if (sendInPieces(frame)) {
+      Frame small = FrameCompression.deflate(frame, isOnSlowPath());
+      if (sendInPieces(small)) {
         queuedBytes.addAndGet(-cost);
       } else {
         channel()
-            .writeAndFlush(Unpooled.wrappedBuffer(Framing.frame(FrameCompression.deflate(frame))))
+            .writeAndFlush(Unpooled.wrappedBuffer(Framing.frame(small)))
             .addListener(written -> queuedBytes.addAndGet(-cost));
       }
     });
@@ -196,12 +201,18 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
     }
   }
 
+  /** The time since the last byte from the other end. Any thread may call. */
+  final long silentMillis() {
+    return readIdle.millis();
+  }
+
   /** Whether the handshake was given up because the other end was silent. */
   final boolean wasTooSlowToOpen() {
     return tooSlowToOpen;
   }
 
   private void watch() {
+    readIdle.countCheck();
     if (readIdle.millis()
         >= (peer == null ? handshakeMillis() : PeerTimings.CONNECTION_SILENCE)
             + 2L * timeout.extraMillis()) {

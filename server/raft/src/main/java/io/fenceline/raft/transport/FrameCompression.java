@@ -14,17 +14,18 @@ final class FrameCompression {
   /** Smaller frames are sent as they are, so single revokes never wait for compression. */
   private static final int LEAST_BYTES = 64 << 10;
 
+  /** On a slow path, every byte that queues up delays all that follows. */
+  private static final int SLOW_LEAST_BYTES = 300;
+
   /** More would keep the connection's thread from its other work for too long. */
   private static final int MOST_BYTES = 1 << 20;
 
   private FrameCompression() {}
 
-  /** The same frame, unless deflating it is worth while. */
-  static Frame deflate(Frame frame) {
-    return frame.getKind() == Kind.KIND_APPEND ? deflate(frame, LEAST_BYTES) : frame;
-  }
-
-  static Frame deflate(Frame frame, int leastBytes) {
+  /** The same frame, unless deflating it is worth while. A piece's frame has been through here. */
+  static Frame deflate(Frame frame, boolean slowPath) {
+    int usualBytes = frame.getKind() == Kind.KIND_APPEND ? LEAST_BYTES : Integer.MAX_VALUE;
+    int leastBytes = slowPath && frame.getKind() != Kind.KIND_PIECE ? SLOW_LEAST_BYTES : usualBytes;
     int size = frame.getBody().size();
     if (size < leastBytes || size > MOST_BYTES) {
       return frame;

@@ -13,7 +13,7 @@ public final class PeerTimings {
 
   /**
    * The same for a leader that has recently come back from long silences. It is also the Raft
-   * library's election timeout, after which a leader without a majority steps down.
+   * library's election timeout, after which a leader that hears nothing from a majority steps down.
    */
   public static final int LONGEST_LEADER_SILENCE = 400;
 

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 
 /** This node's links to the others. A node is dialled from its first use until it falls idle. */
 public final class Peers implements AutoCloseable {
@@ -55,6 +56,17 @@ public final class Peers implements AutoCloseable {
 
   public boolean isConnected(Member member) {
     return link(member, Lane.CONTROL).connection() != null;
+  }
+
+  /**
+   * Whether anything has come from the node lately. A lost packet holds up one connection, and
+   * hardly ever those of all lanes at once.
+   */
+  public boolean hears(Member member) {
+    int limitMillis = PeerTimings.LONGEST_LEADER_SILENCE + timeout.extraMillis();
+    return Stream.of(Lane.values())
+        .map(lane -> link(member, lane).connection())
+        .anyMatch(connection -> connection != null && connection.silentMillis() < limitMillis);
   }
 
   /**

@@ -19,7 +19,6 @@ final class PieceSender {
   private static final int PIECE_BYTES = 1_300;
 
   private static final int MOST_PIECES = 64;
-  private static final int DEFLATED_FROM_BYTES = 300;
 
   /** One lost packet holds up every later frame, so frames up to this size go by two ways. */
   private static final int DOUBLED_UP_TO_BYTES = 64 << 10;
@@ -35,24 +34,22 @@ final class PieceSender {
     this.spares = spares;
   }
 
-  /** Returns false, and sends nothing, until a frame first gains by being cut or compressed. */
+  /** Returns false, and sends nothing, until a frame first gains by being cut. */
   boolean send(Frame frame) {
-    int bodyBytes = frame.getBody().size();
-    List<ClientConnection> ways = spares.forFrame(bodyBytes);
-    // The spares take seconds to open, and every piece waits for what queues up meanwhile.
-    boolean shrink = spares.isSlow() && bodyBytes >= DEFLATED_FROM_BYTES;
+    List<ClientConnection> ways = spares.forFrame(frame.getBody().size());
     if (next == 0) {
-      if (ways.isEmpty() && !shrink) {
+      if (ways.isEmpty()) {
         return false;
       }
       // This keeps every later piece behind the whole frames that are still on their way.
       sendByOwn(piece(ByteString.EMPTY, false));
     }
-    ByteString bytes =
-        (shrink ? FrameCompression.deflate(frame, 0) : FrameCompression.deflate(frame))
-            .toByteString();
+    ByteString bytes = frame.toByteString();
     int copies = bytes.size() <= DOUBLED_UP_TO_BYTES ? 2 : 1;
-    int size = Math.max(PIECE_BYTES, Math.ceilDiv(bytes.size(), MOST_PIECES));
+    int size =
+        ways.isEmpty()
+            ? bytes.size()
+            : Math.max(PIECE_BYTES, Math.ceilDiv(bytes.size(), MOST_PIECES));
     for (int from = 0; from < bytes.size(); from += size) {
       int to = Math.min(from + size, bytes.size());
       ByteString piece = piece(bytes.substring(from, to), to == bytes.size());

@@ -1,27 +1,28 @@
 package io.fenceline.raft.transport;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 
-/** The time since a connection's last byte. Netty's IdleStateHandler has only a fixed limit. */
+/**
+ * The time since a connection's last byte. It counts the connection's own periodic checks, so a
+ * pause of this process is not held against the other end.
+ */
 final class ReadIdleTimer extends ChannelInboundHandlerAdapter {
-  private long heardNanos = System.nanoTime();
+  private volatile int checks;
 
+  /** Any thread may call. The first check may have come right after the last byte. */
   long millis() {
-    return NANOSECONDS.toMillis(System.nanoTime() - heardNanos);
+    return Math.max(0, checks - 1L) * PeerTimings.KEEPALIVE;
   }
 
-  @Override
-  public void channelActive(ChannelHandlerContext context) {
-    heardNanos = System.nanoTime();
-    context.fireChannelActive();
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the connection's thread writes.
+  void countCheck() {
+    checks++;
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object bytes) {
-    heardNanos = System.nanoTime();
+    checks = 0;
     context.fireChannelRead(bytes);
   }
 }

@@ -1,6 +1,7 @@
 package io.fenceline.raft.transport;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.fenceline.protocol.Framing;
@@ -13,7 +14,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Further connections to one node, which are open only while the path to it is slow and busy.
+ * Further connections to one node, which open once the path to it is slow and busy.
  *
  * <p>TCP's usual congestion control takes a lost packet for congestion, so what one connection
  * carries falls with the round trip: with 3% loss it is about seven packets in each.
@@ -27,16 +28,21 @@ final class SpareLinks {
   /** A machine that is short of CPU still answers quickly now and then, and a long path never. */
   private static final long SLOW_FOR_NANOS = MILLISECONDS.toNanos(500);
 
-  /** A path is busy for a while after a frame of this size. */
+  /** A frame of this size on a slow path opens them, or keeps them open. */
   private static final int BUSY_BYTES = 1_000;
 
-  /** Half of the time after which they close, so that no piece is on its way then. */
-  private static final long BUSY_FOR_NANOS = MILLISECONDS.toNanos(PeerTimings.IDLE / 2);
+  /**
+   * They take seconds to open, and the lanes' own connections keep their small windows after a bad
+   * spell. So they stay open for its return.
+   */
+  private static final long KEPT_NANOS = MINUTES.toNanos(10);
 
   private final String threadName;
   private final Function<EventLoop, PeerLink> newLink;
   private volatile long quickAnswerNanos = System.nanoTime();
   private volatile boolean slow;
+  private volatile boolean staysSlow;
+
   private @Nullable EventLoopGroup thread;
   private List<PeerLink> links = List.of();
   private long busyNanos;
@@ -53,10 +59,12 @@ final class SpareLinks {
     if (nowNanos - sentNanos < SLOW_NANOS) {
       quickAnswerNanos = nowNanos;
     }
+    slow = nowNanos - quickAnswerNanos > 2 * SLOW_NANOS;
     // By the time of sending, since the calls that a pause held up are all answered at its end.
-    slow = sentNanos - quickAnswerNanos > SLOW_FOR_NANOS;
+    staysSlow = sentNanos - quickAnswerNanos > SLOW_FOR_NANOS;
   }
 
+  /** The first slow answer makes this true, in time for the large frame that follows a wait. */
   boolean isSlow() {
     return slow;
   }
@@ -67,7 +75,7 @@ final class SpareLinks {
   }
 
   synchronized void closeIfIdle() {
-    if (System.nanoTime() - busyNanos > 2 * BUSY_FOR_NANOS) {
+    if (System.nanoTime() - busyNanos > KEPT_NANOS) {
       hangUp();
     }
   }
@@ -78,11 +86,13 @@ final class SpareLinks {
   }
 
   private synchronized List<ClientConnection> onSlowPath(int bytes) {
-    if (bytes >= BUSY_BYTES && !closed) {
+    if (bytes >= BUSY_BYTES && staysSlow && !closed) {
       busyNanos = System.nanoTime();
       dial();
     }
-    return System.nanoTime() - busyNanos > BUSY_FOR_NANOS
+    // They go unused before they close, so that no piece is on its way then.
+    return System.nanoTime() - busyNanos
+            > KEPT_NANOS - MILLISECONDS.toNanos(PeerTimings.CALL_TIMEOUT)
         ? List.of()
         : links.stream().map(PeerLink::connection).filter(Objects::nonNull).toList();
   }

@@ -86,6 +86,20 @@ class ElectionTest {
         });
   }
 
+  @ParameterizedTest
+  @CsvSource({"3,60,180,0.03", "5,60,180,0.03", "3,205,215,0", "5,205,215,0"})
+  void aNetworkThatSlowsAllAtOnceKeepsItsLeader(int size, int least, int most, double loss) {
+    eachSeed(
+        size,
+        SEEDS,
+        group -> {
+          long term = group.term();
+          group.lag = new Latency(least, most, loss);
+          group.run(5_000);
+          assertThat(group.term()).isEqualTo(term);
+        });
+  }
+
   @Test
   void aPauseOfEveryNodeAtOnceIsNotHeldAgainstTheLeader() {
     eachSeed(

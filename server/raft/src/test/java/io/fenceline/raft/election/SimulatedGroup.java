@@ -223,7 +223,7 @@ final class SimulatedGroup {
               "control",
               () -> {
                 if (other.role != Role.LEADER
-                    && other.election.isLeaderless()
+                    && other.election.grantsPreVotes()
                     && other.term <= inTerm
                     && end.reaches(other.last)) {
                   other.send(this, "control", () -> preVoted(other, inTerm));

@@ -16,7 +16,7 @@ class FrameCompressionTest {
   @Test
   void aBatchShrinksAndComesBackWhole() throws IOException {
     Frame batch = append(ByteString.copyFromUtf8("patient, app and scope; ".repeat(10_000)));
-    Frame sent = FrameCompression.deflate(batch);
+    Frame sent = FrameCompression.deflate(batch, false);
     assertThat(sent.getSerializedSize()).isLessThan(batch.getSerializedSize() / 10);
     assertThat(FrameCompression.inflate(sent)).isEqualTo(batch);
   }
@@ -26,7 +26,7 @@ class FrameCompressionTest {
     byte[] noise = new byte[100_000];
     new Random(1).nextBytes(noise);
     Frame frame = append(ByteString.copyFrom(noise));
-    assertThat(FrameCompression.deflate(frame)).isSameAs(frame);
+    assertThat(FrameCompression.deflate(frame, false)).isSameAs(frame);
   }
 
   @Test

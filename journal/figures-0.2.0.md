@@ -70,6 +70,25 @@ Agents use 2.5 cores in all, where they used 4.0, and the components 11, where t
 
 Gathering is all of the gain here. The median burst takes 18 ms, and a run's p99 is its slowest burst.
 
+## Comparisons that showed no gain
+
+eb862551 deleted these from the manual's performance page when it published the figures above. They are of the earlier build of 0.2.0, and are restored here from that commit's parent.
+
+**Everything on one machine.** `small-storm` ran with all its parts on one 32-core machine, three times for each release, in turn. **There was no gain.**
+
+| ms | complete, p99 of each run |
+| --- | --- |
+| 0.2.0 | 20.0, 57.4, 54.3 |
+| 0.1.0 | 17.6, 21.5, 32.5 |
+
+During the three slow runs the machine waited for its hypervisor for 376, 433 and 120 core-seconds, and in the others for 3 at most. The later figures of `small-storm` [below](#on-one-machine) have no run of 0.1.0 beside them, so they do not show a gain either.
+
+**Scanning alone** (1a20642), without the gathering of revokes, ran once on each of two workloads. On `full-storm` a receipt took 7.4 ms at the median and 13.8 at p99, acceptance took 3.1 and 5.3, and the roll call 667 at p99.
+On `small-bursts` the p99 was 115.9 for a receipt and 68 for acceptance, which is no better than 0.1.0.
+
+**Faults.** When 40 hosts were cut off for 8 s and 3,000 receipts completed together, the slowest acceptance took 205 ms, against 105 on 0.1.0, in one run.
+`medium-rollout`, in which every agent is upgraded and every host replaced, gave a p99 of 13.0, 16.1 and 203 ms with 400 components, and refused no valid job. In the slow run acceptance stalled as well, as it did in a run without a rollout just after.
+
 ## Many hosts
 `fenceline bench fleet-hosts` and `fleet-revoker`: five 8-core log nodes, and 16 such machines for the hosts, 3 ms apart. A machine's agents and guards
 share a process. There are 2 million grants, and 667 revokes a second for 25 s after a warm-up. Each row is **one run**.

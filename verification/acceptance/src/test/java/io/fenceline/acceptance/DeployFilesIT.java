@@ -37,8 +37,8 @@ class DeployFilesIT {
     Path rules = Site.HOME.resolve("deploy/prometheus/alerts.yml");
     List<String> alerts = new YAMLMapper().readTree(rules.toFile()).findValuesAsText("alert");
     assertThat(Files.readAllLines(Site.HOME.resolve("docs/operations.md")))
-        .filteredOn(line -> line.startsWith("| `Fenceline"))
-        .map(line -> line.substring("| `".length(), line.indexOf("` |")))
+        .filteredOn(line -> line.startsWith("### Fenceline"))
+        .map(line -> line.substring("### ".length()))
         .containsExactlyInAnyOrderElementsOf(alerts);
   }
 }

@@ -40,6 +40,7 @@ A new node's first mass was the slow one in every run of this build, probably be
 I guessed that the history's queue was blocking the core. A profile showed no such wait. What is left is mostly the history's own work,
 a keyed hash and a leaf hash for each revoke, which competes for cores and memory.
 
+At da40ac37 each end took about 15 µs of CPU on every log node, most of it spread over all cores.
 The cost is still linear, so some mass will always be too large. To make it constant, hosts would have to be sent the cells
 ahead of time, and raise them on one word from the log. That changes the feed, the table and receipts, and was not tried.
 

@@ -84,6 +84,7 @@ final class NodeRun implements ReplicatedLog, Connection.Parent {
   public void received(Connection from, FromAgent message, BooleanSupplier wanted) {
     input(running -> {
       if (wanted.getAsBoolean()) {
+        world.judge.reports.arrived(message, time.now());
         running.received(from, message);
       }
     });

@@ -1,4 +1,5 @@
 # One agent on each machine. docs/deployment.md explains the users and the mounts.
+# It mounts a hostPath, so its namespace needs the Pod Security level "privileged".
 apiVersion: apps/v1
 kind: DaemonSet
 metadata:

@@ -1,4 +1,5 @@
 # A pattern for components. Their image needs tini.
+# It mounts a hostPath, so its namespace needs the Pod Security level "privileged".
 apiVersion: apps/v1
 kind: Deployment
 metadata:

@@ -1,4 +1,5 @@
 # One feeder on each machine that is set aside for it. docs/deployment.md has the steps.
+# It mounts a hostPath, so its namespace needs the Pod Security level "privileged".
 apiVersion: apps/v1
 kind: DaemonSet
 metadata:

@@ -1,4 +1,5 @@
 # Five log nodes in three zones, so that any one zone can be lost. docs/deployment.md has the steps.
+# They meet the Pod Security level "restricted".
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
@@ -18,6 +19,10 @@ spec:
     spec:
       automountServiceAccountToken: false
       securityContext:
+        runAsNonRoot: true
+        runAsUser: 7400
+        runAsGroup: 7400
+        seccompProfile: { type: RuntimeDefault }
         fsGroup: 7400
         fsGroupChangePolicy: OnRootMismatch
       topologySpreadConstraints:
@@ -40,8 +45,6 @@ spec:
           command: [tini, --]
           args: [sh, -c, "until test -f /var/lib/fenceline-log/installed; do sleep 1; done"]
           securityContext:
-            runAsUser: 7400
-            runAsGroup: 7400
             allowPrivilegeEscalation: false
             capabilities: { drop: [ALL] }
           volumeMounts:
@@ -71,8 +74,6 @@ spec:
             httpGet: { scheme: HTTPS, port: api, path: /readyz }
             periodSeconds: 2
           securityContext:
-            runAsUser: 7400
-            runAsGroup: 7400
             allowPrivilegeEscalation: false
             capabilities: { drop: [ALL] }
           # No CPU limit, since throttling would delay every receipt.

@@ -62,9 +62,13 @@ public final class TcpSocket implements AutoCloseable {
   public static TcpSocket of(int descriptor) throws IOException {
     int copy = SystemCalls.duplicate(descriptor);
     ByteBuffer cookie = SystemCalls.option(copy, SOL_SOCKET, SO_COOKIE, 8);
-    if (cookie == null || !isTcp(copy)) {
+    boolean isTcp = isTcp(copy);
+    if (cookie == null || !isTcp) {
       SystemCalls.close(copy);
-      throw new IOException("descriptor " + descriptor + " is not a TCP socket");
+      throw new IOException(
+          isTcp
+              ? "this kernel, like gVisor's, does not let the guard follow a socket's send queue. Send from a receiver-enforced effect, or run on Linux itself"
+              : "descriptor " + descriptor + " is not a TCP socket");
     }
     return new TcpSocket(copy, cookie.getLong(0));
   }

@@ -22,14 +22,20 @@ class OpenWorkIT extends OnSite {
   void aReceiptNamesWhoWorkedOnAndWhoWasKilled() throws Exception {
     site.addHost("h1");
     site.guard("h1");
+    grant("bob");
     Child slow = insideAnEffect("slow-importer", "ada");
     Child stuck = insideAnEffect("stuck-importer", "ada");
 
     Revocation<Receipt> held = client.revoke(Targets.patient("ada"));
     held.accepted().get();
-    Instant accepted = Instant.now();
-    assertThat(client.revoke(Targets.patient("bob")).await().openWork()).isEmpty();
-    Thread.sleep(Duration.between(Instant.now(), accepted.plusMillis(1_600)));
+    Instant due = Instant.now().plusMillis(1_600);
+    Receipt bystander = client.revoke(Targets.patient("bob")).await();
+    assertThat(Instant.now()).as("another's receipt does not wait for that work").isBefore(due);
+    assertThat(held.complete()).isNotDone();
+    assertThat(bystander.ended()).isOne();
+    assertThat(bystander.openWork()).isEmpty();
+    assertThat(bystander.counts().blocked()).isEqualTo(3);
+    Thread.sleep(Duration.between(Instant.now(), due));
     Instant ending = Instant.now();
     slow.tell("end");
     assertThat(stuck.process().waitFor(Site.PATIENCE)).isTrue();

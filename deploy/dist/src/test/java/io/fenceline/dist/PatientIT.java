@@ -67,6 +67,9 @@ class PatientIT {
         assertThat(shell.ok("receipt show " + id).out())
             .contains("All 1 stopped; 0 confirmed; 1 silent")
             .containsPattern("cache-1 +fenced: lease expired +silent, with its host");
+        assertThat(shell.fenceline("revoke --patient cy").out())
+            .contains("No host reported in time")
+            .containsPattern("cache-1 +fenced: lease expired");
       } finally {
         shell.run(List.of("kill", "-CONT", agent)).expect(0);
       }

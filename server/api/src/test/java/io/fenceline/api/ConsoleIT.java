@@ -161,6 +161,8 @@ class ConsoleIT {
 
     signIn(cluster.profile("operator", Role.MONITOR).token());
 
+    browser.shows("#components", "no revoke waits for it");
+    browser.find("#filter").sendKeys("importer");
     browser.shows("#components", "importer-");
     browser.shows("#complete-note", "needs the role audit");
     browser.shows("#receipts", "needs the role audit");

@@ -1,7 +1,11 @@
 package io.fenceline.cli.common;
 
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.FencelineException;
 import io.fenceline.client.Profile;
+import io.fenceline.receipt.Receipt;
+import io.fenceline.receipt.ReceiptText;
+import io.fenceline.receipt.RollCall;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,5 +66,20 @@ public abstract class ClientCommand extends BaseCommand {
       throw new IllegalArgumentException("--timeout must be at least 1");
     }
     return Profile.read(file).withPatience(Duration.ofSeconds(timeoutSeconds));
+  }
+
+  /** The compact form counts a silent host's components, and only the full one names them. */
+  protected final String text(FencelineClient client, Receipt receipt, @Nullable RollCall call) {
+    boolean unnamed =
+        !receipt.expiredHosts().isEmpty() || (call != null && !call.silentHosts().isEmpty());
+    if (unnamed && receipt.components() == null && receipt.isComplete()) {
+      try {
+        return ReceiptText.renderExceptions(
+            FencelineClient.await(client.fullReceipt(receipt.id())), call);
+      } catch (FencelineException e) {
+        note("The silent hosts' components are not named: " + e.getMessage());
+      }
+    }
+    return ReceiptText.render(receipt, call);
   }
 }

@@ -13,7 +13,6 @@ import io.fenceline.receipt.Proof;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.ReceiptHtml;
 import io.fenceline.receipt.ReceiptJson;
-import io.fenceline.receipt.ReceiptText;
 import io.fenceline.receipt.RollCall;
 import io.fenceline.receipt.Target;
 import java.io.IOException;
@@ -49,23 +48,8 @@ public final class ReceiptCommands {
 
     final Exit show(Receipt receipt) throws IOException {
       FencelineClient client = client();
-      print(receipt, () -> text(client, receipt));
+      print(receipt, () -> text(client, receipt, rollCall(client, receipt)));
       return Exit.DONE;
-    }
-
-    /** The compact form counts a silent host's components, and only the full one names them. */
-    private String text(FencelineClient client, Receipt receipt) {
-      RollCall call = rollCall(client, receipt);
-      boolean unnamed =
-          !receipt.expiredHosts().isEmpty() || (call != null && !call.silentHosts().isEmpty());
-      if (unnamed && receipt.components() == null && receipt.isComplete()) {
-        try {
-          return ReceiptText.renderExceptions(await(client.fullReceipt(receipt.id())), call);
-        } catch (FencelineException e) {
-          note("The silent hosts' components are not named: " + e.getMessage());
-        }
-      }
-      return ReceiptText.render(receipt, call);
     }
 
     /** The receipt stands without its roll call, so a failure to fetch that is only noted. */

@@ -20,7 +20,6 @@ import io.fenceline.client.Revocation;
 import io.fenceline.client.StillLive;
 import io.fenceline.receipt.Printable;
 import io.fenceline.receipt.Receipt;
-import io.fenceline.receipt.ReceiptText;
 import io.fenceline.receipt.Target;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -103,7 +102,7 @@ public final class RevokeCommand extends TargetCommand {
       note("This key had been used, so nothing more was revoked. Here is the first receipt.");
     }
     Receipt receipt = noWait ? await(client.receipt(accepted.first())) : revocation.await();
-    print(receipt, () -> ReceiptText.render(receipt));
+    print(receipt, () -> text(client, receipt, null));
     boolean endedNothing = !receipt.known() || !accepted.endedNothing().isEmpty();
     if (endedNothing) {
       noteNothingEnded(receipt.known());

@@ -70,7 +70,7 @@ public final class Feeder implements AutoCloseable {
               ? "a feeder needs the address of at least one log node"
               : "a feeder needs a feeder's credential, not " + credential);
     }
-    links = new Links(List.of(), logs, new CredentialKeeper(credential), loop, new FromLog());
+    links = new Links(List.of(), 0, logs, new CredentialKeeper(credential), loop, new FromLog());
     long generation = Hashing.murmur3_128().hashString(credential.name(), UTF_8).asLong();
     core = new FeederCore(links, logs.size(), generation, Clock.system());
     ChannelFuture bound =

@@ -41,7 +41,7 @@ final class Incarnation implements Links.Listener, AutoCloseable {
     resources = new HostResources(recovery);
     timer = new TickTimer(loop, this::tick);
     List<InetSocketAddress> feeders = options.ownFeeders();
-    links = new Links(feeders, options.logs(), credential, loop, this);
+    links = new Links(feeders, options.feeders().size(), options.logs(), credential, loop, this);
     core =
         new AgentCore(
             resources.table.writer,

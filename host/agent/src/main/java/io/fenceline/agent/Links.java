@@ -63,6 +63,7 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
   /** The feeders have the first numbers. */
   Links(
       List<InetSocketAddress> feeders,
+      int fleetFeeders,
       List<InetSocketAddress> logs,
       CredentialKeeper credential,
       EventLoop loop,
@@ -72,7 +73,9 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
     this.credential = credential;
     this.listener = listener;
     links = new Link[addresses.size()];
-    redial = new Redial(addresses.size(), feeders.size(), this, RandomGenerator.getDefault());
+    redial =
+        new Redial(
+            addresses.size(), feeders.size(), fleetFeeders, this, RandomGenerator.getDefault());
     bootstrap = AgentLink.client(loop);
   }
 

@@ -12,7 +12,9 @@ import java.util.stream.IntStream;
  * one handshake an agent.
  *
  * <p>An agent with feeders dials the log's nodes only while no feeder serves it, or to renew its
- * credential.
+ * credential. In an election that is true of the whole fleet, whose handshakes would cause the next
+ * election. So while any of its feeders answers, it dials the log at random times, which are
+ * further apart in a larger fleet.
  */
 final class Redial {
   private static final long MILLIS = 1_000_000;
@@ -32,6 +34,12 @@ final class Redial {
 
   /** How long links to the log's nodes outlast their need. The agent has left them by then. */
   private static final long VISIT_NANOS = 5_000 * MILLIS;
+
+  /** An election is over by then. */
+  private static final long FALLBACK_AFTER_NANOS = 500 * MILLIS;
+
+  /** With a hundred hosts to a feeder, the whole fleet makes at most 1,000 attempts a second. */
+  private static final long FALLBACK_SPREAD_PER_FEEDER_NANOS = 200 * MILLIS;
 
   /** Opens and closes connections. Either call may report {@link #ended} before it returns. */
   interface Dialler {
@@ -61,6 +69,8 @@ final class Redial {
   private final boolean[] searching;
 
   private final int feeders;
+  private final long fallbackSpreadNanos;
+  private long fallbackAtNanos;
   private boolean visiting;
   private long visitedNanos;
   private long unservedNanos;
@@ -71,8 +81,9 @@ final class Redial {
   private long gapFromNanos;
   private double jitter = 1;
 
-  /** The first few nodes may be feeders. */
-  Redial(int nodes, int feeders, Dialler dialler, RandomGenerator random) {
+  /** The first few nodes may be feeders, which are this agent's share of the fleet's. */
+  Redial(int nodes, int feeders, int fleetFeeders, Dialler dialler, RandomGenerator random) {
+    fallbackSpreadNanos = fleetFeeders * FALLBACK_SPREAD_PER_FEEDER_NANOS;
     this.feeders = feeders;
     this.dialler = dialler;
     this.random = random;
@@ -127,6 +138,9 @@ final class Redial {
   void tend(long nowNanos) {
     visiting &= nowNanos - visitedNanos < VISIT_NANOS;
     unservedNanos = started && isServedBy(feeders) ? unservedNanos : nowNanos;
+    if (!started || isServedBy(feeders)) {
+      postponeFallback(nowNanos);
+    }
     boolean paused = nowNanos - tendedNanos > OWN_PAUSE_NANOS;
     tendedNanos = nowNanos;
     for (int node = 0; node < phases.length; node++) {
@@ -157,7 +171,10 @@ final class Redial {
   private void dialNext(long nowNanos, boolean inTurn) {
     for (int i = 0; i < phases.length; i++) {
       int node = (turn + i) % phases.length;
-      if (isWanted(node) && isDue(node, nowNanos)) {
+      if (isWanted(node) && isDue(node, nowNanos) && !mustWaitForFeeders(node, nowNanos)) {
+        if (node >= feeders) {
+          postponeFallback(nowNanos);
+        }
         boolean wasLong = phases[node] == Phase.LONG_DIAL;
         turn = node + 1;
         hangUp(node);
@@ -170,6 +187,19 @@ final class Redial {
         return;
       }
     }
+  }
+
+  /** A feeder that answers and does not serve means that the log is in trouble. */
+  private boolean mustWaitForFeeders(int node, long nowNanos) {
+    return node >= feeders
+        && !visiting
+        && nowNanos - fallbackAtNanos < 0
+        && IntStream.range(0, feeders)
+            .anyMatch(each -> phases[each] == Phase.UP || phases[each] == Phase.ANSWERING);
+  }
+
+  private void postponeFallback(long nowNanos) {
+    fallbackAtNanos = nowNanos + FALLBACK_AFTER_NANOS + random.nextLong(fallbackSpreadNanos + 1);
   }
 
   private void hangUp(int node) {

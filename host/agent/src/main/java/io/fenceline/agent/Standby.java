@@ -37,7 +37,7 @@ final class Standby implements Links.Listener {
   Standby(AgentOptions options, CredentialKeeper credential, EventLoop loop) {
     this.options = options;
     this.loop = loop;
-    links = new Links(List.of(), options.logs(), credential, loop, this);
+    links = new Links(List.of(), 0, options.logs(), credential, loop, this);
     troubles = new TroubleLog(options.directory());
   }
 

@@ -42,7 +42,7 @@ class LinksTest implements Links.Listener {
   void aFeederIsGivenOnlyTheWithdrawalsThatMostNodesName() throws Exception {
     List<InetSocketAddress> logs = List.of(listen("n1"), listen("n2"), listen("n3"));
     var credential = new CredentialKeeper(authority.issueFeeder("f1"));
-    threads.execute(new Links(List.of(), logs, credential, threads.next(), this)::tend);
+    threads.execute(new Links(List.of(), 0, logs, credential, threads.next(), this)::tend);
     say(0);
     say(1);
     say(2, "innocent");

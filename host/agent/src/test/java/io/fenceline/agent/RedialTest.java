@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RedialTest {
   private static final long MILLIS = 1_000_000;
+  private static final int FEEDERS = 3;
 
   /**
    * A connection that was open or dialled during a cut-off stays dead, as if TCP had backed off.
@@ -25,12 +26,19 @@ class RedialTest {
     long nowMillis;
     long handshakeMillis = 10;
     boolean cutOff;
-    int dead = -1;
+    int deadBelow;
     int withoutMajority = -1;
 
     Network(int nodes, int seed) {
-      redial = new Redial(nodes, 0, this, new SplittableRandom(seed));
+      this(nodes, 0, seed);
+    }
+
+    /** With any feeders in the fleet, the first three nodes are the agent's own. */
+    Network(int nodes, int fleetFeeders, int seed) {
+      int own = Math.min(fleetFeeders, FEEDERS);
+      redial = new Redial(nodes, own, fleetFeeders, this, new SplittableRandom(seed));
       answersAtMillis = new long[nodes];
+      Arrays.fill(answersAtMillis, Long.MAX_VALUE);
     }
 
     void cutOff() {
@@ -60,7 +68,7 @@ class RedialTest {
     public void dial(int node) {
       dialsAtMillis.add(nowMillis);
       answersAtMillis[node] = cutOff ? Long.MAX_VALUE : nowMillis + handshakeMillis;
-      if (node == dead && !cutOff) {
+      if (node < deadBelow && !cutOff) {
         hangUp(node);
       }
     }
@@ -99,7 +107,7 @@ class RedialTest {
       network.run(1_000);
       network.cutOff();
       network.run(10_000);
-      network.dead = died ? 0 : -1;
+      network.deadBelow = died ? 1 : 0;
       network.withoutMajority = died ? -1 : 0;
       network.cutOff = false;
       network.run(500);
@@ -144,6 +152,44 @@ class RedialTest {
     IntStream.range(0, 5).forEach(node -> network.redial.toldInTouch(node, false));
     network.run(2_500);
     assertThat(network.up()).isGreaterThanOrEqualTo(3);
+  }
+
+  @Test
+  void anElectionMakesNoHostBehindFeedersDialTheLog() {
+    assertThat(dialsOfTheLog(100, 10_000, 450)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 100})
+  void aFleetWhoseFeedersHaveLostTheLogDialsItAThousandTimesASecondAtMost(int feeders) {
+    assertThat(dialsOfTheLog(feeders, 100 * feeders, 3_000)).isBetween(500, 3_000);
+  }
+
+  @Test
+  void aHostOfALargeFleetGoesToTheLogAtOnceWhenItsFeedersDie() {
+    for (int seed = 0; seed < 1_000; seed++) {
+      Network network = new Network(FEEDERS + 5, 100, seed);
+      network.run(5_000);
+      network.deadBelow = FEEDERS;
+      IntStream.range(0, FEEDERS).forEach(network::hangUp);
+
+      network.run(1_000);
+
+      assertThat(network.up()).as("seed %d", seed).isPositive();
+    }
+  }
+
+  /** How often a fleet dials in so long a time, while its feeders say that they lack a leader. */
+  private static int dialsOfTheLog(int feeders, int hosts, long millis) {
+    int dials = 0;
+    for (int seed = 0; seed < hosts; seed++) {
+      Network network = new Network(FEEDERS + 5, feeders, seed);
+      network.run(5_000);
+      IntStream.range(0, FEEDERS).forEach(node -> network.redial.toldInTouch(node, false));
+      network.run(millis);
+      dials += network.dialsAtMillis.size() - FEEDERS;
+    }
+    return dials;
   }
 
   @Test

@@ -43,7 +43,10 @@ final class GuardSet {
   /** A wake-up takes the kernel 5 to 10 µs. After so many, the thread looks for a feed. */
   private static final int MAX_WAKEUPS = 8;
 
-  /** One more for each so many guards, or the polls in between would cost more than the waking. */
+  /**
+   * A turn may make one more wake-up for each so many guards. Every turn polls all guards, which on
+   * a crowded host would otherwise cost more than the waking.
+   */
   private static final int GUARDS_PER_WAKEUP = 64;
 
   private static final int MAX_ENROLMENTS = 64;

@@ -23,18 +23,47 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What this node knows about one generation of a host that the ledger does not hold: when it saw
- * each renewal, and the agent's latest report. Losing it only delays receipts.
+ * Tracks how far one generation of a host is known to have stopped.
+ *
+ * <p>A receipt may complete only when no component of this host can still act under the revoked
+ * epoch. There are two ways to know that. The host's agent reports it, which is a cumulative
+ * acknowledgement, like a follower's match index in Raft. Or the host is silent until every lease
+ * that it got before the revoke has run out, which is the rule of leases: the grantor waits out the
+ * term on its own clock, with a margin for drift. Each way gives a position in the order of
+ * revokes:
+ *
+ * <ul>
+ *   <li>{@link #reportedThrough}: the agent has written these revokes, and scanned for them.
+ *   <li>{@link #accountedThrough}: also, no member is pending, except on the single revokes that a
+ *       laggard holds. It is at most the reported position, or the first member's joining if that
+ *       is later.
+ *   <li>{@link #answeredThrough}: each member has itself seen these, but for the silent. Only roll
+ *       calls use it.
+ *   <li>{@link #expiredThrough}: no lease is left that lacks these revokes. It does not depend on
+ *       the other three.
+ * </ul>
+ *
+ * <p>The {@link Sealer} may seal a revoke that is accounted for or expired on every host. None of
+ * this is in the ledger. A node that loses it starts the wait again, which only delays receipts.
+ *
+ * <p>Invariants: renewals are kept in the log's order, and the report is the newest one of its
+ * incarnation whose roster this node has applied.
  */
 public final class HostState {
+  /** Its lease has every revoke up to the position, and began before this node saw it. */
   private record Renewal(long position, long seenNanos) {}
 
   private final long fenceWaitNanos;
   private final long firstSeenNanos;
+
+  /** The renewals whose leases may still be running, oldest first. */
   private final Deque<Renewal> unexpired = new ArrayDeque<>();
+
   private long lastRenewalNanos;
 
+  /** Those that this node has proposed as the leader, and whose fate it does not know yet. */
   private int renewalsInFlight;
+
   private TableRow row;
 
   // From the row, which changes far less often than the report.
@@ -168,7 +197,7 @@ public final class HostState {
   }
 
   /** Adds this host's exceptions to a roll call that does not straddle {@link #answeredThrough}. */
-  void explain(RollCall.Builder call) {
+  void addToRollCall(RollCall.Builder call) {
     if (answeredThrough < call.getLast()) {
       call.addSilentTables(row.getNumber());
       return;
@@ -189,7 +218,7 @@ public final class HostState {
    * so each of the seal's revokes must be accounted for or expired. The seal must not straddle
    * {@link #reportedThrough}, and a held revoke must be alone in its seal.
    */
-  void explain(Seal.Builder seal) {
+  void addToSeal(Seal.Builder seal) {
     if (seal.getLast() > report.getThrough()) {
       verify(seal.getFirst() > report.getThrough(), "a seal straddles a host's report");
       if (seal.getLast() > accountedThrough) {
@@ -213,7 +242,7 @@ public final class HostState {
   }
 
   /** Adds where this host's members stand on one open revoke. */
-  void explain(long position, boolean expired, Progress.Builder progress) {
+  void addToProgress(long position, boolean expired, Progress.Builder progress) {
     if (position > report.getThrough()) {
       if (expired) {
         progress.addExpiredTables(row.getNumber());
@@ -299,6 +328,9 @@ public final class HostState {
     // Revokes from before the first member joined list nobody from this host.
     accountedThrough = Math.max(through, firstJoinedAt);
     answeredThrough = Math.max(answered, firstJoinedAt);
+    verify(
+        accountedThrough <= Math.max(report.getThrough(), firstJoinedAt),
+        "a host is accounted for beyond its report");
   }
 
   private @Nullable Member reportedOn(int component) {

@@ -54,7 +54,7 @@ public final class RollCaller {
     nextCallNanos = last < ready ? nowNanos : nowNanos + SPACING_NANOS;
     proposed = true;
     RollCall.Builder call = RollCall.newBuilder().setFirst(first).setLast(last);
-    hosts.all().forEach(host -> host.explain(call));
+    hosts.all().forEach(host -> host.addToRollCall(call));
     return call.addAllSilent(Sealer.departures(ledger, first, last));
   }
 

@@ -73,7 +73,7 @@ public final class Sealer {
       return progress.setSealed(true).build();
     }
     for (HostState host : hosts.all()) {
-      host.explain(position, position <= host.expiredThrough(nowNanos), progress);
+      host.addToProgress(position, position <= host.expiredThrough(nowNanos), progress);
     }
     departures(ledger, position, position)
         .forEach(f -> progress.putComponents(f.getComponent(), f.getCause()));
@@ -91,7 +91,7 @@ public final class Sealer {
         long end = cut == null ? range.upperEndpoint() : Math.min(cut, range.upperEndpoint());
         Seal.Builder seal =
             Seal.newBuilder().setFirst(first).setLast(end - 1).setBlockedAtHost(true);
-        hosts.all().forEach(host -> host.explain(seal));
+        hosts.all().forEach(host -> host.addToSeal(seal));
         seal.addAllFenced(departures(ledger, first, end - 1));
         hosts.work().explain(seal);
         exceptions +=

@@ -47,7 +47,8 @@ final class Rounds {
   private record Batch(byte[] frame, Extent end) {}
 
   private final Ledger ledger;
-  private final long feedNanos;
+  private long feedNanos;
+  private final boolean primary;
   private final Consumer<Subscriber> tooFarBehind;
   private final Deque<FeedGroup> groups = new ArrayDeque<>();
   private final Map<Long, Batch> encoded = new HashMap<>();
@@ -56,6 +57,7 @@ final class Rounds {
   Rounds(Ledger ledger, long feedNanos, Consumer<Subscriber> tooFarBehind, long nowNanos) {
     this.ledger = ledger;
     this.feedNanos = feedNanos;
+    primary = feedNanos == PRIMARY_FEED_NANOS;
     this.tooFarBehind = tooFarBehind;
     readyNanos = nowNanos;
   }
@@ -100,6 +102,7 @@ final class Rounds {
     if (nanosUntilDue(nowNanos) > 0) {
       return;
     }
+    feedNanos = 1000 * (primary ? io.fenceline.log.seal.Trial.num('p', 80) : io.fenceline.log.seal.Trial.num('k', 4 * io.fenceline.log.seal.Trial.num('p', 80)));
     Extent whole = Extent.of(ledger);
     List<Subscriber> behind = new ArrayList<>();
     long costNanos = 0;
@@ -145,7 +148,7 @@ final class Rounds {
     }
     group.roundStarted(
         nowNanos, Math.max(feeds * feedNanos, blocked && feeds == 0 ? RETRY_NANOS : 0));
-    long restNanos = feeds * feedNanos / (group.feeder == null ? 1 : CHEAPER_BEHIND_FEEDER);
+    long restNanos = feeds * feedNanos / (group.feeder == null ? (io.fenceline.log.seal.Trial.has('h') ? 2 : 1) : io.fenceline.log.seal.Trial.num('q', 4)) * (io.fenceline.log.seal.Trial.has('d') ? 2 : 1);
     return Math.max(restNanos, bytes * NANOS_PER_BYTE);
   }
 
@@ -154,6 +157,7 @@ final class Rounds {
     if (subscriber.link() instanceof ChildLink child) {
       child.feeder.expectAnswer(child);
     }
+    subscriber.previous = subscriber.position();
     subscriber.hold(batch.frame, batch.end);
     subscriber.flush();
   }

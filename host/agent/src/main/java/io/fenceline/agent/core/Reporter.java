@@ -14,7 +14,7 @@ import io.fenceline.protocol.pb.Report;
  */
 final class Reporter {
   /** Guards answer the roll call one by one, and in a storm the next feed's answer carries that. */
-  private static final long ROLL_CALL_SPACING_NANOS = 50 * MILLIS;
+  private static final long ROLL_CALL_SPACING_NANOS = 20 * MILLIS;
 
   private final Outbox outbox;
   private final Nodes nodes;

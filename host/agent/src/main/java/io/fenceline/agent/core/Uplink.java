@@ -20,7 +20,6 @@ final class Uplink {
   /** A child that has not answered by then holds up the others no longer. */
   private static final long GATHER_NANOS = 2 * MILLIS;
 
-  static final long[] GATHER = java.util.Arrays.stream(System.getProperty("fl.variants", "-").split(",")).mapToLong(v -> { var m = java.util.regex.Pattern.compile("g([0-9]+)").matcher(v); return m.find() ? Long.parseLong(m.group(1)) : 2; }).toArray();
   private static final int MESSAGE_BYTES = 256 << 10;
 
   private final int node;
@@ -84,7 +83,7 @@ final class Uplink {
     FromChild built = item.setChild(link.number).build();
     gathered.addItems(built);
     gatheredBytes += built.getSerializedSize();
-    dueNanos = Math.min(dueNanos, nowNanos + (owing > 0 ? GATHER[(int) (System.currentTimeMillis() / 2000 % GATHER.length)] * MILLIS : 2 * GATHER_NANOS));
+    dueNanos = Math.min(dueNanos, nowNanos + GATHER_NANOS);
     if (gatheredBytes >= MESSAGE_BYTES) {
       send();
     }

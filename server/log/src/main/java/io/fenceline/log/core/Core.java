@@ -261,7 +261,6 @@ public final class Core {
     clocks.step(agents.links(), nowNanos);
     if (nowNanos - lastChoresNanos >= CHORES_NANOS) {
       lastChoresNanos = nowNanos;
-      io.fenceline.log.seal.Trial.tick();
       clocks.follow(ledger.registry());
       if (election != null && versions.mayRaise(nowNanos - election.nanos())) {
         lead(election.term());

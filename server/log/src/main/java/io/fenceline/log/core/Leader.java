@@ -102,10 +102,6 @@ final class Leader {
 
   private long lastEvictionNanos;
   private boolean sealWaits;
-  private long trialPosition, firstNanos;
-  private long nextBeat = System.nanoTime();
-  private boolean big;
-  private final List<Runnable> held = new java.util.ArrayList<>();
 
   Leader(
       long term,
@@ -138,7 +134,7 @@ final class Leader {
 
   /** Ends the term. What has not been proposed yet is abandoned with the rest. */
   void stop() {
-    gatherer.flush(); held.forEach(Runnable::run); held.clear();
+    gatherer.flush();
     reads.stop();
   }
 
@@ -178,7 +174,6 @@ final class Leader {
                       : Reply.newBuilder().setAnswer(answer).build());
         };
     if (!Requests.isRead(request)) {
-      if (firstNanos == 0) firstNanos = System.nanoTime();
       gatherer.add(request, pending.weight(), then);
     } else if (ledger.isUpgraded()) {
       reads.add(request, then);
@@ -192,14 +187,12 @@ final class Leader {
 
   private void order(Request request, Consumer<@Nullable Answer> then) {
     Runnable committed = stages.startCommit(request);
-    long t0 = firstNanos == 0 ? System.nanoTime() : firstNanos; firstNanos = 0;
     propose(
         LogEntry.newBuilder()
             .setRequest(OrderedRequest.newBuilder().setRequest(request).setOrdered(time.get())),
         answer -> {
           if (answer != null) {
             committed.run();
-            if (Requests.revokes(request)) { io.fenceline.log.seal.Trial.applied(ledger.position(), t0, (int) (ledger.position() - trialPosition)); trialPosition = ledger.position(); }
           }
           then.accept(answer);
         });
@@ -233,8 +226,7 @@ final class Leader {
   void step(long nowNanos) {
     seal(nowNanos);
     callRoll(nowNanos);
-    long beat = 1_000_000 * io.fenceline.log.seal.Trial.num('b', 0);
-    if (io.fenceline.log.seal.Trial.has('r') ? (nowNanos - nextBeat >= 0 && nowNanos - lastRenewalsNanos >= beat * 3 / 4) : nowNanos - lastRenewalsNanos >= RENEWAL_SPACING_NANOS) {
+    if (nowNanos - lastRenewalsNanos >= RENEWAL_SPACING_NANOS) {
       lastRenewalsNanos = nowNanos;
       dueAtAgents.advance(ledger.position(), ALLOWED_LAG_NANOS + 2 * commitNanos, nowNanos);
       if (ledger.founded() && expirer.step()) {
@@ -247,17 +239,12 @@ final class Leader {
     }
     intake.step(nowNanos);
     reads.step();
-    if (big || nowNanos - nextBeat >= 0) {
-      gatherer.flush();
-      if (!held.isEmpty()) { nextBeat = nowNanos + 1_000_000 * io.fenceline.log.seal.Trial.num('b', 0); }
-      List<Runnable> now = List.copyOf(held); held.clear(); big = false;
-      now.forEach(Runnable::run);
-    }
+    gatherer.flush();
   }
 
   /** How soon a look for seals that had to wait can be made. */
   long nanosUntilDue(long nowNanos) {
-    return Math.min(nextBeat - nowNanos > 0 ? nextBeat - nowNanos : Long.MAX_VALUE, sealWaits ? sealRate.nanosUntilReady(nowNanos) : Long.MAX_VALUE);
+    return sealWaits ? sealRate.nanosUntilReady(nowNanos) : Long.MAX_VALUE;
   }
 
   private void seal(long nowNanos) {
@@ -277,14 +264,12 @@ final class Leader {
     }
     var ranges = seals.stream().map(s -> Ledger.positions(s.getFirst(), s.getLast())).toList();
     sealing.addAll(ranges);
-    seals.forEach(s -> io.fenceline.log.seal.Trial.sealing(s.getFirst(), s.getLast()));
     Runnable committed = stages.startSeal(seals);
     // The time is read after the facts, so they were all true by then.
     propose(
         LogEntry.newBuilder().setSeals(Sealed.newBuilder().addAllSeals(seals).setAt(time.get())),
         answer -> {
           sealing.removeAll(ranges);
-    seals.forEach(s -> io.fenceline.log.seal.Trial.sealed(s.getFirst(), s.getLast()));
           if (answer != null) {
             committed.run();
           }
@@ -348,7 +333,6 @@ final class Leader {
     boolean fedByFollowers = revokes && Placement.usesFollowers(hosts.all().size());
     CompletableFuture<ReadAhead> ahead =
         revokes ? reader.apply(entry) : CompletableFuture.completedFuture(ReadAhead.NONE);
-    Runnable go = () -> log.propose(term, entry.toByteArray(), new Proposal(entry, ahead, fedByFollowers, then));
-    if (entry.hasSeals() && !io.fenceline.log.seal.Trial.has('m')) { go.run(); } else { held.add(go); big |= entry.getSerializedSize() > 2000; }
+    log.propose(term, entry.toByteArray(), new Proposal(entry, ahead, fedByFollowers, then));
   }
 }

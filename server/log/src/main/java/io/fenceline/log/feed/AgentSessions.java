@@ -201,7 +201,7 @@ public final class AgentSessions {
     if (message.hasRenew() && session.subscriber != null) {
       feeds.renewing(session.subscriber);
     } else if (message.hasReport() && session.subscriber != null) {
-      if (session.subscriber.returning || message.getReport().getThrough() >= (io.fenceline.log.seal.Trial.has('s') ? session.subscriber.position() : io.fenceline.log.seal.Trial.has('w') ? session.subscriber.previous : 0)) feeds.reported(session.subscriber);
+      feeds.reported(session.subscriber);
     }
     forwarder.add(session, message);
   }

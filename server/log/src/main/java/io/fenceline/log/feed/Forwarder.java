@@ -97,7 +97,7 @@ public final class Forwarder {
         Math.min(ledger.registry().tables().size() * SPACING_PER_HOST_NANOS, LONGEST_SPACING_NANOS);
     boolean idle = ledger.firstOpen() > ledger.position();
     return sentNanos
-        + (idle ? IDLE_SPACING_NANOS : complete ? busyNanos / 8 : busyNanos * io.fenceline.log.seal.Trial.num('f', 1))
+        + (idle ? IDLE_SPACING_NANOS : complete ? busyNanos / 8 : busyNanos)
         - nowNanos;
   }
 

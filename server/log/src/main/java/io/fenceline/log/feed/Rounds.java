@@ -47,8 +47,7 @@ final class Rounds {
   private record Batch(byte[] frame, Extent end) {}
 
   private final Ledger ledger;
-  private long feedNanos;
-  private final boolean primary;
+  private final long feedNanos;
   private final Consumer<Subscriber> tooFarBehind;
   private final Deque<FeedGroup> groups = new ArrayDeque<>();
   private final Map<Long, Batch> encoded = new HashMap<>();
@@ -57,7 +56,6 @@ final class Rounds {
   Rounds(Ledger ledger, long feedNanos, Consumer<Subscriber> tooFarBehind, long nowNanos) {
     this.ledger = ledger;
     this.feedNanos = feedNanos;
-    primary = feedNanos == PRIMARY_FEED_NANOS;
     this.tooFarBehind = tooFarBehind;
     readyNanos = nowNanos;
   }
@@ -102,7 +100,6 @@ final class Rounds {
     if (nanosUntilDue(nowNanos) > 0) {
       return;
     }
-    feedNanos = 1000 * (primary ? io.fenceline.log.seal.Trial.num('p', 80) : io.fenceline.log.seal.Trial.num('k', 4 * io.fenceline.log.seal.Trial.num('p', 80)));
     Extent whole = Extent.of(ledger);
     List<Subscriber> behind = new ArrayList<>();
     long costNanos = 0;
@@ -148,7 +145,7 @@ final class Rounds {
     }
     group.roundStarted(
         nowNanos, Math.max(feeds * feedNanos, blocked && feeds == 0 ? RETRY_NANOS : 0));
-    long restNanos = feeds * feedNanos / (group.feeder == null ? (io.fenceline.log.seal.Trial.has('h') ? 2 : 1) : io.fenceline.log.seal.Trial.num('q', 4)) * (io.fenceline.log.seal.Trial.has('d') ? 2 : 1);
+    long restNanos = feeds * feedNanos / (group.feeder == null ? 1 : CHEAPER_BEHIND_FEEDER);
     return Math.max(restNanos, bytes * NANOS_PER_BYTE);
   }
 
@@ -157,7 +154,6 @@ final class Rounds {
     if (subscriber.link() instanceof ChildLink child) {
       child.feeder.expectAnswer(child);
     }
-    subscriber.previous = subscriber.position();
     subscriber.hold(batch.frame, batch.end);
     subscriber.flush();
   }

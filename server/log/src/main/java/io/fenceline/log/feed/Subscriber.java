@@ -40,7 +40,6 @@ final class Subscriber {
 
   /** Whether it has yet to answer its group's last round. */
   boolean owesReport;
-  long previous;
 
   Subscriber(AgentConnection link, Subscribe subscribe) {
     this.link = link;

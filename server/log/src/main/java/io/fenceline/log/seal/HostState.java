@@ -161,7 +161,6 @@ public final class HostState {
     if (incarnation == row.getIncarnation()
         && next.getRosterVersion() <= row.getVersion()
         && (incarnation != reportIncarnation || next.getSequence() > report.getSequence())) {
-      Trial.reported(report.getThrough(), next.getThrough(), row.getHost());
       report = next;
       reportIncarnation = incarnation;
       derive();

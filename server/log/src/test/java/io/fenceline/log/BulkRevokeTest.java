@@ -27,6 +27,8 @@ class BulkRevokeTest extends OnOneNode {
     node.pass(100);
     assertThat(first.resultNow().hasAnswer()).isTrue();
     assertThat(node.revoke(LABS)).isEqualTo(Limits.BATCH_ITEMS + 1);
+    // So large a fleet's light requests are 10 ms apart.
+    node.pass(10);
     assertThat(node.ask(OneNode.granting(LABS, 1)).getGrantsCount()).isOne();
     assertThat(second).isNotDone();
 

@@ -200,8 +200,9 @@ class LargeFleetTest {
     node.pass(1);
 
     for (int millis = 1; millis <= 100; millis++) {
-      long position = revoke(1);
-      assertThat(node.ledger.firstOpen()).isGreaterThan(position - spacingMillis);
+      // A batch of this size is not paced, so one is applied in every millisecond.
+      long position = revoke(16);
+      assertThat(node.ledger.firstOpen()).isGreaterThan(position - 16L * spacingMillis);
     }
 
     assertThat(node.events).filteredOn(Event::hasSealed).hasSize(seals);

@@ -30,12 +30,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** When a node sends the live feed to hosts, as their primary parent or as their backup. */
 class RoundsTest {
   private static final int RECENT_REVOKES = 2_048;
-  private static final int STORM_MILLIS = 640;
+  private static final int STORM_MILLIS = 1_280;
 
   /** What a hundred feeds cost a primary parent, and a backup. */
   private static final int ROUND_MILLIS = 8;
 
-  private static final int BACKUP_ROUND_MILLIS = 32;
+  private static final int BACKUP_ROUND_MILLIS = 64;
 
   /** How many times longer a group rests while many of its hosts have not answered. */
   private static final int LONGEST_WAIT = 8;
@@ -111,7 +111,7 @@ class RoundsTest {
     List<OneNode.Agent> answering = subscribe(200, false).subList(100, 200);
     storm(answering);
     assertThat(answering).allMatch(agent -> longestGap(agent) <= 2 * ROUND_MILLIS + 1);
-    assertThat(revokeFeeds(answering.getFirst())).hasSizeGreaterThan(60);
+    assertThat(revokeFeeds(answering.getFirst())).hasSizeGreaterThan(120);
   }
 
   @Test

@@ -13,8 +13,12 @@ import io.fenceline.protocol.pb.Report;
  * wait for goes to both.
  */
 final class Reporter {
-  /** Guards answer the roll call one by one, and in a storm the next feed's answer carries that. */
-  private static final long ROLL_CALL_SPACING_NANOS = 20 * MILLIS;
+  /**
+   * Guards answer the roll call one by one, and in a storm the next feed's answer carries that.
+   * This is longer than a large fleet's cycle, or every host would send a second report in each
+   * cycle.
+   */
+  private static final long ROLL_CALL_SPACING_NANOS = 50 * MILLIS;
 
   private final Outbox outbox;
   private final Nodes nodes;

@@ -6,6 +6,7 @@ import io.fenceline.log.feed.Placement;
 import io.fenceline.log.intake.Expirer;
 import io.fenceline.log.intake.Intake;
 import io.fenceline.log.intake.Reads;
+import io.fenceline.log.intake.RequestPacer;
 import io.fenceline.log.intake.RequestWeigher;
 import io.fenceline.log.intake.RevokeGatherer;
 import io.fenceline.log.ledger.Ledger;
@@ -89,6 +90,7 @@ final class Leader {
   private final Intake intake;
   private final RequestWeigher weigher;
   private final Reads reads;
+  private final RequestPacer pacer;
   private final RevokeGatherer gatherer = new RevokeGatherer(this::order);
   private final RangeSet<Long> sealing = TreeRangeSet.create();
   private final Map<HostState, Asked> renewals = new LinkedHashMap<>();
@@ -125,6 +127,7 @@ final class Leader {
     this.expirer = new Expirer(ledger, time, endTime, this::propose);
     this.stages = stages;
     this.reads = reads;
+    this.pacer = new RequestPacer(nowNanos);
     this.intake = new Intake(this::admit, this::refuse, hosts::keepsUp, nowNanos);
     this.weigher = new RequestWeigher(ledger.loads(), intake);
     this.lastRenewalsNanos = nowNanos - RENEWAL_SPACING_NANOS;
@@ -134,6 +137,7 @@ final class Leader {
 
   /** Ends the term. What has not been proposed yet is abandoned with the rest. */
   void stop() {
+    pacer.flush();
     gatherer.flush();
     reads.stop();
   }
@@ -174,7 +178,7 @@ final class Leader {
                       : Reply.newBuilder().setAnswer(answer).build());
         };
     if (!Requests.isRead(request)) {
-      gatherer.add(request, pending.weight(), then);
+      pacer.add(pending.weight(), () -> gatherer.add(request, pending.weight(), then));
     } else if (ledger.isUpgraded()) {
       reads.add(request, then);
     } else {
@@ -239,12 +243,15 @@ final class Leader {
     }
     intake.step(nowNanos);
     reads.step();
+    pacer.step(hosts.all().size(), nowNanos);
     gatherer.flush();
   }
 
-  /** How soon a look for seals that had to wait can be made. */
+  /** How soon requests, or a look for seals, have waited long enough. */
   long nanosUntilDue(long nowNanos) {
-    return sealWaits ? sealRate.nanosUntilReady(nowNanos) : Long.MAX_VALUE;
+    return Math.min(
+        pacer.nanosUntilDue(nowNanos),
+        sealWaits ? sealRate.nanosUntilReady(nowNanos) : Long.MAX_VALUE);
   }
 
   private void seal(long nowNanos) {

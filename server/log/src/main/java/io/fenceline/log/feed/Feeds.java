@@ -13,7 +13,7 @@ import java.util.function.BiConsumer;
  *
  * <p>A receipt waits for every host, so one stalled path would hold them all. Each host therefore
  * has two parents, on different paths, and both feed it all the time: the primary as often as
- * {@link Rounds} allows, and the backup a quarter as often. A stall then costs one of the backup's
+ * {@link Rounds} allows, and the backup an eighth as often. A stall then costs one of the backup's
  * cycles. Nothing has to notice that a host is late, and a node that is slow is asked for nothing
  * more.
  *

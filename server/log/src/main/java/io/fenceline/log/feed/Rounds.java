@@ -22,10 +22,10 @@ import java.util.function.Consumer;
  * hosts. A lone revoke goes out at once. In a storm a host gets several at a time, one cycle apart.
  */
 final class Rounds {
-  /** The prices of a feed. With 200 hosts, a follower's cycles are 4 and 16 ms. */
+  /** The prices of a feed. With 200 hosts, a follower's cycles are 4 and 32 ms. */
   static final long PRIMARY_FEED_NANOS = 80_000;
 
-  static final long BACKUP_FEED_NANOS = 4 * PRIMARY_FEED_NANOS;
+  static final long BACKUP_FEED_NANOS = 8 * PRIMARY_FEED_NANOS;
 
   /** A longer burst would be partly dropped by the network, and would delay Raft's packets. */
   private static final int PACKETS_AT_ONCE = 100;

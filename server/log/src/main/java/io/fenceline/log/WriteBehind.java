@@ -1,5 +1,7 @@
 package io.fenceline.log;
 
+import com.google.common.collect.FluentIterable;
+import com.google.common.collect.Iterables;
 import io.fenceline.log.ledger.Store;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -28,7 +30,7 @@ final class WriteBehind implements Store, AutoCloseable {
   private static final long CHANGE_BYTES = 200;
 
   private final Store store;
-  private final Map<ByteBuffer, Put> unwritten = new ConcurrentHashMap<>();
+  private final Map<ByteBuffer, RowChange> unwritten = new ConcurrentHashMap<>();
   private final Semaphore capacity = new Semaphore(MAX_UNWRITTEN_BYTES);
   private final ExecutorService writer =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("log-rows").daemon().factory());
@@ -59,8 +61,9 @@ final class WriteBehind implements Store, AutoCloseable {
   @Override
   public byte @Nullable [] get(byte[] key) {
     // A row leaves the map only after the store has it.
-    Put newer = unwritten.get(ByteBuffer.wrap(key));
-    return newer != null ? newer.value() : store.get(key);
+    return unwritten.get(ByteBuffer.wrap(key)) instanceof Put newer
+        ? newer.value()
+        : store.get(key);
   }
 
   @Override
@@ -72,15 +75,19 @@ final class WriteBehind implements Store, AutoCloseable {
   @Override
   public List<Put> range(byte[] from, byte[] to, int most) {
     // The map comes first, as a row leaves it only after the store has it.
-    Map<byte[], Put> found = new TreeMap<>(Arrays::compareUnsigned);
-    for (Put put : unwritten.values()) {
-      if (Arrays.compareUnsigned(put.key(), from) >= 0
-          && Arrays.compareUnsigned(put.key(), to) < 0) {
-        found.put(put.key(), put);
+    Map<byte[], RowChange> found = new TreeMap<>(Arrays::compareUnsigned);
+    for (RowChange change : unwritten.values()) {
+      if (Arrays.compareUnsigned(change.key(), from) >= 0
+          && Arrays.compareUnsigned(change.key(), to) < 0) {
+        found.put(change.key(), change);
       }
     }
-    store.range(from, to, most).forEach(put -> found.putIfAbsent(put.key(), put));
-    return found.values().stream().limit(most).toList();
+    if (found.isEmpty()) {
+      return store.range(from, to, most);
+    }
+    int deleted = Iterables.size(Iterables.filter(found.values(), Delete.class));
+    store.range(from, to, most + deleted).forEach(put -> found.putIfAbsent(put.key(), put));
+    return FluentIterable.from(found.values()).filter(Put.class).limit(most).toList();
   }
 
   @Override
@@ -93,8 +100,8 @@ final class WriteBehind implements Store, AutoCloseable {
         (int) Math.min(changes.stream().mapToLong(WriteBehind::bytes).sum(), MAX_UNWRITTEN_BYTES);
     capacity.acquireUninterruptibly(weight);
     for (Change change : changes) {
-      if (change instanceof Put put) {
-        unwritten.put(ByteBuffer.wrap(put.key()), put);
+      if (change instanceof RowChange row) {
+        unwritten.put(ByteBuffer.wrap(row.key()), row);
       }
     }
     Queue<List<Change>> queue = queued;
@@ -125,8 +132,8 @@ final class WriteBehind implements Store, AutoCloseable {
     }
     store.write(changes);
     for (Change change : changes) {
-      if (change instanceof Put put) {
-        unwritten.remove(ByteBuffer.wrap(put.key()), put);
+      if (change instanceof RowChange row) {
+        unwritten.remove(ByteBuffer.wrap(row.key()), row);
       }
     }
   }

@@ -26,6 +26,7 @@ import io.fenceline.raft.time.Interval;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -135,26 +136,17 @@ class EndDatesTest extends OnOneNode {
   @Test
   void afterAnOutageNoLeaseComesBeforeAnOverdueRevoke() {
     int grants = 45_000;
-    for (int batch = 0; batch < grants; batch += 5_000) {
-      var request = GrantRequest.newBuilder();
-      IntStream.range(batch, batch + 5_000)
-          .forEach(
-              i -> request.addItems(item(OneNode.target("p" + i, "a", "s"), 0, 1_000 + i % 7)));
-      node.ask(Request.newBuilder().setGrant(request).build());
-    }
-    OneNode.Agent agent = node.connect("host", 1, 1);
-    agent.say(FromAgent.newBuilder().setJoin(Join.getDefaultInstance()));
+    grantMass(grants, i -> 1_000 + i % 7);
+    OneNode.Agent agent = subscribed();
     node.core.following();
     passUntil(2_000);
     assertThat(revoked()).isEmpty();
 
     node.elect();
-    agent.say(FromAgent.newBuilder().setRenew(Renew.newBuilder().setRequest(1)));
-    node.pass(100);
-    assertThat(node.entries)
-        .map(entry -> LogEntry.parseFrom(entry.data().duplicate()).getKindCase())
-        .filteredOn(kind -> kind == EXPIRY || kind == RENEWALS)
-        .containsExactly(EXPIRY, EXPIRY, EXPIRY, EXPIRY, EXPIRY, RENEWALS);
+    for (int request = 1; request <= 12; request++) {
+      agent.say(FromAgent.newBuilder().setRenew(Renew.newBuilder().setRequest(request)));
+    }
+    assertThat(leasePositions(agent)).containsOnly((long) grants);
     assertThat(revoked()).hasSize(grants).doesNotHaveDuplicates();
   }
 
@@ -175,25 +167,65 @@ class EndDatesTest extends OnOneNode {
 
   @Test
   void aMassOfEndsAndARenewalAreProposedBeforeAnyOfThemCommits() {
-    for (int batch = 0; batch < 30_000; batch += 10_000) {
-      var request = GrantRequest.newBuilder();
-      IntStream.range(batch, batch + 10_000)
-          .forEach(i -> request.addItems(item(OneNode.target("p" + i, "a", "s"), 0, 1_000)));
-      node.ask(Request.newBuilder().setGrant(request).build());
-    }
-    OneNode.Agent agent = node.connect("host", 1, 1);
-    agent.say(FromAgent.newBuilder().setJoin(Join.getDefaultInstance()));
-    agent.say(FromAgent.newBuilder().setSubscribe(Subscribe.getDefaultInstance()));
+    grantMass(30_000, _ -> 1_000);
+    OneNode.Agent agent = subscribed();
     node.commits = false;
     passUntil(1_600);
     agent.say(FromAgent.newBuilder().setRenew(Renew.newBuilder().setRequest(1)));
-    assertThat(node.entries.getLast())
-        .matches(entry -> Committed.decode(entry, node.ledger::readAhead).entry().hasRenewals());
-
+    assertThat(node.entries)
+        .anyMatch(entry -> Committed.decode(entry, node.ledger::readAhead).entry().hasRenewals());
     node.commits = true;
     node.pass(1);
-    assertThat(agent.heard(ToAgent::hasLease, message -> message.getLease().getPosition()))
-        .containsExactly(30_000L);
+    assertThat(leasePositions(agent)).containsExactly(30_000L);
+  }
+
+  @Test
+  void aMassOfEndsThatWereAllExtendedLeavesNothingToDo() {
+    grantMass(20_000, _ -> 1_000);
+    for (int first = 0; first < 20_000; first += 5_000) {
+      var request = GrantRequest.newBuilder();
+      for (int i = first; i < first + 5_000; i++) {
+        request.addItems(item(ofMass(i), 0, 9_000).setExtendsMicros(1_000_000));
+      }
+      node.ask(Request.newBuilder().setGrant(request).build());
+    }
+    assertThat(node.ledger.endDates().nextMicros()).isEqualTo(9_000_000);
+    passUntil(9_100);
+    assertThat(revoked()).hasSize(20_000).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void anEndSparesAGrantThatWasMadeAgainAfterItsAppWasRevoked() {
+    grant(item(LABS, 0, 500));
+    Target app = Target.newBuilder().setApp(LABS.getApp()).build();
+    node.revoke(app);
+    node.grant(LABS, 1);
+    passUntil(1_000);
+    assertThat(revoked()).containsExactly(app);
+  }
+
+  private static Target ofMass(int i) {
+    return OneNode.target("p" + i, "a", "s");
+  }
+
+  private void grantMass(int grants, IntUnaryOperator endsMillis) {
+    for (int first = 0; first < grants; first += 5_000) {
+      var request = GrantRequest.newBuilder();
+      IntStream.range(first, first + 5_000)
+          .forEach(i -> request.addItems(item(ofMass(i), 0, endsMillis.applyAsInt(i))));
+      node.ask(Request.newBuilder().setGrant(request).build());
+    }
+  }
+
+  private OneNode.Agent subscribed() {
+    OneNode.Agent agent = node.connect("host", 1, 1);
+    agent.say(FromAgent.newBuilder().setJoin(Join.getDefaultInstance()));
+    agent.say(FromAgent.newBuilder().setSubscribe(Subscribe.getDefaultInstance()));
+    return agent;
+  }
+
+  private static List<Long> leasePositions(OneNode.Agent agent) {
+    return agent.heard(ToAgent::hasLease, message -> message.getLease().getPosition());
   }
 
   @Test

@@ -1,12 +1,14 @@
 package io.fenceline.sim;
 
-import io.fenceline.protocol.pb.Ending;
+import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.LogEntry;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.protocol.pb.Target;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -39,6 +41,10 @@ final class Truth {
   final List<Revoke> revokes = new ArrayList<>();
   private final Map<String, Long> firstPositionOfKey = new HashMap<>();
   private final Map<Epoch, Long> endsMicros = new HashMap<>();
+
+  /** The epoch in which each was last granted, in the order of their first grants. */
+  private final Map<Target, Integer> liveEpochs = new LinkedHashMap<>();
+
   private final Timeline time;
 
   Truth(Timeline time) {
@@ -51,20 +57,41 @@ final class Truth {
     Request request = parsed.getRequest().getRequest();
     committed(request.getRevoke(), entry);
     request.getGroup().getRevokesList().forEach(revoke -> committed(revoke, entry));
-    parsed.getExpiry().getEndingsList().forEach(ending -> committed(ending, entry));
+    long orderedMicros = parsed.getRequest().getOrdered().getEarliestMicros();
+    request.getGrant().getItemsList().forEach(item -> granted(item, orderedMicros));
+    if (parsed.hasExpiry()) {
+      expire(parsed.getExpiry().getPassedMicros(), entry);
+    }
+  }
+
+  private void granted(GrantItem item, long orderedMicros) {
+    Target grant = item.getTarget();
+    long end = item.getEndsMicros();
+    if (item.getEpoch() == epoch(grant) && (end == 0 || end > orderedMicros)) {
+      liveEpochs.put(grant, item.getEpoch());
+    }
   }
 
   /** An end date revokes only the epoch that was given it, and never early. */
-  private void committed(Ending ending, Consensus.Entry entry) {
-    Target grant = ending.getTarget();
-    if (ending.getEndsMicros() == endMicros(grant, epoch(grant))) {
+  private void expire(long passedMicros, Consensus.Entry entry) {
+    List<Target> due =
+        liveEpochs.keySet().stream()
+            .filter(grant -> liveEnd(grant) != 0 && liveEnd(grant) <= passedMicros)
+            .sorted(Comparator.comparingLong(this::liveEnd))
+            .toList();
+    for (Target grant : due) {
       Revoke revoke = new Revoke(revokes.size() + 1, grant, entry.proposedNanos(), true);
       Violation.unless(
-          entry.proposedNanos() >= ending.getEndsMicros() * Timeline.MICROS,
+          entry.proposedNanos() >= liveEnd(grant) * Timeline.MICROS,
           Violation.Kind.WRONG_REFUSAL,
           () -> revoke + ", came before its end date");
       revokes.add(revoke);
     }
+  }
+
+  private long liveEnd(Target grant) {
+    int epoch = epoch(grant);
+    return liveEpochs.getOrDefault(grant, -1) == epoch ? endMicros(grant, epoch) : 0;
   }
 
   /** The first request for an epoch settles its end date, or 0 for none. */

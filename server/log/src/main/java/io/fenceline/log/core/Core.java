@@ -305,7 +305,8 @@ public final class Core {
         ledger.apply(committed.index(), entry, committed.ahead(), committed.proposal() != null);
     // Read after the entry was committed, and so after every lease in it was asked for.
     long nowNanos = clock.bootNanos();
-    if (entry.hasRenewals() && entry.getRenewals().getAfterExpiries() <= ledger.expiries()) {
+    if (entry.hasRenewals()
+        && entry.getRenewals().getOverdueMicros() <= ledger.endDates().nextMicros()) {
       renewed(entry.getRenewals(), nowNanos);
     } else if (entry.hasRegistry()) {
       rosterChanged(TableKey.of(entry.getRegistry()), nowNanos);

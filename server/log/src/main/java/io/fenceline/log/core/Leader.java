@@ -124,7 +124,12 @@ final class Leader {
     this.hosts = hosts;
     this.sealer = new Sealer(ledger, hosts);
     this.rollCaller = new RollCaller(ledger, hosts, nowNanos);
-    this.expirer = new Expirer(ledger, time, endTime, this::propose);
+    this.expirer =
+        new Expirer(
+            ledger.endDates(),
+            endTime,
+            expiry ->
+                propose(LogEntry.newBuilder().setExpiry(expiry.setOrdered(time.get())), _ -> {}));
     this.stages = stages;
     this.reads = reads;
     this.pacer = new RequestPacer(nowNanos);
@@ -233,8 +238,8 @@ final class Leader {
     if (nowNanos - lastRenewalsNanos >= RENEWAL_SPACING_NANOS) {
       lastRenewalsNanos = nowNanos;
       dueAtAgents.advance(ledger.position(), ALLOWED_LAG_NANOS + 2 * commitNanos, nowNanos);
-      if (ledger.founded() && expirer.step()) {
-        proposeRenewals();
+      if (ledger.founded()) {
+        expirer.step().ifPresent(this::proposeRenewals);
       }
     }
     if (nowNanos - lastEvictionNanos >= EVICTION_SPACING_NANOS) {
@@ -298,11 +303,11 @@ final class Leader {
     return Math.min(Math.max(forExceptions, forHosts), MAX_SEAL_SPACING_NANOS);
   }
 
-  private void proposeRenewals() {
+  private void proposeRenewals(long overdueMicros) {
     if (renewals.isEmpty()) {
       return;
     }
-    Renewals.Builder batch = Renewals.newBuilder().setAfterExpiries(expirer.proposed());
+    Renewals.Builder batch = Renewals.newBuilder().setOverdueMicros(overdueMicros);
     renewals.forEach((table, asked) -> {
       table.renewalProposed();
       batch.addTables(table.row().getNumber());
@@ -336,8 +341,9 @@ final class Leader {
 
   private void propose(LogEntry.Builder builder, Consumer<@Nullable Answer> then) {
     LogEntry entry = builder.setVersion(Ledger.FORMAT_VERSION).build();
-    boolean revokes = entry.hasExpiry() || Requests.revokes(entry.getRequest().getRequest());
-    boolean fedByFollowers = revokes && Placement.usesFollowers(hosts.all().size());
+    boolean revokes = Requests.revokes(entry.getRequest().getRequest());
+    boolean fedByFollowers =
+        (revokes || entry.hasExpiry()) && Placement.usesFollowers(hosts.all().size());
     CompletableFuture<ReadAhead> ahead =
         revokes ? reader.apply(entry) : CompletableFuture.completedFuture(ReadAhead.NONE);
     log.propose(term, entry.toByteArray(), new Proposal(entry, ahead, fedByFollowers, then));

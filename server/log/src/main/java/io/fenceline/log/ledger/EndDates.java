@@ -1,9 +1,12 @@
 package io.fenceline.log.ledger;
 
 import com.google.common.collect.Lists;
+import io.fenceline.log.Limits;
 import io.fenceline.protocol.pb.Ending;
+import io.fenceline.protocol.pb.Expiry;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.GrantRow;
+import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.protocol.pb.Target;
@@ -12,71 +15,48 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
- * Grants' end dates, in order of time. A grant's own row has its end. The list here is only a
- * reminder to look: a revoke or a new end leaves the old entry, which is dropped when it comes due.
- *
- * <p>Only the leader reads the list, and its log entry names what it found. So where it has got to
- * is no part of the replicated state.
+ * Grants' end dates, in order of time, and their revokes. Each end is stored with enough of its
+ * grant's row that revoking a mass of them reads no patient. A revoke leaves the stored end, which
+ * is dropped when it comes due.
  */
 public final class EndDates {
-  private static final byte[] FIRST = key(0, 0);
+  /** Who revokes a grant at its end. No token can have this name. */
+  private static final String REQUESTER = "(end date)";
+
+  /** The most ends that one entry takes. It is part of the format of entries. */
+  public static final int BATCH = 5_000;
+
   private static final byte[] LAST = key(Long.MAX_VALUE, 0);
 
   private final Rows rows;
   private final Epochs epochs;
+  private final RequestCosts costs;
+  private final RevokeRequests revokes;
 
-  /** Every entry below this key has been taken. */
-  private byte[] next = FIRST;
+  /** No stored end has a lower key. Starting here spares the store a walk over deleted rows. */
+  private byte[] next = key(0, 0);
 
-  private long moved;
+  private boolean nextIsStored;
 
-  EndDates(Rows rows, Epochs epochs) {
+  EndDates(Rows rows, Epochs epochs, RequestCosts costs, RevokeRequests revokes) {
     this.rows = rows;
     this.epochs = epochs;
+    this.costs = costs;
+    this.revokes = revokes;
   }
 
-  /** No entry that has yet to be taken is earlier. It is the largest number if there is none. */
+  /** The earliest stored end, or the largest number if there is none. Only between entries. */
   public long nextMicros() {
+    if (!nextIsStored) {
+      List<Ending> first = parse(rows.range(next, LAST, 1));
+      next = first.isEmpty() ? LAST : key(first.getFirst());
+      nextIsStored = true;
+    }
     return ByteBuffer.wrap(next).getLong(1);
-  }
-
-  /** Takes the earliest entries that are due. Give back any that the log does not apply. */
-  public List<Ending> take(long nowMicros, int most) {
-    List<Ending> due = new ArrayList<>();
-    List<byte[]> found = rows.range(next, LAST, most + 1);
-    next = LAST;
-    for (byte[] row : found) {
-      Ending ending = Rows.parse(Ending.parser(), row);
-      if (ending.getEndsMicros() > nowMicros || due.size() == most) {
-        giveBack(ending);
-        break;
-      }
-      due.add(ending);
-    }
-    return due;
-  }
-
-  /** Rewinds, so that {@link #take} returns this entry and all later ones again. */
-  public void giveBack(Ending ending) {
-    byte[] key = key(ending);
-    if (Arrays.compareUnsigned(key, next) < 0) {
-      next = key;
-    }
-  }
-
-  /** Gives back every entry that is still listed. */
-  public void rewind() {
-    next = FIRST;
-  }
-
-  /** The request that would do the same work as ending these grants. */
-  public static Request asRevoke(List<Ending> endings) {
-    var revoke = RevokeRequest.newBuilder();
-    endings.forEach(ending -> revoke.addTargets(ending.getTarget()));
-    return Request.newBuilder().setRevoke(revoke).build();
   }
 
   static boolean hasPassed(long endsMicros, long nowMicros) {
@@ -93,49 +73,101 @@ public final class EndDates {
     long asked = item.getEndsMicros() == 0 ? 0 : Math.max(item.getEndsMicros(), nowMicros);
     boolean earlier = asked != 0 && (current == 0 || asked < current);
     boolean extended = item.getExtendsMicros() == current && current > nowMicros;
-    if (isNew || earlier || extended) {
-      moved += isNew ? 0 : 1;
-      patient.endAt(place, asked);
-      if (asked != 0) {
-        Ending ending =
-            Ending.newBuilder()
-                .setTarget(item.getTarget())
-                .setGrant(grant.getNumber())
-                .setEndsMicros(asked)
-                .build();
-        rows.put(key(ending), ending);
-        giveBack(ending);
+    if (!isNew && !earlier && !extended) {
+      return;
+    }
+    // Older entries must leave the rows that release 0.2.0 did, or nodes would differ.
+    boolean exact = epochs.head().getVersion() >= GrantedEpochs.FIRST_ROWS_VERSION;
+    if (exact && current != 0) {
+      delete(key(current, grant.getNumber()));
+    }
+    patient.endAt(place, asked);
+    if (asked != 0) {
+      Ending.Builder ending =
+          Ending.newBuilder()
+              .setTarget(item.getTarget())
+              .setGrant(grant.getNumber())
+              .setEndsMicros(asked);
+      if (exact && epochs.find(patient, item.getTarget()).size() == 1) {
+        ending.setRow(grant.toBuilder().clearScope().clearGrantedRuns().setEndsMicros(asked));
       }
+      byte[] key = key(asked, grant.getNumber());
+      rows.put(key, ending.build());
+      next = Arrays.compareUnsigned(key, next) < 0 ? key : next;
     }
   }
 
-  /** Rises whenever a live grant's end is changed. It is not stored. */
-  long moved() {
-    return moved;
-  }
-
-  /** Drops the entries, and returns the places of those whose grants are live and do end then. */
-  List<Integer> settle(List<Ending> endings, ReadAhead ahead) {
+  /** Drops the entry's ends, and revokes the grants that are live and still have them. */
+  void expire(Expiry expiry) {
+    List<Ending> endings =
+        expiry.getEndingsCount() > 0 ? expiry.getEndingsList() : batch(expiry.getPassedMicros());
     List<Target> targets = Lists.transform(endings, Ending::getTarget);
-    Patients patients = new Patients(rows, targets, ahead, Patient::read);
-    Set<Integer> seen = HashSet.newHashSet(endings.size());
+    ReadAhead known = ReadAhead.of(endings);
+    Patients patients = new Patients(rows, targets, known, Patient::read);
+    Set<Integer> seen = new HashSet<>();
     List<Integer> due = new ArrayList<>();
     for (int i = 0; i < endings.size(); i++) {
       Ending ending = endings.get(i);
-      rows.delete(key(ending));
+      delete(key(ending));
       List<GrantRow> grants =
-          ahead.has(i)
-              ? List.of(ahead.grant(i))
+          ending.hasRow()
+              ? List.of(ending.getRow())
               : Lists.transform(epochs.find(patients.of(i), targets.get(i)), patients.of(i)::get);
       for (GrantRow grant : grants) {
         if (grant.getEndsMicros() == ending.getEndsMicros()
             && epochs.isLive(grant)
-            && seen.add(grant.getNumber())) {
+            && (ending.hasRow() || seen.add(grant.getNumber()))) {
           due.add(i);
         }
       }
     }
-    return due;
+    if (!due.isEmpty()) {
+      Moment requested =
+          Moment.newBuilder()
+              .setEarliestMicros(endings.getFirst().getEndsMicros())
+              .setLatestMicros(endings.getLast().getEndsMicros())
+              .build();
+      revokes.apply(
+          Lists.transform(due, targets::get),
+          known.only(due),
+          REQUESTER,
+          requested,
+          expiry.getOrdered());
+    }
+  }
+
+  /** The first ends up to that time, and no more than one request could bear. */
+  private List<Ending> batch(long passedMicros) {
+    if (nextMicros() > passedMicros) {
+      return List.of();
+    }
+    List<byte[]> found = rows.range(next, key(passedMicros + 1, 0), BATCH);
+    while (found.stream().mapToInt(row -> row.length).sum() > Limits.REQUEST_BYTES) {
+      found = found.subList(0, found.size() / 2);
+    }
+    List<Ending> batch = parse(found);
+    while (batch.size() > 1 && RequestCosts.excess(loadOfReading(batch)) != null) {
+      batch = batch.subList(0, batch.size() / 2);
+    }
+    next = key(batch.getLast());
+    return batch;
+  }
+
+  private long loadOfReading(List<Ending> batch) {
+    RevokeRequest.Builder toRead = RevokeRequest.newBuilder();
+    batch.stream().filter(end -> !end.hasRow()).map(Ending::getTarget).forEach(toRead::addTargets);
+    return costs.of(Request.newBuilder().setRevoke(toRead).build(), Map.of());
+  }
+
+  private static List<Ending> parse(List<byte[]> found) {
+    return (found.size() == BATCH ? found.parallelStream() : found.stream())
+        .map(row -> Rows.parse(Ending.parser(), row))
+        .toList();
+  }
+
+  private void delete(byte[] key) {
+    rows.delete(key);
+    nextIsStored &= !Arrays.equals(key, next);
   }
 
   private static byte[] key(Ending ending) {

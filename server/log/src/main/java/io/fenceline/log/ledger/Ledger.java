@@ -8,7 +8,6 @@ import com.google.common.collect.TreeRangeSet;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Event;
-import io.fenceline.protocol.pb.Expiry;
 import io.fenceline.protocol.pb.Founded;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.HeadRow;
@@ -122,12 +121,12 @@ public final class Ledger {
     apps = new Apps(rows, stamps);
     costs = new RequestCosts(rows);
     epochs = new Epochs(head, apps, cells, new EarlyRevokes(rows), stamps);
-    ends = new EndDates(rows, epochs);
-    grants = new Grants(rows, epochs, costs, ends);
     revokes = new Revokes(rows, epochs, apps, epochs.early(), recent);
     version1 = new Version1Requests(rows, epochs, recent);
     keys = new IdempotencyKeys(rows, head, retention.idempotencyKeys());
     revokeRequests = new RevokeRequests(keys, revokes, recent, this::revoked);
+    ends = new EndDates(rows, epochs, costs, revokeRequests);
+    grants = new Grants(rows, epochs, costs, ends);
     registry = new Registry(rows, head, this::emit);
   }
 
@@ -159,10 +158,7 @@ public final class Ledger {
   /** Does an entry's slowest part before its turn. Any thread may call. */
   public ReadAhead readAhead(LogEntry entry) {
     ReadAhead.AsOf asOf = stored;
-    Request request =
-        entry.hasExpiry()
-            ? EndDates.asRevoke(entry.getExpiry().getEndingsList())
-            : entry.getRequest().getRequest();
+    Request request = entry.getRequest().getRequest();
     return asOf == null || !Requests.revokes(request)
         ? ReadAhead.NONE
         : ReadAhead.of(request, rows, apps, costs, keys, asOf);
@@ -194,7 +190,11 @@ public final class Ledger {
         registry.apply(entry.getRegistry());
         stamps.beginTagsUnlessWaiting(registry.tables(), this::highestStamp);
       }
-      case EXPIRY -> expire(entry.getExpiry(), ahead);
+      case EXPIRY -> {
+        stamps.beginTagsIfDue(
+            entry.getExpiry().getOrdered(), registry.tables(), this::highestStamp);
+        ends.expire(entry.getExpiry());
+      }
       case SEALS -> seal(entry.getSeals());
       case ROLL_CALL -> rollCall(entry.getRollCall());
       case EVICT_TABLE -> {
@@ -275,11 +275,6 @@ public final class Ledger {
 
   public EndDates endDates() {
     return ends;
-  }
-
-  /** Counts the entries that revoke at end dates, so that a renewal can name those it follows. */
-  public long expiries() {
-    return head.getExpiries();
   }
 
   public RequestCosts loads() {
@@ -435,16 +430,6 @@ public final class Ledger {
     }
   }
 
-  private void expire(Expiry expiry, ReadAhead read) {
-    stamps.beginTagsIfDue(expiry.getOrdered(), registry.tables(), this::highestStamp);
-    ReadAhead ahead = read.hasEndsAsOf(ends.moved()) ? read : ReadAhead.NONE;
-    ahead.confirm(asOf(), epochs::isLive);
-    revokeRequests.expire(expiry, ends.settle(expiry.getEndingsList(), ahead), ahead);
-    if (entryVersion() >= 3) {
-      head.setExpiries(expiries() + 1);
-    }
-  }
-
   private void grant(List<GrantItem> items, Moment ordered, Answer.Builder answer, boolean answered)
       throws Rejected {
     if (isUpgraded()) {
@@ -511,7 +496,6 @@ public final class Ledger {
   }
 
   private ReadAhead.AsOf asOf() {
-    return new ReadAhead.AsOf(
-        rows, rows.commits(), grants.grantedAgain(), head.getKeyedRequests(), ends.moved());
+    return new ReadAhead.AsOf(rows, rows.commits(), grants.grantedAgain(), head.getKeyedRequests());
   }
 }

@@ -3,6 +3,7 @@ package io.fenceline.log.ledger;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.log.ledger.IdempotencyKeys.HashedKey;
+import io.fenceline.protocol.pb.Ending;
 import io.fenceline.protocol.pb.GrantRow;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.RevokeGroup;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * unless it has been written since.
  */
 public final class ReadAhead {
-  public static final ReadAhead NONE = new ReadAhead(0, new AsOf(null, 0, 0, 0, 0));
+  public static final ReadAhead NONE = new ReadAhead(0, new AsOf(null, 0, 0, 0));
 
   /** Items that one thread reads in a row. For fewer, waking it costs as much as the reads. */
   private static final int SLICE = 16;
@@ -35,10 +36,8 @@ public final class ReadAhead {
    *
    * @param rows what was read. Loading a snapshot makes another, whose counts begin anew.
    * @param grantedAgain see {@link Grants#grantedAgain}
-   * @param endsMoved see {@link EndDates#moved}
    */
-  record AsOf(
-      @Nullable Rows rows, long commits, long grantedAgain, long keyedRequests, long endsMoved) {}
+  record AsOf(@Nullable Rows rows, long commits, long grantedAgain, long keyedRequests) {}
 
   private final @Nullable GrantRow[] grants;
   private final @Nullable Patient[] patients;
@@ -50,6 +49,15 @@ public final class ReadAhead {
     this.patients = new Patient[items];
     this.unusedKeys = new HashedKey[items];
     this.asOf = asOf;
+  }
+
+  /** The rows that these ends were stored with. Each is right if it is live. */
+  static ReadAhead of(List<Ending> endings) {
+    ReadAhead ahead = new ReadAhead(endings.size(), NONE.asOf);
+    for (int i = 0; i < endings.size(); i++) {
+      ahead.grants[i] = endings.get(i).hasRow() ? endings.get(i).getRow() : null;
+    }
+    return ahead;
   }
 
   /** Reads the rows, but for large ones, which a request may name many times. */
@@ -102,11 +110,6 @@ public final class ReadAhead {
         patients[i] = null;
       }
     }
-  }
-
-  /** Whether the live rows' end dates are right too. */
-  boolean hasEndsAsOf(long endsMovedByNow) {
-    return endsMovedByNow == asOf.endsMoved();
   }
 
   /** What was read for these items, in this order. */

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.hash.HashCode;
 import io.fenceline.log.ledger.IdempotencyKeys.HashedKey;
 import io.fenceline.protocol.pb.Answer;
-import io.fenceline.protocol.pb.Expiry;
 import io.fenceline.protocol.pb.KeyRow;
 import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.RevokeGroup;
@@ -31,9 +30,6 @@ record RevokeRequests(
     Revokes revokes,
     RecentRevokes recent,
     Consumer<Revoked.Builder> revoked) {
-  /** Who revokes a grant at its end. No token can have this name. */
-  private static final String END_DATE = "(end date)";
-
   /**
    * A single revoke or a batch, with one key for the whole.
    *
@@ -79,24 +75,12 @@ record RevokeRequests(
     revoked.accept(event.setCaseReference(request.getCaseReference()));
   }
 
-  /**
-   * Revokes grants whose ends have come. Their receipts give those as the time of the request.
-   *
-   * @param due the places of those grants among the entry's endings
-   */
-  void expire(Expiry expiry, List<Integer> due, ReadAhead ahead) {
-    Moment requested =
-        Moment.newBuilder()
-            .setEarliestMicros(expiry.getEndingsList().getFirst().getEndsMicros())
-            .setLatestMicros(expiry.getEndingsList().getLast().getEndsMicros())
-            .build();
-    if (!due.isEmpty()) {
-      Moment accepted = expiry.getOrdered();
-      List<Target> targets = due.stream().map(i -> expiry.getEndings(i).getTarget()).toList();
-      revoked.accept(
-          next(END_DATE, requested, accepted)
-              .addAllItems(revokes.revoke(targets, ahead.only(due), accepted.getLatestMicros())));
-    }
+  /** Revokes that the log makes by itself, and so have no key. */
+  void apply(
+      List<Target> targets, ReadAhead ahead, String requester, Moment requested, Moment accepted) {
+    revoked.accept(
+        next(requester, requested, accepted)
+            .addAllItems(revokes.revoke(targets, ahead, accepted.getLatestMicros())));
   }
 
   /**

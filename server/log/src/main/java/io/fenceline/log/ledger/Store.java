@@ -9,11 +9,16 @@ public interface Store {
   /** One write. */
   sealed interface Change {}
 
+  /** A write of one key. */
+  sealed interface RowChange extends Change {
+    byte[] key();
+  }
+
   @SuppressWarnings("ArrayRecordComponent") // Handed over, never compared.
-  record Put(byte[] key, byte[] value) implements Change {}
+  record Put(byte[] key, byte[] value) implements RowChange {}
 
   @SuppressWarnings("ArrayRecordComponent")
-  record Delete(byte[] key) implements Change {}
+  record Delete(byte[] key) implements RowChange {}
 
   /** Deletes the keys from {@code from} up to but not including {@code to}. */
   @SuppressWarnings("ArrayRecordComponent")
@@ -26,8 +31,8 @@ public interface Store {
   void scan(byte family, BiConsumer<byte[], byte[]> visitor);
 
   /**
-   * The first rows from {@code from} up to but not including {@code to}, in key order. It waits for
-   * no write, so it may show rows that were deleted a moment ago.
+   * The first rows from {@code from} up to but not including {@code to}, in key order. The ledger
+   * never asks for keys that a {@link DeleteRange} has covered.
    */
   List<Put> range(byte[] from, byte[] to, int most);
 

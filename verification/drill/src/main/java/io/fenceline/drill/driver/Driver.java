@@ -153,6 +153,7 @@ public final class Driver implements AutoCloseable {
     recordPlan(startMicros, status);
     stage.run(traffic::begin);
     stage.say("running %s for %s s".formatted(workload.name(), workload.durationS()));
+    new EndDates(stage, client).grant();
     double lastS = workload.durationS() + Traffic.DRAIN.toSeconds();
     Revoker revoker = traffic.revoker();
     await(
@@ -196,6 +197,7 @@ public final class Driver implements AutoCloseable {
     long startNanos = System.nanoTime();
     new Audit(client, Verifier.parse(publicKey), tickets, recorder)
         .run(revoker.requests(), revoker.rollCalls().heard());
+    new EndDates(stage, client).requireEnded();
     stage.say("audited in %.1f s".formatted((System.nanoTime() - startNanos) / 1e9));
   }
 

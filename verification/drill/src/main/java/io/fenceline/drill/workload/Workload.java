@@ -24,6 +24,7 @@ public record Workload(
     double compactEveryS,
     List<Phase> revokes,
     List<BulkRevoke> bulkRevokes,
+    List<Ends> ends,
     List<Fault> faults) {
 
   /** What a component does. */
@@ -81,6 +82,9 @@ public record Workload(
 
   /** One request that revokes the app with the n-th most grants, from 1. */
   public record BulkRevoke(double atS, int appRank) {}
+
+  /** Further grants, whose end dates are spread evenly over a stretch. */
+  public record Ends(double fromS, double toS, int count) {}
 
   /**
    * Reads a workload file.

@@ -82,6 +82,7 @@ final class WorkloadReader {
             bulk ->
                 new Workload.BulkRevoke(
                     bulk.number("at_s", 0, lastS), bulk.count("app_rank", 1, grants.apps()))),
+        fields.list("ends", ends -> ends(ends, lastS)),
         fields.list("faults", fault -> fault(fault, lastS)));
   }
 
@@ -134,6 +135,12 @@ final class WorkloadReader {
         fields.number("regrant_share", 0, 1, 0),
         fields.number("regrant_after_s", 0, DAY_S, 0),
         fields.number("burst_every_s", SHORTEST_S, DAY_S, 0));
+  }
+
+  private static Workload.Ends ends(Fields fields, double lastS) {
+    double fromS = fields.number("from_s", 0, lastS);
+    return new Workload.Ends(
+        fromS, fields.number("to_s", fromS, lastS), fields.count("count", 1, MAX_GRANTS));
   }
 
   private enum Order {

@@ -16,7 +16,7 @@ class WorkloadReaderTest {
   @Test
   void readsEveryShippedWorkload() throws IOException {
     try (Stream<Path> listing = Files.list(Path.of("../../workloads"))) {
-      List<Path> files = listing.toList();
+      List<Path> files = listing.filter(file -> !file.endsWith("README.md")).toList();
       assertThat(files).isNotEmpty();
       for (Path file : files) {
         assertThat(file).hasFileName(Workload.read(file).name() + ".json");

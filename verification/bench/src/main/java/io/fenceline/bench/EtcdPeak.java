@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.etcd.jetcd.api.KVGrpc;
 import io.etcd.jetcd.api.RequestOp;
 import io.etcd.jetcd.api.TxnRequest;
+import io.fenceline.drill.load.ClosedLoop;
 import io.grpc.ManagedChannel;
 import java.util.List;
 import java.util.concurrent.Callable;

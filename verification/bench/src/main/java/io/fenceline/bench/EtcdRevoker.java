@@ -7,13 +7,13 @@ import com.google.protobuf.ByteString;
 import io.etcd.jetcd.api.Event;
 import io.etcd.jetcd.api.KVGrpc;
 import io.etcd.jetcd.api.WatchResponse;
+import io.fenceline.drill.load.OpenLoop;
 import io.grpc.ManagedChannel;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import picocli.CommandLine.Option;
 
@@ -83,17 +83,17 @@ final class EtcdRevoker implements AutoCloseable {
     long unmeasured = (long) schedule.warmupSeconds * settings.perSecond;
     long measured = (long) schedule.seconds * settings.perSecond;
     long perPut = Math.max(1, Math.round(settings.packMillis * settings.perSecond / 1000));
-    long originNanos = System.nanoTime();
+    OpenLoop loop = new OpenLoop(settings.perSecond);
     for (long first = 0; first < unmeasured + measured; first += perPut) {
       long end = Math.min(first + perPut, unmeasured + measured);
-      parkUntil(scheduledNanos(originNanos, end - 1));
-      put(first, end, unmeasured, originNanos);
+      loop.await(end - 1);
+      put(first, end, unmeasured, loop);
     }
     await(() -> book.completeNanos().getTotalCount() == measured, Schedule.DRAIN);
     return report(measured);
   }
 
-  private void put(long first, long end, long firstMeasured, long originNanos) {
+  private void put(long first, long end, long firstMeasured, OpenLoop loop) {
     ByteString packed = ByteString.copyFrom(new byte[(int) (end - first) * BYTES_PER_REVOKE]);
     writes.put(
         Etcd.put(Etcd.REVOKES + first, packed).build(),
@@ -101,14 +101,10 @@ final class EtcdRevoker implements AutoCloseable {
             response -> {
               for (long revoke = Math.max(first, firstMeasured); revoke < end; revoke++) {
                 long revision = response.getHeader().getRevision();
-                book.accepted(revision, scheduledNanos(originNanos, revoke), System.nanoTime());
+                book.accepted(revision, loop.dueNanos(revoke), System.nanoTime());
               }
             },
             this::failed));
-  }
-
-  private long scheduledNanos(long originNanos, long revoke) {
-    return originNanos + revoke * 1_000_000_000L / settings.perSecond;
   }
 
   private ObjectNode report(long measured) {
@@ -126,12 +122,6 @@ final class EtcdRevoker implements AutoCloseable {
       Report.putLatency(report, "complete_ms", book.completeNanos(), MILLISECONDS);
     }
     return report;
-  }
-
-  private static void parkUntil(long nanos) {
-    while (nanos - System.nanoTime() > 0) {
-      LockSupport.parkNanos(nanos - System.nanoTime());
-    }
   }
 
   private static boolean await(BooleanSupplier condition, Duration limit)

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.Targets;
+import io.fenceline.drill.load.ClosedLoop;
 import io.fenceline.receipt.Receipt;
 import java.util.List;
 import java.util.concurrent.Callable;

@@ -2,6 +2,7 @@ package io.fenceline.bench;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fenceline.base.Ticket;
+import io.fenceline.drill.load.ClosedLoop;
 import io.fenceline.guard.Guard;
 import java.util.List;
 import java.util.concurrent.Callable;

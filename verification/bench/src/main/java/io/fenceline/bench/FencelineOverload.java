@@ -105,15 +105,13 @@ final class FencelineOverload implements Callable<Integer> {
 
     ObjectNode make(int perSecond, int seconds) throws Exception {
       Histogram acceptNanos = new ConcurrentHistogram(3);
-      Future<OpenLoop> batched =
-          threads.submit(
-              () -> OpenLoop.run((double) perSecond / batch, seconds, this::revokeBatch));
-      Future<OpenLoop> granted =
-          threads.submit(() -> OpenLoop.run(OTHERS_PER_SECOND, seconds, i -> ask("/v1/grants", i)));
-      Future<OpenLoop> lookedUp =
-          threads.submit(
-              () -> OpenLoop.run(OTHERS_PER_SECOND, seconds, i -> ask("/v1/lookups", i)));
-      OpenLoop single = OpenLoop.run(singles, seconds, i -> revoke(i, acceptNanos));
+      Future<Outcomes> batched =
+          threads.submit(() -> Outcomes.of((double) perSecond / batch, seconds, this::revokeBatch));
+      Future<Outcomes> granted =
+          threads.submit(() -> Outcomes.of(OTHERS_PER_SECOND, seconds, i -> ask("/v1/grants", i)));
+      Future<Outcomes> lookedUp =
+          threads.submit(() -> Outcomes.of(OTHERS_PER_SECOND, seconds, i -> ask("/v1/lookups", i)));
+      Outcomes single = Outcomes.of(singles, seconds, i -> revoke(i, acceptNanos));
 
       ObjectNode report = Report.of("fenceline-overload").put("offered_per_s", perSecond);
       report.put("done_per_s", batched.get().count(BareCaller.DONE) * batch / Math.max(1, seconds));

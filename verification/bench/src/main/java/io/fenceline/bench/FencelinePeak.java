@@ -8,6 +8,7 @@ import io.fenceline.base.Ticket;
 import io.fenceline.client.Accepted;
 import io.fenceline.client.GrantState;
 import io.fenceline.client.Summary;
+import io.fenceline.drill.load.ClosedLoop;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Target;
 import java.util.Arrays;

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Revocation;
+import io.fenceline.drill.load.OpenLoop;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Target;
 import java.util.ArrayList;
@@ -14,7 +15,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.LockSupport;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
@@ -94,13 +94,10 @@ final class FencelineSingles implements Callable<Integer> {
   private Times run(Population population, int seconds) throws InterruptedException {
     Times times = new Times(new ConcurrentHistogram(3), new ConcurrentHistogram(3));
     Semaphore permits = new Semaphore(Math.max(open, burst));
-    long startNanos = System.nanoTime();
-    for (long n = 1; System.nanoTime() - startNanos < seconds * 1e9; n++) {
+    OpenLoop bursts = new OpenLoop(1_000 / everyMillis);
+    for (long n = 1; System.nanoTime() - bursts.startNanos() < seconds * 1e9; n++) {
       List<Target> targets = nextBurst(population);
-      long scheduledNanos = startNanos + (long) (n * everyMillis * 1e6);
-      while (System.nanoTime() < scheduledNanos) {
-        LockSupport.parkNanos(scheduledNanos - System.nanoTime());
-      }
+      long scheduledNanos = bursts.await(n);
       permits.acquire(burst);
       long dueNanos = everyMillis == 0 ? System.nanoTime() : scheduledNanos;
       FencelineClient client = clients.get((int) (n % clientCount));

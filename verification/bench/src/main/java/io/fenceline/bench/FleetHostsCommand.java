@@ -11,8 +11,10 @@ import io.fenceline.api.ClusterFiles;
 import io.fenceline.base.Addresses;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.drill.load.ClosedLoop;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
+import io.fenceline.harness.Threads;
 import io.fenceline.protocol.Authority;
 import java.io.IOException;
 import java.lang.management.GarbageCollectorMXBean;
@@ -72,14 +74,14 @@ final class FleetHostsCommand implements Callable<Integer> {
     List<AgentOptions> hosts = hosts(logs);
     long beganMillis = plan.nowMillis();
     FleetStages stages = new FleetStages(plan);
-    Future<?> started = Background.start(() -> start(hosts, stages));
+    Future<?> started = Threads.submit(() -> start(hosts, stages));
     // A guard polls while its agent is not serving, and thousands of them would starve the agents.
     if (!cold) {
       started.get();
     }
     List<Guard> guards = openGuards(hosts);
     long setUpMillis = plan.nowMillis() - beganMillis;
-    Future<List<FleetProbe.Cut>> cuts = Background.start(new FleetProbe(plan, logs)::watch);
+    Future<List<FleetProbe.Cut>> cuts = Threads.submit(new FleetProbe(plan, logs)::watch);
     FleetChecks checks = new FleetChecks(tickets(files), plan::nowMillis);
 
     ObjectNode report = Report.of("fleet-hosts").put("agents", agents).put("guards", guards.size());

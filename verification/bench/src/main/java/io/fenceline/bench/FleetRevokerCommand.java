@@ -7,6 +7,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fenceline.api.ClusterFiles;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Revocation;
+import io.fenceline.drill.load.ClosedLoop;
+import io.fenceline.drill.load.OpenLoop;
+import io.fenceline.harness.Threads;
 import io.fenceline.receipt.Receipt;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -15,7 +18,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -86,7 +88,7 @@ final class FleetRevokerCommand implements Callable<Integer> {
       if (plan.nowMillis() > 0) {
         throw new IllegalStateException("loading took until after the start: give a later one");
       }
-      Future<Long> batches = Background.start(() -> revokeInBulk(client, population));
+      Future<Long> batches = Threads.submit(() -> revokeInBulk(client, population));
       LogLoad load = new LogLoad(client, files.profile().nodes());
       boolean allRight = revokeSteadily(client, population, load, report);
       report.put("bulk", bulk).put("bulk_ended_s", Report.rounded(batches.get() / 1e3));
@@ -106,12 +108,9 @@ final class FleetRevokerCommand implements Callable<Integer> {
     long unmeasured = (long) plan.schedule.warmupSeconds * perSecond;
     long measured = (long) plan.schedule.seconds * perSecond;
     plan.sleepUntil(0);
-    long originNanos = System.nanoTime();
+    OpenLoop loop = new OpenLoop(perSecond);
     for (long i = 0; i < unmeasured + measured; i++) {
-      long dueNanos = originNanos + i * 1_000_000_000L / perSecond;
-      while (dueNanos - System.nanoTime() > 0) {
-        LockSupport.parkNanos(dueNanos - System.nanoTime());
-      }
+      long dueNanos = loop.await(i);
       int tick = tickOf(i);
       boolean marked = i == 0 || tick > tickOf(i - 1);
       Revocation<Receipt> revocation =

@@ -3,6 +3,7 @@ package io.fenceline.bench;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.drill.load.NodeCounters;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,36 +14,8 @@ import java.util.stream.DoubleStream;
 
 /** Reads the log nodes' metrics each second, to show what a fleet asks of them. */
 final class LogLoad {
-  /** One node's counters. */
-  record Reading(
-      double renewals,
-      double resumes,
-      double handshakes,
-      double reports,
-      double cpuSeconds,
-      double term) {
-    static Reading parse(String metrics) {
-      List<String> lines = metrics.lines().toList();
-      String messages = "fenceline_agent_messages_total";
-      return new Reading(
-          sum(lines, messages, "\"renew\""),
-          sum(lines, messages, "\"subscribe\""),
-          sum(lines, messages, "\"hello\""),
-          sum(lines, messages, "\"report\""),
-          sum(lines, "process_cpu_time_ns_total", "") / 1e9,
-          sum(lines, "fenceline_term", ""));
-    }
-
-    private static double sum(List<String> lines, String name, String label) {
-      return lines.stream()
-          .filter(line -> line.startsWith(name) && line.contains(label))
-          .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
-          .sum();
-    }
-  }
-
   private final FencelineClient client;
-  private final Map<String, NavigableMap<Integer, Reading>> readings = new LinkedHashMap<>();
+  private final Map<String, NavigableMap<Integer, NodeCounters>> readings = new LinkedHashMap<>();
   private volatile int samples;
 
   LogLoad(FencelineClient client, List<String> nodes) {
@@ -60,7 +33,7 @@ final class LogLoad {
               .metrics(node)
               .thenAcceptAsync(text -> {
                 if (samples == sample + 1) {
-                  answers.put(sample, Reading.parse(text));
+                  answers.put(sample, NodeCounters.parse(text));
                 }
               });
     });
@@ -71,27 +44,27 @@ final class LogLoad {
   }
 
   /** What changed between each sample and the next. */
-  static ArrayNode series(List<NavigableMap<Integer, Reading>> nodes, int samples) {
+  static ArrayNode series(List<NavigableMap<Integer, NodeCounters>> nodes, int samples) {
     ArrayNode series = JsonNodeFactory.instance.arrayNode();
     for (int i = 1; i < samples; i++) {
       int sample = i;
       series
           .addObject()
           .put("nodes", nodes.stream().filter(node -> node.containsKey(sample)).count())
-          .put("renewals", Math.round(growth(nodes, i, Reading::renewals).sum()))
-          .put("resumes", Math.round(growth(nodes, i, Reading::resumes).sum()))
-          .put("handshakes", Math.round(growth(nodes, i, Reading::handshakes).sum()))
-          .put("reports", Math.round(growth(nodes, i, Reading::reports).sum()))
+          .put("renewals", Math.round(growth(nodes, i, NodeCounters::renewals).sum()))
+          .put("resumes", Math.round(growth(nodes, i, NodeCounters::resumes).sum()))
+          .put("handshakes", Math.round(growth(nodes, i, NodeCounters::handshakes).sum()))
+          .put("reports", Math.round(growth(nodes, i, NodeCounters::reports).sum()))
           .put(
               "busiest_cores",
-              Report.rounded(growth(nodes, i, Reading::cpuSeconds).max().orElse(0)))
-          .put("all_cores", Report.rounded(growth(nodes, i, Reading::cpuSeconds).sum()))
+              Report.rounded(growth(nodes, i, NodeCounters::cpuSeconds).max().orElse(0)))
+          .put("all_cores", Report.rounded(growth(nodes, i, NodeCounters::cpuSeconds).sum()))
           .put("new_terms", term(nodes, i - 1) == 0 ? 0 : term(nodes, i) - term(nodes, i - 1));
     }
     return series;
   }
 
-  private static long term(List<NavigableMap<Integer, Reading>> nodes, int sample) {
+  private static long term(List<NavigableMap<Integer, NodeCounters>> nodes, int sample) {
     return nodes.stream()
         .flatMap(node -> node.headMap(sample, true).values().stream())
         .mapToLong(reading -> (long) reading.term())
@@ -101,7 +74,9 @@ final class LogLoad {
 
   /** Spreads a node's growth over the samples that it missed. One that restarted has none. */
   private static DoubleStream growth(
-      List<NavigableMap<Integer, Reading>> nodes, int sample, ToDoubleFunction<Reading> counter) {
+      List<NavigableMap<Integer, NodeCounters>> nodes,
+      int sample,
+      ToDoubleFunction<NodeCounters> counter) {
     return nodes.stream()
         .mapToDouble(node -> {
           var before = node.lowerEntry(sample);

@@ -1,17 +1,11 @@
 package io.fenceline.bench;
 
-import static io.fenceline.client.FencelineClient.await;
-
 import io.fenceline.base.Ticket;
-import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineClient;
-import io.fenceline.client.Grant;
-import io.fenceline.client.GrantState;
 import io.fenceline.client.Targets;
+import io.fenceline.drill.load.Grants;
 import io.fenceline.receipt.Target;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.random.RandomGenerator;
@@ -53,42 +47,17 @@ record Population(String prefix, int size, int apps) {
 
   /** Grants them all, and returns how many it granted a second. */
   long load(FencelineClient client) throws InterruptedException, ExecutionException {
-    ClosedLoop.Call call =
-        (_, batch) -> {
-          List<Grant> grants =
-              LongStream.range(
-                      batch * ApiProtocol.MAX_BATCH,
-                      Math.min((batch + 1) * ApiProtocol.MAX_BATCH, size))
-                  .mapToObj(number -> new Grant(grant(number), 0))
-                  .toList();
-          if (await(client.grantBatch(grants, false)).granted() != grants.size()) {
-            throw new IllegalStateException("some grants were not granted");
-          }
-        };
-    ClosedLoop.Result result =
-        ClosedLoop.forCalls(Math.ceilDiv(size, ApiProtocol.MAX_BATCH), 8, call);
-    return Report.perSecond(size, result.elapsedNanos());
+    return Grants.load(client, size, this::grant);
   }
 
   /** The tickets of the first {@code count} grants in the shuffled order. */
   List<Ticket> tickets(FencelineClient client, int count) {
-    return states(client, count).stream()
-        .map(state -> Ticket.parse(Objects.requireNonNull(state.ticket())))
-        .toList();
+    return Grants.tickets(client, shuffled(0, count));
   }
 
   /** Whether the first {@code count} grants in the shuffled order all have tickets. */
   boolean areGranted(FencelineClient client, int count) {
-    return states(client, count).stream().allMatch(state -> state.ticket() != null);
-  }
-
-  private List<GrantState> states(FencelineClient client, int count) {
-    List<GrantState> states = new ArrayList<>();
-    for (int first = 0; first < Math.min(count, size); first += ApiProtocol.MAX_BATCH) {
-      states.addAll(
-          await(
-              client.lookUpBatch(shuffled(first, Math.min(ApiProtocol.MAX_BATCH, count - first)))));
-    }
-    return states;
+    return Grants.states(client, shuffled(0, count)).stream()
+        .allMatch(state -> state.ticket() != null);
   }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.primitives.Ints;
+import io.fenceline.drill.load.ClosedLoop;
 import io.fenceline.harness.FreePorts;
 import java.io.IOException;
 import java.nio.file.Path;

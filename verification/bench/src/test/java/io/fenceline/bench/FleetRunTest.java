@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.fenceline.drill.load.NodeCounters;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -69,8 +70,8 @@ class FleetRunTest {
     assertThat(series.findValuesAsText("new_terms")).isEqualTo(List.of("0", "0", "1"));
   }
 
-  private static LogLoad.Reading reading(int renewals, int term) {
-    return new LogLoad.Reading(renewals, 0, 0, 0, 0, term);
+  private static NodeCounters reading(int renewals, int term) {
+    return new NodeCounters(renewals, 0, 0, 0, 0, term);
   }
 
   private static ObjectNode revoker() {

@@ -1,30 +1,22 @@
 package io.fenceline.drill.driver;
 
-import static io.fenceline.client.FencelineClient.await;
-
-import com.google.common.collect.Lists;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineClient;
-import io.fenceline.client.Grant;
+import io.fenceline.drill.load.Grants;
+import io.fenceline.harness.Threads;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Loads the workload's grants in large batches, several at a time and roughly in order. */
 final class Loader {
-  private static final int BATCHES_AT_ONCE = 8;
-
   private final FencelineClient client;
   private final Tickets tickets;
-  private final Map<String, Integer> grantOfApp = new ConcurrentHashMap<>();
-  private final AtomicInteger next = new AtomicInteger();
-  private final AtomicInteger loaded = new AtomicInteger();
+  private final LongAdder named = new LongAdder();
 
   Loader(FencelineClient client, Tickets tickets) {
     this.client = client;
@@ -32,43 +24,26 @@ final class Loader {
   }
 
   CompletableFuture<Void> start() {
-    return CompletableFuture.allOf(
-            Stream.generate(() ->
-                    CompletableFuture.runAsync(this::load, Thread.ofPlatform().daemon()::start))
-                .limit(BATCHES_AT_ONCE)
-                .toArray(CompletableFuture<?>[]::new))
-        .thenRun(this::learnTickets);
+    return CompletableFuture.runAsync(this::load, Threads::start).thenRun(this::learnTickets);
   }
 
-  int loaded() {
-    return loaded.get();
+  /** Counts the batches that are on their way too. */
+  long loaded() {
+    return named.sum();
   }
 
   private void load() {
-    int count = tickets.population().loaded();
     try {
-      for (int first; (first = next.getAndAdd(ApiProtocol.MAX_BATCH)) < count; ) {
-        load(first, Math.min(count, first + ApiProtocol.MAX_BATCH));
-      }
-    } finally {
-      next.set(count);
+      Grants.load(
+          client,
+          tickets.population().loaded(),
+          grant -> {
+            named.increment();
+            return tickets.targetOf(grant);
+          });
+    } catch (InterruptedException | ExecutionException e) {
+      throw new CompletionException(e);
     }
-  }
-
-  private void load(int first, int end) {
-    List<Grant> batch =
-        IntStream.range(first, end)
-            .mapToObj(grant -> new Grant(tickets.targetOf(grant), 0))
-            .toList();
-    if (!await(client.grantBatch(batch, false)).conflicts().isEmpty()) {
-      throw new IllegalStateException("the log turned down grants that were never revoked");
-    }
-    for (int i = 0; i < batch.size(); i++) {
-      if (!grantOfApp.containsKey(batch.get(i).target().app())) {
-        grantOfApp.put(batch.get(i).target().app(), first + i);
-      }
-    }
-    loaded.addAndGet(end - first);
   }
 
   /** A batch's grants are numbered in a row, so its ends and one grant of each app tell all. */
@@ -83,7 +58,7 @@ final class Loader {
     for (int i = 0; i < firsts.size(); i++) {
       tickets.loaded(firsts.get(i), ofFirsts.get(i), lasts.get(i), ofLasts.get(i));
     }
-    List<Integer> samples = List.copyOf(grantOfApp.values());
+    List<Integer> samples = tickets.population().oneGrantOfEachApp();
     List<Ticket> ofSamples = lookUp(samples);
     for (int i = 0; i < samples.size(); i++) {
       tickets.sampled(samples.get(i), ofSamples.get(i));
@@ -91,10 +66,6 @@ final class Loader {
   }
 
   private List<Ticket> lookUp(List<Integer> grants) {
-    return Lists.partition(grants.stream().map(tickets::targetOf).toList(), ApiProtocol.MAX_BATCH)
-        .stream()
-        .flatMap(targets -> await(client.lookUpBatch(targets)).stream())
-        .map(state -> Ticket.parse(Objects.requireNonNull(state.ticket())))
-        .toList();
+    return Grants.tickets(client, grants.stream().map(tickets::targetOf).toList());
   }
 }

@@ -4,13 +4,13 @@ import io.fenceline.base.Ticket;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.Targets;
+import io.fenceline.drill.load.OpenLoop;
 import io.fenceline.drill.part.PartContext;
 import io.fenceline.receipt.Target;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 
 /**
@@ -32,12 +32,12 @@ record WarmUp(PartContext stage, FencelineClient client, JobQueue queue) {
     Ticket ticket = Ticket.parse(FencelineClient.await(client.grant(new Grant(target(-1), 0))));
     Semaphore room = new Semaphore(MAX_OPEN);
     List<CompletableFuture<?>> rollCalls = new ArrayList<>();
-    long startNanos = System.nanoTime();
+    OpenLoop loop = new OpenLoop(REVOKES_PER_S);
     for (int n = 0; n < seconds * REVOKES_PER_S; n++) {
-      if (System.nanoTime() - startNanos > MOST_OVERRUN * seconds * 1e9) {
+      if (System.nanoTime() - loop.startNanos() > MOST_OVERRUN * seconds * 1e9) {
         break;
       }
-      LockSupport.parkNanos(startNanos + n * (1_000_000_000L / REVOKES_PER_S) - System.nanoTime());
+      loop.await(n);
       if (n % REVOKES_PER_LOAN == 0) {
         stage.run(() -> queue.lendWarmUp(ticket));
       }

@@ -13,6 +13,7 @@ import io.fenceline.drill.part.PartContext;
 import io.fenceline.drill.part.Routes;
 import io.fenceline.drill.part.Site;
 import io.fenceline.drill.part.Supervised;
+import io.fenceline.drill.workload.Fault.Action;
 import io.fenceline.drill.workload.ScheduledFault;
 import java.util.List;
 
@@ -70,25 +71,10 @@ public final class FeederPart implements Part {
 
   private void strike(ScheduledFault strike, List<Integer> logNodes) {
     long beganAt = Recorder.now();
-    Runnable lift = apply(strike, logNodes);
+    Action action = strike.fault().action();
+    Runnable lift =
+        action.hitsNetwork() ? routes.network().impose(strike, logNodes) : feeder.suffer(action);
     String victims = logNodes.isEmpty() ? stage.name() : FaultInjector.describe(logNodes);
     strikes.applied(strike, beganAt, victims, IdSet.EMPTY, lift);
-  }
-
-  /** Returns what lifts it. */
-  private Runnable apply(ScheduledFault strike, List<Integer> logNodes) {
-    return switch (strike.fault().action()) {
-      case SPLIT, DELAY -> routes.network().impose(strike, logNodes);
-      case PAUSE -> feeder.pause();
-      case KILL -> {
-        feeder.kill(Ending.KILLED);
-        yield feeder::release;
-      }
-      case RESTART -> {
-        feeder.stop();
-        yield feeder::release;
-      }
-      default -> throw new IllegalStateException(strike + " cannot hit a feeder");
-    };
   }
 }

@@ -131,15 +131,6 @@ public final class LogPart implements Part {
     rebooting |= strike.fault().losesMemory();
     return switch (strike.fault().action()) {
       case SPLIT, DELAY -> routes.network().impose(strike, victims);
-      case PAUSE -> node.pause();
-      case KILL -> {
-        node.kill(Ending.KILLED);
-        yield node::release;
-      }
-      case RESTART -> {
-        node.stop();
-        yield node::release;
-      }
       case EMPTY_DISK, OLD_DISK -> {
         node.kill(Ending.KILLED);
         disk.spoil(strike);
@@ -150,8 +141,7 @@ public final class LogPart implements Part {
         Objects.requireNonNull(skews).add(Skew.of(strike.fault(), fromNanos));
         yield () -> {};
       }
-      case PAUSE_IN_EFFECT, UPGRADE, JOIN, RETIRE ->
-          throw new IllegalStateException(strike + " cannot hit a log node");
+      default -> node.suffer(strike.fault().action());
     };
   }
 

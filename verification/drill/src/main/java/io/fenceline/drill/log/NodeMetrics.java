@@ -3,20 +3,15 @@ package io.fenceline.drill.log;
 import io.fenceline.checker.Line;
 import io.fenceline.checker.Recorder;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.drill.load.NodeCounters;
 import io.fenceline.drill.part.PartContext;
 import java.nio.file.Files;
-import java.util.regex.Pattern;
 
 /**
  * Scrapes a log node each second. It records the node's request rate and term, and keeps the first
  * and the latest page, whose difference gives the stage timers of the run alone.
  */
 final class NodeMetrics implements Runnable {
-  private static final Pattern REQUESTS =
-      Pattern.compile(
-          "(?m)^fenceline_agent_messages_total\\{[^}]*kind=\"(?:renew|subscribe)\"[^}]*} (\\S+)$");
-  private static final Pattern TERM = Pattern.compile("(?m)^fenceline_term(?:\\{.*})? (\\S+)$");
-
   private final PartContext stage;
   private final FencelineClient client;
   private double lastRequests;
@@ -44,22 +39,19 @@ final class NodeMetrics implements Runnable {
   }
 
   private void record(long at, String page) {
-    double requests = sum(REQUESTS, page);
+    NodeCounters counters = NodeCounters.parse(page);
+    double requests = counters.renewals() + counters.resumes();
     if (lastAt != 0) {
       // A node that has started again counts from 0.
       double added = requests >= lastRequests ? requests - lastRequests : requests;
       gauge(at, Line.Metric.LOG_REQUESTS_PER_S, added * 1e6 / (at - lastAt));
     }
-    gauge(at, Line.Metric.TERM, sum(TERM, page));
+    gauge(at, Line.Metric.TERM, counters.term());
     lastRequests = requests;
     lastAt = at;
   }
 
   private void gauge(long at, Line.Metric metric, double value) {
     stage.recorder().write(new Line.Gauge(at, metric, stage.name(), value));
-  }
-
-  private static double sum(Pattern samples, String page) {
-    return samples.matcher(page).results().mapToDouble(m -> Double.parseDouble(m.group(1))).sum();
   }
 }

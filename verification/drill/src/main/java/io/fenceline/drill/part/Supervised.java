@@ -2,6 +2,7 @@ package io.fenceline.drill.part;
 
 import io.fenceline.checker.Line.Ending;
 import io.fenceline.drill.fault.Signals;
+import io.fenceline.drill.workload.Fault;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -103,6 +104,19 @@ public final class Supervised {
         living().forEach(Signals::resume);
       }
     };
+  }
+
+  /** Applies a pause, a kill or a restart, and returns what lifts it. */
+  public Runnable suffer(Fault.Action action) {
+    if (action == Fault.Action.PAUSE) {
+      return pause();
+    }
+    switch (action) {
+      case KILL -> kill(Ending.KILLED);
+      case RESTART -> stop();
+      default -> throw new IllegalStateException(action + " cannot hit " + name);
+    }
+    return this::release;
   }
 
   /** Starts another process beside the one that runs, unless a fault is at work on that. */

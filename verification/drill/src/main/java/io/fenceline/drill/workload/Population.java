@@ -2,6 +2,7 @@ package io.fenceline.drill.workload;
 
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
@@ -64,6 +65,10 @@ public final class Population {
   /** An app's n-th grant, for n below its {@link #sizeOf size}. */
   public int grantOf(int app, int n) {
     return byApp.backward(startOf(app) + n);
+  }
+
+  public List<Integer> oneGrantOfEachApp() {
+    return IntStream.range(0, appEnds.length).mapToObj(app -> grantOf(app, 0)).toList();
   }
 
   /** Draws grants with the jobs' skew. */

@@ -1,4 +1,4 @@
-package io.fenceline.bench;
+package io.fenceline.drill.load;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -12,27 +12,27 @@ import java.util.function.LongPredicate;
 import org.HdrHistogram.Histogram;
 
 /** Callers that each make their next call as soon as the last returns. A failure ends the run. */
-final class ClosedLoop {
-  interface Call {
+public final class ClosedLoop {
+  public interface Call {
     /** Makes the run's call number {@code sequence}, on the thread of one caller. */
     void make(int caller, long sequence) throws Exception;
   }
 
-  record Result(long calls, long elapsedNanos, Histogram callNanos) {
-    long perSecond(long itemsPerCall) {
-      return Report.perSecond(calls * itemsPerCall, elapsedNanos);
+  public record Result(long calls, long elapsedNanos, Histogram callNanos) {
+    public long perSecond(long itemsPerCall) {
+      return Math.round(calls * itemsPerCall * 1e9 / elapsedNanos);
     }
   }
 
   private ClosedLoop() {}
 
-  static Result forSeconds(int seconds, int callers, Call call)
+  public static Result forSeconds(int seconds, int callers, Call call)
       throws InterruptedException, ExecutionException {
     long endNanos = System.nanoTime() + seconds * 1_000_000_000L;
     return run(_ -> System.nanoTime() - endNanos < 0, callers, call);
   }
 
-  static Result forCalls(long calls, int callers, Call call)
+  public static Result forCalls(long calls, int callers, Call call)
       throws InterruptedException, ExecutionException {
     return run(sequence -> sequence < calls, callers, call);
   }

@@ -4,27 +4,25 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Throwables;
+import io.fenceline.drill.load.OpenLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 
-/** Calls that are made on a schedule whatever their answers, and timed from when they were due. */
-record OpenLoop(Map<String, Histogram> nanosByOutcome) {
+/** How the calls of an open loop ended, and how long each kind of ending took. */
+record Outcomes(Map<String, Histogram> nanosByOutcome) {
   /** Returns once every call has yielded the name of its outcome. */
-  static OpenLoop run(double perSecond, int seconds, IntFunction<CompletableFuture<String>> call)
-      throws InterruptedException {
-    OpenLoop result = new OpenLoop(new ConcurrentSkipListMap<>());
+  static Outcomes of(double perSecond, int seconds, IntFunction<CompletableFuture<String>> call) {
+    Outcomes result = new Outcomes(new ConcurrentSkipListMap<>());
     List<CompletableFuture<?>> calls = new ArrayList<>();
-    long startNanos = System.nanoTime();
+    OpenLoop loop = new OpenLoop(perSecond);
     for (int i = 0; i < perSecond * seconds; i++) {
-      long dueNanos = startNanos + (long) (i * 1e9 / perSecond);
-      TimeUnit.NANOSECONDS.sleep(dueNanos - System.nanoTime());
+      long dueNanos = loop.await(i);
       calls.add(
           call.apply(i)
               .exceptionally(failure -> "failed: " + Throwables.getRootCause(failure))

@@ -9,7 +9,6 @@ import io.fenceline.guard.GuardOptions;
 import io.fenceline.jdbc.GuardedTable;
 import io.fenceline.testkit.TestPostgres;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.time.Duration;
@@ -18,21 +17,17 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.ds.PGSimpleDataSource;
 
 /** Patients p0 to p999 have granted the app "lab" the scope "labs". */
-class BackfillIT {
+class BackfillIT extends OnLocalCluster {
   record Visit(int id, String patient) {}
 
-  private static Shell shell;
   private static TestPostgres postgres;
   private static String url;
 
   @BeforeAll
-  static void up(@TempDir Path directory) throws Exception {
-    shell = Shell.in(directory);
-    shell.ok("up --port 0");
+  static void prepare() throws Exception {
     Stream<String> rows = IntStream.range(0, 1_000).mapToObj(i -> "p" + i + ",lab,labs");
     Files.write(
         shell.file("grants.csv"), Stream.concat(Stream.of("patient,app,scope"), rows).toList());
@@ -44,9 +39,8 @@ class BackfillIT {
   }
 
   @AfterAll
-  static void down() throws Exception {
+  static void finish() throws Exception {
     postgres.close();
-    shell.ok("down --delete");
   }
 
   @Test

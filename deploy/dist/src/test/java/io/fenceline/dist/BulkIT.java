@@ -9,34 +9,15 @@ import io.fenceline.client.Targets;
 import io.fenceline.receipt.Target;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class BulkIT {
-  private static Shell shell;
-  private static FencelineClient client;
-
-  @BeforeAll
-  static void up(@TempDir Path directory) throws Exception {
-    shell = Shell.in(directory);
-    shell.ok("up --port 0");
-    client = FencelineClient.open(shell.file(".fenceline/client.json"));
-  }
-
-  @AfterAll
-  static void down() throws Exception {
-    client.close();
-    shell.ok("down --delete");
-  }
+class BulkIT extends OnLocalCluster {
 
   @Test
   void aKilledRunResumesWithNoRowRevokedTwice() throws Exception {

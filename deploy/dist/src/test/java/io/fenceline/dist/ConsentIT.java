@@ -6,28 +6,17 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.fenceline.testkit.DocExamples;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-class ConsentIT {
-  private static Shell shell;
+class ConsentIT extends OnLocalCluster {
   private static String manuals;
 
   @BeforeAll
-  static void up(@TempDir Path directory) throws Exception {
-    shell = Shell.in(directory);
-    shell.ok("up --port 0");
+  static void prepare() throws Exception {
     manuals = DocExamples.blocks(Shell.HOME.resolve("docs/fhir.md"), "json").getFirst();
-  }
-
-  @AfterAll
-  static void down() throws Exception {
-    shell.ok("down --delete");
   }
 
   @Test

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.base.Ticket;
-import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
 import io.fenceline.client.Targets;
@@ -18,29 +17,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-class EndDatesIT {
+class EndDatesIT extends OnLocalCluster {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
-
-  private static Shell shell;
-  private static FencelineClient client;
-
-  @BeforeAll
-  static void up(@TempDir Path directory) throws Exception {
-    shell = Shell.in(directory);
-    shell.ok("up --port 0");
-    client = FencelineClient.open(shell.file(".fenceline/client.json"));
-  }
-
-  @AfterAll
-  static void down() throws Exception {
-    client.close();
-    shell.ok("down --delete");
-  }
 
   @Test
   void workStopsAtTheEndAndTheReceiptVerifies() throws Exception {

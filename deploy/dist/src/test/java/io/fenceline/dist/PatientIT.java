@@ -5,30 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** A privacy officer answers a patient from the command line. */
 @Timeout(120)
-class PatientIT {
-  private static Shell shell;
-
-  @BeforeAll
-  static void up(@TempDir Path directory) throws Exception {
-    shell = Shell.in(directory);
-    shell.ok("up --port 0");
-  }
-
-  @AfterAll
-  static void down() throws Exception {
-    shell.ok("down --delete");
-  }
+class PatientIT extends OnLocalCluster {
 
   @Test
   void aWholeAppsRevokeIsFoundByThePatientWhoseGrantItEndedAndByNoOther() throws Exception {

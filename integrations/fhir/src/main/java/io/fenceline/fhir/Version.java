@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * @param dated its {@code dateTime}, which counts only if {@code meta} says nothing
  */
 record Version(long number, @Nullable Instant updated, Span dated) {
-  static final Version UNKNOWN = new Version(0, null, Span.ALWAYS);
 
   /** A total order in which a version comes after those that it follows, where that can be. */
   static final Comparator<Version> ORDER =

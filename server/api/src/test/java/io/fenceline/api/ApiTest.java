@@ -37,34 +37,21 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** The API and its client, on three real nodes with an agent and two components. */
 @Timeout(90)
-class ApiTest {
-  private static Cluster cluster;
-  private static FencelineClient client;
-  private static Http http;
+class ApiTest extends OnThreeNodes {
   private static Guard guard;
   private static Verifier verifier;
 
   @BeforeAll
-  static void start(@TempDir Path directory) throws Exception {
-    cluster = Cluster.start(directory, 3);
+  static void prepare() throws Exception {
     cluster.startAgent("h1");
     guard = cluster.openGuards("h1", "exporter", "team", List.of("busy", "idle")).getFirst();
-    client = cluster.client(cluster.files.profile());
-    http = Http.to(cluster.files, cluster.follower(), HttpClient.Version.HTTP_2);
     verifier = Verifier.parse(Files.readString(cluster.files.publicKeyFile()));
-  }
-
-  @AfterAll
-  static void stop() throws Exception {
-    cluster.close();
   }
 
   @Test

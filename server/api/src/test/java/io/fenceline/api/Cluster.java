@@ -58,10 +58,6 @@ final class Cluster implements AutoCloseable {
     return EmbeddedLog.node(name, FreePorts::one);
   }
 
-  static String freeAddress() {
-    return "127.0.0.1:" + FreePorts.one();
-  }
-
   Server start(ServerConfig config) throws IOException {
     return log.start(config);
   }

@@ -22,41 +22,26 @@ import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Target;
 import io.fenceline.receipt.Verifier;
 import java.io.IOException;
-import java.net.http.HttpClient;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Every answer to a revoke says what it ended, however it was asked for. */
 @Timeout(90)
-class EndedTest {
-  private static Cluster cluster;
-  private static FencelineClient client;
-  private static Http http;
+class EndedTest extends OnThreeNodes {
   private static Guard guard;
 
   @BeforeAll
-  static void start(@TempDir Path directory) throws Exception {
-    cluster = Cluster.start(directory, 3);
+  static void prepare() throws Exception {
     cluster.startAgent("h1");
     guard = cluster.openGuards("h1", "exporter", "team", List.of("one")).getFirst();
-    client = cluster.client(cluster.files.profile());
-    http = Http.to(cluster.files, cluster.follower(), HttpClient.Version.HTTP_2);
-  }
-
-  @AfterAll
-  static void stop() throws Exception {
-    cluster.close();
   }
 
   @Test

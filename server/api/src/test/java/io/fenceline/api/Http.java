@@ -3,21 +3,16 @@ package io.fenceline.api;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.fenceline.client.Address;
+import io.fenceline.harness.Trusting;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
 import java.util.concurrent.CompletableFuture;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 
 /** A plain HTTPS client, which holds every exchange against the OpenAPI document. */
 record Http(HttpClient client, String address, String token, Contract contract) {
@@ -45,17 +40,11 @@ record Http(HttpClient client, String address, String token, Contract contract) 
 
   static Http to(ClusterFiles files, String node, HttpClient.Version version)
       throws IOException, GeneralSecurityException {
-    KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
-    trusted.load(null);
-    try (InputStream in = Files.newInputStream(files.authorityFile())) {
-      trusted.setCertificateEntry(
-          "a", CertificateFactory.getInstance("X.509").generateCertificate(in));
-    }
-    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
-    trust.init(trusted);
-    SSLContext tls = SSLContext.getInstance("TLS");
-    tls.init(null, trust.getTrustManagers(), null);
-    HttpClient client = HttpClient.newBuilder().sslContext(tls).version(version).build();
+    HttpClient client =
+        HttpClient.newBuilder()
+            .sslContext(Trusting.only(files.authorityFile()))
+            .version(version)
+            .build();
     return new Http(
         client, files.config(node).apiListen(), files.profile().token(), new Contract());
   }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.fenceline.client.Accepted;
-import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.GrantHistory;
 import io.fenceline.client.ListedGrant;
@@ -15,35 +14,15 @@ import io.fenceline.client.Targets;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Target;
 import java.io.IOException;
-import java.net.http.HttpClient;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** What a follower's API says about one patient, and about a revoke that misses a live grant. */
 @Timeout(90)
-class PatientAnswerTest {
-  private static Cluster cluster;
-  private static FencelineClient client;
-  private static Http http;
-
-  @BeforeAll
-  static void start(@TempDir Path directory) throws Exception {
-    cluster = Cluster.start(directory, 3);
-    client = cluster.client(cluster.files.profile());
-    http = Http.to(cluster.files, cluster.follower(), HttpClient.Version.HTTP_2);
-  }
-
-  @AfterAll
-  static void stop() throws Exception {
-    cluster.close();
-  }
+class PatientAnswerTest extends OnThreeNodes {
 
   @Test
   void aWholeAppsRevokeBelongsOnlyToThePatientsWhoseGrantsItEnded() {

@@ -9,7 +9,6 @@ import com.google.common.collect.Maps;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.Accepted;
 import io.fenceline.client.ApiProtocol;
-import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.GroupReplies;
 import io.fenceline.client.Missed;
@@ -21,42 +20,27 @@ import io.fenceline.guard.Permit;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Target;
 import io.fenceline.receipt.Verifier;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Single revokes that travel together get what each would get alone, on three real nodes. */
 @Timeout(90)
-class RevokeGroupsTest {
-  private static Cluster cluster;
-  private static FencelineClient client;
-  private static Http http;
+class RevokeGroupsTest extends OnThreeNodes {
   private static Guard guard;
 
   @BeforeAll
-  static void start(@TempDir Path directory) throws Exception {
-    cluster = Cluster.start(directory, 3);
+  static void prepare() throws Exception {
     cluster.startAgent("h1");
     guard = cluster.openGuards("h1", "exporter", "team", List.of("worker")).getFirst();
-    client = cluster.client(cluster.files.profile());
-    http = Http.to(cluster.files, cluster.follower(), HttpClient.Version.HTTP_2);
-  }
-
-  @AfterAll
-  static void stop() throws Exception {
-    cluster.close();
   }
 
   @Test

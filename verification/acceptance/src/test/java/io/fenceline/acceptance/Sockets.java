@@ -3,18 +3,14 @@ package io.fenceline.acceptance;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.net.HostAndPort;
+import io.fenceline.harness.Trusting;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.net.Socket;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 
 /** HTTP/1.1 written by hand to one node, for requests that the client would not send. */
 record Sockets(SSLContext tls, HostAndPort node, String token) {
@@ -23,17 +19,7 @@ record Sockets(SSLContext tls, HostAndPort node, String token) {
 
   static Sockets to(String address, Path authority, String token)
       throws IOException, GeneralSecurityException {
-    KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
-    trusted.load(null);
-    try (InputStream in = Files.newInputStream(authority)) {
-      trusted.setCertificateEntry(
-          "authority", CertificateFactory.getInstance("X.509").generateCertificate(in));
-    }
-    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
-    trust.init(trusted);
-    SSLContext tls = SSLContext.getInstance("TLS");
-    tls.init(null, trust.getTrustManagers(), null);
-    return new Sockets(tls, HostAndPort.fromString(address), token);
+    return new Sockets(Trusting.only(authority), HostAndPort.fromString(address), token);
   }
 
   Socket open() throws IOException {

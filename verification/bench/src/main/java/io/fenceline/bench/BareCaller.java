@@ -3,21 +3,16 @@ package io.fenceline.bench;
 import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.Profile;
 import io.fenceline.guard.Gate;
+import io.fenceline.harness.Trusting;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 
 /**
  * Sends each request once, to the node that last said that it leads. The product's client would
@@ -37,7 +32,7 @@ final class BareCaller implements AutoCloseable {
     this.profile = profile;
     leader = profile.nodes().getFirst();
     profile.nodes().forEach(node -> Gate.declare("address:" + node));
-    http = HttpClient.newBuilder().sslContext(trusting(profile)).build();
+    http = HttpClient.newBuilder().sslContext(Trusting.only(profile.authority())).build();
   }
 
   /** Asks every node whether it leads, without waiting. That also keeps the connections open. */
@@ -77,19 +72,5 @@ final class BareCaller implements AutoCloseable {
 
   private CompletableFuture<HttpResponse<Void>> send(HttpRequest.Builder request) {
     return http.sendAsync(request.build(), HttpResponse.BodyHandlers.discarding());
-  }
-
-  private static SSLContext trusting(Profile profile) throws IOException, GeneralSecurityException {
-    KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
-    trusted.load(null);
-    try (InputStream in = Files.newInputStream(profile.authority())) {
-      trusted.setCertificateEntry(
-          "authority", CertificateFactory.getInstance("X.509").generateCertificate(in));
-    }
-    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
-    trust.init(trusted);
-    SSLContext tls = SSLContext.getInstance("TLS");
-    tls.init(null, trust.getTrustManagers(), null);
-    return tls;
   }
 }

@@ -16,11 +16,8 @@ final class Violation extends RuntimeException {
     NO_PROGRESS
   }
 
-  final Kind kind;
-
   Violation(Kind kind, String detail) {
     super(kind + ": " + detail.replaceAll("\\s+", " "));
-    this.kind = kind;
   }
 
   static void unless(boolean held, Kind kind, Supplier<String> detail) {

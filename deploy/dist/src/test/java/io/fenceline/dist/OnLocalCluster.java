@@ -1,0 +1,26 @@
+package io.fenceline.dist;
+
+import io.fenceline.client.FencelineClient;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Gives a class's tests the cluster of {@code fenceline up}. */
+abstract class OnLocalCluster {
+  static Shell shell;
+  static FencelineClient client;
+
+  @BeforeAll
+  static void up(@TempDir Path directory) throws Exception {
+    shell = Shell.in(directory);
+    shell.ok("up --port 0");
+    client = FencelineClient.open(shell.file(".fenceline/client.json"));
+  }
+
+  @AfterAll
+  static void down() throws Exception {
+    client.close();
+    shell.ok("down --delete");
+  }
+}

@@ -2,6 +2,7 @@
 
 Each file records one decision: the problem, the options with their numbers, the choice, and what failed. Entries are not updated when the code
 changes, so their figures are of the commit that they name, and their class names may be [old ones](#old-names). The [manual](../docs/README.md) describes today's product.
+A benchmark that was written for one decision is removed afterwards. Those that an entry names and the tree lacks can be run from commit 122e6104.
 
 ## Leases and safety
 

@@ -17,7 +17,6 @@ import io.fenceline.protocol.pb.Renew;
 import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.Roster;
 import io.fenceline.protocol.pb.Silence;
-import io.fenceline.protocol.pb.TablePart;
 import io.fenceline.protocol.pb.ToAgent;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -155,25 +154,6 @@ public final class FakeLog {
     }
     feeds.add(feed.build());
     send(feeds.getLast());
-    return position;
-  }
-
-  /**
-   * Sends a whole table with these epochs on every page, as of a later position, which it returns.
-   */
-  public synchronized long sendWholeTable(List<Integer> page) {
-    TablePart.Builder part =
-        TablePart.newBuilder()
-            .setPosition(++position)
-            .setDigest(position)
-            .setGrantCount(grants)
-            .addAllEpochs(page);
-    for (int first = 0; first < grants; first += page.size()) {
-      subscriber.accept(
-          ToAgent.newBuilder()
-              .setTablePart(part.setFirst(first).setLast(first + page.size() == grants))
-              .build());
-    }
     return position;
   }
 

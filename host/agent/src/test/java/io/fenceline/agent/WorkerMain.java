@@ -16,10 +16,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.locks.LockSupport;
-import java.util.stream.IntStream;
 
 /**
  * A component that does as it is told on standard input. A name that starts with "receiver" has no
@@ -73,11 +69,9 @@ public final class WorkerMain {
           permit =
               guard.begin(
                   Ticket.parse(words[1]), EffectOptions.receiverEnforced(Duration.ofSeconds(1)));
-      case "hold" -> hold(Integer.parseInt(words[1]));
       case "spin" -> spin(Ticket.parse(words[1]));
       case "end" -> permit.close();
       case "hang" -> guard.run(Ticket.parse(words[1]), _ -> hang());
-      case "work" -> work(Ticket.parse(words[1]));
       case "stress" -> stress(map(Path.of(words[1])));
       default -> throw new IllegalArgumentException(words[0]);
     }
@@ -91,16 +85,6 @@ public final class WorkerMain {
     }
   }
 
-  /** Keeps the first so many grants open, in place of any that it did. */
-  private void hold(int grants) throws Refused {
-    if (permit != null) {
-      permit.close();
-    }
-    List<Ticket> tickets =
-        IntStream.range(0, grants).mapToObj(i -> new Ticket(FakeLog.CLUSTER, i, 0, 0)).toList();
-    permit = grants == 0 ? null : guard.begin(tickets, EffectOptions.DEFAULT.withAbort(() -> {}));
-  }
-
   private static void hang() throws InterruptedException {
     IO.println("hanging");
     try {
@@ -108,22 +92,6 @@ public final class WorkerMain {
     } finally {
       Thread.sleep(SLOW_ABORT_MILLIS);
     }
-  }
-
-  /** From now on, runs ten effects of 20 ms a second. */
-  private void work(Ticket ticket) {
-    Thread.ofPlatform()
-        .daemon()
-        .start(() -> {
-          while (true) {
-            LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(160_000_000));
-            try {
-              guard.run(ticket, _ -> LockSupport.parkNanos(20_000_000));
-            } catch (Refused refused) {
-              IO.println(refused);
-            }
-          }
-        });
   }
 
   static MemorySegment map(Path file) throws IOException {

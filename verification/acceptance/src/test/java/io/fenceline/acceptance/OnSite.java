@@ -7,7 +7,6 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
-import io.fenceline.harness.Directories;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Verifier;
 import java.io.IOException;
@@ -47,20 +46,6 @@ abstract class OnSite {
     site = new Site(directory, tmpfs, jvmOptions());
     site.found(FOUNDERS);
     openClient();
-  }
-
-  /** Gives a benchmark what a test would have. */
-  void runOutsideJunit(Traffic.Step benchmark) throws Exception {
-    Path directory = Files.createTempDirectory("fenceline-bench");
-    Path tmpfs = Files.createTempDirectory(Path.of("/dev/shm"), "fenceline-bench");
-    try {
-      found(directory, tmpfs);
-      benchmark.run();
-    } finally {
-      close();
-      Directories.delete(tmpfs);
-    }
-    Directories.delete(directory);
   }
 
   String jvmOptions() {

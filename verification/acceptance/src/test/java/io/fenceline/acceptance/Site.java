@@ -35,8 +35,7 @@ final class Site {
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /** These processes live for seconds, too short for the optimising compiler to pay. */
-  static final String JVM_OPTIONS =
-      System.getProperty("acceptance.jvm", "-Xmx512m -XX:TieredStopAtLevel=1");
+  static final String JVM_OPTIONS = "-Xmx512m -XX:TieredStopAtLevel=1";
 
   private final Path directory;
   private final Path tmpfs;

@@ -32,6 +32,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FeederCore {
   private static final long CHORES_NANOS = 50 * MILLIS;
+
+  /** So that one host's credential cannot take the places of all the others. */
+  private static final int MOST_LINKS_OF_A_HOST = 8;
+
   private static final byte[] START_OVER =
       Framing.frame(ToAgent.newBuilder().setStartOver(true).build());
 
@@ -87,6 +91,15 @@ public final class FeederCore {
   }
 
   public void opened(Child child, HostTerms terms) {
+    List<Link> namesakes =
+        links.values().stream()
+            .filter(link -> link.terms.getName().equals(terms.getName()))
+            .toList();
+    // The oldest goes, as it may be left over from a cut-off.
+    if (namesakes.size() == MOST_LINKS_OF_A_HOST) {
+      closed(namesakes.getFirst().child);
+      namesakes.getFirst().child.close();
+    }
     links.put(child, new Link(child, terms));
     if (withdrawn != null) {
       child.send(withdrawn);

@@ -12,6 +12,8 @@ import io.fenceline.protocol.pb.ToAgent;
 import io.fenceline.protocol.pb.ToChildren;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A feeder with one log node and one child. */
@@ -42,6 +44,29 @@ class FeederCoreTest implements FeederCore.Child {
 
     pass(400);
     assertThat(heard.getLast().hasStartOver()).isTrue();
+  }
+
+  @Test
+  void aHostThatKeepsConnectingLosesOnlyItsOwnOldestLinks() {
+    core.opened(this, HostTerms.newBuilder().setName("bystander").build());
+    List<Integer> closed = new ArrayList<>();
+
+    for (int i = 0; i < 2_000; i++) {
+      core.opened(new Numbered(i, () -> closed), HostTerms.newBuilder().setName("greedy").build());
+    }
+
+    assertThat(core.children()).isEqualTo(9);
+    assertThat(closed).isEqualTo(IntStream.range(0, 1_992).boxed().toList());
+  }
+
+  private record Numbered(int number, Supplier<List<Integer>> closed) implements FeederCore.Child {
+    @Override
+    public void send(byte[] frame) {}
+
+    @Override
+    public void close() {
+      closed.get().add(number);
+    }
   }
 
   private void pass(int millis) {

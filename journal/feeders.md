@@ -55,7 +55,24 @@ One 32-core machine showed the same, worse. Agents and feeders shared 16 cores, 
 The feeders took 6 to 8 of those cores. At 4,000, as few as 3,226 guards were working for a time, where 0.2.0 kept them all. Its agents had a larger heap.
 
 **10,000 agents on 40 machines failed.** They had their leases within 15 s of a cold start. Once the revokes began, the one machine that I read lost all of its 250 for a time, and its agents were dialling the log.
-I did not find the cause. A host that leaves its feeders makes five handshakes with the log, which is work that grows when things are slow, and is the first thing to examine.
+
+### Why 10,000 agents lost their leases
+A second run, with 100 feeders on 10 machines, showed the log nodes' link threads at 65 to 90% of a core, two elections within ten seconds of the first revoke, and commits of 1.4 to 8 s.
+Every guard stopped, about eight times each. An agent dialled the log as soon as no feeder was in touch with a leader, which is true of the whole fleet in any election.
+So 10,000 handshakes met a log that was already slow, and caused the next election. It was the hedger's loop again, in the code that I had added to replace it.
+
+| option | |
+| --- | --- |
+| Hosts behind feeders never use the log | Rejected on paper. A host whose three feeders die would stop, and a third of the feeders dying takes all three from one host in 27 |
+| The log limits its handshakes | Not built. The connections would still arrive, and a fleet without feeders needs fast handshakes after a cut-off |
+| **While any feeder answers, a host waits 0.5 s and a random time of up to 0.2 s for each feeder of the fleet** | Built. The fleet then dials 1,000 times a second at most. A host whose feeders are dead still goes at once |
+
+The next run had no election and completed every receipt, at 303 / 600 ms. It also spread the feeders over all 50 machines, so it does not isolate the change; `RedialTest` does.
+Between 32 and 127 of each machine's 200 guards still stopped once, in a run whose first seconds had receipts of 2 to 3 s. With [paced requests](request-pacing.md), a guard stopped on at most a few machines.
+The price is that a host of a large fleet, whose feeders are up but cut off from a log that the host itself can reach, may lose its lease before its turn comes.
+
+Most of the time at 4,000 agents went on the test machines' tunnels. With four feeders on each of ten machines, halving or doubling the price changed nothing (medians of 139 to 153 ms), and a tunnel's process used 70% of a core.
+Even with no revokes, a machine with ten feeders had a round trip of 10 to 13 ms. Counting only a report that covers the last round as an answer gained nothing, and was dropped.
 
 ## What ends at 100,000 hosts
 This is arithmetic, and was not run.
@@ -71,4 +88,4 @@ This is arithmetic, and was not run.
 - **Renewals are not limited by any price,** and at 400,000 a second would fill the leader's one core thread. They would have to be granted for a feeder's hosts at once.
 - **The registry holds 100,000 hosts,** counting each generation, so it would be full before the first restart.
 
-So even on paper this design ends at a few tens of thousands of hosts. One host's credential can also take all of a feeder's 1,024 connections.
+So even on paper this design ends at a few tens of thousands of hosts.

@@ -52,6 +52,7 @@
     <module>verification/acceptance</module>
     <module>verification/bench</module>
     <module>verification/blackbox/stacks/java</module>
+    <module>verification/blackbox/stacks/partners</module>
     <module>verification/blackbox/stacks/spring</module>
   </modules>
   <properties>

@@ -1,6 +1,6 @@
 """Harm to bystanders, and hand-overs, changes of members and upgrades that go wrong."""
 
-from judge.record import Json, Record
+from judge.record import NEVER, Json, Record
 
 from .planting import breaks, pick
 
@@ -89,13 +89,13 @@ def member_that_cannot_be_added(record: Record) -> None:
 
 @breaks("upgrade", needs="upgraded")
 def old_receipt_in_a_new_format(record: Record) -> None:
-    record.receipts[1]["format"] = 2
+    record.receipts[1]["format"] = 3
 
 
 @breaks("upgrade", needs="upgraded")
-def component_that_never_moves(record: Record) -> None:
-    for member in record.members(max(record.receipts)):
-        member["enforcement"] = "kernel-timer"
+def log_that_never_moves(record: Record) -> None:
+    for receipt in record.receipts.values():
+        receipt["format"] = 2
 
 
 @breaks("stable", needs="upgraded")
@@ -108,7 +108,7 @@ def old_ticket_that_the_upgrade_revives(record: Record) -> None:
     ticket = next(
         ticket
         for ticket, (key, epoch) in record.tickets.items()
-        if any(record.receipts[i]["format"] == 1 for i in record.covering(key)[epoch:])
+        if any(record.sent.get(i, NEVER) < record.start["at"] + 3e6 for i in record.covering(key)[epoch:])
     )
     record.events["effect"].append(record.events["effect"][-1] | {"ticket": ticket})
 

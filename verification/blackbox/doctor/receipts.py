@@ -85,7 +85,7 @@ def acknowledgement_by_one_that_was_not_asked(record: Record) -> None:
 
 @breaks("accounted")
 def new_receipt_in_the_old_format(record: Record) -> None:
-    pick(record, "receipt", lambda each: not record.is_old(each["id"]))["format"] = 1
+    pick(record, "receipt")["format"] = 1
 
 
 @breaks("recovers")

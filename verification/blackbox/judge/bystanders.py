@@ -13,7 +13,7 @@ HELD_US = 2_000_000
 SERVING_US = 5_000_000
 
 
-def _spans(record: Record) -> list[tuple[int, int, list[str]]]:
+def calm_spans(record: Record) -> list[tuple[int, int, list[str]]]:
     steps = record.events["expect-calm"]
     return [(s["at"], s["at"] + round(float(s["words"][0]) * 1e6), s["words"][1:]) for s in steps]
 
@@ -36,7 +36,7 @@ def _waits_us(record: Record, start: int, end: int) -> dict[int, int]:
 def unharmed(record: Record) -> Iterator[Violation]:
     began = {effect["by"]: effect["at"] for effect in reversed(record.events["effect"])}
     hung = {spell["process"] for spell in record.events["hung"]}
-    for start, end, excused in _spans(record):
+    for start, end, excused in calm_spans(record):
         for call in _single_revokes(record, start, end):
             if call["status"] != 200:
                 yield Violation("bystanders", f"{call} failed")
@@ -53,7 +53,7 @@ def unharmed(record: Record) -> Iterator[Violation]:
 
 
 def coverage(record: Record) -> Json:
-    spans = [(start, end) for start, end, _ in _spans(record)]
+    spans = [(start, end) for start, end, _ in calm_spans(record)]
     waits = [wait for span in spans for wait in _waits_us(record, *span).values()]
     revokes = [call for span in spans for call in _single_revokes(record, *span)]
     statuses: Counter[str] = Counter()

@@ -41,6 +41,11 @@ def accepted_by(record: Record) -> dict[int, int]:
     return dict(zip(ids, accumulate((record.accepted.get(i, NEVER) for i in ids), min)))
 
 
+def sent_at(record: Record) -> Earliest:
+    """Until then a ticket is certainly current."""
+    return Earliest(record, {i: record.sent.get(i, 0) for i in record.receipts})
+
+
 def bound_us(record: Record) -> int:
     return min(PROMISED_US, int(record.events["status"][0]["bound_millis"]) * 1000)
 
@@ -70,7 +75,7 @@ def in_time(record: Record) -> Iterator[Violation]:
 
 
 def refusals_true(record: Record) -> Iterator[Violation]:
-    sent = Earliest(record, {i: record.sent.get(i, 0) for i in record.receipts})
+    sent = sent_at(record)
     for refusal in record.refusals:
         if refusal["reason"] not in ("REVOKED", "LEASE_EXPIRED"):
             yield Violation("refusals", f"{refusal} has no stated reason")

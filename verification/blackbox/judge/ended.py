@@ -23,21 +23,14 @@ def in_receipts(record: Record) -> Iterator[Violation]:
     }
     least, most = _enders(record, granted), _enders(record, granted | unsettled)
     for i, receipt in record.receipts.items():
-        if "ended" not in receipt and record.is_old(i):
-            continue
         ended = receipt.get("ended", -1)
         if not least[i] <= ended <= most[i] or (ended and not receipt["known"]):
             yield Violation("ended", f"receipt {i} ended {ended}, not {least[i]} to {most[i]}")
 
 
-def _predates_counts(record: Record, call: Json) -> bool:
-    counted = "ended" in call and "ended" in record.receipts.get(call["first"], {})
-    return not counted and record.is_old(call["first"])
-
-
 def in_replies(record: Record) -> Iterator[Violation]:
     for call in record.events["revoke"]:
-        if call["status"] == 200 and not _predates_counts(record, call):
+        if call["status"] == 200:
             ids = range(call["first"], call["last"] + 1)
             ended = [record.receipts.get(i, {}).get("ended", 0) for i in ids]
             nothing = [index for index, count in enumerate(ended) if not count]
@@ -53,9 +46,7 @@ def live_again(record: Record) -> Iterator[Violation]:
         for wider in (key, (patient, app, ""), (patient, "", ""), ("", app, "")):
             asked.setdefault(wider, []).append(grant)
     for call in record.events["revoke"]:
-        if call["status"] != 200 or _predates_counts(record, call):
-            continue
-        if not (call["repeated"] or call["live_again"]):
+        if call["status"] != 200 or not (call["repeated"] or call["live_again"]):
             continue
         for index, target in enumerate(call["targets"]):
             grants = asked.get(key_of(target), [])

@@ -25,7 +25,7 @@ def stored_once(record: Record) -> Iterator[Violation]:
                 yield Violation("durable", f"request {key} was accepted as {i}, and is not there")
             owners[i] = key
     if all(any(a["status"] == 200 for a in each) for each in record.attempts.values()):
-        for i in record.receipts.keys() - owners.keys() - set(record.by_end_date):
+        for i in record.receipts.keys() - owners.keys() - set(record.by_end_date) - record.by_consent:
             yield Violation("once", f"nobody asked for revoke {i}")
     if sorted(record.receipts) != list(range(1, record.events["status"][0]["position"] + 1)):
         yield Violation("durable", "the history has a gap")

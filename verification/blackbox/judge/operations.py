@@ -3,12 +3,9 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from .receipts import outcomes
 from .record import Json, Record, Violation
 
 KINDS = ("add-node", "remove-node", "back-up")
-# Release 0.1.0 has no such enforcement, so it shows which components have been upgraded.
-UPGRADED = "kernel-timer-sinks-only"
 
 
 def done(record: Record) -> Iterator[Violation]:
@@ -22,14 +19,12 @@ def done(record: Record) -> Iterator[Violation]:
 
 
 def upgraded(record: Record) -> Iterator[Violation]:
-    if record.upgraded:
-        last = max(record.receipts)
-        said = outcomes(record.receipts[last], record.members(last))
-        living = [m for m in record.members(last) if said[m["number"]] == "blocked_at_host"]
-        if record.receipts[1]["format"] != 1:
+    """Only this release writes format 3, for a receipt that names open work."""
+    for step in record.events["upgraded"]:
+        if record.receipts[1]["format"] != 2:
             yield Violation("upgrade", "the first receipt is not in the format that it was signed in")
-        if old := [member for member in living if member["enforcement"] != UPGRADED]:
-            yield Violation("upgrade", f"the last receipt still has {old} running")
+        if not any(each["format"] == 3 and record.sent.get(i, 0) > step["at"] for i, each in record.receipts.items()):
+            yield Violation("upgrade", "no receipt is of the new release")
 
 
 def coverage(record: Record) -> Json:

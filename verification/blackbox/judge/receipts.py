@@ -49,23 +49,22 @@ def last_stale_follows(record: Record) -> Iterator[Violation]:
             yield Violation("last-stale", f"receipt {i}'s does not follow from its other times")
 
 
-def outcomes(receipt: Json, members: list[Json], usual: str = "blocked_at_host") -> dict[int, str]:
+def outcomes(receipt: Json, members: list[Json]) -> dict[int, str]:
     expired = {host["table"] for host in receipt["expired_hosts"]}
     return {
         member["number"]: receipt["fenced"].get(str(member["number"]))
-        or ("lease_expired" if member["table"] in expired else usual)
+        or ("lease_expired" if member["table"] in expired else "blocked_at_host")
         for member in members
     }
 
 
 def accounted(record: Record) -> Iterator[Violation]:
-    """A host answers without asking its components, so only 0.1.0 may call one acknowledged."""
+    """A host answers without asking its components, so no receipt may call one acknowledged."""
     fulls = {full["id"]: full["components"] for full in record.events["full"]}
     witness, complete = Witness(record), seen_complete(record)
     for i, receipt in record.receipts.items():
         members = record.members(i)
-        asked = record.is_old(i) and receipt["counts"]["acknowledged"]
-        said = outcomes(receipt, members, "acknowledged" if asked else "blocked_at_host")
+        said = outcomes(receipt, members)
         answered = list(said.values()).count("acknowledged")
         counts = {"total": len(said), "acknowledged": answered, "fenced": len(said) - answered, "pending": 0}
         counts["blocked"] = list(said.values()).count("blocked_at_host")
@@ -73,7 +72,7 @@ def accounted(record: Record) -> Iterator[Violation]:
             yield Violation("recovers", f"receipt {i} never completed")
         elif {"blocked": 0} | receipt["counts"] != counts:
             yield Violation("accounted", f"receipt {i} has the counts {receipt['counts']}")
-        elif receipt["format"] not in (2, 3) and not record.is_old(i):
+        elif receipt["format"] not in (2, 3):
             yield Violation("accounted", f"receipt {i} says more than its format can")
         elif i in fulls and said != {c["number"]: c.get("cause", c["outcome"]) for c in fulls[i]}:
             yield Violation("accounted", f"receipt {i} differs in its full form")

@@ -42,8 +42,8 @@ class Record:
             if not self.events[kind]:
                 raise ValueError(f"the record is incomplete: it has no '{kind}' line")
         self.start = self.events["start"][0]
-        if self.start["format"] != 5:
-            raise ValueError(f"the record has format {self.start['format']}, and not 5")
+        if self.start["format"] != 6:
+            raise ValueError(f"the record has format {self.start['format']}, and not 6")
         self._check_time_base()
         self.receipts = {receipt["id"]: receipt for receipt in self.events["receipt"]}
         self._ids: dict[Key, list[int]] = defaultdict(list)
@@ -57,9 +57,9 @@ class Record:
         self.sent: dict[int, int] = {}
         self.accepted: dict[int, int] = {}
         self._time_revokes()
-        self.upgraded = max((step["at"] for step in self.events["upgraded"]), default=0)
         self.dated = {key_of(each["asked"]): each for each in self.events["dated"]}
         self.by_end_date = [i for i, each in self.receipts.items() if each["requester"] == END_DATE]
+        self.by_consent = self._time_consents()
         self._time_end_dates()
         self.reads = [
             call for call in self.events["grant"] + self.events["lookup"] if "epoch" in call
@@ -105,6 +105,16 @@ class Record:
                     self.sent[i] = min(attempt["sent"] for attempt in attempts)
                     self.accepted[i] = min(self.accepted.get(i, NEVER), answer["got"])
 
+    def _time_consents(self) -> set[int]:
+        """A withdrawal asks for the revokes of its own app that come between its two lookups."""
+        ids = set()
+        for step in self.events["consent"]:
+            for i in self.covering(key_of(step["grant"]))[step["before"]["epoch"] : step["after"]["epoch"]]:
+                if step["decision"] == "withdraw" and self.receipts[i]["target"].get("app") == step["grant"]["app"]:
+                    self.sent[i], self.accepted[i] = step["sent"], step["got"]
+                    ids.add(i)
+        return ids
+
     def _time_end_dates(self) -> None:
         """Each counts as sent at its grant's end, and was accepted before any later revoke."""
         for i in self.by_end_date:
@@ -123,10 +133,6 @@ class Record:
             return {first}
         in_time = change["status"] == 200 and change["got"] < first - WALL_SLACK_US
         return {self.local(change["ends"])} | (set() if in_time else {first})
-
-    def is_old(self, receipt_id: int) -> bool:
-        """Whether release 0.1.0 may have had a hand in a revoke."""
-        return self.sent.get(receipt_id, NEVER) < self.upgraded
 
     def covering(self, key: Key) -> list[int]:
         """The revokes that cover a grant, in order. The one at index e ends its epoch e.

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 from stacks import routes
 
-from .effects import Earliest, accepted_by, limits
+from .effects import Earliest, accepted_by, limits, sent_at
 from .receipts import between_agents, unregistered
 from .record import NEVER, Json, Record, Violation
 
@@ -55,7 +55,7 @@ def exercised(record: Record) -> Iterator[Violation]:
 
 def refusals_true(record: Record) -> Iterator[Violation]:
     """So a patient who disconnects one app stops no other."""
-    sent = Earliest(record, {i: record.sent.get(i, 0) for i in record.receipts})
+    sent = sent_at(record)
     for refusal in record.events["route-refusal"]:
         if refusal["reason"] == "REVOKED" and min(map(sent.of, refusal["tickets"])) > refusal["at"]:
             yield Violation("refusals", f"{refusal} calls current tickets revoked")

@@ -7,6 +7,7 @@ from statistics import median
 from . import (
     bundles,
     bystanders,
+    consents,
     effects,
     end_dates,
     ended,
@@ -16,6 +17,7 @@ from . import (
     restore,
     returns,
     roll_calls,
+    rows,
     stacks,
     withdrawals,
 )
@@ -50,6 +52,10 @@ CHECKS = (
     stacks.exercised,
     stacks.refusals_true,
     stacks.accounted,
+    rows.pages_true,
+    rows.work_lands,
+    rows.queue_drains,
+    consents.followed,
     bundles.whole,
     bundles.verified,
     end_dates.kept,
@@ -97,7 +103,7 @@ def coverage(record: Record) -> Json:
             "gaps in acceptance over 1 s, as start and length": [
                 (round((a - record.start["at"]) / 1e6), round((b - a) / 1e6, 1))
                 for a, b in pairwise(answers)
-                if b - a > 1e6
+                if b - a > 1e6 and a < record.start["at"] + record.start["seconds"] * 1e6
             ],
             "terms": events["status"][0]["term"],
             "receipts seen complete by a caller": len(effects.seen_complete(record)),
@@ -115,6 +121,8 @@ def coverage(record: Record) -> Json:
         | roll_calls.coverage(record)
         | withdrawals.coverage(record)
         | stacks.coverage(record)
+        | rows.coverage(record)
+        | consents.coverage(record)
         | end_dates.coverage(record)
         | bystanders.coverage(record)
         | operations.coverage(record)

@@ -26,7 +26,7 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("name", help="a log node, a feeder or a host of the cluster")
     parser.add_argument("--cluster", type=Path, required=True, help="made by 'found'")
     parser.add_argument("--checkout", type=Path, required=True, help="with its jars built")
-    parser.add_argument("--first-release", type=Path, help="the same, to run until 'upgrade'")
+    parser.add_argument("--previous-release", type=Path, help="the same, to run until 'upgrade'")
     parser.add_argument("--plan", type=Path, required=True)
     parser.add_argument("--start", type=float, required=True, help="the plan's 0, as Unix time")
     parser.add_argument("--data", type=Path, required=True, help="on the disk under test")
@@ -56,7 +56,7 @@ def main() -> None:
     args = arguments()
     args.out.mkdir(parents=True, exist_ok=True)
     clock = Clock(args.start, args.out / f"{args.name}.start")
-    setting = Setting(args.name, args.cluster, args.checkout, args.data, args.out, clock, args.first_release)
+    setting = Setting(args.name, args.cluster, args.checkout, args.data, args.out, clock, args.previous_release)
     is_node = (args.cluster / "nodes" / args.name).is_dir()
     steps = [step for step in plan.read(args.plan) if step.is_for(args.name, is_node)]
     if not args.spare_machine and any(step.action in WHOLE_MACHINE for step in steps):

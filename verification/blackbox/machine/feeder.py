@@ -15,7 +15,7 @@ LOOK_S = 0.01
 
 
 class Feeder(Machine):
-    """Its metrics are on the port after its own. No first release has it, so it starts at 'upgrade'."""
+    """Its metrics are on the port after its own. The previous release has none, so it starts at 'upgrade'."""
 
     def __init__(self, setting: Setting) -> None:
         super().__init__(setting)

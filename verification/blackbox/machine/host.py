@@ -8,7 +8,6 @@ import socket
 import subprocess
 import threading
 import time
-from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -16,7 +15,6 @@ from .machine import Machine, Setting
 
 ZEROED_BYTES = 32 << 10
 STANDBY_AGAIN_S = 2
-UPGRADE_GAP_S = 2
 STOP_S = 0.1
 JVM = (
     "-Xmx64m",
@@ -40,7 +38,6 @@ class Host(Machine):
         java, address = self._compile(self.release()), sink.rsplit(":", 1)
         self._new_java = self._compile(setting.checkout)
         self._sink = address[0], int(address[1])
-        self._upgrade: Iterator[None] = iter(())
         self._components = [
             self.supervise(str(i), *java, self._shared, f"{setting.name}.{i}", *address)
             for i in range(components)
@@ -57,47 +54,24 @@ class Host(Machine):
 
     def _compile(self, release: Path) -> list[str | Path]:
         tools, jars = Path(os.environ["JAVA_HOME"], "bin"), release / "build/lib/*"
-        is_first = release != self.setting.checkout
-        classes = self.setting.out / f"{self.setting.name}.{'first-' * is_first}classes"
+        is_previous = release != self.setting.checkout
+        classes = self.setting.out / f"{self.setting.name}.{'previous-' * is_previous}classes"
         if not (classes / "Component.class").exists():
-            text = (Path(__file__).parent.parent / "Component.java").read_text()
-            classes.mkdir(exist_ok=True)
-            source = classes / "Component.java"
-            source.write_text(text.replace(".withoutInterception()", "") if is_first else text)
-            subprocess.run(
-                [tools / "javac", "-proc:none", "-cp", jars, "-d", classes, source], check=True
-            )
+            source = Path(__file__).parent.parent / "Component.java"
+            subprocess.run([tools / "javac", "-proc:none", "-cp", jars, "-d", classes, source], check=True)
         return [tools / "java", *JVM, "-cp", f"{classes}:{jars}", "Component"]
 
-    def tend(self) -> None:
-        next(self._upgrade, None)
-        super().tend()
-
     def do_upgrade(self) -> None:
+        """Starts a standby of this release. The plan goes on with 'hand-over' and 'upgrade-components'."""
         self._upgraded.touch()
         self._agent_words[-1] = self._configure()
-        self._upgrade = self._upgrade_by_the_changelog()
+        self._agent.command = [self.release() / "bin/fenceline", *self._agent_words]
+        self.do_add_standby()
 
-    def _upgrade_by_the_changelog(self) -> Iterator[None]:
-        """Each `yield` lets the machine go on for a tick."""
-        old, self._agent = self._agent, self.supervise_fenceline("new.agent", *self._agent_words)
-        yield from self._await_agent("serves the guards")
+    def do_upgrade_components(self) -> None:
         for component in self._components:
-            due = self.setting.clock.second() + UPGRADE_GAP_S
-            while self.setting.clock.second() < due:
-                yield
             component.command = [*self._new_java, *component.command[len(self._new_java) :]]
             component.stop(0)
-        yield from self._await_agent("All components have moved")
-        old.stop(float("inf"))
-        while old.is_running():
-            yield
-        self._programs.remove(old)
-        self.setting.clock.say(self.setting.name, "is upgraded")
-
-    def _await_agent(self, words: str) -> Iterator[None]:
-        while not self._agent.log.exists() or words not in self._agent.log.read_text():
-            yield
 
     def do_hang(self, seconds: str) -> None:
         """Freezes one component, and tells the sink between which of its stamps that was."""

@@ -22,8 +22,7 @@ class LogNode(Machine):
         super().__init__(setting)
         home = self._home = setting.data / setting.name
         if not home.exists():
-            nodes = "first-nodes" if setting.first_release else "nodes"
-            shutil.copytree(setting.cluster / nodes / setting.name, home)
+            shutil.copytree(setting.cluster / "nodes" / setting.name, home)
             os.sync()
         config = json.loads((home / "node.json").read_text())
         self._address: str = config["api_listen"]
@@ -38,12 +37,6 @@ class LogNode(Machine):
         with suppress(NoAnswer), api.open(self._address, "/healthz", None, {}, 0.5) as response:
             return response.getheader("Fenceline-Leads") == "true"
         return False
-
-    def do_rotate_keys(self) -> None:
-        keys = self.setting.cluster / "nodes" / self.setting.name / "keys"
-        shutil.copytree(keys, self._home / "keys", dirs_exist_ok=True)
-        os.sync()
-        self.do_stop("0")
 
     def do_set_members(self, *names: str) -> None:
         """As the runbook asks after a change of members."""

@@ -17,7 +17,7 @@ class Setting(NamedTuple):
     data: Path
     out: Path
     clock: Clock
-    first_release: Path | None
+    previous_release: Path | None
 
 
 class Machine:
@@ -29,9 +29,9 @@ class Machine:
         self._upgraded = setting.out / f"{setting.name}.upgraded"
 
     def release(self) -> Path:
-        """The first, if there is one, until the plan has upgraded this machine."""
-        first = self.setting.first_release
-        return first if first and not self._upgraded.exists() else self.setting.checkout
+        """The previous one, if there is one, until the plan has upgraded this machine."""
+        previous = self.setting.previous_release
+        return previous if previous and not self._upgraded.exists() else self.setting.checkout
 
     def supervise(self, label: str, *command: str | Path) -> Program:
         log = self.setting.out / f"{self.setting.name}.{label}.log"

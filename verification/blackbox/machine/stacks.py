@@ -5,10 +5,13 @@ import random
 import shutil
 import socket
 import threading
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
 from stacks import routes
+from stacks.clients import NotesClient, ResultsClient
+from stacks.link import Link, keep_linked
 from stacks.observer import Observer
 
 from .host import Host
@@ -21,6 +24,7 @@ AFTER_RECORDER = 'until (: <"/dev/tcp/$0") 2>/dev/null; do sleep 0.2; done; exec
 # Below the ports of outgoing connections, one of which could take a server's while it is down.
 PORTS = range(10_000, 28_000)
 STUTTERS_S = (0.05, 0.15, 0.3, 0.5, 0.8)
+Command = list[str | Path]
 
 
 class StackHost(Host):
@@ -38,16 +42,13 @@ class StackHost(Host):
         ports = {stack: self._free_port() for stack in ("java", "spring", "python")}
         services = {f"{name}.{stack}/download": port for stack, port in ports.items()}
         services |= {f"{name}.spring/{way}": ports["spring"] for way in ("post", "cached")}
-        observer = Observer(self._files, services)
-        address = (self._recorder, self._dispatcher)
-        threading.Thread(target=observer.run, args=address, daemon=True).start()
-        api, service = self._free_port(), self._free_port()
-        self._stacks = {
-            "java": self._java(ports["java"], observer.port),
-            "spring": self._spring(ports["spring"]),
-            "sidecar": self._sidecar(api, service, ports["python"]),
-            "python": self._python(api, service),
-        }
+        self._observer = Observer(self._files, services)
+        self._ports = ports | {"api": self._free_port(), "service": self._free_port()}
+        self._stacks = {label: self.supervise(label, *command) for label, command in self._commands().items()}
+        self._watch(self._observer.run)
+        self._watch(NotesClient(f"{name}.spring/notes", ports["spring"]).run)
+        if self.release() == setting.checkout:
+            self.do_use_new_routes()
         self._stutter_until = 0.0
         self._next_stutter = dict.fromkeys(self._stacks.values(), 0.0)
         self._rng = random.Random(name)
@@ -60,6 +61,19 @@ class StackHost(Host):
                 program.pause(seconds)
                 self._next_stutter[program] = now + seconds + self._rng.uniform(0.1, 0.5)
         super().tend()
+
+    def do_upgrade_components(self) -> None:
+        super().do_upgrade_components()
+        for label, command in self._commands().items():
+            self._stacks[label].command = command
+            self._stacks[label].stop(0)
+
+    def do_use_new_routes(self) -> None:
+        """Those that the previous release's components lack."""
+        name, spring = self.setting.name, self._ports["spring"]
+        self._observer.add({f"{name}.spring/{way}": spring for way in routes.FORWARDED})
+        self._watch(ResultsClient(f"{name}.spring/results", spring).run)
+        self._watch(ResultsClient(f"{name}.python/results", self._ports["python"], self._ports["service"]).run)
 
     def do_pause_stack(self, stack: str, seconds: str) -> None:
         for program in self._named(stack):
@@ -76,7 +90,13 @@ class StackHost(Host):
     def _named(self, stack: str) -> list[Program]:
         return list(self._stacks.values()) if stack == "all" else [self._stacks[stack]]
 
-    def _java(self, port: int, reader_port: int) -> Program:
+    def _watch(self, run: Callable[[Link], None]) -> None:
+        threading.Thread(target=keep_linked, args=(self._recorder, self._dispatcher, run), daemon=True).start()
+
+    def _commands(self) -> dict[str, Command]:
+        return {"java": self._java(), "spring": self._spring(), "sidecar": self._sidecar(), "python": self._python()}
+
+    def _java(self) -> Command:
         settings = {
             "name": f"{self.setting.name}.java",
             "guards": self._shared,
@@ -85,51 +105,52 @@ class StackHost(Host):
             "broker": self._broker,
             "dispatcher.host": self._recorder,
             "dispatcher.port": self._dispatcher,
-            "reader.port": reader_port,
-            "download.port": port,
+            "reader.port": self._observer.port,
+            "download.port": self._ports["java"],
         }
-        jars = self.setting.checkout / "build/stacks/java/*"
-        return self._jvm("java", settings, "-cp", jars, "io.fenceline.blackbox.Worker")
+        return self._jvm(settings, "-cp", self.release() / "build/stacks/java/*", "io.fenceline.blackbox.Worker")
 
-    def _spring(self, port: int) -> Program:
+    def _spring(self) -> Command:
         settings = {
             "spring.application.name": f"{self.setting.name}.spring",
             "fenceline.directory": self._shared,
             "spring.datasource.url": f"jdbc:postgresql://{self._database}",
             "spring.kafka.bootstrap-servers": self._broker,
-            "server.port": port,
+            "spring.kafka.consumer.auto-offset-reset": "earliest",
+            "server.port": self._ports["spring"],
+            "partner": f"http://127.0.0.1:{self._observer.port}",
+            "archive": self._files / "archive",
         }
-        jar = self.setting.checkout / "build/stacks/spring.jar"
-        return self._jvm("spring", settings, "-jar", jar)
+        return self._jvm(settings, "-jar", self.release() / "build/stacks/spring.jar")
 
-    def _sidecar(self, api_port: int, service_port: int, port: int) -> Program:
-        return self.supervise_fenceline(
-            "sidecar",
-            *("sidecar", f"--name={self.setting.name}.python", "--owner=audit"),
+    def _sidecar(self) -> Command:
+        return [
+            *(self.release() / "bin/fenceline", "sidecar", f"--name={self.setting.name}.python", "--owner=audit"),
             *(f"--host-dir={self._shared}", f"--export-dir={self._files}", "--pid-permits-only"),
-            *(f"--api-port={api_port}", f"--service-port={service_port}", f"--port={port}"),
-        )
+            *(f"--port={self._ports['python']}", *self._sidecar_ports()),
+        ]
 
-    def _python(self, api_port: int, service_port: int) -> Program:
-        folders = [self.setting.checkout / "clients/python", Path(__file__).parent.parent]
+    def _python(self) -> Command:
+        folders = [self.release() / "clients/python", self.release() / "verification/blackbox"]
         folders.append(self.setting.checkout / "build/stacks/python")  # For a carried psycopg.
         return self._after_recorder(
-            "python",
             *("env", "PYTHONPATH=" + ":".join(map(str, folders)), "/usr/bin/python3"),
-            *("-m", "stacks.worker", f"--name={self.setting.name}.python"),
+            *("-P", "-B", "-m", "stacks.worker", f"--name={self.setting.name}.python"),
             *(f"--files={self._files}", f"--database=postgresql://{self._database}"),
             *(f"--dispatcher-host={self._recorder}", f"--dispatcher-port={self._dispatcher}"),
-            *(f"--api-port={api_port}", f"--service-port={service_port}"),
+            *self._sidecar_ports(),
         )
 
-    def _jvm(self, label: str, settings: dict[str, object], *words: str | Path) -> Program:
+    def _sidecar_ports(self) -> list[str]:
+        return [f"--{name}-port={self._ports[name]}" for name in ("api", "service")]
+
+    def _jvm(self, settings: dict[str, object], *words: str | Path) -> Command:
         java = Path(os.environ["JAVA_HOME"], "bin/java")
         properties = [f"-D{key}={value}" for key, value in settings.items()]
-        return self._after_recorder(label, java, *JVM, *QUIET, *properties, *words)
+        return self._after_recorder(java, *JVM, *QUIET, *properties, *words)
 
-    def _after_recorder(self, label: str, *command: str | Path) -> Program:
-        dispatcher = f"{self._recorder}/{self._dispatcher}"
-        return self.supervise(label, "bash", "-c", AFTER_RECORDER, dispatcher, *command)
+    def _after_recorder(self, *command: str | Path) -> Command:
+        return ["bash", "-c", AFTER_RECORDER, f"{self._recorder}/{self._dispatcher}", *command]
 
     def _free_port(self) -> int:
         """Holding the UDP port of the same number keeps other tests' searches off it."""

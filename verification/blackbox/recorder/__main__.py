@@ -11,7 +11,7 @@ from pathlib import Path
 
 from machine import plan
 
-from . import bursts, cohort, end_dates, feeders, greedy, load, operations, reads, stacks, withdrawals
+from . import bursts, cohort, consents, end_dates, feeders, greedy, load, operations, reads, stacks, withdrawals
 from .api import Api
 from .collect import collect
 from .run import Run
@@ -20,8 +20,6 @@ from .sweeps import Order
 from .tape import FORMAT, Tape, clocks
 
 PROCESSES = 5
-# Tickets get their tags only once the last old agent's lease is surely out, as its guards would reject them.
-TAGS_BEGIN_S = 6
 FOR_THE_JUDGE = ("hand-over", "leave", "expect-calm", "upgraded")
 ACTIONS = (*cohort.ACTIONS, *withdrawals.ACTIONS, *operations.COMMANDS, "end-dates", "greedy", *FOR_THE_JUDGE)
 
@@ -29,7 +27,7 @@ ACTIONS = (*cohort.ACTIONS, *withdrawals.ACTIONS, *operations.COMMANDS, "end-dat
 def arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="recorder", description=__doc__)
     parser.add_argument("--cluster", type=Path, required=True, help="made by 'found'")
-    parser.add_argument("--first-release", type=Path, help="that issues the tokens to withdraw")
+    parser.add_argument("--previous-release", type=Path, help="that issues tokens and first protects the tables")
     parser.add_argument("--launcher", type=Path, required=True, help="bin/fenceline")
     parser.add_argument("--out", type=Path, required=True, help="a new directory for the record")
     parser.add_argument("--plan", type=Path, required=True, help="for its steps for 'recorder'")
@@ -40,6 +38,7 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--rate", type=float, default=667, help="revoke requests a second, and the largest burst")
     parser.add_argument("--seconds", type=float, default=240)
     parser.add_argument("--stacks", default="", metavar="HOST,...", help="the hosts that run with --stacks")
+    parser.add_argument("--keycloak", type=Path, help="its distribution's archive, to give consents there too")
     parser.add_argument("--seed", required=True)
     return parser.parse_args()
 
@@ -53,27 +52,25 @@ def main() -> None:
             raise SystemExit(f"the recorder cannot do {step}")
     tickets: multiprocessing.SimpleQueue[str] = multiprocessing.SimpleQueue()
     orders: multiprocessing.SimpleQueue[Order] = multiprocessing.SimpleQueue()
+    first_launcher = args.previous_release / "bin/fenceline" if args.previous_release else args.launcher
     to_withdraw = withdrawals.prepare(
-        args.first_release / "bin/fenceline" if args.first_release else args.launcher,
-        args.cluster,
-        args.out,
-        [step for step in steps if step.action in withdrawals.ACTIONS],
-        "revoke,grant,audit" if args.first_release else "revoke,lookup,audit",
+        first_launcher, args.cluster, args.out, [step for step in steps if step.action in withdrawals.ACTIONS]
     )
     load.fill(profile, args.grants)
     start = clocks(ahead_s=max(0, args.start - time.time()))
     run = Run(args.cluster, args.launcher, args.out, args.seed, start["at"], args.seconds, steps)
-    upgraded = (run.at_us(run.upgraded_s), args.seconds - run.upgraded_s)
+    stack_hosts = args.stacks.replace(",", " ").split()
     jobs: list[Callable[[], None]] = [
         *(partial(load.record, run, i, args.rate / PROCESSES, tickets.put) for i in range(PROCESSES)),
         partial(cohort.record, run, args.grants, orders.put),
-        partial(bursts.run, profile, args.out, f"{args.seed}.java", *upgraded, round(args.rate), args.launcher),
+        partial(bursts.record, run, round(args.rate)),
         partial(withdrawals.run, profile, args.out, start["at"], args.seconds, to_withdraw),
         partial(reads.record, run),
         partial(end_dates.record, run, tickets.put),
         partial(greedy.record, run),
         partial(operations.record, run),
-        partial(stacks.record, run, args.stacks.replace(",", " ").split(), args.sink_host, args.sink_port),
+        partial(consents.record, run, tickets.put, args.sink_host, args.sink_port, args.keycloak),
+        partial(stacks.record, run, stack_hosts, args.sink_host, args.sink_port, first_launcher.parent.parent),
     ]
     loads = [multiprocessing.Process(target=job) for job in jobs]
     for process in loads:
@@ -84,7 +81,7 @@ def main() -> None:
     for step in steps:
         if step.action in FOR_THE_JUDGE:
             tape.write(step.action, hosts=step.who, words=step.words, at=run.at_us(step.second))
-    sink = Sink(tape, args.seed, run.at_us(run.upgraded_s + TAGS_BEGIN_S) if run.upgraded_s else 0)
+    sink = Sink(tape, args.seed)
 
     def pass_tickets_on() -> None:
         while True:

@@ -5,13 +5,13 @@ import os
 import random
 import subprocess
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import IO
 
 from .api import Api
 from .load import Load
+from .run import Run
 from .tape import Json, Tape, now_us, receipt_digests
 
 MEAN_GAP_S = 2
@@ -67,15 +67,14 @@ class Caller:
                 self._tape.write("seen", got=int(got), **receipt_digests(reply))
 
 
-def run(
-    profile: Path, out: Path, name: str, start_us: int, seconds: float, most: int, launcher: Path
-) -> None:
-    tape, rng = Tape(out, "bursts"), random.Random(name)
-    load = Load(Api(profile), tape, name, lambda _: None, start_us, seconds)
-    caller = Caller(launcher, profile, load, tape)
+def record(run: Run, most: int) -> None:
+    name = f"{run.seed}.java"
+    tape, rng = Tape(run.out, "bursts"), random.Random(name)
+    load = Load(Api(run.profile), tape, name, lambda _: None, run.start_us, run.seconds)
+    caller = Caller(run.launcher, run.profile, load, tape)
     second = 0.0
-    while second < seconds:
-        time.sleep(max(0, start_us + second * 1e6 - now_us()) / 1e6)
+    while second < run.seconds:
+        run.sleep_until(second)
         size = max(1, round(most * rng.random() ** 2))
         caller.revoke({f"{name}/{second:.6f}.{i}": load.any_targets()[0] for i in range(size)})
         second += rng.expovariate(1 / MEAN_GAP_S)

@@ -3,7 +3,6 @@
 import json
 import random
 import subprocess
-import sys
 import time
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
@@ -24,9 +23,9 @@ def all_receipts(api: Api, node: str) -> Iterator[Json]:
         after = page.get("next")
 
 
-def all_roll_calls(api: Api, node: str, first: int, last: int) -> Iterator[Json]:
+def all_roll_calls(api: Api, node: str, last: int) -> Iterator[Json]:
     """One for each statement. A revoke that has none leaves a gap, for the judge to find."""
-    receipt_id = first
+    receipt_id = 1
     while receipt_id <= last:
         call = insist(api, node, f"/v1/roll-calls/{receipt_id}", also=404)
         if "statement" in call:
@@ -38,16 +37,8 @@ def all_roll_calls(api: Api, node: str, first: int, last: int) -> Iterator[Json]
 def node_digest(profile: Path, last: int, node: str) -> str:
     api = Api(profile)
     insist(api, node, f"/v1/receipts/{last}?wait=20s")
-    receipts, first = [], last
-    for receipt in all_receipts(api, node):
-        receipts.append(receipt_digests(receipt))
-        first = min(first, _first_called(receipt))
-    return digest([receipts, list(all_roll_calls(api, node, first, last))])
-
-
-def _first_called(receipt: Json) -> int:
-    """Release 0.1.0, which wrote format 1, made no roll calls."""
-    return int(receipt["id"]) if receipt["format"] > 1 else sys.maxsize
+    receipts = [receipt_digests(receipt) for receipt in all_receipts(api, node)]
+    return digest([receipts, list(all_roll_calls(api, node, last))])
 
 
 def _members(api: Api) -> list[str]:
@@ -69,8 +60,8 @@ def collect(profile: Path, launcher: Path, out: Path) -> None:
     tape.write("status", **status)
     with ProcessPoolExecutor() as pool:
         digests = pool.map(partial(node_digest, profile, last), api.nodes)
-        fenced, first = _copy_history(api, node, tape)
-        for call in all_roll_calls(api, node, first, last):
+        fenced = _copy_history(api, node, tape)
+        for call in all_roll_calls(api, node, last):
             tape.write("roll-call", **call)
         for other, value in zip(api.nodes, digests):
             tape.write("copy", node=other, digest=value)
@@ -81,11 +72,10 @@ def collect(profile: Path, launcher: Path, out: Path) -> None:
     tape.close()
 
 
-def _copy_history(api: Api, node: str, tape: Tape) -> tuple[list[int], int]:
-    """Returns the receipts that fence someone who was not merely blocked, and the first with a roll call."""
-    versions, fenced, first = set(), [], sys.maxsize
+def _copy_history(api: Api, node: str, tape: Tape) -> list[int]:
+    """Returns the receipts that fence someone who was not merely blocked."""
+    versions, fenced = set(), []
     for receipt in all_receipts(api, node):
-        first = min(first, _first_called(receipt))
         versions.add(receipt["registry_version"])
         if receipt["fenced"] or receipt["expired_hosts"]:
             fenced.append(receipt["id"])
@@ -93,7 +83,7 @@ def _copy_history(api: Api, node: str, tape: Tape) -> tuple[list[int], int]:
         tape.write("receipt", **receipt | receipt_digests(receipt) | {"fenced": causes})
     for version in versions:
         tape.write("registry", **insist(api, node, f"/v1/registry?version={version}"))
-    return fenced, first
+    return fenced
 
 
 def _prove_checkpoints(api: Api, out: Path, tape: Tape) -> None:

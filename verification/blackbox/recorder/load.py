@@ -43,10 +43,7 @@ class Load:
         offer: Callable[[str], None],
         start_us: int,
         seconds: float,
-        upgraded_us: int = 0,
     ) -> None:
-        """Until `upgraded_us`, it makes only calls that both releases answer in the same form."""
-        self._upgraded_us = upgraded_us
         self._api = api
         self._streams = Streams(api)
         self._tape = tape
@@ -68,7 +65,7 @@ class Load:
                 if turn % 2 == 0:
                     other = (self._grant, self._look_up, self._grant)[turn % 3]
                     calls.append(pool.submit(self._begin, other, self._any_grant()))
-                if turn % GROUP_EVERY == 0 and self._upgraded():
+                if turn % GROUP_EVERY == 0:
                     group = {f"{self.name}/{turn}.{i}": self.any_targets()[0] for i in range(GROUP)}
                     calls.append(pool.submit(self._begin, self._revoke_group, group))
                 if turn % BULK_EVERY == bulk_turn:
@@ -85,9 +82,6 @@ class Load:
         else:
             self._tape.write("not-begun")
 
-    def _upgraded(self) -> bool:
-        return now_us() > self._upgraded_us
-
     def _any_grant(self) -> Json:
         """A seventh of all calls name the first patient."""
         patient = int(PATIENTS * self._rng.random() ** 4)
@@ -102,7 +96,7 @@ class Load:
             return [{"patient": grant["patient"]}]
         if draw < 0.04:
             return [grant, self._any_grant(), {"patient": self._any_grant()["patient"]}]
-        if draw < 0.09 and self._upgraded():
+        if draw < 0.09:
             return [{"patient": grant["patient"], "app": grant["app"]}]
         return [grant]
 
@@ -122,7 +116,7 @@ class Load:
     def _attempt(self, key: str, targets: list[Json]) -> bool:
         node = self._api.any_node(self._rng)
         single = len(targets) == 1
-        streamed = single and self._rng.random() < STREAMED_SHARE and self._upgraded()
+        streamed = single and self._rng.random() < STREAMED_SHARE
         event: Json = {"key": key, "targets": targets, "sent": now_us(), "status": 0}
         replies = (self._revoke_by_line if streamed else self._revoke_by_request)(
             node, key, targets
@@ -137,7 +131,7 @@ class Load:
         self._tape.write("revoke", node=node, streamed=streamed, **event)
         if event["status"] == 200 and not complete:
             self._await(event["first"])
-        if event["status"] == 200 and self._rng.random() < ROLL_CALL_SHARE and self._upgraded():
+        if event["status"] == 200 and self._rng.random() < ROLL_CALL_SHARE:
             self._read_roll_call(event["first"])
         return bool(event["status"] == 200)
 
@@ -268,6 +262,6 @@ def fill(profile: Path, grants: int) -> None:
 
 def record(run: Run, number: int, rate: float, offer: Callable[[str], None]) -> None:
     name = f"{run.seed}.{number}"
-    tape, upgraded_us = Tape(run.out, f"load-{name}"), run.at_us(run.upgraded_s)
-    Load(Api(run.profile), tape, name, offer, run.start_us, run.seconds, upgraded_us).run(rate)
+    tape = Tape(run.out, f"load-{name}")
+    Load(Api(run.profile), tape, name, offer, run.start_us, run.seconds).run(rate)
     tape.close()

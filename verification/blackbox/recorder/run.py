@@ -26,7 +26,7 @@ class Run(NamedTuple):
 
     @property
     def upgraded_s(self) -> float:
-        """Until this second, callers use only what release 0.1.0 had."""
+        """Consents are loaded only from this second on, as the changelog asks."""
         return max((step.second for step in self.steps("upgraded")), default=0)
 
     def steps(self, *actions: str) -> list[Step]:

@@ -35,10 +35,7 @@ FORGED_SHARE = 0.03
 
 
 class Sink:
-    def __init__(self, tape: Tape, seed: str, tagged_us: int = 0) -> None:
-        """It forges no ticket from before `tagged_us`, since those have no tag."""
-        self._tagged_us = tagged_us
-        self._untagged: set[str] = set()
+    def __init__(self, tape: Tape, seed: str) -> None:
         self._tape = tape
         self._rng = random.Random(seed)
         self._tickets: list[str] = []
@@ -47,8 +44,6 @@ class Sink:
         self.sweeps = Sweeps()
 
     def offer(self, ticket: str) -> None:
-        if now_us() < self._tagged_us:
-            self._untagged.add(ticket)
         self._tickets.append(ticket)
 
     def order(self, order: Order) -> None:
@@ -69,7 +64,7 @@ class Sink:
             await asyncio.sleep(0.1)
         reach = self._rng.choice((20, 20, 20, 1000, 3000, len(self._tickets)))
         ticket = self._tickets[-1 - self._rng.randrange(min(reach, len(self._tickets)))]
-        if self._rng.random() < FORGED_SHARE and ticket not in self._untagged:
+        if self._rng.random() < FORGED_SHARE:
             by = self._rng.choice((1, 2))
             ticket = forge.raised(ticket, by)
             self.record("forged", ticket=ticket, raised=by)

@@ -8,6 +8,7 @@ import itertools
 import time
 from collections import Counter
 from collections.abc import Iterator
+from pathlib import Path
 
 from stacks import routes
 
@@ -30,6 +31,7 @@ PATIENCE_S = 90
 LEAST_TRIED = 3
 # A reader's longest stall ends, and the last revoke's deadline passes, while observers still watch.
 WATCH_ON_S = 7
+NEVER = 1 << 62
 
 
 def grant_of(patient: str, app: str = "clinic") -> Json:
@@ -37,7 +39,7 @@ def grant_of(patient: str, app: str = "clinic") -> Json:
 
 
 class Recording:
-    def __init__(self, run: Run, hosts: list[str], sink_host: str, sink_port: int) -> None:
+    def __init__(self, run: Run, hosts: list[str], sink_host: str, sink_port: int, first_release: Path) -> None:
         profile, name = run.profile, f"{run.seed}.stacks"
         self._run = run
         self._hosts = hosts
@@ -49,10 +51,13 @@ class Recording:
         self._caller = Caller(run.launcher, profile, self._load, self._tape)
         self._operator = Operator(run.launcher, profile, run.out, self._tape)
         self._dispatcher = Dispatcher(self._tape, name)
-        self._stores = Stores(run.launcher.parent.parent, run.out, sink_host, sink_port)
+        self._stores = Stores(run.launcher.parent.parent, first_release, run.out, sink_host, sink_port)
         self._names: Iterator[str] = map("s{}".format, itertools.count())
         self._revoking = True
         self._spared: set[str] = set()
+        self._queued: Counter[str] = Counter()
+        self._rows: dict[tuple[str, str], int] = {}
+        self._until_us = NEVER
 
     def record(self) -> None:
         try:
@@ -61,8 +66,11 @@ class Recording:
         finally:
             self._stores.stop()
         for (route, ticket), at in self._dispatcher.last_landings.items():
-            self._tape.write("landing", route=route, ticket=ticket, at=at)
-        self._tape.write("stacks", hosts=self._hosts, delayed=self._stores.delayed)
+            seen = self._dispatcher.last_seen[route, ticket]
+            self._tape.write("landing", route=route, ticket=ticket, at=at, seen=seen)
+        for ticket, count in self._queued.items():
+            self._tape.write("imports", ticket=ticket, queued=count, stored=self._stored(ticket))
+        self._tape.write("stacks", hosts=self._hosts, delayed=self._stores.delayed, until=self._until_us)
         self._tape.close()
 
     async def _record(self) -> None:
@@ -76,9 +84,9 @@ class Recording:
                 self._await_every_route(),
             )
         finally:
-            self._revoking = False
+            self._revoking, self._until_us = False, now_us()
         await asyncio.gather(asyncio.to_thread(self._operator.prove), asyncio.sleep(WATCH_ON_S))
-        await self._read_commits()
+        await self._await_listeners()
         for task in [task for task in watching if task.done()]:
             task.result()
         for server in servers:
@@ -87,12 +95,31 @@ class Recording:
     async def _watch_broker(self) -> None:
         while True:
             for landing in self._stores.segments.look(now_us()):
-                self._dispatcher.land(landing)
+                self._dispatcher.land(landing, now_us())
+                if landing.route.endswith("java/send") and now_us() < self._until_us:
+                    self._queued[landing.ticket] += 1
             await asyncio.sleep(0.002)
 
     async def _read_commits(self) -> None:
-        for landing in await asyncio.to_thread(self._stores.commits):
-            self._dispatcher.land(landing)
+        for landing, rows in (await asyncio.to_thread(self._stores.commits)).items():
+            self._dispatcher.land(landing, landing.after)
+            self._rows[landing.route, landing.ticket] = rows
+
+    def _revoked(self) -> set[str]:
+        return {patient.ticket for patient in self._dispatcher.revoked} - self._spared
+
+    def _stored(self, ticket: str) -> dict[str, int]:
+        return {host: self._rows.get((f"{host}.spring/listener", ticket), 0) for host in self._hosts}
+
+    async def _await_listeners(self) -> None:
+        """They may have a backlog, so this waits for as long as it shrinks."""
+        least, since = NEVER, now_us()
+        valid = self._queued.keys() - self._revoked()
+        while least and now_us() < since + PATIENCE_S * 1e6 / 3:
+            await self._read_commits()
+            owed = sum(max(0, self._queued[t] - rows) for t in valid for rows in self._stored(t).values())
+            least, since = (owed, now_us()) if owed < least else (least, since)
+            await asyncio.sleep(1 if least else 0)
 
     async def _play(self) -> None:
         for step in self._run.plan:
@@ -101,6 +128,8 @@ class Recording:
                 match step.action, *step.words:
                     case "delay", seconds:
                         self._stores.delay(float(seconds))
+                    case "protect", "rolling" | "finally" as how:
+                        await asyncio.to_thread(self._stores.protect, how == "rolling")
                     case _:
                         raise SystemExit(f"the stores cannot do {step}")
 
@@ -112,7 +141,7 @@ class Recording:
             await asyncio.sleep(1)
             await self._read_commits()
             landings = self._dispatcher.last_landings.items()
-            revoked = {patient.ticket for patient in self._dispatcher.revoked} - self._spared
+            revoked = self._revoked()
             tried = Counter(route for (route, ticket), _ in landings if ticket in revoked)
             working = {route for (route, _), at in landings if at > self._end_us and tried[route] >= LEAST_TRIED}
             if every <= working and routes.on(hosts, routes.ASKED) <= self._dispatcher.refusing:
@@ -121,7 +150,7 @@ class Recording:
 
     def _revoke_by_client(self) -> None:
         """The grant, the patient, the app that holds the data, or only the app that views it."""
-        live = self._dispatcher.live
+        self._dispatcher.steady, live = self._new_patient(), self._dispatcher.live
         live += [self._new_patient() for _ in range(LIVE)]
         for app, scope in itertools.cycle([("clinic", "labs"), ("", ""), ("clinic", ""), ("viewer", "")]):
             self._dispatcher.next_to_go["client"] = live[:1]
@@ -168,6 +197,6 @@ class Recording:
         raise SystemExit(f"the log never granted {grant}")
 
 
-def record(run: Run, hosts: list[str], sink_host: str, sink_port: int) -> None:
+def record(run: Run, hosts: list[str], sink_host: str, sink_port: int, first_release: Path) -> None:
     if hosts:
-        Recording(run, hosts, sink_host, sink_port).record()
+        Recording(run, hosts, sink_host, sink_port, first_release).record()

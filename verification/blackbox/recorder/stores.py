@@ -35,17 +35,20 @@ offsets.topic.num.partitions=1
 group.initial.rebalance.delay.ms=0
 """
 COMMITS = """
-SELECT substring(body, '<.*>'), extract(epoch FROM max(pg_xact_commit_timestamp(xmin))) * 1e6
-FROM (SELECT body, xmin FROM notes_stored UNION ALL SELECT body, xmin FROM reminders) rows GROUP BY 1
+SELECT substring(body, '<.*>'), extract(epoch FROM max(pg_xact_commit_timestamp(xmin))) * 1e6, count(*)
+FROM (SELECT body, xmin FROM notes_stored UNION ALL SELECT body, xmin FROM reminders) rows
+WHERE body LIKE '%<%' GROUP BY 1
 """
+TABLES = ("notes", "profiles", "results")
 START_S = 60
 
 
 class Stores:
     """Components reach each through a proxy, which can delay the message that makes a write land."""
 
-    def __init__(self, checkout: Path, out: Path, host: str, sink_port: int) -> None:
+    def __init__(self, checkout: Path, first_release: Path, out: Path, host: str, sink_port: int) -> None:
         self._jars = checkout.resolve() / "build/stacks/java"
+        self._first_jars = first_release / "build/stacks/java"
         self._log = (out / "stores.log").open("ab")
         self._host = host
         self._sink_port = sink_port
@@ -67,13 +70,20 @@ class Stores:
             server.wait()
         shutil.rmtree(self._home)
 
-    def commits(self) -> list[Landing]:
-        """By the server's own commit times, for the last row of each piece of data."""
-        now, landings = clocks(), []
+    def commits(self) -> dict[Landing, int]:
+        """The last row of each piece of data, by the server's own commit times, and the number of its rows."""
+        now, landings = clocks(), {}
         for line in self._psql(COMMITS).stdout.splitlines():
-            route, ticket, wall = re.split("[ |]", line.replace("<", "").replace(">", ""))
-            landings.append(Landing(route, ticket, int(float(wall)) - now["wall"] + now["at"]))
+            route, ticket, wall, rows = re.split("[ |]", line.replace("<", "").replace(">", ""))
+            landings[Landing(route, ticket, int(float(wall)) - now["wall"] + now["at"])] = int(rows)
         return landings
+
+    def protect(self, rolling: bool) -> None:
+        """The changelog's first or last step for tables of the previous release."""
+        if rolling:
+            self._install(self._jars)
+        for table in TABLES:
+            self._psql(f"SELECT fenceline_guard.protect('{table}'{', rolling => true' * rolling})")
 
     def delay(self, seconds: float) -> None:
         """Commits and records that are sent from now on arrive together, even if their sender dies."""
@@ -139,9 +149,13 @@ class Stores:
         deadline = time.monotonic() + START_S
         while self._psql("SELECT 1", check=time.monotonic() > deadline).returncode:
             time.sleep(0.1)
-        with zipfile.ZipFile(next(self._jars.glob("fenceline-jdbc-*.jar"))) as jar:
-            self._psql(jar.read("io/fenceline/jdbc/protect.sql").decode())
+        self._install(self._first_jars)
         self._psql((Path(routes.__file__).parent / "schema.sql").read_text())
+        self.protect(rolling=False)
+
+    def _install(self, jars: Path) -> None:
+        with zipfile.ZipFile(next(jars.glob("fenceline-jdbc-*.jar"))) as jar:
+            self._psql(jar.read("io/fenceline/jdbc/protect.sql").decode())
 
     def _as_postgres(self, program: str, *words: str) -> subprocess.Popen[bytes]:
         """PostgreSQL refuses to run as root."""

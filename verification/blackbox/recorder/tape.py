@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 Json = dict[str, Any]
-FORMAT = 5
+FORMAT = 6
 
 
 def now_us() -> int:

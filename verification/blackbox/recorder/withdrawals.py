@@ -32,7 +32,7 @@ class Withdrawal(NamedTuple):
     profile: Path | None
 
 
-def prepare(launcher: Path, cluster: Path, out: Path, steps: list[Step], roles: str) -> list[Withdrawal]:
+def prepare(launcher: Path, cluster: Path, out: Path, steps: list[Step]) -> list[Withdrawal]:
     def id_from(*words: str | Path) -> str:
         reply = subprocess.check_output([launcher, *words, "--dir", cluster, "--json"])
         return str(json.loads(reply)["id"])
@@ -44,7 +44,7 @@ def prepare(launcher: Path, cluster: Path, out: Path, steps: list[Step], roles: 
             withdrawals.append(Withdrawal(step.second, id_from("credential", "show", host), host, None))
         else:
             home = out / f"token-{number}"
-            token = id_from("token", "issue", home.name, "--role", roles, "--out", home)
+            token = id_from("token", "issue", home.name, "--role", "revoke,lookup,audit", "--out", home)
             withdrawals.append(Withdrawal(step.second, token, None, home / "client.json"))
     return withdrawals
 

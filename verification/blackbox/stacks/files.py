@@ -22,14 +22,14 @@ class Files:
         self._open: dict[Path, tuple[BinaryIO, bytes]] = {}
         self._last_look = 0
 
-    def look(self, stamp: int) -> set[Landing]:
+    def look(self, stamp: int) -> list[Landing]:
         """What has come since the last look. The stamp is from before this call."""
         after, self._last_look = self._last_look, stamp
-        return {
+        return [
             Landing(route.decode(), ticket.decode(), after)
             for text in self._news()
             for route, ticket in DATA.findall(text)
-        }
+        ]
 
     def _news(self) -> Iterator[bytes]:
         for path in self._directory.glob(self._pattern):

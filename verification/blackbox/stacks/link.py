@@ -1,6 +1,10 @@
 """A connection to the recorder; recorder/dispatcher.py has the dialogue."""
 
+import json
 import socket
+import time
+from collections.abc import Callable
+from contextlib import suppress
 from typing import NamedTuple
 
 
@@ -24,6 +28,9 @@ class Link:
     def job(self, route: str) -> Job:
         return Job(route, *self._ask("job", route).split())
 
+    def record(self, kind: str, fields: dict[str, object]) -> None:
+        self.tell("record", kind, json.dumps(fields, separators=(",", ":")))
+
     def tell(self, *words: object) -> None:
         self._socket.sendall((" ".join(map(str, words)) + "\n").encode())
 
@@ -32,3 +39,10 @@ class Link:
         if not (reply := self._replies.readline()):
             raise ConnectionError("the recorder has gone")
         return reply
+
+
+def keep_linked(host: str, port: int, run: Callable[[Link], None]) -> None:
+    while True:
+        with suppress(OSError):
+            run(Link(host, port))
+        time.sleep(0.2)

@@ -1,17 +1,20 @@
 """A slow reader's socket. Bytes land when they reach its kernel, and not when it reads them."""
 
 import fcntl
+import re
 import socket
 import struct
 import termios
 import time
 from bisect import bisect_left
+from contextlib import suppress
 
 from .files import Landing
 from .routes import DATA
 
 BUFFER_BYTES = 16 << 10
 READ_EVERY_S = 0.02
+POST = re.compile(rb"POST .*?content-length: (\d+).*?\r\n\r\n", re.IGNORECASE | re.DOTALL)
 
 
 def small_socket() -> socket.socket:
@@ -47,6 +50,7 @@ class Reader:
         if waiting:
             self._read_at = now + READ_EVERY_S
             self.received += self._connection.recv(waiting)
+            self._answer_post()
             return False
         try:
             return not self._connection.recv(1, socket.MSG_PEEK)
@@ -54,6 +58,12 @@ class Reader:
             return False
         except OSError:
             return True
+
+    def _answer_post(self) -> None:
+        """As a partner's HTTP server would, once it has the whole body."""
+        if (head := POST.match(self.received)) and len(self.received) == head.end() + int(head[1]):
+            with suppress(OSError):
+                self._connection.send(b"HTTP/1.1 204 No Content\r\nConnection: close\r\n\r\n")
 
     def close(self) -> list[Landing]:
         """The last landing of each piece of data."""

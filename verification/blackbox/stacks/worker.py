@@ -1,6 +1,7 @@
 """A Python worker and service beside a sidecar, with a thread for each route."""
 
 import argparse
+import json
 import os
 import threading
 import time
@@ -19,6 +20,10 @@ from fenceline.postgres import Database
 from .link import Job, Link
 from .routes import ATTACHMENT, data
 
+UPSERT = """INSERT INTO results VALUES (%s, %s, %s, %s, false, %s)
+ON CONFLICT (id) DO UPDATE SET version = excluded.version, viewed = false, tickets = excluded.tickets"""
+PAGE = "SELECT slot, version, tickets FROM results WHERE ward = %s ORDER BY slot OFFSET %s LIMIT %s"
+Reply = tuple[tuple[str, str], bytes]
 JOB_S = 0.3
 REST_S = 0.03
 
@@ -50,11 +55,22 @@ class Worker:
             database.write("INSERT INTO notes VALUES (%s, %s, %s, %s)", [*row, [job.ticket]])
             time.sleep(0.02)
 
-    def download(self, patient: str) -> bytes:
+    def answer(self, method: str, path: str, ticket: str) -> Reply:
         with psycopg.connect(self._args.database) as connection:
-            query = "SELECT * FROM notes WHERE patient = %s"
-            rows = Database(self._sidecar, connection).select(query, [patient])
-        return b"".join(fenceline.http.line(row["body"].encode(), row["tickets"]) for row in rows)
+            database = Database(self._sidecar, connection)
+            match method, *path.split("/")[1:]:
+                case "PUT", "results", ward, slot, version:
+                    with database.transaction([ticket]):
+                        database.write(UPSERT, [ward + slot, ward, int(slot), int(version), [ticket]])
+                    return fenceline.http.UNGUARDED, b""
+                case "GET", "results", ward, page, size:
+                    rows = database.select(PAGE, [ward, int(page) * int(size), int(size)])
+                    label = fenceline.http.header([ticket, *(each for row in rows for each in row.tickets)])
+                    return label, json.dumps({"rows": [[row["slot"], row["version"]] for row in rows]}).encode()
+                case _:
+                    rows = database.select("SELECT * FROM notes WHERE patient = %s", [path.rpartition("/")[2]])
+                    lines = [fenceline.http.line(row["body"].encode(), row.tickets) for row in rows]
+                    return fenceline.http.bulk_header(ticket), b"".join(lines)
 
     def serve(self, way: Callable[[Job], None]) -> None:
         link = Link(self._args.dispatcher_host, self._args.dispatcher_port)
@@ -77,15 +93,19 @@ class Worker:
 def service(worker: Worker, port: int) -> ThreadingHTTPServer:
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
-            status, body = 503, b""
-            with suppress(fenceline.LeaseExpired):
-                status, body = 200, worker.download(self.path.rpartition("/")[2])
+            try:
+                status, (label, body) = 200, worker.answer(self.command, self.path, self.headers["Reader-Ticket"])
+            except fenceline.Refused as refusal:
+                status = 403 if isinstance(refusal, fenceline.Revoked) else 503
+                label, body = fenceline.http.UNGUARDED, b""
             self.send_response_only(status)
-            self.send_header(*fenceline.http.bulk_header(self.headers["Reader-Ticket"]))
+            self.send_header(*label)
             self.send_header("Content-Length", str(len(body)))
             with suppress(ConnectionError):
                 self.end_headers()
                 self.wfile.write(body)
+
+        do_PUT = do_GET
 
     return ThreadingHTTPServer(("127.0.0.1", port), Handler)
 

@@ -8,7 +8,7 @@
     <relativePath>../../../../pom.xml</relativePath>
   </parent>
   <artifactId>fenceline-blackbox-java</artifactId>
-  <description>The black-box check's plain Java component, and the broker that it sends to.</description>
+  <description>The black-box check's plain Java component, the broker that it sends to, and a HAPI server.</description>
   <properties>
     <fenceline.jars>${fenceline.home}/build/stacks/java</fenceline.jars>
     <maven.deploy.skip>true</maven.deploy.skip>
@@ -29,6 +29,31 @@
       <groupId>io.fenceline</groupId>
       <artifactId>fenceline-export</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.fenceline</groupId>
+      <artifactId>fenceline-fhir</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.fenceline</groupId>
+      <artifactId>fenceline-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>ca.uhn.hapi.fhir</groupId>
+      <artifactId>hapi-fhir-server</artifactId>
+      <version>9.0.0</version>
+    </dependency>
+    <dependency>
+      <groupId>ca.uhn.hapi.fhir</groupId>
+      <artifactId>hapi-fhir-structures-r4</artifactId>
+      <version>9.0.0</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.tomcat.embed</groupId>
+      <artifactId>tomcat-embed-core</artifactId>
+      <version>10.1.55</version>
     </dependency>
     <dependency>
       <groupId>com.zaxxer</groupId>

@@ -12,7 +12,7 @@
   <version>0.3.0</version>
   <description>The black-box check's Spring Boot service.</description>
   <properties>
-    <java.version>17</java.version>
+    <java.version>25</java.version>
     <maven.deploy.skip>true</maven.deploy.skip>
     <maven.install.skip>true</maven.install.skip>
   </properties>
@@ -41,6 +41,15 @@
     <dependency>
       <groupId>com.github.ben-manes.caffeine</groupId>
       <artifactId>caffeine</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.springframework.boot</groupId>
+      <artifactId>spring-boot-starter-restclient</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.fenceline</groupId>
+      <artifactId>fenceline-blackbox-partners</artifactId>
+      <version>${project.version}</version>
     </dependency>
   </dependencies>
   <build>

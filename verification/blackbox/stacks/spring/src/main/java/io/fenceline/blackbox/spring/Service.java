@@ -4,7 +4,7 @@ import org.springframework.boot.SpringApplication;
 import org.springframework.boot.autoconfigure.SpringBootApplication;
 import org.springframework.cache.annotation.EnableCaching;
 
-/** A service that has no Fenceline code but its entity's base class. */
+/** A service on virtual threads, with as little Fenceline code as the manual allows. */
 @SpringBootApplication
 @EnableCaching
 public class Service {

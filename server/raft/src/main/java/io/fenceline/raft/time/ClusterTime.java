@@ -1,5 +1,6 @@
 package io.fenceline.raft.time;
 
+import static com.google.common.base.Verify.verify;
 import static io.fenceline.base.LeaseTerms.FASTEST_RATE;
 import static io.fenceline.base.LeaseTerms.SLOWEST_RATE;
 
@@ -7,7 +8,30 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 
-/** Works out the time from the wall clocks of nodes and hosts. It reads no clock itself. */
+/**
+ * Works out the time from the wall clocks of nodes and hosts. It reads no clock itself.
+ *
+ * <p><b>The problem.</b> A receipt states when a revoke was accepted and when it was complete, and
+ * a grant may have an end date. Any machine's wall clock can be wrong, or can step, and a receipt
+ * must not be false because of it. So the time is never one clock's reading, but an interval that
+ * holds the true time. Leases do not use it: they count on each machine's boot clock.
+ *
+ * <p><b>The algorithm</b> is Marzullo's fault-tolerant intersection of intervals ("Tolerating
+ * failures of continuous-valued sensors", 1990), from which NTP's clock selection also comes. Each
+ * clock is read as an interval, which is widened by the round trip and by the drift since. If at
+ * least k of the intervals hold the true time, it lies between the k-th earliest start and the k-th
+ * latest end. Here k is a majority of the members, less those that have not been heard. If no
+ * majority overlaps, k is 1, and the result covers every clock.
+ *
+ * <p><b>Invariants.</b> The code checks the first two, and {@code ClusterTimeTest} the third.
+ *
+ * <ol>
+ *   <li>At least one clock is heard, and no more than there are members.
+ *   <li>The hosts' clocks can widen the nodes' interval, and never narrow or move it.
+ *   <li>The result holds the true time if most clocks are right. If no majority agrees, it does so
+ *       if any one clock is right.
+ * </ol>
+ */
 public final class ClusterTime {
   /** Clocks this close count as agreeing. */
   static final long AGREEMENT_MICROS = 2_000;
@@ -79,11 +103,13 @@ public final class ClusterTime {
         narrow.add(clock);
       }
     }
-    if (!isNarrow(nodes) || largestAgreement(narrow) <= hosts.size() / 2) {
-      return everyone;
+    Interval time = everyone;
+    if (isNarrow(nodes) && largestAgreement(narrow) > hosts.size() / 2) {
+      Interval most = agree(narrow, hosts.size());
+      time = most.gapMicros(nodes) <= AGREEMENT_MICROS ? most.span(nodes) : everyone;
     }
-    Interval most = agree(narrow, hosts.size());
-    return most.gapMicros(nodes) <= AGREEMENT_MICROS ? most.span(nodes) : everyone;
+    verify(time.span(nodes).equals(time), "%s does not hold the nodes' %s", time, nodes);
+    return time;
   }
 
   /**
@@ -110,6 +136,8 @@ public final class ClusterTime {
    * @param clocks what each machine that has been heard from allows the time to be
    */
   private static Interval agree(List<Interval> clocks, int members) {
+    verify(
+        !clocks.isEmpty() && clocks.size() <= members, "%s of %s clocks", clocks.size(), members);
     long[] earliest = clocks.stream().mapToLong(Interval::earliestMicros).sorted().toArray();
     long[] latest = clocks.stream().mapToLong(Interval::latestMicros).sorted().toArray();
     int majority = members / 2 + 1;
@@ -117,7 +145,9 @@ public final class ClusterTime {
     // The unheard nodes may all be among the right ones.
     int unheard = members - clocks.size();
     int right = largestAgreement(clocks) >= majority ? Math.max(1, majority - unheard) : 1;
-    return withClockError(earliest[right - 1], latest[clocks.size() - right]);
+    // Clocks that agree can still miss each other by a little, and then the two ends cross.
+    Interval time = Interval.between(earliest[right - 1], latest[clocks.size() - right]);
+    return withClockError(time.earliestMicros(), time.latestMicros());
   }
 
   private static boolean isNarrow(Interval time) {

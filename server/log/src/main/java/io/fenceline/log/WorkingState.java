@@ -61,8 +61,7 @@ final class WorkingState implements AutoCloseable {
       lock.close();
       throw new IOException("another log node is running in " + directory);
     }
-    // Left to itself, RocksDB unpacks under a new name each time, and a killed node leaves that.
-    NativeLibraryLoader.getInstance().loadLibrary(directory.toAbsolutePath().toString());
+    loadRocksDb();
     ledgerDirectory = directory.resolve(LEDGER);
     history = History.open(directory.resolve(HISTORY), node, onFatal);
     emptyLedgerDirectory();
@@ -74,6 +73,19 @@ final class WorkingState implements AutoCloseable {
       load(directory.resolve(Backups.RESTORED));
       LateSeals.apply(directory.resolve(Backups.RESTORED), ledger);
       ledger.restore();
+    }
+  }
+
+  /**
+   * RocksDB's library is unpacked where TLS's is, since a data volume may forbid running programs.
+   * It is deleted at once, or each killed node would leave a copy.
+   */
+  private static void loadRocksDb() throws IOException {
+    Path temporary = Files.createTempDirectory("fenceline-rocksdb");
+    try {
+      NativeLibraryLoader.getInstance().loadLibrary(temporary.toString());
+    } finally {
+      MoreFiles.deleteRecursively(temporary, RecursiveDeleteOption.ALLOW_INSECURE);
     }
   }
 

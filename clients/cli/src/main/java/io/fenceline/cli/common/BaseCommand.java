@@ -2,7 +2,9 @@ package io.fenceline.cli.common;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Throwables;
 import io.fenceline.client.ApiProtocol;
+import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import picocli.CommandLine.Model.CommandSpec;
@@ -22,7 +24,19 @@ public abstract class BaseCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    return run().status;
+    try {
+      return run().status;
+    } catch (UnsatisfiedLinkError e) {
+      throw new IOException(
+          """
+          cannot load a native library: %s
+          Libraries are unpacked in %s, which must be writable, and not mounted noexec.
+          FENCELINE_JAVA_OPTS=-Djava.io.tmpdir=DIRECTORY names another.\
+          """
+              .formatted(
+                  Throwables.getRootCause(e).getMessage(), System.getProperty("java.io.tmpdir")),
+          e);
+    }
   }
 
   protected final void print(Object result, Supplier<String> asText) {

@@ -76,8 +76,10 @@ final class RocksStore implements Store, AutoCloseable {
 
   @Override
   public void scan(byte family, BiConsumer<byte[], byte[]> visitor) {
-    try (RocksIterator rows = db.newIterator()) {
-      for (rows.seek(new byte[] {family}); rows.isValid() && rows.key()[0] == family; rows.next()) {
+    try (Slice end = new Slice(new byte[] {(byte) (family + 1)});
+        ReadOptions bounded = new ReadOptions().setIterateUpperBound(end);
+        RocksIterator rows = db.newIterator(bounded)) {
+      for (rows.seek(new byte[] {family}); rows.isValid(); rows.next()) {
         visitor.accept(rows.key(), rows.value());
       }
       rows.status();

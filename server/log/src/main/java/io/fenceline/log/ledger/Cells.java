@@ -23,7 +23,7 @@ public final class Cells {
 
   /** Cells only rise, so what was stored about them may be read back in any order. */
   void raise(int grant, int cell) {
-    if (cell > get(grant)) {
+    if (cell > 0 && cell > get(grant)) {
       if (pages[grant / PAGE_CELLS] == null) {
         pages[grant / PAGE_CELLS] = new int[PAGE_CELLS];
       }

@@ -66,7 +66,11 @@ final class Rows {
   }
 
   <T> void scan(byte family, Parser<T> parser, Consumer<T> visitor) {
-    store.scan(family, (_, row) -> visitor.accept(parse(parser, row)));
+    scan(family, row -> visitor.accept(parse(parser, row)));
+  }
+
+  void scan(byte family, Consumer<byte[]> visitor) {
+    store.scan(family, (_, row) -> visitor.accept(row));
   }
 
   /** As {@link #scan}, for rows that are stored under a name. */

@@ -1,11 +1,18 @@
 package io.fenceline.log.ledger;
 
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
 import io.fenceline.protocol.pb.ChangedCells;
 import io.fenceline.protocol.pb.GrantRow;
 import io.fenceline.protocol.pb.HeadRow;
 import io.fenceline.protocol.pb.PatientRow;
 import io.fenceline.protocol.pb.Sweep;
 import io.fenceline.protocol.pb.TablePart;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ForkJoinTask;
+import java.util.stream.LongStream;
 
 /**
  * Keeps the cells in the store at the cost of one row for each log entry, however many it revokes.
@@ -31,8 +38,21 @@ final class StoredCells {
     this.stamps = stamps;
     this.rows = rows;
     this.sweep = head.getSweepBuilder();
-    rows.scan(Rows.PAGE, TablePart.parser(), this::read);
-    rows.scan(Rows.CHANGED_CELLS, ChangedCells.parser(), this::read);
+    // Pages share no cells, so other cores read them while this one gathers the changes.
+    List<ForkJoinTask<?>> pages = new ArrayList<>();
+    rows.scan(Rows.PAGE, row -> pages.add(ForkJoinTask.adapt(() -> readPage(row)).fork()));
+    LongStream.Builder changes = LongStream.builder();
+    rows.scan(
+        Rows.CHANGED_CELLS,
+        ChangedCells.parser(),
+        row -> {
+          for (int i = 0; i < row.getGrantsCount(); i++) {
+            changes.add(
+                (long) row.getGrants(i) << Integer.SIZE | Integer.toUnsignedLong(row.getCells(i)));
+          }
+        });
+    pages.forEach(ForkJoinTask::join);
+    changes.build().forEach(change -> cells.raise((int) (change >> Integer.SIZE), (int) change));
   }
 
   Cells cells() {
@@ -98,15 +118,24 @@ final class StoredCells {
     rows.put(Rows.key(Rows.PAGE, page), cells.part(page, Integer.MAX_VALUE).build());
   }
 
-  private void read(TablePart page) {
-    for (int i = 0; i < page.getEpochsCount(); i++) {
-      cells.raise(page.getFirst() + i, page.getEpochs(i));
-    }
-  }
-
-  private void read(ChangedCells changes) {
-    for (int i = 0; i < changes.getGrantsCount(); i++) {
-      cells.raise(changes.getGrants(i), changes.getCells(i));
+  /** Reads a {@link TablePart} as a stream. Its parser would make a list of mostly zeroes first. */
+  private void readPage(byte[] row) {
+    CodedInputStream in = CodedInputStream.newInstance(row);
+    try {
+      int grant = 0;
+      for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
+        switch (WireFormat.getTagFieldNumber(tag)) {
+          case TablePart.FIRST_FIELD_NUMBER -> grant = in.readUInt32();
+          case TablePart.EPOCHS_FIELD_NUMBER -> {
+            for (in.pushLimit(in.readUInt32()); !in.isAtEnd(); grant++) {
+              cells.raise(grant, in.readUInt32());
+            }
+          }
+          default -> throw new IOException("a page has the tag " + tag);
+        }
+      }
+    } catch (IOException e) {
+      throw new IllegalStateException("a row of the ledger is damaged", e);
     }
   }
 

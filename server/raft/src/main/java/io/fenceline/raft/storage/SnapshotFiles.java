@@ -10,6 +10,8 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
 import io.fenceline.protocol.DurableFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -17,13 +19,15 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import org.apache.commons.io.function.IOConsumer;
 
 /**
  * Checksums a snapshot's files. The replica's are under {@code state/}. The library's list of them
@@ -31,14 +35,13 @@ import java.util.zip.CRC32C;
  */
 public final class SnapshotFiles {
   private static final String CONTENTS = "contents";
+  private static final int BUFFER_BYTES = 128 << 10;
 
   /** A file on this disk. Names will not do: RocksDB gives one name to different files. */
   private record Inode(Object key, long size, FileTime modified) {}
 
   /** The checksums of the latest snapshot's unchanging files, which are also known to be synced. */
   private Map<Inode, String> known = Map.of();
-
-  private final ByteBuffer buffer = ByteBuffer.allocateDirect(1 << 20);
 
   public static Path state(Path snapshot) {
     return snapshot.resolve("state");
@@ -74,7 +77,7 @@ public final class SnapshotFiles {
   /** Syncs and lists what the replica has saved. */
   public synchronized void finish(SnapshotWriter writer) throws IOException {
     Path snapshot = Path.of(writer.getPath());
-    SortedMap<String, String> files = syncAndChecksum(snapshot);
+    SortedMap<String, String> files = syncAndChecksum(snapshot, false);
     Path contents = snapshot.resolve(CONTENTS);
     Files.write(contents, contents(writer.getCurrentMeta(), files));
     files.put(CONTENTS, syncAndRead(contents));
@@ -87,7 +90,7 @@ public final class SnapshotFiles {
     SortedMap<String, String> expected = listed(snapshot);
     expected.remove(CONTENTS);
     Files.createDirectories(state(snapshot));
-    SortedMap<String, String> found = syncAndChecksum(snapshot);
+    SortedMap<String, String> found = syncAndChecksum(snapshot, true);
     for (Map.Entry<String, String> file : expected.entrySet()) {
       if (!file.getValue().equals(found.remove(file.getKey()))) {
         throw new CorruptionException(
@@ -100,34 +103,44 @@ public final class SnapshotFiles {
     }
   }
 
-  private SortedMap<String, String> syncAndChecksum(Path snapshot) throws IOException {
+  /** A node that loads a snapshot serves nobody, and so may use every core. */
+  private SortedMap<String, String> syncAndChecksum(Path snapshot, boolean inParallel)
+      throws IOException {
     List<Path> tree;
     try (Stream<Path> paths = Files.walk(state(snapshot))) {
       tree = paths.toList();
     }
-    SortedMap<String, String> files = new TreeMap<>();
-    Map<Inode, String> unchanging = new HashMap<>();
-    for (Path path : tree) {
-      BasicFileAttributes file = Files.readAttributes(path, BasicFileAttributes.class);
-      if (file.isDirectory()) {
-        DurableFiles.sync(path);
-        continue;
-      }
-      String name = snapshot.relativize(path).toString();
-      Inode inode = new Inode(file.fileKey(), file.size(), file.lastModifiedTime());
-      String sum = known.containsKey(inode) ? known.get(inode) : syncAndRead(path);
-      files.put(name, sum);
-      if (name.endsWith(".sst") || name.endsWith(".seg")) {
-        unchanging.put(inode, sum);
-      }
+    SortedMap<String, String> files = new ConcurrentSkipListMap<>();
+    Map<Inode, String> unchanging = new ConcurrentHashMap<>();
+    IOConsumer<Path> read =
+        path -> {
+          BasicFileAttributes file = Files.readAttributes(path, BasicFileAttributes.class);
+          if (file.isDirectory()) {
+            DurableFiles.sync(path);
+            return;
+          }
+          String name = snapshot.relativize(path).toString();
+          Inode inode = new Inode(file.fileKey(), file.size(), file.lastModifiedTime());
+          String sum = known.containsKey(inode) ? known.get(inode) : syncAndRead(path);
+          files.put(name, sum);
+          if (name.endsWith(".sst") || name.endsWith(".seg")) {
+            unchanging.put(inode, sum);
+          }
+        };
+    try {
+      (inParallel ? tree.parallelStream() : tree.stream()).forEach(read.asConsumer());
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
     known = unchanging;
     return files;
   }
 
-  private String syncAndRead(Path path) throws IOException {
-    try (FileChannel file = FileChannel.open(path)) {
+  private static String syncAndRead(Path path) throws IOException {
+    try (FileChannel file = FileChannel.open(path);
+        Arena memory = Arena.ofConfined()) {
       file.force(true);
+      ByteBuffer buffer = memory.allocate(BUFFER_BYTES).asByteBuffer();
       CRC32C crc = new CRC32C();
       while (file.read(buffer.clear()) >= 0) {
         crc.update(buffer.flip());

@@ -19,6 +19,7 @@ public final class DelayLine {
   private final EventLoop loop;
   private final NetworkPath path;
   private final Queue<Delivery> held = new ArrayDeque<>();
+  private long busyUntilNanos = Long.MIN_VALUE;
 
   public DelayLine(EventLoop loop, NetworkPath path) {
     this.loop = loop;
@@ -35,12 +36,19 @@ public final class DelayLine {
   }
 
   public void send(Runnable delivery) {
-    long delayNanos = path.delayNanos();
+    send(0, delivery);
+  }
+
+  /** The same for bytes, which also wait for the path's rate. */
+  void send(int bytes, Runnable delivery) {
+    long nowNanos = System.nanoTime();
+    busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + bytes * path.nanosPerByte();
+    long delayNanos = busyUntilNanos - nowNanos + path.delayNanos();
     if (held.isEmpty() && !path.isCut() && delayNanos == 0) {
       delivery.run();
       return;
     }
-    held.add(new Delivery(System.nanoTime() + delayNanos, delivery));
+    held.add(new Delivery(nowNanos + delayNanos, delivery));
     if (held.size() == 1) {
       deliverDue();
     }

@@ -9,8 +9,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
@@ -48,6 +46,11 @@ public final class FaultProxy implements AutoCloseable {
           @Override
           public long delayNanos() {
             return TimeUnit.MILLISECONDS.toNanos(latency.drawMillis(ThreadLocalRandom.current()));
+          }
+
+          @Override
+          public long nanosPerByte() {
+            return nanosPerByte;
           }
         };
     proxy = new TcpProxy(THREADS, path, path, target, Filter::new);
@@ -107,8 +110,6 @@ public final class FaultProxy implements AutoCloseable {
 
   /** Sees what one end of a connection sends, before it is relayed. */
   private final class Filter extends ChannelInboundHandlerAdapter {
-    private final Queue<ByteBuf> limited = new ArrayDeque<>();
-    private long busyUntilNanos = Long.MIN_VALUE;
     private boolean lostBytes;
 
     @Override
@@ -135,20 +136,7 @@ public final class FaultProxy implements AutoCloseable {
           holding = true;
         }
       }
-      if (nanosPerByte == 0) {
-        context.fireChannelRead(bytes);
-        return;
-      }
-      long nowNanos = System.nanoTime();
-      busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + nanosPerByte * bytes.readableBytes();
-      limited.add(bytes);
-      var unused =
-          context
-              .executor()
-              .schedule(
-                  () -> context.fireChannelRead(limited.remove()),
-                  busyUntilNanos - nowNanos,
-                  TimeUnit.NANOSECONDS);
+      context.fireChannelRead(bytes);
     }
 
     @Override

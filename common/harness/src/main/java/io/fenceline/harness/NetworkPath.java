@@ -7,4 +7,9 @@ public interface NetworkPath {
 
   /** How long something that is sent now takes to arrive. */
   long delayNanos();
+
+  /** How long each connection takes to send a byte, before the delay begins. */
+  default long nanosPerByte() {
+    return 0;
+  }
 }

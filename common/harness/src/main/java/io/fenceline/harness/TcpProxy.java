@@ -138,7 +138,8 @@ public final class TcpProxy implements AutoCloseable {
     public void channelRead(ChannelHandlerContext context, Object message) {
       int size = ((ByteBuf) message).readableBytes();
       count(context, size);
-      line.send(() -> other.writeAndFlush(message).addListener(done -> count(context, -size)));
+      line.send(
+          size, () -> other.writeAndFlush(message).addListener(done -> count(context, -size)));
     }
 
     private void count(ChannelHandlerContext context, int bytes) {

@@ -1,9 +1,13 @@
 package io.fenceline.drill.fault;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.fenceline.drill.workload.Fault;
 import io.fenceline.drill.workload.Fault.Direction;
 import io.fenceline.drill.workload.Fault.Target;
 import io.fenceline.drill.workload.ScheduledFault;
+import io.fenceline.harness.Latency;
 import io.fenceline.harness.NetworkPath;
 import io.fenceline.harness.TcpProxy;
 import io.netty.channel.EventLoopGroup;
@@ -12,13 +16,35 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** The splits and delays in force. One thread changes it, and any may ask. */
 public final class Network {
-  private record Rule(Set<Place> victims, Direction direction, boolean cuts, long delayNanos) {
+  /** With the usual congestion control, a connection carries about 1.22 / √loss of these a trip. */
+  private static final int PACKET_BYTES = 1_448;
+
+  private record Rule(
+      Set<Place> victims, Direction direction, boolean cuts, long delayNanos, double loss) {
     boolean covers(Place from, Place to) {
+      if (loss > 0) {
+        return from.type() == Place.Type.LOG_NODE && to.type() == Place.Type.LOG_NODE;
+      }
       boolean leaves = victims.contains(from);
       return leaves != victims.contains(to) && direction != (leaves ? Direction.IN : Direction.OUT);
+    }
+
+    long drawDelayNanos() {
+      if (loss == 0) {
+        return delayNanos;
+      }
+      int millis = (int) NANOSECONDS.toMillis(delayNanos);
+      Latency latency = new Latency(millis / 2, millis * 3 / 2, loss);
+      return MILLISECONDS.toNanos(latency.drawMillis(ThreadLocalRandom.current()));
+    }
+
+    /** The formula of Mathis and others, for a round trip in which each way takes its longest. */
+    long nanosPerByte() {
+      return (long) (3 * delayNanos * Math.sqrt(loss) / 1.22 / PACKET_BYTES);
     }
   }
 
@@ -37,7 +63,8 @@ public final class Network {
             victims(strike, logNodes),
             fault.direction(),
             fault.action() != Fault.Action.DELAY,
-            (long) (fault.amount() * 1e6));
+            (long) (fault.amount() * 1e6),
+            fault.loss());
     rules.add(rule);
     return () -> rules.remove(rule);
   }
@@ -53,6 +80,11 @@ public final class Network {
       @Override
       public long delayNanos() {
         return Network.this.delayNanos(from, to);
+      }
+
+      @Override
+      public long nanosPerByte() {
+        return rules.stream().filter(r -> r.covers(from, to)).mapToLong(Rule::nanosPerByte).sum();
       }
     };
   }
@@ -75,7 +107,7 @@ public final class Network {
   public long delayNanos(Place from, Place to) {
     long nanos = isMachine(from) && isMachine(to) ? oneWayNanos : 0;
     for (Rule rule : rules) {
-      nanos += rule.covers(from, to) ? rule.delayNanos() : 0;
+      nanos += rule.covers(from, to) ? rule.drawDelayNanos() : 0;
     }
     return nanos;
   }

@@ -66,8 +66,11 @@ public final class LogPart implements Part {
     ServerConfig config = config(home.resolve("data"));
     config.write(configFile);
     restartMark = config.restartMark();
+    // The launcher names the cache from which a real node would start, if one has been made.
+    String cache = System.getenv().getOrDefault("FENCELINE_LOG_CACHE", "");
     ProcessBuilder command =
         Jvm.of(Jvm.optionsIn("log-node.options"), LogNodeMain.class, stage.output("node.log"))
+            .with(cache.isEmpty() ? List.of() : List.of("-XX:AOTCache=" + cache, "-Xlog:aot*=off"))
             .with(site.tuning().logJvm())
             .command(configFile, skewFile);
     node = new Supervised(stage, "the log node", () -> command, ending -> ended());

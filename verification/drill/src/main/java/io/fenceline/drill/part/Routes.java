@@ -74,6 +74,9 @@ public final class Routes implements AutoCloseable {
   public static boolean touches(ScheduledFault strike, Port port) {
     Target target = strike.fault().target();
     boolean ofTheProduct = target != Target.COMPONENT && target != Target.SINK;
+    if (strike.fault().loss() > 0) {
+      return port == Port.PEER;
+    }
     return strike.fault().action().hitsNetwork()
         && (port == Port.AGENT ? ofTheProduct : strike.logVictims().dependOnLeader());
   }

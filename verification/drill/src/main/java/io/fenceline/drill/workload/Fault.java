@@ -9,6 +9,7 @@ package io.fenceline.drill.workload;
  * @param inTurn whether its repeats take the hosts one after the other
  * @param name empty if it has none; so is {@code sameAs}
  * @param amount the kind's extra number: {@code ms}, {@code by_s}, {@code rate} or {@code age_s}
+ * @param loss the share of packets lost. Above 0, a delay is of the links among the log nodes.
  * @param losesMemory the machine of a log node is rebooted while the node is down
  */
 public record Fault(
@@ -25,6 +26,7 @@ public record Fault(
     String sameAs,
     Direction direction,
     double amount,
+    double loss,
     boolean losesMemory) {
 
   /** What happens. The file calls this the kind. */

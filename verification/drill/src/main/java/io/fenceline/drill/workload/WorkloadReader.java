@@ -181,6 +181,7 @@ final class WorkloadReader {
             ? fields.choice("one_way", List.of(Direction.IN, Direction.OUT))
             : Direction.BOTH,
         amount(fields, action),
+        action == Action.DELAY && target == Target.LOG ? fields.number("loss", 0.000_1, 0.5, 0) : 0,
         action.endsProcess()
             && target.isLog()
             && fields.has("memory")

@@ -2,7 +2,6 @@ package io.fenceline.client;
 
 import static io.fenceline.client.Problem.Kind.OVERLOADED;
 
-import io.vertx.core.Context;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -11,21 +10,30 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Puts single revokes into groups, each of which is one call. It never waits for more to come: a
- * group is whatever was asked for while the lane's thread was busy.
+ * Puts single revokes into groups, each of which is one call.
+ *
+ * <p>A call costs both ends as much as dozens of the revokes in it, and this thread is faster than
+ * most callers, so left alone it would send a burst a few at a time. Instead, once revokes come
+ * close together, it rests for a millisecond after each group that was not full. A lone revoke
+ * waits for nothing.
  */
 final class RevokeGatherer {
+  private static final long CLOSE_TOGETHER_NANOS = 300_000;
+  private static final long REST_MILLIS = 1;
+
   private final Lane lane;
-  private final Context loop;
+  private final Scheduler loop;
   private final int capacity;
   private final Queue<SingleRevoke> waiting = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean scheduled = new AtomicBoolean();
   private final AtomicInteger open = new AtomicInteger();
+  private long sentNanos;
 
-  RevokeGatherer(Lane lane, Context loop, int capacity) {
+  RevokeGatherer(Lane lane, Scheduler loop, int capacity) {
     this.lane = lane;
     this.loop = loop;
     this.capacity = capacity;
+    sentNanos = loop.nanoTime() - CLOSE_TOGETHER_NANOS;
   }
 
   /** Any thread may call. */
@@ -56,7 +64,7 @@ final class RevokeGatherer {
 
   private void schedule() {
     if (scheduled.compareAndSet(false, true)) {
-      loop.runOnContext(nothing -> sendGroup());
+      loop.execute(this::sendGroup);
     }
   }
 
@@ -64,8 +72,7 @@ final class RevokeGatherer {
   private void sendGroup() {
     List<SingleRevoke> group = new ArrayList<>();
     int bytes = 0;
-    while (group.size() < ApiProtocol.MAX_GROUP
-        && bytes < ApiProtocol.MAX_SMALL_BODY_BYTES * 7 / 8) {
+    while (!isFull(group, bytes)) {
       SingleRevoke next = waiting.poll();
       if (next == null) {
         break;
@@ -73,10 +80,25 @@ final class RevokeGatherer {
       group.add(next);
       bytes += next.usualBytes();
     }
-    RevokeGroupCall.submit(lane, group);
+    boolean inBurst = false;
+    if (!group.isEmpty()) {
+      long nowNanos = loop.nanoTime();
+      inBurst = group.size() > 1 || nowNanos - sentNanos < CLOSE_TOGETHER_NANOS;
+      sentNanos = nowNanos;
+      RevokeGroupCall.submit(lane, group);
+    }
+    if (inBurst && !isFull(group, bytes)) {
+      loop.schedule(REST_MILLIS, this::sendGroup);
+      return;
+    }
     scheduled.set(false);
     if (!waiting.isEmpty()) {
       schedule();
     }
+  }
+
+  private static boolean isFull(List<SingleRevoke> group, int bytes) {
+    return group.size() == ApiProtocol.MAX_GROUP
+        || bytes >= ApiProtocol.MAX_SMALL_BODY_BYTES * 7 / 8;
   }
 }

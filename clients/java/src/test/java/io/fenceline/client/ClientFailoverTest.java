@@ -211,6 +211,36 @@ class ClientFailoverTest {
   }
 
   @Test
+  void revokesThatComeFarApartEachLeaveAtOnce() {
+    RevokeGatherer gatherer = new RevokeGatherer(lane, time, 100);
+    for (int sent = 1; sent <= 3; sent++) {
+      gatherer.submit(revoke("key-" + sent));
+      time.pass(0);
+      assertThat(n2.requests).hasSize(sent);
+      time.pass(1);
+    }
+  }
+
+  @Test
+  void aCallerThatIsSlowerThanTheClientStillSendsItsBurstInFewGroups() {
+    RevokeGatherer gatherer = new RevokeGatherer(lane, time, 100);
+    for (int i = 0; i < 20; i++) {
+      gatherer.submit(revoke("key-" + i));
+      time.pass(0);
+    }
+    assertThat(n2.requests).hasSize(2);
+
+    time.pass(1);
+    assertThat(n2.requests).hasSize(3);
+    assertThat(n2.last().exchange.body().toString()).contains("\"key-2\"", "\"key-19\"");
+
+    time.pass(1);
+    gatherer.submit(revoke("after-a-pause"));
+    time.pass(0);
+    assertThat(n2.requests).hasSize(4);
+  }
+
+  @Test
   void acceptedRevokesAreNotSentAgainButOnlyWaitedFor() {
     RevokeGroupCall.submit(lane, List.of(revoke("key-1"), revoke("key-2")));
     time.pass(0);

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -46,7 +45,7 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
   CoreHost(WorkingState state, Consumer<Core> afterStep, Consumer<Throwable> onFatal) {
     this.state = state;
     this.afterStep = afterStep;
-    appended = new AppendedEntries(state::readAhead, ForkJoinPool.commonPool());
+    appended = new AppendedEntries(state::readAhead, state.readers());
     thread = new CoreThread(this::step, onFatal);
     thread.start();
   }

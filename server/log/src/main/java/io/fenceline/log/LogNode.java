@@ -128,7 +128,7 @@ public final class LogNode implements Service, AutoCloseable {
             options.terms(),
             meters,
             host.thread(),
-            entry -> CompletableFuture.supplyAsync(() -> state.readAhead(entry))),
+            entry -> CompletableFuture.supplyAsync(() -> state.readAhead(entry), state.readers())),
         signatures::received);
   }
 

@@ -139,16 +139,16 @@ final class RocksStore implements Store, AutoCloseable {
     filter.close();
   }
 
-  /** Neighbouring keys go into the memtable faster, and only a key's last put needs to go in. */
+  /** Neighbouring keys go into the memtable faster, and only a key's last change needs to go in. */
   private static Collection<Change> inKeyOrder(List<Change> changes) {
-    Map<byte[], Change> puts = new TreeMap<>(Arrays::compareUnsigned);
+    Map<byte[], Change> last = new TreeMap<>(Arrays::compareUnsigned);
     for (Change change : changes) {
-      if (!(change instanceof Put put)) {
+      if (!(change instanceof RowChange row)) {
         return changes;
       }
-      puts.put(put.key(), put);
+      last.put(row.key(), row);
     }
-    return puts.values();
+    return last.values();
   }
 
   private static IllegalStateException failed(String action, RocksDBException e) {

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,9 @@ final class WorkingState implements AutoCloseable {
   private final History history;
   private final ExecutorService saver =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("log-snapshot").factory());
+
+  private final ForkJoinPool readers =
+      new ForkJoinPool(Math.max(1, Runtime.getRuntime().availableProcessors() - 1));
   private final List<LateSeals> awaitedSeals = new ArrayList<>();
   private CompletableFuture<?> saving = CompletableFuture.completedFuture(null);
   private RocksStore store;
@@ -105,6 +109,11 @@ final class WorkingState implements AutoCloseable {
     } finally {
       open.unlockRead(stamp);
     }
+  }
+
+  /** The threads that read ahead. Applying waits for them, so they do nothing else. */
+  Executor readers() {
+    return readers;
   }
 
   History history() {

@@ -1,5 +1,7 @@
 package io.fenceline.log;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Iterables;
 import io.fenceline.log.ledger.Store;
@@ -11,19 +13,24 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a store's writes on another thread, in order, and answers reads as if they were done.
- * Writing is half the cost of a batch, and a write that stalls must not hold up renewals.
+ *
+ * <p>Nothing waits for the rows, since the replicated log is what makes an entry durable. So they
+ * are written a few times a second, and not while their own entry's receipts need the processors. A
+ * write that stalls holds up no renewal.
  */
 final class WriteBehind implements Store, AutoCloseable {
+  private static final long PERIOD_MILLIS = 100;
   private static final int MAX_UNWRITTEN_BYTES = 64 << 20;
 
   /** Roughly what a change costs in memory beside its value. */
@@ -32,30 +39,41 @@ final class WriteBehind implements Store, AutoCloseable {
   private final Store store;
   private final Map<ByteBuffer, RowChange> unwritten = new ConcurrentHashMap<>();
   private final Semaphore capacity = new Semaphore(MAX_UNWRITTEN_BYTES);
-  private final ExecutorService writer =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("log-rows").daemon().factory());
+  private final ScheduledExecutorService writer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("log-rows").daemon().factory());
+
+  /** Each element is one write, which must not be split. {@link #between} starts a new queue. */
+  private Queue<List<Change>> queued = new ConcurrentLinkedQueue<>();
+
+  /** The queue that is being written. Only the writer's thread uses it. */
+  private Queue<List<Change>> draining = queued;
 
   /** Once a write has failed, so does every later one. */
-  private CompletableFuture<Void> written = CompletableFuture.completedFuture(null);
-
-  /** Writes that may be merged into one, so that a backlog gets cheaper as it grows. */
-  private Queue<List<Change>> queued = new ConcurrentLinkedQueue<>();
+  private volatile @Nullable Throwable failure;
 
   WriteBehind(Store store) {
     this.store = store;
+    var _ = writer.scheduleAtFixedRate(this::drain, PERIOD_MILLIS, PERIOD_MILLIS, MILLISECONDS);
   }
 
   /** Completes when the underlying store holds every write so far. */
   CompletableFuture<Void> written() {
-    return written;
+    return between(() -> {});
   }
 
   /** Runs a task after every write so far and before any later one. Its failure is its own. */
   CompletableFuture<Void> between(Runnable task) {
-    queued = new ConcurrentLinkedQueue<>();
-    CompletableFuture<Void> done = written.thenRunAsync(task, writer);
-    written = written.thenCompose(_ -> done.exceptionally(_ -> null));
-    return done;
+    Queue<List<Change>> next = new ConcurrentLinkedQueue<>();
+    queued = next;
+    return CompletableFuture.runAsync(
+        () -> {
+          drain();
+          draining = next;
+          requireNoFailure();
+          task.run();
+        },
+        writer);
   }
 
   @Override
@@ -68,7 +86,7 @@ final class WriteBehind implements Store, AutoCloseable {
 
   @Override
   public void scan(byte family, BiConsumer<byte[], byte[]> visitor) {
-    written.join();
+    written().join();
     store.scan(family, visitor);
   }
 
@@ -92,44 +110,58 @@ final class WriteBehind implements Store, AutoCloseable {
 
   @Override
   public void write(List<Change> given) {
-    if (written.isCompletedExceptionally()) {
-      written.join();
-    }
+    requireNoFailure();
     List<Change> changes = List.copyOf(given);
-    int weight =
-        (int) Math.min(changes.stream().mapToLong(WriteBehind::bytes).sum(), MAX_UNWRITTEN_BYTES);
-    capacity.acquireUninterruptibly(weight);
+    capacity.acquireUninterruptibly(weight(changes));
     for (Change change : changes) {
       if (change instanceof RowChange row) {
         unwritten.put(ByteBuffer.wrap(row.key()), row);
       }
     }
-    Queue<List<Change>> queue = queued;
-    queue.add(changes);
-    written =
-        written
-            .thenRunAsync(() -> writeThrough(queue), writer)
-            .whenComplete((_, _) -> capacity.release(weight));
+    queued.add(changes);
   }
 
   @Override
   public void close() {
-    written.exceptionally(_ -> null).join();
+    if (!writer.isShutdown()) {
+      writer.execute(this::drain);
+    }
     writer.close();
   }
 
-  private static long bytes(Change change) {
-    return CHANGE_BYTES + (change instanceof Put put ? put.value().length : 0);
+  private void requireNoFailure() {
+    if (failure != null) {
+      throw new CompletionException(failure);
+    }
   }
 
-  private void writeThrough(Queue<List<Change>> queue) {
+  private static int weight(List<Change> changes) {
+    long bytes = CHANGE_BYTES * changes.size();
+    for (Change change : changes) {
+      bytes += change instanceof Put put ? put.value().length : 0;
+    }
+    return (int) Math.min(bytes, MAX_UNWRITTEN_BYTES);
+  }
+
+  private void drain() {
     List<Change> changes = new ArrayList<>();
-    while (!queue.isEmpty()) {
-      changes.addAll(queue.remove());
+    int weight = 0;
+    for (List<Change> next; (next = draining.poll()) != null; ) {
+      changes.addAll(next);
+      weight += weight(next);
     }
-    if (changes.isEmpty()) {
-      return;
+    try {
+      if (failure == null && !changes.isEmpty()) {
+        writeThrough(changes);
+      }
+    } catch (RuntimeException | Error e) {
+      failure = e;
+    } finally {
+      capacity.release(weight);
     }
+  }
+
+  private void writeThrough(List<Change> changes) {
     store.write(changes);
     for (Change change : changes) {
       if (change instanceof RowChange row) {

@@ -1,6 +1,6 @@
 package io.fenceline.log.ledger;
 
-import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.HashCode;
@@ -125,6 +125,10 @@ final class IdempotencyKeys {
       text.append(target.getPatient()).append('\0').append(target.getApp()).append('\0');
       text.append(target.getScope()).append('\0');
     }
-    return Hashing.murmur3_128().hashBytes(text.toString().getBytes(UTF_16LE)).asLong();
+    ByteBuffer utf16 = ByteBuffer.allocate(Character.BYTES * text.length()).order(LITTLE_ENDIAN);
+    for (int i = 0; i < text.length(); i++) {
+      utf16.putChar(text.charAt(i));
+    }
+    return Hashing.murmur3_128().hashBytes(utf16.array()).asLong();
   }
 }

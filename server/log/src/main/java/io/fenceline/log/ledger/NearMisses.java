@@ -13,6 +13,8 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the live grants that a target was probably meant to cover: the same under the patient's
@@ -39,27 +41,32 @@ final class NearMisses {
     this.epochs = epochs;
   }
 
-  /** Only for the targets that ended nothing, so that a revoke that hits costs no further read. */
-  List<StillLive> ofMissed(List<Target> targets, Tally tally) {
+  /**
+   * Only for the targets that ended nothing, so that a revoke that hits costs nothing more.
+   *
+   * @param read the row of each target's patient, if it has been read already
+   */
+  List<StillLive> ofMissed(List<Target> targets, Tally tally, IntFunction<@Nullable Patient> read) {
     if (tally.getEndedNothing().isEmpty()) {
       return List.of();
     }
-    return find(targets, BitSet.valueOf(tally.getEndedNothing().toByteArray()), tally);
+    return find(targets, BitSet.valueOf(tally.getEndedNothing().toByteArray()), tally, read);
   }
 
   List<StillLive> ofAll(List<Target> targets, Tally tally) {
     BitSet all = new BitSet();
     all.set(0, targets.size());
-    return find(targets, all, tally);
+    return find(targets, all, tally, ReadAhead.NONE::patient);
   }
 
-  private List<StillLive> find(List<Target> targets, BitSet wanted, Tally tally) {
+  private List<StillLive> find(
+      List<Target> targets, BitSet wanted, Tally tally, IntFunction<@Nullable Patient> read) {
     BitSet neverGranted = BitSet.valueOf(tally.getNeverGranted().toByteArray());
     neverGranted.and(wanted);
     wanted.andNot(neverGranted);
     List<StillLive> found = new ArrayList<>();
-    lookBeside(targets, neverGranted, true, found);
-    lookBeside(targets, wanted, false, found);
+    lookBeside(targets, neverGranted, true, read, found);
+    lookBeside(targets, wanted, false, read, found);
     if (found.size() > 1) {
       found.sort(Comparator.comparingInt(StillLive::getIndex));
     }
@@ -67,7 +74,11 @@ final class NearMisses {
   }
 
   private void lookBeside(
-      List<Target> targets, BitSet wanted, boolean anyScope, List<StillLive> found) {
+      List<Target> targets,
+      BitSet wanted,
+      boolean anyScope,
+      IntFunction<@Nullable Patient> read,
+      List<StillLive> found) {
     for (int i = wanted.nextSetBit(0); i >= 0; i = wanted.nextSetBit(i + 1)) {
       if (loadLeft <= 0 || bytesLeft <= 0) {
         return;
@@ -75,12 +86,13 @@ final class NearMisses {
       Target target = targets.get(i);
       String other = PatientIds.otherSpelling(target.getPatient()).orElse(null);
       if (!target.getScope().isEmpty()) {
-        lookAtScopes(i, target, target.getPatient(), anyScope, found);
+        Patient own = read.apply(i);
+        lookAtScopes(i, target, own == null ? row(target.getPatient()) : own, anyScope, found);
         if (other != null) {
-          lookAtScopes(i, target, other, anyScope, found);
+          lookAtScopes(i, target, row(other), anyScope, found);
         }
       } else if (other != null) {
-        int live = liveUnder(other, target).size();
+        int live = liveUnder(row(other), target).size();
         if (live > 0) {
           add(i, target.toBuilder().setPatient(other).build(), live, found);
         }
@@ -89,14 +101,15 @@ final class NearMisses {
   }
 
   private void lookAtScopes(
-      int index, Target target, String patient, boolean anyScope, List<StillLive> found) {
+      int index, Target target, Patient patient, boolean anyScope, List<StillLive> found) {
     List<GrantRow> grants = liveUnder(patient, target);
     if (grants.isEmpty()) {
       return;
     }
     Set<String> words = words(target.getScope());
     for (GrantRow grant : grants) {
-      Target live = target.toBuilder().setPatient(patient).setScope(grant.getScope()).build();
+      Target live =
+          target.toBuilder().setPatient(patient.name()).setScope(grant.getScope()).build();
       if (!live.equals(target)
           && (anyScope || !Collections.disjoint(words, words(grant.getScope())))) {
         add(index, live, 1, found);
@@ -117,10 +130,14 @@ final class NearMisses {
     return new HashSet<>(Arrays.asList(scope.split(" ", -1)));
   }
 
-  /** A patient's live grants to the target's app in any scope, or to all if it names none. */
-  private List<GrantRow> liveUnder(String name, Target target) {
+  private Patient row(String name) {
     Patient patient = new Patient(name);
     patient.read(rows);
+    return patient;
+  }
+
+  /** A patient's live grants to the target's app in any scope, or to all if it names none. */
+  private List<GrantRow> liveUnder(Patient patient, Target target) {
     loadLeft -= Math.max(RequestCosts.OF_AN_ITEM, patient.load());
     List<GrantRow> live = new ArrayList<>();
     for (int place : epochs.find(patient, target.toBuilder().clearScope().build())) {

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Apart from its end date, only one part of a grant's row can change, the epoch in which it was
  * last granted, and only once the grant has ended. So a row that is live when its turn comes is
  * right, however early it was read. So is any other, unless something has been granted again
- * meanwhile. A target that is not one known grant needs its patient's whole row, which is right
- * unless it has been written since.
+ * meanwhile. A target that is not one known grant, or that ends nothing, needs its patient's whole
+ * row, which is right unless it has been written since.
  */
 public final class ReadAhead {
   public static final ReadAhead NONE = new ReadAhead(0, new AsOf(null, 0, 0, 0));
@@ -149,10 +149,9 @@ public final class ReadAhead {
     patient.read(rows);
     List<Integer> places =
         target.getScope().isEmpty() ? List.of() : patient.find(target, apps.named(target.getApp()));
+    patients[item] = patient;
     if (places.size() == 1) {
       grants[item] = patient.get(places.getFirst());
-    } else {
-      patients[item] = patient;
     }
   }
 }

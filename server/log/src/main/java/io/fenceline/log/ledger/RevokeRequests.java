@@ -52,7 +52,8 @@ record RevokeRequests(
       answer.mergeFrom(repeated(key.requireOwn(earlier)).build());
       if (answered) {
         answer.addAllLive(revokes.liveUnder(targets));
-        answer.addAllStillLive(revokes.nearMisses().ofMissed(targets, answer.getTally()));
+        answer.addAllStillLive(
+            revokes.nearMisses().ofMissed(targets, answer.getTally(), ahead::patient));
       }
       return;
     }
@@ -63,7 +64,8 @@ record RevokeRequests(
       event.addAllItems(items);
       answer.setTally(outcome.setTally(Revokes.tally(items)).getTally());
       if (answered) {
-        answer.addAllStillLive(revokes.nearMisses().ofMissed(targets, answer.getTally()));
+        answer.addAllStillLive(
+            revokes.nearMisses().ofMissed(targets, answer.getTally(), ahead::patient));
       }
     } else {
       event.addAllItems(version1.revoke(targets, accepted.getLatestMicros()));
@@ -139,9 +141,11 @@ record RevokeRequests(
         HashedKey key = requireNonNull(keyOf[i]);
         outcome = again(key, requireNonNull(usedHere.get(key.hash())), 0);
       }
+      Patient read = ahead.patient(i);
       List<StillLive> near =
           answered
-              ? nearMisses.ofMissed(group.getRevokes(i).getTargetsList(), outcome.getTally())
+              ? nearMisses.ofMissed(
+                  group.getRevokes(i).getTargetsList(), outcome.getTally(), _ -> read)
               : List.of();
       answer.addEach(near.isEmpty() ? outcome : outcome.toBuilder().addAllStillLive(near).build());
     }

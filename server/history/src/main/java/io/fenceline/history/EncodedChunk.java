@@ -22,11 +22,14 @@ final class EncodedChunk {
     terms = Postings.termsOf(chunk);
   }
 
-  /** Splits one request's revokes into chunks, and encodes several at once. */
+  /**
+   * Splits one request's revokes into chunks. Only a batch's are encoded on several threads: a
+   * burst's have until their seal commits, and the processors are needed meanwhile.
+   */
   static List<EncodedChunk> chunks(List<Revoke> revokes, long firstLeaf, ClusterIdentity founding) {
     List<List<Revoke>> parts = Lists.partition(revokes, Chunk.MAX_REVOKES);
     IntStream indexes = IntStream.range(0, parts.size());
-    return (parts.size() > 1 ? indexes.parallel() : indexes)
+    return (revokes.size() > RecordCache.ENTRY_REVOKES ? indexes.parallel() : indexes)
         .mapToObj(
             i -> new Chunk(firstLeaf + (long) i * Chunk.MAX_REVOKES, List.copyOf(parts.get(i))))
         .map(chunk -> new EncodedChunk(chunk, founding))

@@ -50,10 +50,6 @@ record Head(
     return incomplete.isEmpty() ? 0 : incomplete.span().upperEndpoint() - 1;
   }
 
-  boolean isComplete(long id) {
-    return id <= position && !open.contains(id);
-  }
-
   /** Whether any position of a range exists and is sealed. */
   boolean anyComplete(long first, long last) {
     return first <= position

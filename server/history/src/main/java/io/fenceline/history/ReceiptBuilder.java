@@ -34,16 +34,28 @@ record ReceiptBuilder(HistoryView view) {
 
   Receipt compact(Revoke revoke) {
     return view.seal(revoke.id())
-        .map(seal ->
-            Receipt.of(revoke, seal.at(), seal.exceptions().restored(), summary(revoke, seal)))
+        .map(seal -> compact(revoke, seal))
         .orElseGet(() -> Receipt.of(revoke, null, Outcomes.Summary.allPending(roster(revoke))));
   }
 
+  private Receipt compact(Revoke revoke, StoredSeal seal) {
+    return Receipt.of(revoke, seal.at(), seal.exceptions().restored(), summary(revoke, seal));
+  }
+
+  /** Neighbours mostly share a chunk and a seal, which are then looked up once. */
   List<Receipt> complete(Collection<Long> positions) {
     List<Receipt> complete = new ArrayList<>(positions.size());
+    Chunk chunk = null;
+    StoredSeal seal = null;
     for (long position : positions) {
-      if (view.head.isComplete(position)) {
-        compact(position).ifPresent(complete::add);
+      if (chunk == null || position < chunk.first() || position > chunk.last()) {
+        chunk = view.chunk(position).orElse(null);
+      }
+      if (chunk != null && (seal == null || position < seal.first() || position > seal.last())) {
+        seal = view.seal(position).orElse(null);
+      }
+      if (chunk != null && seal != null) {
+        complete.add(compact(chunk.revoke(position), seal));
       }
     }
     return complete;
@@ -156,7 +168,10 @@ record ReceiptBuilder(HistoryView view) {
   }
 
   private Outcomes.Summary summary(Revoke revoke, StoredSeal seal) {
-    long partial = seal.partial().stream().filter(fence -> revoke.id() > fence.after()).count();
+    int partial = 0;
+    for (Seal.Fence fence : seal.partial()) {
+      partial += revoke.id() > fence.after() ? 1 : 0;
+    }
     Memo memo = view.recent.summary.get();
     if (memo == null
         || memo.sealLeaf() != seal.leaf()

@@ -22,7 +22,6 @@ final class Calls {
 
   private static final Logger LOG = LoggerFactory.getLogger(Calls.class);
   private static final int ENVELOPE_BYTES = 64;
-  private static final int LIMIT = 20_000;
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** On the leader no call can be lost in transit, and a retry would only add to the backlog. */
@@ -66,10 +65,6 @@ final class Calls {
     boolean fits = reply.getSerializedSize() <= RaftLog.MAX_BYTES - ENVELOPE_BYTES;
     return (fits ? reply : unavailable("the answer is too large to pass on; ask the leader"))
         .toBuilder().setId(id);
-  }
-
-  boolean full() {
-    return waiting.size() >= LIMIT;
   }
 
   /** Returns the call with its id. */

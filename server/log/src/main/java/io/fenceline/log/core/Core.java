@@ -230,8 +230,6 @@ public final class Core {
     noticeLeader(nowNanos);
     if (knownLeader.isEmpty()) {
       reply.accept(Calls.unavailable(Calls.NO_LEADER));
-    } else if (calls.full()) {
-      reply.accept(Calls.rejected(Rejection.Kind.KIND_OVERLOADED, "too many requests are waiting"));
     } else {
       boolean atLeader = knownLeader.equals(setting.node());
       Call numbered = calls.add(call, reply, atLeader, nowNanos);

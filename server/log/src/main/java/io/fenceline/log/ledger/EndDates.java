@@ -77,7 +77,7 @@ public final class EndDates {
       return;
     }
     // Older entries must leave the rows that release 0.2.0 did, or nodes would differ.
-    boolean exact = epochs.head().getVersion() >= GrantedEpochs.FIRST_ROWS_VERSION;
+    boolean exact = RowsVersion.entries(epochs.head()) >= GrantedEpochs.FIRST_ENTRY_VERSION;
     if (exact && current != 0) {
       delete(key(current, grant.getNumber()));
     }

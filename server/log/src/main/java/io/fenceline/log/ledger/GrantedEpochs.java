@@ -14,7 +14,7 @@ import java.util.List;
  */
 final class GrantedEpochs {
   /** Older entries record nothing, so that every node has the same rows however it came by them. */
-  static final int FIRST_ROWS_VERSION = 4;
+  static final int FIRST_ENTRY_VERSION = 3;
 
   /** Bounds a row. Older runs are forgotten, and count as unrecorded. */
   private static final int MOST_RUNS = 32;

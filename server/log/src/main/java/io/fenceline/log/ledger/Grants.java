@@ -147,7 +147,7 @@ final class Grants {
   }
 
   private void makeLive(Patient patient, int place, int epoch) {
-    if (head.getVersion() >= GrantedEpochs.FIRST_ROWS_VERSION) {
+    if (RowsVersion.entries(head) >= GrantedEpochs.FIRST_ENTRY_VERSION) {
       patient.grantAndRecordIn(place, epoch);
     } else {
       patient.grantIn(place, epoch);

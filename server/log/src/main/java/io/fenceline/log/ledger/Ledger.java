@@ -44,13 +44,6 @@ public final class Ledger {
   public static final int FORMAT_VERSION = 3;
 
   /**
-   * Of the stored rows. Version 1 becomes 2 as it is opened. Log entries of version 1 need rows of
-   * version 2, so these stay, even in an empty store, until the first later entry. From then on the
-   * rows' version is one above that of the latest entries.
-   */
-  private static final int ROWS_VERSION = FORMAT_VERSION + 1;
-
-  /**
    * How much is remembered.
    *
    * @param recentRevokes how far back an agent can resume without being sent the whole table
@@ -72,7 +65,7 @@ public final class Ledger {
   private static final long POSITIONS_SPREAD_BY_RESTORE = 100_000_000_000_000L;
 
   private final Rows rows;
-  private final HeadRow.Builder head = HeadRow.newBuilder().setVersion(2);
+  private final HeadRow.Builder head = HeadRow.newBuilder().setVersion(RowsVersion.forEntries(1));
   private final TicketMaker stamps = new TicketMaker(head);
   private final Consumer<Event> history;
   private final StoredCells cells;
@@ -103,14 +96,14 @@ public final class Ledger {
     this.rows = new Rows(store);
     this.history = history;
     rows.scan(Rows.HEAD, HeadRow.parser(), head::mergeFrom);
-    if (head.getVersion() > ROWS_VERSION) {
-      checkVersion("the snapshot", head.getVersion(), ROWS_VERSION);
+    if (entryVersion() > FORMAT_VERSION) {
+      checkVersion("the snapshot", head.getVersion(), RowsVersion.forEntries(FORMAT_VERSION));
     }
     cells = new StoredCells(rows, head, stamps);
-    if (head.getVersion() == 1) {
+    if (entryVersion() == 0) {
       // The pages and the new version reach the store together, with the next entry.
       cells.upgradeFromVersion1();
-      head.setVersion(2);
+      head.setVersion(RowsVersion.forEntries(1));
     }
     for (int i = 0; i < head.getOpenCount(); i += 2) {
       open.add(positions(head.getOpen(i), head.getOpen(i + 1)));
@@ -178,7 +171,7 @@ public final class Ledger {
       }
       upgradeFromVersion2();
       if (entry.getVersion() > entryVersion()) {
-        head.setVersion(entry.getVersion() + 1);
+        head.setVersion(RowsVersion.forEntries(entry.getVersion()));
         commit(head.getAppliedIndex());
       }
     }
@@ -333,7 +326,7 @@ public final class Ledger {
 
   /** The highest version among the entries that have been applied. */
   public int entryVersion() {
-    return head.getVersion() - 1;
+    return RowsVersion.entries(head);
   }
 
   /** Whether the rows have left the form that entries of version 1 need. */
@@ -355,7 +348,7 @@ public final class Ledger {
     int restores = head.getEpochFloor() / EPOCHS_SKIPPED_BY_RESTORE;
     long byLast = restores > 0 ? positionsSkipped(cluster()) : 0;
     long before = restores > 1 ? positionsSkipped(head.getFounded().getRestoredCluster()) : 0;
-    head.setVersion(3).setSkippedPositions(byLast + before);
+    head.setVersion(RowsVersion.forEntries(2)).setSkippedPositions(byLast + before);
     commit(head.getAppliedIndex());
   }
 

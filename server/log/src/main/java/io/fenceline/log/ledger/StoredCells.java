@@ -8,11 +8,11 @@ import io.fenceline.protocol.pb.HeadRow;
 import io.fenceline.protocol.pb.PatientRow;
 import io.fenceline.protocol.pb.Sweep;
 import io.fenceline.protocol.pb.TablePart;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ForkJoinTask;
-import java.util.stream.LongStream;
 
 /**
  * Keeps the cells in the store at the cost of one row for each log entry, however many it revokes.
@@ -28,6 +28,8 @@ final class StoredCells {
   /** What reading a row back costs, in changes. */
   private static final int ROW_WEIGHT = 16;
 
+  private static final int JOINED_BYTES = 64 << 10;
+
   private final Rows rows;
   private final TicketMaker stamps;
   private final Sweep.Builder sweep;
@@ -38,21 +40,21 @@ final class StoredCells {
     this.stamps = stamps;
     this.rows = rows;
     this.sweep = head.getSweepBuilder();
-    // Pages share no cells, so other cores read them while this one gathers the changes.
+    // Pages share no cells, so other cores may read them.
     List<ForkJoinTask<?>> pages = new ArrayList<>();
     rows.scan(Rows.PAGE, row -> pages.add(ForkJoinTask.adapt(() -> readPage(row)).fork()));
-    LongStream.Builder changes = LongStream.builder();
+    pages.forEach(ForkJoinTask::join);
+    // Messages that are joined end to end parse as one, with no objects made for each.
+    ByteArrayOutputStream changes = new ByteArrayOutputStream();
     rows.scan(
         Rows.CHANGED_CELLS,
-        ChangedCells.parser(),
         row -> {
-          for (int i = 0; i < row.getGrantsCount(); i++) {
-            changes.add(
-                (long) row.getGrants(i) << Integer.SIZE | Integer.toUnsignedLong(row.getCells(i)));
+          changes.writeBytes(row);
+          if (changes.size() >= JOINED_BYTES) {
+            readChanges(changes);
           }
         });
-    pages.forEach(ForkJoinTask::join);
-    changes.build().forEach(change -> cells.raise((int) (change >> Integer.SIZE), (int) change));
+    readChanges(changes);
   }
 
   Cells cells() {
@@ -136,6 +138,14 @@ final class StoredCells {
       }
     } catch (IOException e) {
       throw new IllegalStateException("a row of the ledger is damaged", e);
+    }
+  }
+
+  private void readChanges(ByteArrayOutputStream joined) {
+    ChangedCells changes = Rows.parse(ChangedCells.parser(), joined.toByteArray());
+    joined.reset();
+    for (int i = 0; i < changes.getGrantsCount(); i++) {
+      cells.raise(changes.getGrants(i), changes.getCells(i));
     }
   }
 

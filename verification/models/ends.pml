@@ -1,27 +1,42 @@
 /*
- * Renewals and end dates. Three ends come in turn. The leader proposes expiries and renewals without
- * waiting for a commit, and each names only a time. An expiry revokes one batch, which here is one end.
- * The log keeps their order, but may drop any proposal. The leader remembers nothing of what it has
- * proposed, so a new term adds no state.
+ * Renewals and end dates. Four ends come in turn. The leader proposes expiries and renewals without
+ * waiting for a commit, and each names only a time. An expiry revokes one end and announces up to two more:
+ * the feed raises their cells, while the ledger has yet to revoke them. The log keeps the order of proposals,
+ * but may drop any. The leader remembers nothing of what it has proposed, so a new term adds no state.
+ * At any time a grant may be extended, its whole app may be revoked, and the host may take a whole table.
  *
- * The claim: a lease comes after the revoke of every end that was overdue when its renewal was proposed.
- * A lease is usable only with all earlier revokes, which lease.pml checks.
+ * The claims: a lease comes only once the host refuses every end that was overdue when its renewal was
+ * proposed, and the host never refuses a grant whose cell the ledger will not raise.
+ * A lease is usable only with all of the feed before it, which lease.pml checks.
  * verification/models/check runs each line below.
  *
  * holds:
  * fails: -DNO_CHECK
  * fails: -DNO_CHECK -DNO_DROPS
+ * fails: -DTABLE_AT_ANY_TIME
+ * fails: -DEXTEND_ANNOUNCED
+ * fails: -DAPP_GOES_FIRST
  */
 
-#define ENDS 3
+#define ENDS 4
 
 mtype = { EXPIRY, RENEWAL };
 
 /* An entry has the time that it names. For the claim, it also has the ends that were truly overdue. */
-chan proposed = [4] of { mtype, byte, byte };
+chan proposed = [3] of { mtype, byte, byte };
 
-/* How many ends have come, are overdue, and are revoked in the ledger. */
-byte due, overdue, revoked;
+/* How many ends have come, are overdue, have been taken by the ledger, and are in the feed. */
+byte due, overdue, taken, fed;
+
+/* A bit for each grant: it has lost its end; its cell is raised in the ledger; it is raised at the host. */
+byte spared, ledger, host;
+
+#define BELOW(n) ((1 << (n)) - 1)
+
+inline take_through(n) {
+  ledger = ledger | (BELOW(n) & ~spared);
+  taken = n
+}
 
 active proctype Time() {
   do
@@ -33,10 +48,10 @@ active proctype Time() {
 active proctype Leader() {
   do
   :: atomic {
-      len(proposed) < 3 ->
-      if :: revoked < due -> proposed!EXPIRY, due, 0 :: else fi;
+      len(proposed) < 2 ->
+      if :: taken < due -> proposed!EXPIRY, due, 0 :: else fi;
       if
-      :: proposed!RENEWAL, (revoked < overdue -> overdue : 0), overdue
+      :: proposed!RENEWAL, (fed < overdue -> overdue : 0), overdue
       :: skip
       fi
     }
@@ -44,14 +59,23 @@ active proctype Leader() {
 }
 
 active proctype Log() {
-  byte named, truly;
+  byte named, truly, told;
   do
 #ifndef NO_DROPS
   :: proposed?_, _, _
 #endif
   :: atomic {
       proposed?EXPIRY, named, _ ->
-      if :: revoked < named -> revoked++ :: else fi;
+      if
+      :: taken < named || taken < fed ->
+        take_through(taken + 1);
+        fed = (fed < taken -> taken : fed);
+        if :: fed < named -> fed++ :: else fi;
+        if :: fed < named -> fed++ :: else fi;
+        host = host | (BELOW(fed) & ~spared & ~told);
+        told = BELOW(fed)
+      :: else
+      fi;
       named = 0
     }
   :: atomic {
@@ -59,8 +83,29 @@ active proctype Log() {
 #ifdef NO_CHECK
       named = 0;
 #endif
-      assert(revoked < named || revoked >= truly);
+      assert(fed < named || (BELOW(truly) & ~spared & ~host) == 0);
       named = 0; truly = 0
     }
+  :: atomic {
+      select(named : 0 .. ENDS - 1);
+#ifndef EXTEND_ANNOUNCED
+      if :: named >= fed -> spared = spared | 1 << named :: else fi;
+#else
+      if :: named >= taken -> spared = spared | 1 << named :: else fi;
+#endif
+      named = 0
+    }
+  :: atomic {
+#ifndef APP_GOES_FIRST
+      take_through(fed);
+#endif
+      spared = spared | (BELOW(ENDS) & ~ledger)
+    }
+#ifdef TABLE_AT_ANY_TIME
+  :: host = ledger
+#else
+  :: atomic { taken == fed -> host = ledger }
+#endif
+  :: assert((host & spared) == 0)
   od
 }

@@ -8,32 +8,46 @@ import io.fenceline.log.core.Committed;
 import io.fenceline.protocol.pb.ClockAnswer;
 import io.fenceline.protocol.pb.ClockSample;
 import io.fenceline.protocol.pb.Event;
+import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.GrantRequest;
 import io.fenceline.protocol.pb.GrantState;
 import io.fenceline.protocol.pb.Join;
 import io.fenceline.protocol.pb.LogEntry;
+import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Renew;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.Revoked;
 import io.fenceline.protocol.pb.RevokedItem;
 import io.fenceline.protocol.pb.Subscribe;
+import io.fenceline.protocol.pb.TablePart;
 import io.fenceline.protocol.pb.Target;
 import io.fenceline.protocol.pb.ToAgent;
 import io.fenceline.raft.Replica;
 import io.fenceline.raft.time.Interval;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Times are in milliseconds on the node's clock, which starts at 0. */
 class EndDatesTest extends OnOneNode {
+  @BeforeEach
+  @Override
+  void start() throws IOException {
+    node = new OneNode(directory.resolve("live"), 1 << 19);
+    node.elect();
+  }
+
   @Test
   void aGrantIsRevokedAtItsEndAndNotBefore() {
     assertThat(grant(item(LABS, 0, 500)).getEndsMicros()).isEqualTo(500_000);
@@ -146,7 +160,8 @@ class EndDatesTest extends OnOneNode {
     for (int request = 1; request <= 12; request++) {
       agent.say(FromAgent.newBuilder().setRenew(Renew.newBuilder().setRequest(request)));
     }
-    assertThat(leasePositions(agent)).containsOnly((long) grants);
+    assertThat(leasePositions(agent)).isNotEmpty();
+    assertThat(cellsAt(agent, leasePositions(agent).getFirst())).hasSize(grants);
     assertThat(revoked()).hasSize(grants).doesNotHaveDuplicates();
   }
 
@@ -175,8 +190,94 @@ class EndDatesTest extends OnOneNode {
     assertThat(node.entries)
         .anyMatch(entry -> Committed.decode(entry, node.ledger::readAhead).entry().hasRenewals());
     node.commits = true;
-    node.pass(1);
+    node.pass(10);
     assertThat(leasePositions(agent)).containsExactly(30_000L);
+  }
+
+  @Test
+  void aLeaseWaitsUntilAMassIsInTheFeedButNotForItsRevokes() {
+    OneNode.Agent agent = overdueMass(200_000);
+    for (int request = 1; request <= 5; request++) {
+      agent.say(FromAgent.newBuilder().setRenew(Renew.newBuilder().setRequest(request)));
+    }
+    assertThat(leasePositions(agent)).hasSizeBetween(1, 4).allMatch(position -> position < 50_000);
+    assertThat(cellsAt(agent, leasePositions(agent).getFirst())).hasSize(200_000);
+    node.pass(500);
+    assertThat(revoked()).hasSize(200_000).doesNotHaveDuplicates();
+    assertHasTheLedgersCells(agent);
+  }
+
+  @Test
+  void anAnnouncedGrantIsNeitherExtendedNorGrantedUntilItIsRevoked() {
+    OneNode.Agent agent = overdueMass(50_000);
+    for (var item :
+        List.of(item(ofMass(49_999), 0, 9_000).setExtendsMicros(1_000_000), item(LABS, 0, 1_500))) {
+      var request = Request.newBuilder().setGrant(GrantRequest.newBuilder().addItems(item));
+      assertThat(node.ask(request.build()).getRejection().getKind())
+          .isEqualTo(Rejection.Kind.KIND_OVERLOADED);
+    }
+    assertThat(grant(item(LABS, 0, 9_000)).getTicket()).as("a bystander").isNotEmpty();
+    node.pass(200);
+    assertThat(node.grant(ofMass(49_999), 1).getTicket()).isNotEmpty();
+    assertHasTheLedgersCells(agent);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"p49999,a,s", "p49999,a,''", "p49999,'',''", "'',a,''"})
+  void anotherRevokeOfAnAnnouncedGrantLeavesHostsAndLedgerAlike(
+      String patient, String app, String scope) {
+    OneNode.Agent agent = overdueMass(50_000);
+    node.revoke(OneNode.target(patient, app, scope));
+    node.pass(200);
+    assertThat(events().stream().flatMap(event -> event.getItemsList().stream()))
+        .filteredOn(item -> item.getEnded() > 0)
+        .hasSize(50_000);
+    assertHasTheLedgersCells(agent);
+  }
+
+  @Test
+  void noWholeTableIsSentWhileEndsAreAnnounced() throws IOException {
+    overdueMass(60_000);
+    restartFromASnapshot();
+    OneNode.Agent agent = subscribed();
+    assertThat(node.ledger.endDates().hasAnnounced()).isTrue();
+    assertThat(agent.heard(ToAgent::hasTablePart, ToAgent::getTablePart)).isEmpty();
+    node.pass(300);
+    assertThat(agent.heard(ToAgent::hasTablePart, ToAgent::getTablePart))
+        .filteredOn(TablePart::getLast)
+        .map(TablePart::getPosition)
+        .containsExactly(60_000L);
+  }
+
+  /** The node has just been elected, and has applied one entry of these ends. */
+  private OneNode.Agent overdueMass(int grants) {
+    grantMass(grants, _ -> 1_000);
+    OneNode.Agent agent = subscribed();
+    node.core.following();
+    passUntil(2_000);
+    node.elect();
+    return agent;
+  }
+
+  /** The grants' cells that the feed has raised by that position. */
+  private static Map<Integer, Integer> cellsAt(OneNode.Agent agent, long position) {
+    Map<Integer, Integer> cells = new HashMap<>();
+    for (Feed feed : agent.heard(ToAgent::hasFeed, ToAgent::getFeed)) {
+      for (int i = 0; i < feed.getCellsCount(); i++) {
+        if (feed.getCells(i) >= 0 && feed.getAfter() + feed.getOffsets(i) <= position) {
+          cells.merge(feed.getCells(i), feed.getEpochs(i), Math::max);
+        }
+      }
+    }
+    return cells;
+  }
+
+  private void assertHasTheLedgersCells(OneNode.Agent agent) {
+    Map<Integer, Integer> cells = cellsAt(agent, node.ledger.position());
+    assertThat(
+            IntStream.range(0, node.ledger.grantCount())
+                .filter(grant -> cells.getOrDefault(grant, 0) != node.ledger.cells().get(grant)))
+        .isEmpty();
   }
 
   @Test
@@ -250,6 +351,12 @@ class EndDatesTest extends OnOneNode {
     grant(item(LABS, 0, 100));
     grant(item(OTHER, 0, 500));
     passUntil(200);
+    restartFromASnapshot();
+    passUntil(1_000);
+    assertThat(revoked()).containsExactly(OTHER);
+  }
+
+  private void restartFromASnapshot() throws IOException {
     Path copy = directory.resolve("copy");
     node.checkpoint(copy);
     OneNode restarted = new OneNode(copy);
@@ -260,8 +367,6 @@ class EndDatesTest extends OnOneNode {
     node.close();
     node = restarted;
     node.elect();
-    passUntil(1_000);
-    assertThat(revoked()).containsExactly(OTHER);
   }
 
   private static GrantItem.Builder item(Target target, int epoch, long endsMillis) {

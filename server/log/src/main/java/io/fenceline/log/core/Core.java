@@ -304,7 +304,7 @@ public final class Core {
     // Read after the entry was committed, and so after every lease in it was asked for.
     long nowNanos = clock.bootNanos();
     if (entry.hasRenewals()
-        && entry.getRenewals().getOverdueMicros() <= ledger.endDates().nextMicros()) {
+        && entry.getRenewals().getOverdueMicros() <= ledger.endDates().fedBeforeMicros()) {
       renewed(entry.getRenewals(), nowNanos);
     } else if (entry.hasRegistry()) {
       rosterChanged(TableKey.of(entry.getRegistry()), nowNanos);

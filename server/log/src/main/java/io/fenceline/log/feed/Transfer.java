@@ -45,6 +45,13 @@ final class Transfer {
         : ledger.grantCount() / 4;
   }
 
+  /** A whole table waits while ends are announced, since the ledger's cells lack them. */
+  boolean canSend() {
+    return snapshot != null
+        || ledger.recent().reaches(subscriber.position())
+        || !ledger.endDates().hasAnnounced();
+  }
+
   boolean isDone() {
     return snapshot == null && subscriber.position() == ledger.position();
   }
@@ -56,7 +63,10 @@ final class Transfer {
   int sendNext(long workLimit, long nowNanos) {
     do {
       addNext(nowNanos);
-    } while (!isDone() && subscriber.heldBytes() < PACKET_BYTES && encoder.work() < workLimit);
+    } while (!isDone()
+        && canSend()
+        && subscriber.heldBytes() < PACKET_BYTES
+        && encoder.work() < workLimit);
     int bytes = subscriber.heldBytes();
     subscriber.flush();
     return bytes;

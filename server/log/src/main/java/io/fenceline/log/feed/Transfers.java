@@ -147,7 +147,7 @@ final class Transfers {
         && encoder.work() < workLimit) {
       Entry entry = sending.pollFirstEntry().getValue();
       Subscriber subscriber = entry.transfer.subscriber();
-      if (subscriber.hasRoomForCatchUp()) {
+      if (subscriber.hasRoomForCatchUp() && entry.transfer.canSend()) {
         int bytes = entry.transfer.sendNext(workLimit, nowNanos);
         sent += subscriber.feeder() == null ? bytes : 0;
         entry.sinceNanos = nowNanos;

@@ -14,7 +14,8 @@ import java.util.function.Supplier;
  *
  * <p>Its entries name only a time, and one that finds nothing to do is harmless. So it proposes one
  * at each step until the ends are gone, and waits for no commit. A renewal follows such an entry,
- * and is void if an overdue end is still left then. verification/models/ends.pml checks this.
+ * and is void unless every overdue end is in the feed by then. verification/models/ends.pml checks
+ * this.
  */
 public record Expirer(EndDates ends, Supplier<EndTime> time, Consumer<Expiry.Builder> propose) {
   /** Ends can come without a gap, so only those that are older than this stop a renewal. */
@@ -29,11 +30,11 @@ public record Expirer(EndDates ends, Supplier<EndTime> time, Consumer<Expiry.Bui
       return OptionalLong.of(0);
     }
     EndTime now = time.get();
-    if (ends.nextMicros() <= now.passedMicros()) {
+    if (ends.hasDue(now.passedMicros())) {
       propose.accept(Expiry.newBuilder().setPassedMicros(now.passedMicros()));
     }
     long overdueMicros = now.likelyMicros() - OVERDUE_MICROS;
-    if (ends.nextMicros() >= overdueMicros) {
+    if (ends.fedBeforeMicros() >= overdueMicros) {
       return OptionalLong.of(0);
     }
     return overdueMicros <= now.passedMicros()

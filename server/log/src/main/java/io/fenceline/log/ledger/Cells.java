@@ -16,7 +16,7 @@ public final class Cells {
 
   Cells() {}
 
-  int get(int grant) {
+  public int get(int grant) {
     int[] page = pages[grant / PAGE_CELLS];
     return page == null ? 0 : page[grant % PAGE_CELLS];
   }

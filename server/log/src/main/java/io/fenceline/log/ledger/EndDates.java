@@ -1,12 +1,14 @@
 package io.fenceline.log.ledger;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import io.fenceline.log.Limits;
 import io.fenceline.protocol.pb.Ending;
 import io.fenceline.protocol.pb.Expiry;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.GrantRow;
 import io.fenceline.protocol.pb.Moment;
+import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.protocol.pb.Target;
@@ -17,19 +19,31 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 
 /**
  * Grants' end dates, in order of time, and their revokes. Each end is stored with enough of its
  * grant's row that revoking a mass of them reads no patient. A revoke leaves the stored end, which
  * is dropped when it comes due.
+ *
+ * <p>Leases wait until hosts know of every overdue end, and a revoke with its receipt costs far
+ * more than telling them. So the ends that wait for a later batch are <em>announced</em>: the feed
+ * raises their cells at once, to what their revokes will make them. Until those revokes, hosts are
+ * ahead of the ledger, so such a grant must not be given a new end or ticket, and must not end in a
+ * way that leaves its cell as it is. Nor may a host take a whole table, which would lack the
+ * announcement.
  */
 public final class EndDates {
   /** Who revokes a grant at its end. No token can have this name. */
   private static final String REQUESTER = "(end date)";
 
   /** The most ends that one entry takes. It is part of the format of entries. */
-  public static final int BATCH = 5_000;
+  private static final int BATCH = 5_000;
 
+  /** How many further batches one entry announces. With its own, they fit one message of a feed. */
+  private static final int ANNOUNCED_BATCHES = 12;
+
+  private static final byte[] FIRST = key(0, 0);
   private static final byte[] LAST = key(Long.MAX_VALUE, 0);
 
   private final Rows rows;
@@ -38,7 +52,7 @@ public final class EndDates {
   private final RevokeRequests revokes;
 
   /** No stored end has a lower key. Starting here spares the store a walk over deleted rows. */
-  private byte[] next = key(0, 0);
+  private byte[] next = FIRST;
 
   private boolean nextIsStored;
 
@@ -49,14 +63,34 @@ public final class EndDates {
     this.revokes = revokes;
   }
 
-  /** The earliest stored end, or the largest number if there is none. Only between entries. */
+  /** The earliest stored end, or the largest number if there is none. */
   public long nextMicros() {
-    if (!nextIsStored) {
-      List<Ending> first = parse(rows.range(next, LAST, 1));
-      next = first.isEmpty() ? LAST : key(first.getFirst());
-      nextIsStored = true;
+    return micros(first());
+  }
+
+  /** An announced end is due whatever the time is now said to be. */
+  public boolean hasDue(long passedMicros) {
+    return nextMicros() <= passedMicros || hasAnnounced();
+  }
+
+  /** The feed has told hosts of every end before this time. */
+  public long fedBeforeMicros() {
+    return Math.max(nextMicros(), micros(announcedBelow()));
+  }
+
+  /** Whether some ends have been announced and not yet revoked. */
+  public boolean hasAnnounced() {
+    return Arrays.compareUnsigned(first(), announcedBelow()) < 0;
+  }
+
+  /** Call before a grant request changes anything. It turns down one that meets announced ends. */
+  void admit(LongStream presentAndAskedEnds) throws Rejected {
+    if (!hasAnnounced()) {
+      epochs.head().clearAnnouncedBelow();
+    } else if (presentAndAskedEnds.anyMatch(end -> hasPassed(end, micros(announcedBelow())))) {
+      throw new Rejected(
+          Rejection.Kind.KIND_OVERLOADED, "a grant has ended, and its revoke is still being made");
     }
-    return ByteBuffer.wrap(next).getLong(1);
   }
 
   static boolean hasPassed(long endsMicros, long nowMicros) {
@@ -97,10 +131,26 @@ public final class EndDates {
     }
   }
 
-  /** Drops the entry's ends, and revokes the grants that are live and still have them. */
   void expire(Expiry expiry) {
-    List<Ending> endings =
-        expiry.getEndingsCount() > 0 ? expiry.getEndingsList() : batch(expiry.getPassedMicros());
+    if (expiry.getEndingsCount() > 0) {
+      revoke(expiry.getEndingsList(), expiry.getOrdered(), FIRST);
+    } else if (hasDue(expiry.getPassedMicros())) {
+      byte[] below = orAnnounced(key(expiry.getPassedMicros() + 1, 0));
+      revoke(takeBatch(below), expiry.getOrdered(), below);
+    }
+  }
+
+  /** Call before a request to revoke. A whole app's grants end without a change of their cells. */
+  void revokeAnnouncedBefore(List<Target> targets, Moment ordered) {
+    if (hasAnnounced() && targets.stream().anyMatch(target -> target.getPatient().isEmpty())) {
+      while (hasAnnounced()) {
+        revoke(takeBatch(announcedBelow()), ordered, FIRST);
+      }
+    }
+  }
+
+  /** Drops the ends, and revokes the grants that are live and still have them. */
+  private void revoke(List<Ending> endings, Moment ordered, byte[] announceBelow) {
     List<Target> targets = Lists.transform(endings, Ending::getTarget);
     ReadAhead known = ReadAhead.of(endings);
     Patients patients = new Patients(rows, targets, known, Patient::read);
@@ -121,6 +171,7 @@ public final class EndDates {
         }
       }
     }
+    announce(announceBelow, !due.isEmpty());
     if (!due.isEmpty()) {
       Moment requested =
           Moment.newBuilder()
@@ -128,20 +179,33 @@ public final class EndDates {
               .setLatestMicros(endings.getLast().getEndsMicros())
               .build();
       revokes.apply(
-          Lists.transform(due, targets::get),
-          known.only(due),
-          REQUESTER,
-          requested,
-          expiry.getOrdered());
+          Lists.transform(due, targets::get), known.only(due), REQUESTER, requested, ordered);
     }
   }
 
-  /** The first ends up to that time, and no more than one request could bear. */
-  private List<Ending> batch(long passedMicros) {
-    if (nextMicros() > passedMicros) {
-      return List.of();
+  /** Changes of cells are fed with the next revoke, so they are made only if one follows. */
+  private void announce(byte[] below, boolean revokeFollows) {
+    byte[] from = orAnnounced(next);
+    for (int i = 0; i < ANNOUNCED_BATCHES && Arrays.compareUnsigned(from, below) < 0; i++) {
+      List<Ending> endings = parse(rows.range(from, below, BATCH));
+      for (Ending ending : endings) {
+        boolean live = epochs.isLive(ending.getRow());
+        if (!ending.hasRow() || (live && !revokeFollows)) {
+          epochs.head().setAnnouncedBelow(ByteString.copyFrom(key(ending)));
+          return;
+        } else if (live) {
+          int grant = ending.getGrant();
+          revokes.recent().change(grant, epochs.stamps().raised(epochs.cells().get(grant)));
+        }
+      }
+      from = endings.size() < BATCH ? below : keyAfter(endings.getLast());
+      epochs.head().setAnnouncedBelow(ByteString.copyFrom(from));
     }
-    List<byte[]> found = rows.range(next, key(passedMicros + 1, 0), BATCH);
+  }
+
+  /** The first ends below that key, and no more than one request could bear. There must be one. */
+  private List<Ending> takeBatch(byte[] below) {
+    List<byte[]> found = rows.range(next, below, BATCH);
     while (found.stream().mapToInt(row -> row.length).sum() > Limits.REQUEST_BYTES) {
       found = found.subList(0, found.size() / 2);
     }
@@ -149,7 +213,8 @@ public final class EndDates {
     while (batch.size() > 1 && RequestCosts.excess(loadOfReading(batch)) != null) {
       batch = batch.subList(0, batch.size() / 2);
     }
-    next = key(batch.getLast());
+    next = keyAfter(batch.getLast());
+    nextIsStored = false;
     return batch;
   }
 
@@ -165,9 +230,36 @@ public final class EndDates {
         .toList();
   }
 
+  /** Not after this entry has stored or deleted an end, other than by taking a batch. */
+  private byte[] first() {
+    if (!nextIsStored) {
+      List<Ending> first = parse(rows.range(next, LAST, 1));
+      next = first.isEmpty() ? LAST : key(first.getFirst());
+      nextIsStored = true;
+    }
+    return next;
+  }
+
+  private byte[] orAnnounced(byte[] key) {
+    return Arrays.compareUnsigned(key, announcedBelow()) < 0 ? announcedBelow() : key;
+  }
+
+  private byte[] announcedBelow() {
+    ByteString key = epochs.head().getAnnouncedBelow();
+    return key.isEmpty() ? FIRST : key.toByteArray();
+  }
+
   private void delete(byte[] key) {
     rows.delete(key);
     nextIsStored &= !Arrays.equals(key, next);
+  }
+
+  private static long micros(byte[] key) {
+    return ByteBuffer.wrap(key).getLong(1);
+  }
+
+  private static byte[] keyAfter(Ending ending) {
+    return key(ending.getEndsMicros(), ending.getGrant() + 1);
   }
 
   private static byte[] key(Ending ending) {

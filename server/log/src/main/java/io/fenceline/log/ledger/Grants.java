@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Granting, and saying what is granted. */
@@ -97,6 +98,10 @@ final class Grants {
     List<Target> targets = items.stream().map(GrantItem::getTarget).toList();
     Patients patients = new Patients(rows, targets);
     checkRoom(patients, targets);
+    ends.admit(
+        IntStream.range(0, items.size())
+            .boxed()
+            .flatMapToLong(i -> endsOf(patients.of(i), items.get(i))));
     List<GrantState> states = new ArrayList<>();
     for (int i = 0; i < items.size(); i++) {
       boolean granted = grant(patients.of(i), items.get(i), nowMicros);
@@ -134,6 +139,14 @@ final class Grants {
       ends.set(patient, place, item, true, nowMicros);
     }
     return inTime;
+  }
+
+  /** The end that an item asks for, and the one that its grant has or last had. */
+  private LongStream endsOf(Patient patient, GrantItem item) {
+    return LongStream.concat(
+        LongStream.of(item.getEndsMicros()),
+        epochs.find(patient, item.getTarget()).stream()
+            .mapToLong(place -> patient.get(place).getEndsMicros()));
   }
 
   private int add(Patient patient, Target target) {

@@ -392,6 +392,9 @@ public final class Ledger {
       answer.setRejection(excess);
       return;
     }
+    if (Requests.revokes(request)) {
+      ends.revokeAnnouncedBefore(Requests.targets(request), ordered.getOrdered());
+    }
     ahead.confirm(asOf(), epochs::isLive);
     try {
       switch (request.getKindCase()) {

@@ -143,6 +143,11 @@ final class Lane {
     return entry;
   }
 
+  /** Whether more than a window's worth of calls waits to be sent, as in an outage. */
+  boolean isBackedUp() {
+    return queues.values().stream().mapToInt(Queue::size).sum() > limits.window();
+  }
+
   boolean isClosed() {
     return closed;
   }

@@ -21,6 +21,9 @@ final class RevokeGatherer {
   private static final long CLOSE_TOGETHER_NANOS = 300_000;
   private static final long REST_MILLIS = 1;
 
+  /** Revokes that come one by one in an outage would otherwise leave it as so many calls. */
+  private static final long BACKED_UP_REST_MILLIS = 100;
+
   private final Lane lane;
   private final Scheduler loop;
   private final int capacity;
@@ -87,8 +90,9 @@ final class RevokeGatherer {
       sentNanos = nowNanos;
       RevokeGroupCall.submit(lane, group);
     }
-    if (inBurst && !isFull(group, bytes)) {
-      loop.schedule(REST_MILLIS, this::sendGroup);
+    boolean backedUp = !group.isEmpty() && lane.isBackedUp();
+    if ((inBurst || backedUp) && !isFull(group, bytes)) {
+      loop.schedule(backedUp ? BACKED_UP_REST_MILLIS : REST_MILLIS, this::sendGroup);
       return;
     }
     scheduled.set(false);

@@ -241,6 +241,21 @@ class ClientFailoverTest {
   }
 
   @Test
+  void revokesThatComeOneByOneInAStallLeaveItInGroups() {
+    RevokeGatherer gatherer = new RevokeGatherer(lane, time, 1_000);
+    for (int i = 0; i < 2 * WINDOW + 60; i++) {
+      gatherer.submit(revoke("key-" + i));
+      time.pass(1);
+    }
+    for (int i = 0; i < n2.requests.size(); i++) {
+      n2.requests.get(i).answer(7);
+      time.pass(20);
+    }
+    assertThat(n2.requests).hasSize(2 * WINDOW + 3);
+    assertThat(n2.last().exchange.body().toString()).contains("key-" + (2 * WINDOW + 59));
+  }
+
+  @Test
   void acceptedRevokesAreNotSentAgainButOnlyWaitedFor() {
     RevokeGroupCall.submit(lane, List.of(revoke("key-1"), revoke("key-2")));
     time.pass(0);

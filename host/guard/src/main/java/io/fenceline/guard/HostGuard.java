@@ -171,17 +171,24 @@ final class HostGuard implements Guard {
 
   @Override
   public void check(List<Ticket> tickets) throws Refused {
-    if (!attached().core.confirmsNow(List.copyOf(tickets), Checks.MOMENT)) {
+    requireOpen();
+    Attachment attachment = guardThread.current();
+    if (attachment == null || !attachment.core.confirmsNow(List.copyOf(tickets), Checks.MOMENT)) {
       Checks.check(this, tickets);
     }
   }
 
   @Override
   public void requireLease() throws Refused {
-    while (!attached().core.hasRoom(Checks.MOMENT)) {
-      if (!awaitNextAgent(Checks.MOMENT) && !hasRoom(Checks.MOMENT)) {
-        throw Refused.leaseExpired("this component holds no lease");
+    try {
+      while (!attached().core.hasRoom(Checks.MOMENT)) {
+        if (!awaitNextAgent(Checks.MOMENT) && !hasRoom(Checks.MOMENT)) {
+          throw Refused.leaseExpired("this component holds no lease");
+        }
       }
+    } catch (Refused refused) {
+      Counts.REFUSALS.add(refused);
+      throw refused;
     }
   }
 

@@ -46,6 +46,7 @@ final class App implements AutoCloseable {
     arguments.add("--fenceline.directory=" + host.directory());
     arguments.add("--spring.datasource.url=" + site.databaseUrl());
     arguments.add("--server.port=" + port);
+    arguments.add("--management.endpoints.web.exposure.include=health,metrics");
     start();
   }
 

@@ -344,9 +344,14 @@ class DataIT {
         App app = site.app(boot);
         app.awaitHealth("OUT_OF_SERVICE");
         for (String way : READS) {
+          double refusals = app.metric("fenceline.refusals?tag=reason:lease-expired");
           // With no reader, nothing is checked before the read itself.
           assertThat(app.get(read(way, patient)).statusCode()).as(way).isEqualTo(503);
+          assertThat(app.metric("fenceline.refusals?tag=reason:lease-expired"))
+              .as(way)
+              .isGreaterThan(refusals);
         }
+        assertThat(app.metric("fenceline.lease.remaining")).isZero();
         assertThat(app.printed("given of-" + patient.id())).isEqualTo(READS.size());
       }
     } finally {

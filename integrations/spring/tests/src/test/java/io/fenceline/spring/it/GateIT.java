@@ -103,7 +103,6 @@ class GateIT {
         "--spring.flyway.enabled=true",
         "--spring.flyway.baseline-on-migrate=true",
         "--spring.flyway.url=" + site.postgres.url(),
-        "--management.endpoints.web.exposure.include=health,metrics",
         broker.setting());
   }
 

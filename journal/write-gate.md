@@ -79,6 +79,14 @@ by one takes quadratic time. `guard.run` round the loop avoids both costs.
 - Two copies of the guard in two class loaders refused each other's effects. They now share a list of gates.
 - The exit hook's frame had no locals, so a second agent that rewrote the same method failed verification.
 
+## A component that obeyed, and was killed
+`DeferredOutputIT` once lost its JVM on an overloaded machine. With 3,000 idle processes and eight spinning ones to a core, 6 runs of 12 did, all while a revoke
+ended a child that had left its session. The permit stays open until searches of `/proc` find no descendant, and those took about 370 ms of CPU, which
+that JVM did not get before its deadline. For 3,600 processes, the session and the lock limit take 17 ms to search, the pipe 45 ms more, and the JDK's `descendants()` 130 ms.
+The cheap signs now come first, and `descendants()` is skipped once the child itself has exited. Under the same load, none of 12 runs was killed. The search still grows with the host's processes, so enough load still ends in the kill.
+
+The same runs showed that a zip file whose `close` was refused stayed open. Its finalizer tried again, was refused by the gate, and left an empty temporary file.
+
 ## What is left
 A library's own buffer can keep bytes that were refused for a revoke, and send them under the next permit. Only closing
 the output would stop that. `ClientsIT` shows that the common HTTP, S3 and Redis clients drop such a connection themselves.

@@ -52,6 +52,7 @@ class DeferredOutputIT extends OnCluster {
     valid.close();
     assertThatThrownBy(whole::close).satisfies(OnCluster::assertRevoked);
     assertThatThrownBy(entry::close).satisfies(OnCluster::assertRevoked);
+    assertThat(whole.isOpen()).as("left for its finalizer to write").isFalse();
     assertThat(entries("valid.zip")).isOne();
     assertThat(entries("whole.zip") + entries("entry.zip")).isZero();
   }

@@ -17,6 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -184,7 +186,9 @@ public final class GuardedProcess {
         if (permit.abortedBy() == null) {
           awaitAbort();
         } else {
-          List<ProcessHandle> descendants = process.descendants().toList();
+          // This reads every process's status, and finds nothing once the leader has gone.
+          List<ProcessHandle> descendants =
+              process.isAlive() ? process.descendants().toList() : List.of();
           // The group goes first, or a shell would take its child's death as a cue to go on.
           SystemCalls.kill(-process.pid());
           descendants.forEach(ProcessHandle::destroyForcibly);
@@ -213,45 +217,48 @@ public final class GuardedProcess {
   }
 
   /**
-   * Its live processes, in its session or not. Two looks, as one can miss a fork followed by an
-   * exit.
+   * Some of its live processes, if it has any. Each sign is looked for twice, as one look can miss
+   * a fork followed by an exit. The pipe costs four times as much to look for, so it comes second:
+   * on a crowded host these searches take a good part of the time that an abort has.
    */
   private List<Long> members(Process leader) throws IOException {
-    List<Long> members = scan(leader.pid());
-    if (members.isEmpty() && leader.isAlive()) {
-      return List.of(leader.pid());
+    Path own = Files.readSymbolicLink(Path.of("/proc/self/fd/" + pipe[0]));
+    LongPredicate marked =
+        pid -> SystemCalls.sessionOf(pid) == leader.pid() || SystemCalls.fileLockLimit(pid) == mark;
+    LongPredicate piped = pid -> hasPipe(pid, own);
+    for (LongPredicate sign : List.of(marked, piped, marked, piped)) {
+      List<Long> members = scan(sign);
+      if (!members.isEmpty()) {
+        return members;
+      }
+      if (leader.isAlive()) {
+        return List.of(leader.pid());
+      }
     }
-    return members.isEmpty() ? scan(leader.pid()) : members;
+    return List.of();
   }
 
-  private List<Long> scan(long session) throws IOException {
+  private static List<Long> scan(LongPredicate sign) throws IOException {
     String[] names = new File("/proc").list();
     if (names == null) {
       throw new IOException("cannot list /proc");
     }
-    Path own = Files.readSymbolicLink(Path.of("/proc/self/fd/" + pipe[0]));
-    List<Long> members = new ArrayList<>();
-    for (String name : names) {
-      if (Character.isDigit(name.charAt(0))
-          && (SystemCalls.sessionOf(Long.parseLong(name)) == session
-              || SystemCalls.fileLockLimit(Long.parseLong(name)) == mark
-              || hasPipe(name, own))
-          && isWorking(name)) {
-        members.add(Long.parseLong(name));
-      }
-    }
-    return members;
+    return Stream.of(names)
+        .filter(name -> Character.isDigit(name.charAt(0)))
+        .map(Long::valueOf)
+        .filter(pid -> sign.test(pid) && isWorking(pid))
+        .toList();
   }
 
-  private static boolean hasPipe(String pid, Path pipe) {
+  private static boolean hasPipe(long pid, Path pipe) {
     try {
-      return Files.readSymbolicLink(Path.of("/proc", pid, "fd", "" + INHERITED)).equals(pipe);
+      return Files.readSymbolicLink(Path.of("/proc/" + pid + "/fd/" + INHERITED)).equals(pipe);
     } catch (IOException noneOrAnotherUsers) {
       return false;
     }
   }
 
-  private static boolean isWorking(String pid) {
+  private static boolean isWorking(long pid) {
     try (InputStream in = new FileInputStream("/proc/" + pid + "/stat")) {
       String stat = new String(in.readAllBytes(), StandardCharsets.ISO_8859_1);
       String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);

@@ -94,10 +94,24 @@ final class DeferredOutput {
     return body;
   }
 
-  static void sending(@Nullable Object output) throws IOException {
+  private static void sending(@Nullable Object output) throws IOException {
     DeferredOutput deferred = output == null ? null : ALL.get(output);
     Permit.Scope scope = deferred == null ? NOTHING : deferred.begin();
     CALLS.get().push(new Call(output, scope));
+  }
+
+  /** A zip file that a revoke has made unwritable is closed, or its finalizer would try again. */
+  static void closing(@Nullable Object output) throws IOException, IllegalAccessException {
+    try {
+      sending(output);
+    } catch (IOException e) {
+      if (output instanceof FileSystem
+          && e.getCause() instanceof Refused why
+          && why.reason() == Refused.Reason.REVOKED) {
+        Interception.field(output.getClass(), "isOpen").setBoolean(output, false);
+      }
+      throw e;
+    }
   }
 
   static void sent(@Nullable Object result) {

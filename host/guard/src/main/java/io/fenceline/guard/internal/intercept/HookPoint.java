@@ -137,7 +137,7 @@ record HookPoint(
           at("sun/net/www/http/PosterOutputStream", "write").onEnter(DeferredOutput::writing),
           at(CIPHER, "write").onEnter(DeferredOutput::encrypting).onExit(DeferredOutput::sent),
           at(List.of(ZIP, CIPHER), "close")
-              .onEnter(DeferredOutput::sending)
+              .onEnter(DeferredOutput::closing)
               .onExit(DeferredOutput::sent),
           at("sun/net/www/http/HttpClient", "writeRequests")
               .onEnter(Operand.ARGUMENT, DeferredOutput::posting)

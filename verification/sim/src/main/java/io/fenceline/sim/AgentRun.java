@@ -35,7 +35,7 @@ final class AgentRun implements Slots, Outbox, Connection.Child {
   private final Timeline time;
   private final TableFile file;
   private final TableWriter table;
-  private final AgentCore core;
+  final AgentCore core;
   private final Connections connections;
   private final List<SlotFile> opened = new ArrayList<>();
   private long timerNanos = Long.MAX_VALUE;

@@ -9,12 +9,14 @@ import io.fenceline.protocol.pb.ClockAnswer;
 import io.fenceline.protocol.pb.ClockSample;
 import io.fenceline.protocol.pb.Event;
 import io.fenceline.protocol.pb.Feed;
+import io.fenceline.protocol.pb.Founded;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.GrantRequest;
 import io.fenceline.protocol.pb.GrantState;
 import io.fenceline.protocol.pb.Join;
 import io.fenceline.protocol.pb.LogEntry;
+import io.fenceline.protocol.pb.OrderedRequest;
 import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Renew;
 import io.fenceline.protocol.pb.Request;
@@ -27,6 +29,7 @@ import io.fenceline.protocol.pb.ToAgent;
 import io.fenceline.raft.Replica;
 import io.fenceline.raft.time.Interval;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -247,6 +250,42 @@ class EndDatesTest extends OnOneNode {
         .filteredOn(TablePart::getLast)
         .map(TablePart::getPosition)
         .containsExactly(60_000L);
+  }
+
+  @Test
+  void endsThatTheLastReleaseStoredAreAnnouncedUnlessItMovedThem() throws IOException {
+    node.close();
+    node = new OneNode(directory.resolve("old"), 1 << 19);
+    appendOld(
+        LogEntry.newBuilder().setFound(Founded.newBuilder().setCluster(1).setLeaseMillis(3_500)));
+    for (int first = 0; first < 30_000; first += 10_000) {
+      var request = GrantRequest.newBuilder();
+      IntStream.range(first, first + 10_000)
+          .forEach(i -> request.addItems(item(ofMass(i), 0, 1_000)));
+      appendOld(request);
+    }
+    appendOld(
+        GrantRequest.newBuilder()
+            .addItems(item(ofMass(29_999), 0, 9_000).setExtendsMicros(1_000_000)));
+    node.elect();
+    node.pass(50);
+    OneNode.Agent agent = subscribed();
+    passUntil(2_000);
+
+    assertThat(cellsAt(agent, 1)).hasSize(25_000);
+    assertThat(revoked()).hasSize(29_999).doesNotContain(ofMass(29_999));
+    assertHasTheLedgersCells(agent);
+  }
+
+  private void appendOld(GrantRequest.Builder grants) {
+    var request = OrderedRequest.newBuilder().setRequest(Request.newBuilder().setGrant(grants));
+    appendOld(LogEntry.newBuilder().setRequest(request));
+  }
+
+  private void appendOld(LogEntry.Builder entry) {
+    var data = ByteBuffer.wrap(entry.setVersion(2).build().toByteArray());
+    node.entries.add(new Replica.Entry(node.entries.size() + 1, data, null));
+    node.pass(1);
   }
 
   /** The node has just been elected, and has applied one entry of these ends. */

@@ -150,7 +150,8 @@ public final class EndDates {
   }
 
   /** Drops the ends, and revokes the grants that are live and still have them. */
-  private void revoke(List<Ending> endings, Moment ordered, byte[] announceBelow) {
+  private void revoke(List<Ending> stored, Moment ordered, byte[] announceBelow) {
+    List<Ending> endings = withRows(stored);
     List<Target> targets = Lists.transform(endings, Ending::getTarget);
     ReadAhead known = ReadAhead.of(endings);
     Patients patients = new Patients(rows, targets, known, Patient::read);
@@ -164,9 +165,7 @@ public final class EndDates {
               ? List.of(ending.getRow())
               : Lists.transform(epochs.find(patients.of(i), targets.get(i)), patients.of(i)::get);
       for (GrantRow grant : grants) {
-        if (grant.getEndsMicros() == ending.getEndsMicros()
-            && epochs.isLive(grant)
-            && (ending.hasRow() || seen.add(grant.getNumber()))) {
+        if (isLiveUntil(ending, grant) && (ending.hasRow() || seen.add(grant.getNumber()))) {
           due.add(i);
         }
       }
@@ -188,8 +187,9 @@ public final class EndDates {
     byte[] from = orAnnounced(next);
     for (int i = 0; i < ANNOUNCED_BATCHES && Arrays.compareUnsigned(from, below) < 0; i++) {
       List<Ending> endings = parse(rows.range(from, below, BATCH));
-      for (Ending ending : endings) {
-        boolean live = epochs.isLive(ending.getRow());
+      boolean heavy = RequestCosts.excess(ANNOUNCED_BATCHES * loadOfReading(endings)) != null;
+      for (Ending ending : heavy ? endings : withRows(endings)) {
+        boolean live = isLiveUntil(ending, ending.getRow());
         if (!ending.hasRow() || (live && !revokeFollows)) {
           epochs.head().setAnnouncedBelow(ByteString.copyFrom(key(ending)));
           return;
@@ -201,6 +201,26 @@ public final class EndDates {
       from = endings.size() < BATCH ? below : keyAfter(endings.getLast());
       epochs.head().setAnnouncedBelow(ByteString.copyFrom(from));
     }
+  }
+
+  private boolean isLiveUntil(Ending ending, GrantRow grant) {
+    return grant.getEndsMicros() == ending.getEndsMicros() && epochs.isLive(grant);
+  }
+
+  /** Reads the rows that release 0.2.0 did not store, but for grants with several spellings. */
+  private List<Ending> withRows(List<Ending> stored) {
+    List<Target> targets = Lists.transform(stored, Ending::getTarget);
+    Patients patients = new Patients(rows, targets, ReadAhead.of(stored), Patient::read);
+    List<Ending> endings = new ArrayList<>(stored);
+    for (int i = 0; i < stored.size(); i++) {
+      List<Integer> places =
+          stored.get(i).hasRow() ? List.of() : epochs.find(patients.of(i), targets.get(i));
+      if (places.size() == 1) {
+        endings.set(
+            i, stored.get(i).toBuilder().setRow(patients.of(i).get(places.getFirst())).build());
+      }
+    }
+    return endings;
   }
 
   /** The first ends below that key, and no more than one request could bear. There must be one. */

@@ -38,9 +38,9 @@ class ArchiveTest extends Nodes {
   @Test
   void aNodeWithAnEmptyDiskServesSearchesAndProvesFromTheArchive() throws Exception {
     List<Long> ofPatient = ids(first, new Target("p3", "", ""), null, null, 10);
-    long sizeBefore = HistoryBenchmark.snapshotBytes(first, temp);
+    long sizeBefore = Nodes.snapshotBytes(first, temp);
     archiveBoth();
-    assertThat(HistoryBenchmark.snapshotBytes(first, temp)).isLessThan(sizeBefore / 2);
+    assertThat(Nodes.snapshotBytes(first, temp)).isLessThan(sizeBefore / 2);
 
     History fresh = restoredFrom(first);
     assertThatThrownBy(() -> fresh.compact(1)).hasMessageContaining("no archive directory is set");

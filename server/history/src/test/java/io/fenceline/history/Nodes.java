@@ -70,4 +70,10 @@ abstract class Nodes {
   void closeAll() {
     opened.forEach(History::close);
   }
+
+  static long snapshotBytes(History history, Path scratch) throws IOException {
+    Path snapshot = Files.createTempDirectory(scratch, "snapshot");
+    history.save(snapshot).join();
+    return files(snapshot, ".sst").stream().mapToLong(file -> file.toFile().length()).sum();
+  }
 }

@@ -8,14 +8,27 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SizeTest {
+  private static final int REVOKES = 10_000;
+
   @TempDir Path temp;
 
   @Test
   void aRevokeWithASealOfItsOwnCostsAtMost200BytesWhateverIsFenced() throws IOException {
     for (Storm.Trouble trouble : Storm.Trouble.values()) {
-      assertThat(HistoryBenchmark.bytesPerRevoke(temp, trouble, 10_000, 1, 1))
-          .as("%s", trouble)
-          .isBetween(64L, 200L);
+      assertThat(bytesPerRevoke(trouble)).as("%s", trouble).isBetween(64L, 200L);
+    }
+  }
+
+  /** The growth of a snapshot's files, over a history that has only the fleet's start. */
+  private long bytesPerRevoke(Storm.Trouble trouble) throws IOException {
+    Storm storm = new Storm(trouble);
+    try (History history = History.open(temp.resolve("node"), "n1", Throwable::printStackTrace)) {
+      history.append(storm.next());
+      long before = Nodes.snapshotBytes(history, temp);
+      for (int i = 0; i < REVOKES; i++) {
+        history.append(storm.next());
+      }
+      return (Nodes.snapshotBytes(history, temp) - before) / REVOKES;
     }
   }
 }

@@ -43,9 +43,8 @@ final class Storm {
   private long nextRestartMicros = nowMicros;
   private long version;
   private int lastComponent;
-  private long sealed;
-  long event = 1;
-  long position;
+  private long event = 1;
+  private long position;
 
   Storm(Trouble trouble) {
     this.trouble = trouble;
@@ -56,8 +55,8 @@ final class Storm {
     }
   }
 
-  /** The events of one more request, and of a seal for all that is open if one is asked for. */
-  List<Event> next(int revokes, boolean seal) {
+  /** The events of one more revoke, and of its seal. */
+  List<Event> next() {
     nowMicros += random.nextInt(3_000);
     for (;
         trouble != Trouble.NONE && nextRestartMicros <= nowMicros;
@@ -67,16 +66,14 @@ final class Storm {
     for (; nextVictimMicros <= nowMicros; nextVictimMicros += 50_000) {
       victims[random.nextInt(victims.length)] = random.nextInt(FLEET);
     }
-    revoke(revokes);
-    if (seal) {
-      seal();
-    }
+    revoke();
+    seal();
     List<Event> made = List.copyOf(events);
     events.clear();
     return made;
   }
 
-  private void revoke(int count) {
+  private void revoke() {
     Revoked.Builder request =
         Revoked.newBuilder()
             .setFirst(position + 1)
@@ -84,20 +81,18 @@ final class Storm {
             .setRequested(moment(-2_000))
             .setAccepted(moment(0))
             .setRegistryVersion(version);
-    for (int i = 0; i < count; i++) {
-      request.addItems(
-          Script.item(
-              new Target(
-                  new UUID(random.nextLong(), random.nextLong()).toString(),
-                  "app-" + random.nextInt(1_000),
-                  "scope-" + random.nextInt(8))));
-    }
-    position += count;
+    request.addItems(
+        Script.item(
+            new Target(
+                new UUID(random.nextLong(), random.nextLong()).toString(),
+                "app-" + random.nextInt(1_000),
+                "scope-" + random.nextInt(8))));
+    position++;
     add(Event.newBuilder().setRevoked(request));
   }
 
   private void seal() {
-    Seal.Builder seal = Script.range(sealed + 1, position);
+    Seal.Builder seal = Script.range(position, position);
     if (trouble != Trouble.NONE) {
       Arrays.stream(victims)
           .forEach(slot -> seal.addFenced(Script.fence(components[slot], 0, Cause.BARRED)));
@@ -105,7 +100,6 @@ final class Storm {
     if (!expired.isEmpty()) {
       expired.set(random.nextInt(FLEET), table(random.nextInt(FLEET)) + random.nextInt(2));
     }
-    sealed = position;
     add(
         Event.newBuilder()
             .setSealed(

@@ -1,14 +1,12 @@
 package io.fenceline.cli.evidence;
 
 import static io.fenceline.client.FencelineClient.await;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.fenceline.cli.common.ClientCommand;
 import io.fenceline.cli.common.Exit;
 import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.protocol.DurableFiles;
 import io.fenceline.receipt.Checkpoint;
 import io.fenceline.receipt.ConsistencyProof;
 import io.fenceline.receipt.VerificationException;
@@ -45,7 +43,7 @@ public final class CheckpointCommand extends ClientCommand {
         WitnessOption.fresh(() -> witnesses.cosign(client, await(client.checkpoint())));
     Checkpoint now = verifier.verify(signed);
     Long keptSize = Files.exists(file) ? checkGrowth(client, verifier, signed, now.size()) : null;
-    keep(signed);
+    DurableFiles.replace(file, ApiProtocol.encode(signed));
     print(
         new Result(keptSize, now.size(), now.root()),
         () ->
@@ -79,11 +77,5 @@ public final class CheckpointCommand extends ClientCommand {
           "history has SHRUNK from %,d to %,d entries".formatted(keptSize, size));
     }
     return await(client.consistency(keptSize, size));
-  }
-
-  private void keep(Checkpoint.Signed signed) throws IOException {
-    Path partial = Files.createTempFile(file.resolveSibling("."), "checkpoint", ".tmp");
-    Files.write(partial, ApiProtocol.encode(signed), WRITE, SYNC);
-    Files.move(partial, file, ATOMIC_MOVE);
   }
 }

@@ -1,10 +1,10 @@
 package io.fenceline.cli.witness;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.fenceline.protocol.DurableFiles;
 import io.fenceline.receipt.SigningKey;
 import io.fenceline.receipt.Verifier;
 import io.fenceline.receipt.VerifierKey;
@@ -73,14 +73,8 @@ public final class WitnessDirectory implements AutoCloseable {
         InstantSource.system());
   }
 
-  /** A temporary file starts out readable by its owner only. */
   private void write(String file, String text) throws IOException {
-    Path partial = Files.createTempFile(directory, file, ".tmp");
-    Files.writeString(partial, text, WRITE, SYNC);
-    Files.move(partial, directory.resolve(file), ATOMIC_MOVE);
-    try (FileChannel entries = FileChannel.open(directory)) {
-      entries.force(true);
-    }
+    DurableFiles.write(directory.resolve(file), text.getBytes(UTF_8), DurableFiles.OWNER_ONLY);
   }
 
   @Override

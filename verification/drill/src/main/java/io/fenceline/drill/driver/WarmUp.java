@@ -32,6 +32,7 @@ record WarmUp(PartContext stage, FencelineClient client, JobQueue queue) {
     Ticket ticket = Ticket.parse(FencelineClient.await(client.grant(new Grant(target(-1), 0))));
     Semaphore room = new Semaphore(MAX_OPEN);
     List<CompletableFuture<?>> rollCalls = new ArrayList<>();
+    List<CompletableFuture<?>> grants = new ArrayList<>();
     OpenLoop loop = new OpenLoop(REVOKES_PER_S);
     for (int n = 0; n < seconds * REVOKES_PER_S; n++) {
       if (System.nanoTime() - loop.startNanos() > MOST_OVERRUN * seconds * 1e9) {
@@ -42,6 +43,9 @@ record WarmUp(PartContext stage, FencelineClient client, JobQueue queue) {
         stage.run(() -> queue.lendWarmUp(ticket));
       }
       if (n > 0 && n % BURST == 0) {
+        // A grant that is still being tried again would be turned down after the burst.
+        grants.forEach(FencelineClient::await);
+        grants.clear();
         rollCalls.add(client.rollCall(burst(n)));
       }
       room.acquireUninterruptibly();
@@ -50,6 +54,7 @@ record WarmUp(PartContext stage, FencelineClient client, JobQueue queue) {
           n % REVOKES_PER_GRANT == 0
               ? client.grant(new Grant(target, 0))
               : CompletableFuture.completedFuture(null);
+      grants.add(granted);
       granted
           .thenCompose(_ -> client.revoke(target).complete())
           .whenComplete((_, failure) -> {

@@ -36,11 +36,6 @@
       <scope>test</scope>
     </dependency>
     <dependency>
-      <groupId>org.hdrhistogram</groupId>
-      <artifactId>HdrHistogram</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
       <groupId>io.fenceline</groupId>
       <artifactId>fenceline-harness</artifactId>
       <version>${project.version}</version>

@@ -57,7 +57,6 @@ public final class FakeLog {
   private Report report = Report.getDefaultInstance();
   private Renew lastRenew = Renew.getDefaultInstance();
   private Consumer<ToAgent> subscriber = _ -> {};
-  private Consumer<Report> onReport = _ -> {};
   private boolean leasing = true;
 
   public FakeLog(Clock clock, int leaseMillis, int grants) {
@@ -87,10 +86,7 @@ public final class FakeLog {
       case JOIN -> join(from);
       case AMEND -> amend(from, message.getAmend());
       case RENEW -> renew(message.getRenew());
-      case REPORT -> {
-        report = message.getReport();
-        onReport.accept(report);
-      }
+      case REPORT -> report = message.getReport();
       default -> {}
     }
   }
@@ -244,9 +240,5 @@ public final class FakeLog {
 
   public synchronized void setLeasing(boolean value) {
     leasing = value;
-  }
-
-  public synchronized void onReport(Consumer<Report> listener) {
-    onReport = listener;
   }
 }

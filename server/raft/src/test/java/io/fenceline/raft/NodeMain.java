@@ -3,7 +3,6 @@ package io.fenceline.raft;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.protocol.Credential;
-import io.fenceline.protocol.pb.Moment;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -17,40 +16,29 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
-import org.HdrHistogram.Histogram;
-import org.HdrHistogram.Recorder;
 
 /**
  * A node in a process of its own, driven by lines on its input. While it leads it proposes entries
- * on a fixed schedule; each holds the time it was due, on the clock that all processes share.
+ * on a fixed schedule.
  */
 final class NodeMain implements Replica {
-  private final Path tables;
-  private final Recorder latencyMicros = new Recorder(3);
-  private final Recorder widthMicros = new Recorder(3);
   private volatile RaftLog log;
   private volatile long leadingTerm;
   private volatile long count;
-  private volatile long appliedNanos;
-  private volatile long longestGapNanos;
   private volatile int perSecond;
   private volatile int entryBytes;
-  private volatile long syncDelayMillis;
 
-  private NodeMain(Path tables) {
-    this.tables = tables;
-  }
+  private NodeMain() {}
 
   /** Arguments: the node's directory, then each member as name=address. */
   public static void main(String[] args) throws Exception {
     Path home = Path.of(args[0]);
     Map<String, String> members = new HashMap<>();
     Stream.of(args).skip(1).map(arg -> arg.split("=", 2)).forEach(m -> members.put(m[0], m[1]));
-    NodeMain node = new NodeMain(Files.createDirectories(home.resolve("tables")));
+    NodeMain node = new NodeMain();
     node.log =
         RaftLog.start(
             RaftOptions.builder(home.resolve("log"), members, Credential.load(home.resolve("tls")))
-                .beforeSync(() -> LockSupport.parkNanos(node.syncDelayMillis * 1_000_000))
                 .onFatal(cause -> Runtime.getRuntime().halt(1))
                 .build(),
             node);
@@ -68,7 +56,6 @@ final class NodeMain implements Replica {
         entryBytes = Integer.parseInt(command[2]);
         perSecond = Integer.parseInt(command[1]);
       }
-      case "slow" -> syncDelayMillis = Long.parseLong(command[1]);
       case "compact" -> log.compact().get();
       case "leads" -> {
         return String.valueOf(leadingTerm > 0);
@@ -82,30 +69,9 @@ final class NodeMain implements Replica {
       case "count" -> {
         return String.valueOf(count);
       }
-      case "gap" -> {
-        long gapMillis = longestGapNanos / 1_000_000;
-        longestGapNanos = 0;
-        return String.valueOf(gapMillis);
-      }
-      case "latency" -> {
-        return summary(latencyMicros.getIntervalHistogram());
-      }
-      case "width" -> {
-        return summary(widthMicros.getIntervalHistogram());
-      }
       default -> throw new IllegalArgumentException(command[0]);
     }
     return "ok";
-  }
-
-  private static String summary(Histogram micros) {
-    return "n %d, p50 %.2f, p99 %.2f, p99.9 %.2f, max %.1f ms"
-        .formatted(
-            micros.getTotalCount(),
-            micros.getValueAtPercentile(50) / 1e3,
-            micros.getValueAtPercentile(99) / 1e3,
-            micros.getValueAtPercentile(99.9) / 1e3,
-            micros.getMaxValue() / 1e3);
   }
 
   private void proposeOnSchedule() {
@@ -116,8 +82,6 @@ final class NodeMain implements Replica {
       long term = leadingTerm;
       if (term > 0 && rate > 0) {
         log.propose(term, ByteBuffer.allocate(entryBytes).putLong(dueNanos).array(), this);
-        Moment now = log.now().time().toMoment();
-        widthMicros.recordValue(now.getLatestMicros() - now.getEarliestMicros());
       }
     }
   }
@@ -125,11 +89,6 @@ final class NodeMain implements Replica {
   @Override
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only this thread writes the count.
   public void apply(List<Entry> entries) {
-    long nowNanos = System.nanoTime();
-    entries.forEach(
-        e -> latencyMicros.recordValue(Math.abs(nowNanos - e.data().getLong(0)) / 1_000));
-    longestGapNanos = Math.max(longestGapNanos, appliedNanos == 0 ? 0 : nowNanos - appliedNanos);
-    appliedNanos = nowNanos;
     count += entries.size();
   }
 
@@ -137,7 +96,6 @@ final class NodeMain implements Replica {
   public CompletableFuture<Void> save(Path directory) {
     try {
       Files.writeString(directory.resolve("count"), String.valueOf(count));
-      link(tables, directory);
       return CompletableFuture.completedFuture(null);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -147,16 +105,6 @@ final class NodeMain implements Replica {
   @Override
   public void load(Path directory) throws IOException {
     count = Long.parseLong(Files.readString(directory.resolve("count")));
-    link(directory, tables);
-  }
-
-  private static void link(Path from, Path to) throws IOException {
-    try (var files = Files.newDirectoryStream(from, "*.sst")) {
-      for (Path file : files) {
-        Files.deleteIfExists(to.resolve(file.getFileName()));
-        Files.createLink(to.resolve(file.getFileName()), file);
-      }
-    }
   }
 
   @Override

@@ -114,14 +114,5 @@ final class ProcessCluster implements AutoCloseable {
         child.kill();
       }
     }
-
-    /** Lets the node close in its own time. */
-    void stop() {
-      child.endInput();
-    }
-
-    long cpuMillis() {
-      return child.process().info().totalCpuDuration().orElseThrow().toMillis();
-    }
   }
 }

@@ -133,6 +133,8 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [test-runner](test-runner.md): Test classes run side by side, each in its own JVM.
 - [three-failures-in-ci](three-failures-in-ci.md): Tests that failed once in CI had found a slow redial and a deadlock in the product.
 - [release](release.md): The archive keeps the checkout's paths, so that the manual's links work.
+- [product-and-test-tools](product-and-test-tools.md): The archive holds no drill or journal, and the build keeps test tools out of the product.
+- [cutting](cutting.md): What could be deleted from 0.3.0, and why it was far less than a review had estimated.
 
 ## Measurements
 

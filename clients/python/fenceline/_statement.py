@@ -35,13 +35,7 @@ _REPORT_CHARACTERS_A_CALL = 150_000
 # The server reports the tickets that rows get. These only let the sidecar refuse a write early.
 _MOST_BOUND = 1_000
 
-_TICKET_COLUMNS = """
-    SELECT place, EXISTS (SELECT FROM fenceline_guard.tables WHERE c.oid IN (shown, stored)),
-      relkind IN ('r', 'p'), c.oid::regclass::text
-    FROM unnest(%s::int[], %s::oid[], %s::int[]) AS result(place, relation, number)
-    JOIN pg_attribute ON (attrelid, attnum, attname) = (relation, number, 'tickets')
-    JOIN pg_class c ON c.oid = relation
-"""
+_TICKET_COLUMNS = "SELECT * FROM fenceline_guard.ticket_columns(%s, %s::oid[], %s)"
 
 
 class Row(dict[str, Any]):
@@ -136,16 +130,15 @@ class Statement:
 
         self._connection.add_notice_handler(note)
         try:
-            if self._step["action"] == "send":
-                for command in self._step["commands"]:
-                    sql = command["sql"].replace("?", "%s")
-                    self._cursor().execute(sql, command["parameters"] or None, prepare=False)
-            elif self._step["action"] == "explain":
+            for command in self._step["commands"]:
+                sql = command["sql"].replace("?", "%s")
+                self._cursor().execute(sql, command["parameters"] or None, prepare=False)
+            if self._step["action"] == "explain":
                 plan = self._execute(self._explain + self._sql).fetchall()[0][0]
                 reply["plan"] = bytes(plan).decode(self._connection.info.encoding)
-            elif is_query:
+            elif self._step["action"] == "run" and is_query:
                 reply["ticket_columns"] = self._query()
-            else:
+            elif self._step["action"] == "run":
                 self.count = self._execute(self._sql).rowcount
         except psycopg.Error as failure:
             if failure.sqlstate is None or self._step["action"] == "explain":
@@ -182,10 +175,7 @@ class Statement:
             return []
         columns = [list(column) for column in zip(*origins)]
         found = self._cursor().execute(_TICKET_COLUMNS, columns, prepare=False).fetchall()
-        for _, is_protected, is_table, name in found:
-            if is_table and not is_protected:
-                raise ValueError(f"{name} is not protected; see fenceline_guard.protect")
-        return [place for place, is_protected, _, _ in found if is_protected]
+        return [place for place, in found]
 
     def _cursor(self) -> psycopg.Cursor[Any]:
         """The connection's own kind might put parameters into the text."""

@@ -15,6 +15,10 @@ from ._statement import Parameters, Row, Statement
 
 __all__ = ["CommitMissed", "Database", "OutcomeUnknown", "Parameters", "Row"]
 
+# The states of what a table can do and a view cannot, such as MERGE before PostgreSQL 17.
+_VIEW_LIMITS = ("0A000", "42703", "42704", "42803", "42809")
+_VIEW_REMEDY = "where it needs a protected table and not its view, name NAME_stored"
+
 
 class CommitMissed(Error):
     """The commit came too late, and was rolled back: try again."""
@@ -33,8 +37,10 @@ def _without_values() -> Iterator[None]:
         facts = failure.diag
         if facts.sqlstate not in (None, "FL003"):
             names = (facts.table_name, facts.column_name, facts.constraint_name)
+            remedy = _VIEW_REMEDY if facts.sqlstate in _VIEW_LIMITS else None
             # In place, since a new error would keep this one as its context.
-            failure.args = (", ".join([f"SQL state {facts.sqlstate}", *filter(None, names)]),)
+            parts = (f"SQL state {facts.sqlstate}", *names, remedy)
+            failure.args = (", ".join(filter(None, parts)),)
             failure._info = None
         raise
 
@@ -93,7 +99,7 @@ class Database:
     def select(self, query: str, parameters: Parameters = None) -> list[Row]:
         """What the query would give if all revoked rows had been deleted."""
         self._require_idle()
-        self._protocol = self._api.call("GET", "/v1/postgres")
+        self._protocol = self._protocol or self._api.call("GET", "/v1/postgres")
         check = Statement(self._api, self._connection, self._protocol, query, parameters)
         with _without_values(), self._connection.transaction(force_rollback=True):
             self._connection.execute("SET TRANSACTION READ ONLY", prepare=False)

@@ -158,6 +158,12 @@ class Tables(unittest.TestCase):
         row = self.database.select("SELECT * FROM labs WHERE id = 1")[0]
         self.assertCountEqual(row["tickets"], LIVE + OTHER)
 
+    def test_a_readers_update_leaves_the_rows_tickets_as_they_are(self) -> None:
+        with self.assertRaisesRegex(ValueError, "SET tickets"), self.database.transaction(LIVE):
+            self.database.write("UPDATE labs SET value = 0 WHERE id = 1")
+        self.assert_writes_alike("UPDATE labs SET value = 0, tickets = '{}' WHERE id = 1")
+        self.assertEqual(self.database.select("SELECT * FROM labs WHERE id = 1")[0].tickets, OTHER)
+
     def test_no_insert_is_lost_in_a_revoked_row(self) -> None:
         for ending in (
             "",
@@ -184,6 +190,7 @@ class Tables(unittest.TestCase):
         self.assertRaises(psycopg.errors.ReadOnlySqlTransaction, select, "DELETE FROM labs")
         self.assertRaises(psycopg.ProgrammingError, select, "DECLARE k CURSOR FOR " + ALL)
         self.assertRaisesRegex(ValueError, "not protected", select, "SELECT * FROM unprotected")
+        self.assertRaisesRegex(psycopg.Error, "NAME_stored", select, "SELECT xmin FROM labs")
         self.assert_reads_alike(ALL)
         self.assertRaises(psycopg.Error, select, "COPY (SELECT * FROM labs) TO STDOUT")
 

@@ -108,12 +108,9 @@ final class Borrowed implements AutoCloseable {
     }
     List<DriverStatement.Entry> batch = driver.batch();
     DriverStatement.Execute run = batch.isEmpty() ? statement::execute : statement::executeBatch;
-    var request = new StatementCheck.Request(null, List.of(), !batch.isEmpty(), 1);
-    Transaction transaction = session.transaction();
-    transaction.hasRun = true;
-    var outcome = new Execution(session, driver, sql, batch, run).checked(request, "");
-    transaction.isKnownUnwritten = !isCallers && !outcome.hasWritten();
-    return outcome.lineage();
+    var request = new StatementCheck.Request(null, List.of(), !batch.isEmpty(), 1, false);
+    session.transaction().hasRun = true;
+    return new Execution(session, driver, sql, batch, run).checked(request, "").lineage();
   }
 
   /** Commits, unless that is for the caller to do. */

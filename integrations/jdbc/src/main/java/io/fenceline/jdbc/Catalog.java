@@ -10,7 +10,6 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -43,15 +42,17 @@ final class Catalog {
             OR (SELECT rolsuper FROM pg_roles WHERE rolname = session_user)
           THEN format('the role %%I is a superuser or has BYPASSRLS, so nothing stops its unchecked queries', session_user)
         WHEN t.stored IS NULL OR NOT c.relrowsecurity
-            OR NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = 'zz_fenceline_tickets')
-            OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname ~ '^zz_fenceline_' AND tgenabled = 'D')
+            OR NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = '~fenceline_tickets')
+            OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname ~ '^~fenceline_' AND tgenabled = 'D')
           THEN format('a plain SELECT can read its revoked rows; run this release''s protect.sql once, and then as its owner: SELECT fenceline_guard.protect(%%L)', v.oid::regclass)
         WHEN current_setting('log_min_messages') NOT IN ('log', 'fatal', 'panic')
             OR current_setting('log_parameter_max_length') <> '0'
           THEN format('the server would log its values; as a superuser run SELECT fenceline_guard.hide_values(%%L), and reconnect', quote_ident(session_user))
         WHEN %s AND (current_setting('log_statement') IN ('mod', 'all') OR current_setting('log_min_duration_statement') <> '-1')
           THEN 'the server logs statements, and with preferQueryMode=simple they hold its values'
-        ELSE %s END, v.oid <> c.oid AND NOT row_security_active(c.oid)
+        WHEN NOT row_security_active(c.oid)
+          THEN format('this role has its owner''s rights, so nothing checks its use of %%s; give the component a role of its own, or run SELECT fenceline_guard.protect(%%L) again', c.oid::regclass, v.oid::regclass)
+        ELSE %s END
       FROM pg_attribute a JOIN pg_class c ON c.oid = a.attrelid LEFT JOIN %s t ON t.stored = c.oid
         JOIN pg_class v ON v.oid = coalesce(t.shown, c.oid) JOIN pg_namespace n ON n.oid = v.relnamespace
       WHERE a.attname = 'tickets' AND a.atttypid = 'text[]'::regtype AND c.relkind IN ('r', 'p')
@@ -69,7 +70,6 @@ final class Catalog {
    * A table with a tickets column. Once protected, it is shown by a view that has its old name.
    *
    * @param fault why it cannot be guarded, if so
-   * @param isOwned whether this role owns it, so that only the view binds it
    */
   record Table(
       long storedId,
@@ -78,21 +78,7 @@ final class Catalog {
       String name,
       String storedName,
       String quoted,
-      @Nullable String fault,
-      boolean isOwned) {
-    /**
-     * The server lets an owner read the stored table, as pg_dump must. So this only catches the
-     * mistake of naming it.
-     */
-    @Nullable String faultFor(String sql) {
-      return fault == null
-              && isOwned
-              && sql.toLowerCase(Locale.ROOT).contains(storedName.toLowerCase(Locale.ROOT))
-          ? "this role owns it, so nothing checks its use as %s; give the component a role of its own"
-              .formatted(storedName)
-          : fault;
-    }
-
+      @Nullable String fault) {
     void requireSafe() throws SQLException {
       if (fault != null) {
         throw Schema.refusal(name, fault);
@@ -106,8 +92,8 @@ final class Catalog {
    * @param isInstalled whether protect.sql has been run
    */
   record Listing(boolean isInstalled, List<Table> tables, long loadedNanos) {
-    List<Table> faultyFor(String sql) {
-      return tables.stream().filter(table -> table.faultFor(sql) != null).toList();
+    List<Table> faulty() {
+      return tables.stream().filter(table -> table.fault != null).toList();
     }
 
     boolean has(String schema, String name) {
@@ -157,12 +143,12 @@ final class Catalog {
   }
 
   /** Fails the open transaction if it has used a table that is not safe to use. */
-  void requireNoneFaulty(BaseConnection driver, String sql) throws SQLException {
-    if (firstUsed(listing(driver).faultyFor(sql), driver) != null) {
-      Table table = firstUsed(load(driver).faultyFor(sql), driver);
+  void requireNoneFaulty(BaseConnection driver) throws SQLException {
+    if (firstUsed(listing(driver).faulty(), driver) != null) {
+      Table table = firstUsed(load(driver).faulty(), driver);
       if (table != null) {
         DriverStatement.send(driver, "SELECT current_setting('an unsafe table was used')");
-        throw Schema.refusal(table.name, String.valueOf(table.faultFor(sql)));
+        table.requireSafe();
       }
     }
   }
@@ -212,8 +198,7 @@ final class Catalog {
                 row.getString(4),
                 row.getString(5),
                 row.getString(6),
-                row.getString(7),
-                row.getBoolean(8)));
+                row.getString(7)));
       }
     }
     Listing loaded = new Listing(isInstalled, tables, System.nanoTime());

@@ -8,6 +8,7 @@ import io.fenceline.jdbc.StatementCheck.Outcome;
 import io.fenceline.jdbc.StatementCheck.Reply;
 import io.fenceline.jdbc.StatementCheck.Request;
 import io.fenceline.jdbc.StatementCheck.Rows;
+import io.fenceline.jdbc.StatementCheck.Work;
 import java.sql.CallableStatement;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
@@ -66,7 +67,7 @@ final class Execution implements StatementCheck.Server {
   }
 
   /** For a statement of the application's, whose result its transaction then depends on. */
-  Lineage forApplication(@Nullable List<Ticket> work, List<Ticket> bound, boolean writes)
+  Lineage forApplication(@Nullable Work work, List<Ticket> bound, boolean writes)
       throws SQLException, Refused {
     Transaction transaction = session.transaction();
     boolean isControl = batch.isEmpty() && CONTROL.matcher(sql).lookingAt();
@@ -77,7 +78,7 @@ final class Execution implements StatementCheck.Server {
     session.checkThread();
     transaction.usedProtected |= !bound.isEmpty();
     isSeveral = sql.indexOf(';') >= 0 && driver.split(sql).size() > 1;
-    Request request = new Request(work, bound, writes, Math.max(1, batch.size()));
+    Request request = new Request(work, bound, writes, Math.max(1, batch.size()), false);
     if (!session.driver.getAutoCommit()) {
       return inTransaction(request, isControl);
     }
@@ -93,8 +94,7 @@ final class Execution implements StatementCheck.Server {
     if (isControl || !session.isIdle()) {
       return bare();
     }
-    if (!catalog.listing(session.driver).faultyFor(sql).isEmpty()
-        || catalog.hasUsedProtected(sql)) {
+    if (!catalog.listing(session.driver).faulty().isEmpty() || catalog.hasUsedProtected(sql)) {
       try {
         return inOwnTransaction(request, false);
       } catch (SQLException failure) {
@@ -105,7 +105,7 @@ final class Execution implements StatementCheck.Server {
       }
     }
     Reply reply = withRemedy(driver.run(execute));
-    Reports reports = new Reports();
+    Reports reports = new Reports(null);
     reports.add(reply.reports());
     if (!reports.has(Fact.UNCHECKED) || reply.failure() == null || !session.isIdle()) {
       reply.orThrow();
@@ -156,7 +156,6 @@ final class Execution implements StatementCheck.Server {
     }
     Outcome outcome = checked(request, first);
     transaction.join(outcome.lineage().shared());
-    transaction.isKnownUnwritten = ownsTransaction && !outcome.hasWritten();
     return outcome.lineage();
   }
 
@@ -168,6 +167,7 @@ final class Execution implements StatementCheck.Server {
       Outcome outcome = check.run(first);
       transaction.join(outcome.commitUnder());
       transaction.wrote |= outcome.hasWritten();
+      transaction.seemsUnwritten = !outcome.hasWritten();
       return outcome;
     } finally {
       transaction.usedProtected |= check.usedProtected();
@@ -201,7 +201,12 @@ final class Execution implements StatementCheck.Server {
   }
 
   @Override
-  public Reply run(boolean whole) throws SQLException {
+  public Reply run(String first, String[] parameters, boolean whole) throws SQLException {
+    send(first, parameters).orThrow();
+    return run(whole);
+  }
+
+  private Reply run(boolean whole) throws SQLException {
     PgStatement statement = driver.statement;
     int fetchSize = statement.getFetchSize();
     // A cursor would not outlast a transaction of our own.
@@ -214,7 +219,7 @@ final class Execution implements StatementCheck.Server {
       statement.setFetchSize(fetchSize);
     }
     if (reply.failure() == null && session.transaction().hasRun && !session.isIdle()) {
-      session.source.catalog.requireNoneFaulty(session.driver, sql);
+      session.source.catalog.requireNoneFaulty(session.driver);
     }
     return reply;
   }
@@ -251,11 +256,6 @@ final class Execution implements StatementCheck.Server {
     return rows != null
         && rows.getMetaData().getColumnCount() == 1
         && rows.getMetaData().getColumnLabel(1).equals("QUERY PLAN");
-  }
-
-  @Override
-  public boolean checksRows() {
-    return true;
   }
 
   @Override

@@ -1,26 +1,17 @@
 package io.fenceline.jdbc;
 
-import java.io.IOException;
 import java.io.StringReader;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import javax.xml.parsers.DocumentBuilder;
-import javax.xml.parsers.DocumentBuilderFactory;
-import javax.xml.parsers.ParserConfigurationException;
+import javax.xml.stream.XMLInputFactory;
+import javax.xml.stream.XMLStreamConstants;
+import javax.xml.stream.XMLStreamException;
+import javax.xml.stream.XMLStreamReader;
 import org.jspecify.annotations.Nullable;
-import org.w3c.dom.Element;
-import org.w3c.dom.Node;
-import org.w3c.dom.NodeList;
-import org.xml.sax.InputSource;
-import org.xml.sax.SAXException;
-import org.xml.sax.helpers.DefaultHandler;
 
 /**
  * The server's plan for a statement. Each question allows a shortcut, and is answered from a short
@@ -71,8 +62,29 @@ final class Plan {
   /** It matches names too, so as to pass over the digits in them. */
   private static final Pattern ANY_CONSTANT = Pattern.compile(CONSTANT + "|" + NAME);
 
-  /** A new parser costs as much as a small plan does. */
-  private static final Queue<DocumentBuilder> IDLE_PARSERS = new ArrayBlockingQueue<>(16);
+  private static final XMLInputFactory PARSERS = XMLInputFactory.newDefaultFactory();
+  private static final Element ABSENT = new Element("", "", List.of());
+
+  /** An element of the XML, which has either text or other elements. */
+  private record Element(String name, String text, List<Element> children) {
+    static Element read(XMLStreamReader xml) throws XMLStreamException {
+      String name = xml.getLocalName();
+      StringBuilder text = new StringBuilder();
+      List<Element> children = new ArrayList<>();
+      while (xml.next() != XMLStreamConstants.END_ELEMENT) {
+        if (xml.isStartElement()) {
+          children.add(read(xml));
+        } else if (children.isEmpty()) {
+          text.append(xml.getText());
+        }
+      }
+      return new Element(name, text.toString(), children);
+    }
+
+    boolean mentions(String part) {
+      return text.contains(part) || children.stream().anyMatch(child -> child.mentions(part));
+    }
+  }
 
   private final Element top;
   private final List<Element> nodes;
@@ -88,30 +100,19 @@ final class Plan {
       return null;
     }
     try {
-      DocumentBuilder idle = IDLE_PARSERS.poll();
-      DocumentBuilder parser = idle == null ? newParser() : idle;
-      Element root = parser.parse(new InputSource(new StringReader(xml))).getDocumentElement();
-      IDLE_PARSERS.offer(parser);
-      List<Element> plans = children(root, "Query").flatMap(q -> children(q, "Plan")).toList();
-      return plans.size() == 1 ? new Plan(plans.get(0)) : null;
-    } catch (SAXException | IOException | ParserConfigurationException unreadable) {
+      XMLStreamReader reader = PARSERS.createXMLStreamReader(new StringReader(xml));
+      reader.nextTag();
+      List<Element> queries = Element.read(reader).children;
+      Element top = queries.size() == 1 ? field(queries.get(0), "Plan") : ABSENT;
+      return top.children.isEmpty() ? null : new Plan(top);
+    } catch (XMLStreamException unreadable) {
       return null;
     }
   }
 
-  private static DocumentBuilder newParser() throws ParserConfigurationException {
-    DocumentBuilderFactory factory = DocumentBuilderFactory.newDefaultInstance();
-    factory.setFeature("http://apache.org/xml/features/dom/defer-node-expansion", false);
-    DocumentBuilder parser = factory.newDocumentBuilder();
-    // Its own handler would print errors.
-    parser.setErrorHandler(new DefaultHandler());
-    return parser;
-  }
-
   /** Whether it calls none of these functions. */
   boolean callsNoneOf(Set<String> names) {
-    String text = top.getTextContent();
-    return !names.contains("*") && names.stream().noneMatch(name -> text.contains(name + "("));
+    return !names.contains("*") && names.stream().noneMatch(name -> top.mentions(name + "("));
   }
 
   /**
@@ -141,14 +142,23 @@ final class Plan {
     return nodes.stream().allMatch(node -> isRowByRow(node) && !padsProtected(node));
   }
 
+  boolean readsProtected() {
+    return readsProtected(top);
+  }
+
+  boolean writes() {
+    return nodes.stream().anyMatch(node -> type(node).equals("ModifyTable"));
+  }
+
   /** Whether all that it writes is one protected table, apart from what triggers do. */
   boolean onlyChangesProtected() {
     return type(top).equals("ModifyTable")
         && nodes.stream().filter(node -> type(node).equals("ModifyTable")).count() == 1
         && Set.of("Update", "Delete").contains(text(top, "Operation"))
         && nodes.stream()
-            .filter(node -> !node.equals(top) && text(node, "Alias").equals(text(top, "Alias")))
-            .anyMatch(Plan::readsProtected);
+            .skip(1)
+            .filter(node -> text(node, "Alias").equals(text(top, "Alias")))
+            .anyMatch(node -> readsProtected(node));
   }
 
   /** The constants that an update assigns, in the text of their types. Its parameters are such. */
@@ -218,11 +228,7 @@ final class Plan {
 
   /** A node that appends its inputs lists no output of its own. */
   private static List<String> output(Element node) {
-    List<String> own =
-        children(node, "Output")
-            .flatMap(list -> children(list, "Item"))
-            .map(Node::getTextContent)
-            .toList();
+    List<String> own = field(node, "Output").children.stream().map(Element::text).toList();
     return own.isEmpty() ? inputs(node).findFirst().map(Plan::output).orElse(own) : own;
   }
 
@@ -235,22 +241,23 @@ final class Plan {
   }
 
   private static Stream<Element> below(Element node) {
-    return children(node, "Plans").flatMap(list -> children(list, "Plan"));
+    return field(node, "Plans").children.stream();
   }
 
   private static String type(Element node) {
     return text(node, "Node-Type");
   }
 
-  private static String text(Element node, String field) {
-    return children(node, field).findFirst().map(Node::getTextContent).orElse("");
+  private static String text(Element node, String name) {
+    return field(node, name).text;
   }
 
-  private static Stream<Element> children(Element parent, String name) {
-    NodeList all = parent.getChildNodes();
-    return IntStream.range(0, all.getLength())
-        .mapToObj(all::item)
-        .filter(child -> child.getNodeName().equals(name))
-        .map(Element.class::cast);
+  private static Element field(Element node, String name) {
+    for (Element child : node.children) {
+      if (child.name.equals(name)) {
+        return child;
+      }
+    }
+    return ABSENT;
   }
 }

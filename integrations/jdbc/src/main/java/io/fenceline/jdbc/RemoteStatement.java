@@ -4,13 +4,13 @@ import io.fenceline.base.Ticket;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +26,7 @@ public final class RemoteStatement implements AutoCloseable {
   public enum Action {
     /** Run the commands in order, and stop at the first that fails. */
     SEND,
-    /** Run the statement, which must be a single one, and fetch all its rows. */
+    /** Run the commands, and then the statement, which must be a single one. Fetch all its rows. */
     RUN,
     /** Reply with the statement's plan. */
     EXPLAIN,
@@ -89,14 +89,16 @@ public final class RemoteStatement implements AutoCloseable {
   /**
    * Prepares a check.
    *
-   * @param work for a write, the tickets that an update adds to a row if it does not set them. Null
-   *     stands for a query, and only a query's rows may be used.
+   * @param work for a write, the tickets that it runs under. Null stands for a query, whose
+   *     transaction must then be rolled back. Only a query's rows may be used.
    * @param bound the tickets in the statement's parameters
    */
   public RemoteStatement(
       Guard guard, @Nullable List<Ticket> work, List<Ticket> bound, ThreadFactory threads) {
     isQuery = work == null;
-    var request = new StatementCheck.Request(work, bound, !isQuery, 1);
+    var request =
+        new StatementCheck.Request(
+            work == null ? null : new StatementCheck.Work(work, true), bound, !isQuery, 1, true);
     var check = new StatementCheck(guard, new Relay(), request, new HashSet<>());
     thread = threads.newThread(() -> steps.add(lastStep(check)));
   }
@@ -154,19 +156,21 @@ public final class RemoteStatement implements AutoCloseable {
   private final class Relay implements StatementCheck.Server {
     private List<Integer> ticketColumns = List.of();
 
-    /** Our own SQL has no semicolon or question mark within a constant. */
     @Override
     public StatementCheck.Reply send(String sql, String... parameters) {
-      List<Command> commands = new ArrayList<>();
-      for (String each : sql.split("; ", -1)) {
-        commands.add(new Command(each, each.contains("?") ? List.of(parameters) : List.of()));
-      }
-      return translate(ask(Step.of(Action.SEND, commands)));
+      return translate(ask(Step.of(Action.SEND, commands(sql, parameters))));
+    }
+
+    /** Our own SQL has no semicolon or question mark within a constant. */
+    private static List<Command> commands(String sql, String... parameters) {
+      return Stream.of(sql.split("; ", -1))
+          .map(each -> new Command(each, each.contains("?") ? List.of(parameters) : List.of()))
+          .toList();
     }
 
     @Override
-    public StatementCheck.Reply run(boolean whole) {
-      Reply reply = ask(Step.of(Action.RUN, List.of()));
+    public StatementCheck.Reply run(String first, String[] parameters, boolean whole) {
+      Reply reply = ask(Step.of(Action.RUN, commands(first, parameters)));
       ticketColumns = reply.ticketColumns;
       return translate(reply);
     }

@@ -3,11 +3,11 @@ package io.fenceline.jdbc;
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Tickets;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What the server said about one run of a statement. A line's first letter is its kind. */
 final class Reports {
@@ -65,8 +65,16 @@ final class Reports {
 
   private final Set<Character> letters = new HashSet<>();
 
+  /** Those of this run and of all before it. */
+  private final Set<Character> allLetters;
+
+  Reports(@Nullable Reports lastRun) {
+    allLetters = lastRun == null ? new HashSet<>() : lastRun.allLetters;
+  }
+
   void add(List<String> messages) {
     messages.stream().flatMap(String::lines).filter(line -> !line.isEmpty()).forEach(this::add);
+    allLetters.addAll(letters);
   }
 
   private void add(String line) {
@@ -88,12 +96,26 @@ final class Reports {
     return letters.contains(fact.letter);
   }
 
+  boolean everHad(Fact fact) {
+    return allLetters.contains(fact.letter);
+  }
+
   boolean usedProtected() {
-    return !letters.isEmpty() && !letters.equals(Set.of(Fact.WROTE.letter));
+    return letters.size() > (has(Fact.WROTE) ? 1 : 0);
+  }
+
+  boolean everUsedProtected() {
+    return allLetters.size() > (everHad(Fact.WROTE) ? 1 : 0);
   }
 
   boolean isNested() {
     return has(Fact.NESTED_READ) || has(Fact.NESTED_WRITE);
+  }
+
+  /** The lines for the rows that were read and have none of these tickets, up to about 8 MB. */
+  List<String> readLines(Set<Ticket> hidden) {
+    var live = read.stream().filter(row -> readable(row).stream().noneMatch(hidden::contains));
+    return live.limit(200_000).map(row -> 'R' + row).toList();
   }
 
   /** The tickets of every row that could have affected the run. */
@@ -101,15 +123,16 @@ final class Reports {
     Set<String> rows = new HashSet<>(scanned);
     rows.addAll(read);
     rows.addAll(touched);
-    List<Ticket> tickets = new ArrayList<>();
-    for (String row : rows) {
-      try {
-        tickets.addAll(Tickets.parse(row));
-      } catch (IllegalArgumentException damaged) {
-        // It fails the statements that use its row, and not each one that scans past it.
-      }
+    return rows.stream().flatMap(row -> readable(row).stream()).toList();
+  }
+
+  /** Damaged tickets fail the statements that use their row, and not each that scans past it. */
+  private static List<Ticket> readable(String row) {
+    try {
+      return Tickets.parse(row);
+    } catch (IllegalArgumentException damaged) {
+      return List.of();
     }
-    return tickets;
   }
 
   static Set<Ticket> tickets(Set<String> rows) throws SQLException {

@@ -20,6 +20,9 @@ import org.postgresql.util.PSQLState;
  * Statements run on the driver itself, because a pool logs the errors that it sees, values and all.
  */
 final class Session implements AutoCloseable {
+  private static final String COMMIT_IF_UNWRITTEN =
+      "SAVEPOINT fenceline; SELECT current_setting('it has written') WHERE pg_current_xact_id_if_assigned() IS NOT NULL; CLOSE ALL; COMMIT";
+
   /** Something that waits for the server. */
   interface Call<T extends @Nullable Object> {
     @Nullable T call() throws SQLException, Refused;
@@ -192,12 +195,14 @@ final class Session implements AutoCloseable {
     }
     // Set before the look at the effects: an abort either is seen there, or sends no cancel.
     committing = true;
-    if (isIdle() || !transaction.hasTickets() || !hasWritten()) {
+    if (isIdle() || !transaction.hasTickets() || !mayHaveWritten()) {
       if (transaction.mayForbidCommit() && !isIdle()) {
         DriverStatement.send(driver, "CLOSE ALL; COMMIT").orThrow();
       } else {
         driver.commit();
       }
+      return;
+    } else if (!transaction.wrote && transaction.seemsUnwritten && commitIfUnwritten()) {
       return;
     }
     transaction.requireNoneAborted();
@@ -210,9 +215,21 @@ final class Session implements AutoCloseable {
     new GuardedCommit(source.guard, source.clock, driver).commit(tickets, window);
   }
 
-  private boolean hasWritten() throws SQLException {
-    if (transaction.wrote || transaction.isKnownUnwritten) {
-      return transaction.wrote;
+  /** Asks and commits in one round trip. The question is an error if the answer is no. */
+  private boolean commitIfUnwritten() throws SQLException {
+    SQLException failure = DriverStatement.send(driver, COMMIT_IF_UNWRITTEN).failure();
+    if (failure == null) {
+      return true;
+    } else if (!PSQLState.UNDEFINED_OBJECT.getState().equals(failure.getSQLState())) {
+      throw failure;
+    }
+    DriverStatement.send(driver, "ROLLBACK TO fenceline; RELEASE fenceline").orThrow();
+    return false;
+  }
+
+  private boolean mayHaveWritten() throws SQLException {
+    if (transaction.wrote || transaction.seemsUnwritten) {
+      return true;
     }
     try (PreparedStatement ask =
             driver.prepareStatement("SELECT pg_current_xact_id_if_assigned() IS NOT NULL");

@@ -1,18 +1,13 @@
 package io.fenceline.jdbc;
 
-import static java.util.stream.Collectors.joining;
-
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
 import io.fenceline.jdbc.Reports.Fact;
+import io.fenceline.jdbc.RunSettings.Mode;
 import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -29,13 +24,12 @@ import org.postgresql.util.PSQLState;
  */
 final class StatementCheck {
   private static final int MAX_RUNS = 200;
-  private static final int ALL_PAGES = 1_000_000;
 
-  /** About 500 rows of different grants, which take as long to report as a plan takes to get. */
-  private static final int SMALL_PAGES = 20;
+  /** A query that reports this many is started again, so that no grant is reported twice. */
+  private static final int MEDIUM_PAGES = 400;
 
   private static final String BEGIN =
-      "SELECT fenceline_guard.begin_statement(?, ?, ?); SAVEPOINT fenceline";
+      "SELECT fenceline_guard.begin_statement(?, ?, ?, ?); SAVEPOINT fenceline";
   private static final String UNDO = "ROLLBACK TO fenceline; RELEASE fenceline; ";
   private static final String END =
       "SELECT fenceline_guard.end_statement(%b, %b); RELEASE fenceline";
@@ -51,11 +45,11 @@ final class StatementCheck {
     Reply send(String sql, String... parameters) throws SQLException;
 
     /**
-     * Runs the statement.
+     * Runs SQL of our own, and then the statement.
      *
      * @param whole whether to fetch all rows at once, whatever the fetch size
      */
-    Reply run(boolean whole) throws SQLException;
+    Reply run(String first, String[] parameters, boolean whole) throws SQLException;
 
     /** The result of {@link Plan#EXPLAIN} for it. A batch gives that of its first statement. */
     @Nullable String explain() throws SQLException;
@@ -65,11 +59,6 @@ final class StatementCheck {
 
     /** Whether the last run's result is a plan, whose counts include the rows that were hidden. */
     default boolean gavePlan() throws SQLException {
-      return false;
-    }
-
-    /** Whether the caller checks each row by its {@link Lineage}, and skips the revoked ones. */
-    default boolean checksRows() {
       return false;
     }
   }
@@ -96,12 +85,21 @@ final class StatementCheck {
   /**
    * What the caller knows of the statement.
    *
-   * @param work the tickets that an update's values come under, or null if they are not known
+   * @param work what an update's values come under, or null if that is not known
    * @param bound the tickets in its parameters
    * @param writes whether it is likely to, which saves a run
    * @param statements how many it stands for, as in a batch
+   * @param isRemote whether the caller takes a query's rows as they are, and then rolls back
    */
-  record Request(@Nullable List<Ticket> work, List<Ticket> bound, boolean writes, int statements) {}
+  record Request(
+      @Nullable Work work, List<Ticket> bound, boolean writes, int statements, boolean isRemote) {}
+
+  /**
+   * The tickets that a statement runs under.
+   *
+   * @param mayBeReaders whether some may be a reader's, so that no row may gain them unasked
+   */
+  record Work(List<Ticket> tickets, boolean mayBeReaders) {}
 
   /**
    * Which tickets the values of a result come under.
@@ -135,46 +133,25 @@ final class StatementCheck {
   /** A batch must be checked a statement at a time. Nothing of it is left. */
   static final class NeedsSplitting extends SQLException {}
 
-  private enum Mode {
-    /**
-     * Rows are reported before any condition sees them, so even its errors and effects are right.
-     */
-    EARLY,
-    /** Only rows that meet the conditions are reported. The statement has no side effects. */
-    LATE,
-    /**
-     * No row is reported. The result shows each row's tickets, and a revoked one can be skipped.
-     */
-    QUIET
-  }
-
   private final Guard guard;
   private final Server server;
   private final Request request;
   private final Set<Ticket> hidden;
+  private final RunSettings settings;
 
-  private Mode mode = Mode.EARLY;
-  private Reports reports = new Reports();
-  private boolean usedProtected;
+  private Reports reports = new Reports(null);
+
+  /** Why the server was told to refuse. */
   private @Nullable Refused notPermitted;
-  private boolean mayHaveCached;
-  private boolean hasLease = true;
-  private boolean isLarge;
-  private boolean fetchesWhole;
-  private boolean writes;
-  private boolean onlyTriggersCopy;
-  private int batchedPages = ALL_PAGES;
+
+  /** How many whole runs have met a revoked row. */
   private int misses;
-  private boolean surveys;
-
-  /** Whether this run sends the page on which the last one failed line by line. */
-  private boolean seeksFailure;
-
-  /** An update's constants as options, once the server has asked. */
-  private @Nullable String constants;
 
   /** The plan that allowed the quiet mode. */
   private @Nullable Plan quietPlan;
+
+  /** Whether any write to a table without tickets is a trigger's or a foreign key's. */
+  private boolean onlyTriggersCopy;
 
   /**
    * Prepares a check.
@@ -186,12 +163,12 @@ final class StatementCheck {
     this.server = server;
     this.request = request;
     this.hidden = hidden;
-    writes = request.writes;
+    settings = new RunSettings(request);
   }
 
   /** Whether any run has used a protected table, so that an error could quote its values. */
   boolean usedProtected() {
-    return usedProtected;
+    return reports.everUsedProtected();
   }
 
   /**
@@ -203,17 +180,14 @@ final class StatementCheck {
   Outcome run(String first) throws SQLException, Refused {
     askGuard();
     for (int run = 0; run < MAX_RUNS; run++) {
-      server
-          .send((run == 0 ? first : UNDO + discard()) + BEGIN, name(mode), hiddenJson(), options())
-          .orThrow();
-      Reply reply = server.run(fetchesWhole);
-      reports = new Reports();
+      String begin = (run == 0 ? first : UNDO + discard()) + BEGIN;
+      Reply reply = server.run(begin, settings.parameters(hidden), settings.fetchesWhole);
+      reports = new Reports(reports);
+      reports.add(settings.known);
       reports.add(reply.reports);
-      usedProtected |= reports.usedProtected();
       SQLException failure = reply.failure;
       boolean isOurs = failure != null && String.valueOf(failure.getSQLState()).startsWith("FL");
-      mayHaveCached |= reports.has(Fact.MAY_HAVE_CACHED);
-      if (failure != null && !(usedProtected && (isOurs || mayBeOfARow(failure)))) {
+      if (failure != null && !(usedProtected() && (isOurs || mayBeOfARow(failure)))) {
         throw failed(failure);
       }
       if (failure == null && reports.batchedPages > 0) {
@@ -233,20 +207,18 @@ final class StatementCheck {
 
   /** Rows that are rolled back still reach the heap and the WAL, so the server must store none. */
   private void askGuard() {
+    String refuses = "all";
     try {
       guard.requireLease();
-    } catch (Refused noLease) {
-      hasLease = false;
-      notPermitted = noLease;
-    }
-    if (hasLease && !request.bound.isEmpty()) {
-      try {
+      refuses = "writes";
+      if (!request.bound.isEmpty()) {
         GuardedCommit.requirePossible(guard, request.bound);
-      } catch (Refused refused) {
-        notPermitted = refused;
-      } catch (IllegalArgumentException | IllegalStateException notForAPermit) {
-        // They may be mere text for a plain table. Those that a row gets are checked afterwards.
       }
+    } catch (Refused refused) {
+      notPermitted = refused;
+      settings.refuses = refuses;
+    } catch (IllegalArgumentException | IllegalStateException notForAPermit) {
+      // They may be mere text for a plain table. Those that a row gets are checked afterwards.
     }
   }
 
@@ -255,73 +227,81 @@ final class StatementCheck {
     if (reports.has(Fact.REFUSED) && notPermitted != null) {
       throw undone(notPermitted);
     }
-    boolean metRevoked = hideRevoked(reports.met());
-    boolean wasSurvey = surveys;
+    boolean metRevoked = hideRevoked();
+    boolean wasSurvey = settings.surveyShare > 0;
+    boolean wasStopped = reports.has(Fact.LARGE);
     // A limit or an error shows only a few revoked rows at a time.
-    surveys = metRevoked && !wasSurvey && ++misses > 1;
-    if (reports.has(Fact.LARGE)) {
-      if (!isLarge) {
-        chooseModeForLarge(null);
-      } else if (!wasSurvey && !metRevoked) {
+    boolean surveys = metRevoked && !wasSurvey && !wasStopped && ++misses > 1;
+    settings.surveyShare = surveys ? Math.pow(8, 1 - misses) : 0;
+    Rows rows = failure == null && reports.usedProtected() ? server.rows() : null;
+    if (wasStopped && settings.scannedPages == RunSettings.ALL_PAGES) {
+      if (!wasSurvey && !metRevoked) {
         throw undone(
             SqlStates.unchecked(
                 "this statement meets too many rows of different grants to check; narrow it, or page by key"));
       }
       return true;
-    }
-    Rows rows = failure == null && reports.usedProtected() ? server.rows() : null;
-    if (rows != null && rows.isUnfinished && mode != Mode.QUIET) {
+    } else if (wasStopped && settings.scannedPages == MEDIUM_PAGES) {
+      settings.scannedPages = RunSettings.ALL_PAGES;
+      keepReports(wasSurvey);
+      return true;
+    } else if (wasStopped || (rows != null && rows.isUnfinished && settings.mode != Mode.QUIET)) {
       chooseModeForLarge(rows);
       return true;
-    }
-    if (wasSurvey || metRevoked) {
-      batchedPages = seeksFailure ? ALL_PAGES : batchedPages;
-      seeksFailure = false;
+    } else if (wasSurvey || metRevoked) {
+      settings.batchedPages = settings.batchedPages == 0 ? 0 : RunSettings.ALL_PAGES;
+      keepReports(wasSurvey);
       return true;
-    }
-    if (reports.batchedPages > 0 && reports.isNested()) {
+    } else if (reports.batchedPages > 0 && reports.isNested()) {
       // A function may have caught an error, and its rollback would have lost reports.
-      batchedPages = 0;
+      settings.batchedPages = 0;
       return true;
-    }
-    if (failure == null) {
+    } else if (failure == null) {
       return false;
     }
     // The row that caused the failure has not been reported, and may be revoked.
-    if (mode != Mode.EARLY) {
-      mode = Mode.EARLY;
-      fetchesWhole = true;
-    } else if (reports.batchedPages > 0 && !seeksFailure) {
-      seeksFailure = true;
-      batchedPages = reports.batchedPages;
+    if (settings.mode != Mode.EARLY) {
+      settings.mode = Mode.EARLY;
+      settings.fetchesWhole = true;
+    } else if (reports.batchedPages > 0 && settings.batchedPages == RunSettings.ALL_PAGES) {
+      // The next run sends the page on which this one failed line by line.
+      settings.batchedPages = reports.batchedPages;
     } else {
       throw isKeyHeld(failure) ? undone(keyHeld()) : failed(failure);
     }
     return true;
   }
 
+  /** A survey reads more than the statement would, and each use of a table parses these lines. */
+  private void keepReports(boolean wasSurvey) {
+    boolean isOneLargeScan =
+        settings.mode == Mode.LATE && request.statements == 1 && !reports.isNested();
+    boolean helps = isOneLargeScan && !wasSurvey && settings.surveyShare == 0;
+    settings.known = helps ? reports.readLines(hidden) : List.of();
+  }
+
   private void chooseModeForLarge(@Nullable Rows unfinished) throws SQLException {
-    int uses = reports.uses;
-    boolean nested = reports.isNested();
-    Plan plan = nested ? null : planIfPure();
-    isLarge = true;
-    mode = plan == null ? Mode.EARLY : Mode.LATE;
+    Plan plan = reports.isNested() ? null : planIfPure();
+    settings.mode = plan == null ? Mode.EARLY : Mode.LATE;
+    settings.known = List.of();
     // A run that was stopped gave no columns, so the quiet run's own must confirm the choice.
     if (plan != null
-        && server.checksRows()
+        && !request.isRemote
         && plan.allowsSkipping()
         && (unfinished == null
-            || (!unfinished.isCapped && plan.showsTickets(unfinished.ticketColumns, uses)))) {
-      mode = Mode.QUIET;
+            || (!unfinished.isCapped
+                && plan.showsTickets(unfinished.ticketColumns, reports.uses)))) {
+      settings.mode = Mode.QUIET;
+      settings.surveyShare = 0;
       quietPlan = plan;
-      surveys = false;
     }
-    fetchesWhole |= unfinished != null && mode != Mode.QUIET;
+    settings.scannedPages = plan == null || plan.writes() ? RunSettings.ALL_PAGES : MEDIUM_PAGES;
+    settings.fetchesWhole |= unfinished != null && settings.mode != Mode.QUIET;
   }
 
   /** Takes back the run. */
   private @Nullable Plan planIfPure() throws SQLException {
-    Reports names = new Reports();
+    Reports names = new Reports(null);
     names.add(
         server.send("ROLLBACK TO fenceline; SELECT fenceline_guard.report_volatile()").orThrow());
     Plan plan = Plan.parse(server.explain());
@@ -334,14 +314,17 @@ final class StatementCheck {
       return end() ? new Outcome(Lineage.NONE, List.of(), reports.has(Fact.WROTE)) : null;
     }
     Rows rows = server.rows();
-    if (mode == Mode.QUIET && !staysQuiet(rows)) {
-      mode = Mode.LATE;
-      fetchesWhole = true;
+    if (settings.mode == Mode.QUIET && !staysQuiet(rows)) {
+      settings.mode = Mode.LATE;
+      settings.fetchesWhole = true;
       return null;
     }
-    if (reports.has(Fact.KEPT_TICKETS) && constants == null) {
+    if (reports.has(Fact.KEPT_TICKETS) && settings.constants == null) {
       askForConstants();
       return null;
+    }
+    if (readsOnlyConflicts()) {
+      reports.read.clear();
     }
     Set<Ticket> read;
     Set<Ticket> stored;
@@ -363,7 +346,8 @@ final class StatementCheck {
     } catch (SQLException unfit) {
       throw undone(unfit);
     } catch (Refused refused) {
-      if (hideRevoked(reports.met())) {
+      if (hideRevoked()) {
+        keepReports(false);
         return null;
       }
       throw undone(refused);
@@ -378,6 +362,18 @@ final class StatementCheck {
       stored.addAll(read);
     }
     return new Outcome(lineage, List.copyOf(stored), reports.has(Fact.WROTE));
+  }
+
+  /** A policy also sees the row that an upsert collides with, which is not thereby copied. */
+  private boolean readsOnlyConflicts() throws SQLException {
+    boolean mayBe =
+        reports.has(Fact.INSERTED)
+            && request.statements == 1
+            && !reports.has(Fact.NESTED_READ)
+            && !reports.read.isEmpty()
+            && reports.touched.containsAll(reports.read);
+    Plan plan = mayBe ? Plan.parse(server.explain()) : null;
+    return plan != null && !plan.readsProtected();
   }
 
   private boolean staysQuiet(@Nullable Rows rows) {
@@ -395,11 +391,10 @@ final class StatementCheck {
     }
     server.send("ROLLBACK TO fenceline").orThrow();
     Plan plan = reports.has(Fact.NESTED_READ) ? null : Plan.parse(server.explain());
-    constants =
-        ",\"assigned\":%s,\"sought\":%s"
-            .formatted(
-                json(plan == null ? List.of() : plan.assignedConstants()),
-                json(plan == null ? List.of() : plan.soughtConstants()));
+    settings.constants =
+        plan == null
+            ? new RunSettings.Constants(List.of(), List.of())
+            : new RunSettings.Constants(plan.assignedConstants(), plan.soughtConstants());
   }
 
   /** Only an update that uses one table once is sure to keep each row's values in that row. */
@@ -418,15 +413,18 @@ final class StatementCheck {
 
   /** False if the statement must run again. */
   private boolean end() throws SQLException {
+    if (request.isRemote && !request.writes && discard().isEmpty()) {
+      return true;
+    }
     boolean copies = !reports.read.isEmpty() && !onlyTriggersCopy;
-    Reply reply = server.send(discard() + END.formatted(usedProtected, copies));
+    Reply reply = server.send(discard() + END.formatted(usedProtected(), copies));
     reports.add(reply.reports);
     if (reply.failure == null) {
       return true;
     }
     String state = String.valueOf(reply.failure.getSQLState());
-    if (state.equals(NEEDS_BASELINE) && !writes) {
-      writes = true;
+    if (state.equals(NEEDS_BASELINE) && !settings.writes) {
+      settings.writes = true;
       return false;
     } else if (!state.equals(WROTE_PLAIN)) {
       SQLException failure = isKeyHeld(reply.failure) ? keyHeld() : reply.failure;
@@ -440,6 +438,7 @@ final class StatementCheck {
           SqlStates.unchecked(
               "this statement reads protected rows and writes a table without tickets, where a copy would outlive a revoke; protect that table, or read and write apart"));
     }
+
     return false;
   }
 
@@ -447,7 +446,7 @@ final class StatementCheck {
   private Lineage lineage(@Nullable Rows rows, Set<Ticket> read) throws SQLException {
     if (rows == null) {
       return Lineage.NONE;
-    } else if (mode == Mode.QUIET) {
+    } else if (settings.mode == Mode.QUIET) {
       return Lineage.byRow(rows.ticketColumns, () -> true);
     } else if (reports.read.size() <= 1) {
       // The plan is not worth a round trip unless a revoke comes while the result is being read.
@@ -475,7 +474,8 @@ final class StatementCheck {
     return plan != null && plan.allowsSkipping() && !rows.isCapped;
   }
 
-  private boolean hideRevoked(List<Ticket> met) {
+  private boolean hideRevoked() {
+    List<Ticket> met = reports.met();
     List<Ticket> revoked = guard.findRevoked(met).stream().mapToObj(met::get).toList();
     hidden.addAll(revoked);
     return !revoked.isEmpty();
@@ -500,60 +500,14 @@ final class StatementCheck {
 
   /** Leaves the transaction failed, as the statement did. */
   private SQLException failed(SQLException failure) throws SQLException {
-    if (mayHaveCached) {
+    if (reports.everHad(Fact.MAY_HAVE_CACHED)) {
       server.send(UNDO + discard() + "SELECT current_setting('the statement failed')");
     }
     return failure;
   }
 
   private String discard() {
-    return mayHaveCached ? "DISCARD PLANS; " : "";
-  }
-
-  private String hiddenJson() {
-    return hidden.stream().map(ticket -> "\"" + ticket + "\":0").collect(joining(",", "{", "}"));
-  }
-
-  private String options() {
-    List<String> options = new ArrayList<>();
-    options.add("\"batched_pages\":" + batchedPages);
-    if (!isLarge) {
-      options.add("\"scanned_pages\":" + SMALL_PAGES);
-    }
-    if (request.work != null) {
-      Set<Ticket> work = new LinkedHashSet<>(request.work);
-      options.add(work.stream().map(Ticket::toString).collect(joining(",", "\"work\":\"{", "}\"")));
-    }
-    if (!request.bound.isEmpty()) {
-      options.add("\"bound\":true");
-    }
-    if (writes) {
-      options.add("\"writes\":true");
-    }
-    if (notPermitted != null) {
-      options.add("\"refuse\":\"" + (hasLease ? "writes" : "all") + "\"");
-    }
-    if (surveys) {
-      options.add("\"survey\":" + Math.pow(8, 1 - misses));
-    }
-    return "{" + String.join(",", options) + (constants == null ? "" : constants) + "}";
-  }
-
-  private static String json(Collection<String> texts) {
-    return texts.stream().map(StatementCheck::json).collect(joining(",", "[", "]"));
-  }
-
-  private static String json(String text) {
-    StringBuilder quoted = new StringBuilder("\"");
-    for (int i = 0; i < text.length(); i++) {
-      char c = text.charAt(i);
-      quoted.append(c < ' ' || c == '"' || c == '\\' ? "\\u%04x".formatted((int) c) : c);
-    }
-    return quoted.append('"').toString();
-  }
-
-  private static String name(Mode mode) {
-    return mode.name().toLowerCase(Locale.ROOT);
+    return reports.everHad(Fact.MAY_HAVE_CACHED) ? "DISCARD PLANS; " : "";
   }
 
   static boolean mayBeOfARow(SQLException failure) {

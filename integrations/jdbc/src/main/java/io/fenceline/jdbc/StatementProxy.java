@@ -6,6 +6,7 @@ import io.fenceline.guard.Refused;
 import io.fenceline.guard.UnitOfWork;
 import io.fenceline.jdbc.DriverStatement.Entry;
 import io.fenceline.jdbc.StatementCheck.Lineage;
+import io.fenceline.jdbc.StatementCheck.Work;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -163,7 +164,10 @@ final class StatementProxy extends Forwarder {
     List<Ticket> bound = (batch ? batchTickets : boundTickets()).stream().distinct().toList();
     List<Ticket> known = session.source.scope.ofNewData();
     // One list serves a whole batch, whose rows may have been added under other tickets.
-    List<Ticket> work = batch && known != null && !known.containsAll(batchEffects) ? null : known;
+    Work work =
+        known == null || (batch && !known.containsAll(batchEffects))
+            ? null
+            : new Work(known, !session.source.scope.knowsReaders());
     if (batch) {
       session.transaction().join(List.copyOf(batchEffects));
     }
@@ -201,7 +205,7 @@ final class StatementProxy extends Forwarder {
     return new Execution(session, internals, sql, batch, () -> result = forward(method, arguments));
   }
 
-  private void executeBatch(Method method, @Nullable List<Ticket> work, List<Ticket> bound)
+  private void executeBatch(Method method, @Nullable Work work, List<Ticket> bound)
       throws SQLException, Refused {
     List<Entry> entries = internals.batch();
     if (entries.isEmpty()) {
@@ -225,7 +229,7 @@ final class StatementProxy extends Forwarder {
 
   /** Returns the counts, in the array that the method would. */
   private Object executeEach(
-      List<Entry> entries, Method method, @Nullable List<Ticket> work, List<Ticket> bound)
+      List<Entry> entries, Method method, @Nullable Work work, List<Ticket> bound)
       throws SQLException, Refused {
     Object counts = Array.newInstance(method.getReturnType().getComponentType(), entries.size());
     for (int i = 0; i < entries.size(); i++) {

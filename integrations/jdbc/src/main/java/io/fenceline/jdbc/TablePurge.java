@@ -15,7 +15,7 @@ import javax.sql.DataSource;
 public final class TablePurge {
   /** A foreign key's action may update rows, which keep their tickets. */
   private static final String BEGIN =
-      "SELECT fenceline_guard.begin_statement(?, options => '{\"work\": \"{}\", \"batched_pages\": 1000000}')";
+      "SELECT fenceline_guard.begin_statement(?, options => ARRAY['work', '{}', 'batched_pages', '1000000']::text)";
 
   private final Guard guard;
   private final Borrowed.Source source;

@@ -32,6 +32,14 @@ public interface TicketScope {
     return own.isEmpty() ? null : own;
   }
 
+  /**
+   * Whether {@link #ofNewData} leaves out every reader's ticket. If not, an update that would add a
+   * ticket to a row fails unless it sets the row's tickets itself.
+   */
+  default boolean knowsReaders() {
+    return false;
+  }
+
   /** Takes the tickets of a row that is about to be handed to the work. */
   void add(List<Ticket> read);
 

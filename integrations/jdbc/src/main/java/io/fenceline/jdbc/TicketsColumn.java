@@ -1,7 +1,5 @@
 package io.fenceline.jdbc;
 
-import static java.util.stream.Collectors.joining;
-
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Tickets;
 import java.sql.Array;
@@ -23,12 +21,11 @@ final class TicketsColumn {
 
   /** A row's tickets. There are none only where an outer join found no row. */
   static List<Ticket> read(ResultSet result, int column) throws SQLException {
-    Array array = result.getArray(column);
-    if (array == null) {
-      return List.of();
-    }
-    return parse(
-        Arrays.stream((Object[]) array.getArray()).map(String::valueOf).collect(joining(",")));
+    // The driver takes far longer to make an array of this text.
+    String array = result.getString(column);
+    return array == null
+        ? List.of()
+        : parse(array.substring(array.indexOf('{') + 1, array.length() - 1).replace("\"", ""));
   }
 
   /** A row's tickets, joined by commas. */

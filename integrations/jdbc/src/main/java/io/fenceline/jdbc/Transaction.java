@@ -24,8 +24,8 @@ final class Transaction {
   /** Whether it is known to have written. */
   volatile boolean wrote;
 
-  /** Whether it is known not to have, and nothing more will run in it. */
-  volatile boolean isKnownUnwritten;
+  /** Whether it had not when its last checked statement ended. */
+  volatile boolean seemsUnwritten;
 
   /** Whether the application has run anything in it that could write. */
   volatile boolean hasRun;

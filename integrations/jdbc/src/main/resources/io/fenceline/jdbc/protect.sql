@@ -18,24 +18,41 @@ GRANT USAGE ON SCHEMA fenceline_guard TO PUBLIC;
 --   late    report only the rows that meet the conditions
 --   quiet   report no row, since the client checks each row of the result
 --   replace the statement is an upsert of whole rows, and reads nothing
--- The keys of the JSON object "hidden" are the tickets to hide.
+-- The others are the text of arrays: the tickets to hide, the lines that the client has from an
+-- earlier run, and the options as names and values in turn. RunSettings.java writes them.
 CREATE OR REPLACE FUNCTION fenceline_guard.begin_statement(
-  mode text, hidden text DEFAULT '{}', options text DEFAULT '{}') RETURNS boolean
+  mode text, hidden text DEFAULT '{}', known text DEFAULT '{}', options text DEFAULT '{}') RETURNS boolean
 LANGUAGE plpgsql AS $$
 BEGIN
-  RETURN set_config('fenceline.mode', mode, true) || set_config('fenceline.options', options, true)
-    || set_config('fenceline.page', 'i0' || E'\n', true) || set_config('fenceline.uses', '', true)
-    || set_config('fenceline.baseline', '', true) || set_config('fenceline.keys', '', true)
-    || set_config('fenceline.parents', '{}', true)
+  RETURN set_config('fenceline.mode', mode, true) || set_config('fenceline.page', 'i0' || E'\n', true)
+    || set_config('fenceline.options', jsonb_object(options::text[])::text, true)
+    || set_config('fenceline.uses', '', true) || set_config('fenceline.baseline', '', true)
+    || set_config('fenceline.keys', '', true) || set_config('fenceline.ordered', '', true)
+    || set_config('fenceline.parents', '{}', true) || set_config('fenceline.known', known, true)
     || set_config('fenceline.hidden', hidden, true) IS NOT NULL;
+END $$;
+
+-- The server parses a trigger's condition anew for each statement, so a call is the cheapest one.
+CREATE OR REPLACE FUNCTION fenceline_guard.is_checked() RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN current_setting('fenceline.mode', true) IN ('early', 'late', 'quiet') IS TRUE;
 END $$;
 
 CREATE OR REPLACE FUNCTION fenceline_guard.option(name text) RETURNS text
 LANGUAGE sql STABLE AS $$ SELECT current_setting('fenceline.options')::jsonb ->> name $$;
 
+CREATE OR REPLACE FUNCTION fenceline_guard.stop_large() RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE INFO USING ERRCODE = 'FL100', MESSAGE = 'L';
+  RAISE 'this statement meets too many rows to report' USING ERRCODE = 'FL003';
+END $$;
+
 -- Reports fill pages, and a line is not repeated within one. The first page is sent line by line
 -- ("i"), so that a small statement needs no further round trip. Later pages are sent whole ("b"),
 -- up to the number that the client allows: a rollback loses the lines that have not been sent.
+-- It gives false if a scan has filled all the pages that it may.
 CREATE OR REPLACE FUNCTION fenceline_guard.report(line text) RETURNS boolean
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -56,10 +73,10 @@ BEGIN
     RAISE INFO USING ERRCODE = 'FL100', MESSAGE = CASE WHEN starts_with(page, 'b') THEN page ELSE '' END
       || CASE WHEN number < batched THEN 'B' ELSE '' END;
     -- The driver keeps every message until the statement ends.
-    IF number > least(25000, batched + 1000)
-        OR starts_with(line, 'S') AND number > fenceline_guard.option('scanned_pages')::int THEN
-      RAISE INFO USING ERRCODE = 'FL100', MESSAGE = 'L';
-      RAISE 'this statement meets too many rows to report' USING ERRCODE = 'FL003';
+    IF number > least(25000, batched + 1000) THEN
+      RETURN fenceline_guard.stop_large();
+    ELSIF line ~ '^[SR]' AND number > fenceline_guard.option('scanned_pages')::int THEN
+      RETURN false;
     END IF;
     page := CASE WHEN number < batched THEN 'b' ELSE 'i' END || number || E'\n';
   END IF;
@@ -85,13 +102,8 @@ BEGIN
   RETURN (SELECT coalesce(sum(pg_stat_get_xact_tuples_inserted(c.oid) + pg_stat_get_xact_tuples_updated(c.oid)), 0)
     FROM pg_class c WHERE (c.oid >= 16384 OR c.oid = 'pg_largeobject'::regclass) AND relkind IN ('r', 'm')
       AND pg_stat_get_xact_tuples_inserted(c.oid) + pg_stat_get_xact_tuples_updated(c.oid) > 0
-      AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = 'zz_fenceline_tickets'));
+      AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = '~fenceline_tickets'));
 END $$;
-
-CREATE OR REPLACE FUNCTION fenceline_guard.take_baseline() RETURNS boolean
-LANGUAGE sql AS $$
-  SELECT CASE WHEN current_setting('fenceline.baseline') <> '' THEN true
-    ELSE set_config('fenceline.baseline', fenceline_guard.plain_writes(), true) IS NOT NULL END $$;
 
 -- Refuses a statement that no client checks, unless a superuser runs it. Within a function the
 -- state is the one that "WHEN OTHERS" does not catch.
@@ -121,18 +133,19 @@ DECLARE
 BEGIN
   GET DIAGNOSTICS stack = PG_CONTEXT;
   IF coalesce(current_setting('fenceline.mode', true), '') IN ('', 'replace') THEN
-    RETURN route = 'policy' AND current_setting('fenceline.mode', true) = 'replace' AND stack !~ E'\n.*SQL'
-      OR fenceline_guard.unchecked(stored, stack ~ E'\n.*SQL');
+    RETURN route = 'policy' AND current_setting('fenceline.mode', true) = 'replace' AND stack NOT LIKE E'%\n%SQL%'
+      OR fenceline_guard.unchecked(stored, stack LIKE E'%\n%SQL%');
   ELSIF fenceline_guard.option('refuse') = 'all' THEN
     RAISE INFO USING ERRCODE = 'FL100', MESSAGE = 'F';
     RAISE 'there is no lease' USING ERRCODE = 'FL002';
   ELSIF route = 'invoker' AND row_security_active(stored) THEN
     RETURN true;
   END IF;
-  IF pg_current_xact_id_if_assigned() IS NOT NULL OR fenceline_guard.option('writes') IS NOT NULL THEN
-    done := fenceline_guard.take_baseline();
+  IF current_setting('fenceline.baseline') = ''
+      AND (pg_current_xact_id_if_assigned() IS NOT NULL OR fenceline_guard.option('writes') IS NOT NULL) THEN
+    done := set_config('fenceline.baseline', fenceline_guard.plain_writes(), true) IS NULL;
   END IF;
-  IF stack ~ E'\n.*SQL' THEN
+  IF stack LIKE E'%\n%SQL%' THEN
     IF uses <> 'nested' THEN
       RAISE INFO USING ERRCODE = 'FL100', MESSAGE = 'N';
     END IF;
@@ -152,31 +165,49 @@ BEGIN
     AND fenceline_guard.report('T' || number);
 END $$;
 
--- A survey is a run whose result is thrown away. About half of its filters pass only a share of
--- their rows, so that a query with a limit looks further ahead.
-CREATE OR REPLACE FUNCTION fenceline_guard.hidden() RETURNS jsonb
+-- For a filter that applies in the present mode: the hidden tickets and the known lines, as the
+-- keys of an object. A survey is a run whose result is thrown away. About half of its filters pass
+-- only the share of their rows that the empty key gives, so that a limit looks further ahead.
+CREATE OR REPLACE FUNCTION fenceline_guard.filter_keys(stage text) RETURNS jsonb
 LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  keys text[];
 BEGIN
-  IF fenceline_guard.option('survey') IS NOT NULL AND random() < 0.5 THEN
-    RETURN current_setting('fenceline.hidden')::jsonb || jsonb_build_object('', fenceline_guard.option('survey'));
+  IF current_setting('fenceline.mode', true) IN ('early', stage) IS NOT TRUE THEN
+    RETURN NULL;
+  ELSIF current_setting('fenceline.hidden') = '{}' AND current_setting('fenceline.known') = '{}' THEN
+    RETURN '{}';
   END IF;
-  RETURN current_setting('fenceline.hidden');
+  keys := current_setting('fenceline.hidden')::text[] || current_setting('fenceline.known')::text[];
+  RETURN jsonb_object(keys || ''::text, array_fill(NULL::text, ARRAY[cardinality(keys)])
+    || CASE WHEN random() < 0.5 THEN fenceline_guard.option('survey') END);
 END $$;
 
--- The two filters give null for a row to hide. The planner orders a scan's conditions by cost, so
--- the first comes before any that calls a function, and the second after the ordinary ones.
-CREATE OR REPLACE FUNCTION fenceline_guard.filter_early(tickets text[], hidden jsonb) RETURNS boolean
-LANGUAGE plpgsql STABLE COST 0.000001 AS $$
+-- The two filters give false for a row to hide. The planner orders a scan's conditions by cost, so
+-- the first comes before any that calls a function, and the second after the ordinary ones. An
+-- expression that an error has left is slow until the transaction ends, so the stop has its own.
+CREATE OR REPLACE FUNCTION fenceline_guard.filter_early(tickets text[], keys jsonb) RETURNS boolean
+LANGUAGE plpgsql STABLE STRICT COST 0.000001 AS $$
 BEGIN
-  RETURN CASE WHEN hidden ?| tickets THEN NULL
-    ELSE nullif(fenceline_guard.report('S', tickets) AND (NOT hidden ? '' OR random() < (hidden ->> '')::float8), false) END;
+  IF keys ?| tickets THEN
+    RETURN false;
+  ELSIF fenceline_guard.report('S', tickets) THEN
+    RETURN coalesce(random() < (keys ->> '')::float8, true);
+  END IF;
+  RETURN fenceline_guard.stop_large();
 END $$;
 
-CREATE OR REPLACE FUNCTION fenceline_guard.filter_late(tickets text[], hidden jsonb) RETURNS boolean
-LANGUAGE plpgsql STABLE COST 50 AS $$
+CREATE OR REPLACE FUNCTION fenceline_guard.filter_late(tickets text[], keys jsonb) RETURNS boolean
+LANGUAGE plpgsql STABLE STRICT COST 50 AS $$
 BEGIN
-  RETURN CASE WHEN hidden ?| tickets THEN NULL
-    ELSE nullif(fenceline_guard.report('R', tickets) AND (NOT hidden ? '' OR random() < (hidden ->> '')::float8), false) END;
+  IF keys ? ('R' || array_to_string(tickets, ',', '?')) THEN
+    RETURN true;
+  ELSIF keys ?| tickets THEN
+    RETURN false;
+  ELSIF fenceline_guard.report('R', tickets) THEN
+    RETURN coalesce(random() < (keys ->> '')::float8, true);
+  END IF;
+  RETURN fenceline_guard.stop_large();
 END $$;
 
 -- The names by which a plan could call something that has side effects, or "*" if it needs none.
@@ -225,17 +256,20 @@ DECLARE
   stack text;
   done boolean;
 BEGIN
+  IF current_setting('fenceline.mode', true) = 'replace' AND pg_trigger_depth() = 1 THEN
+    RETURN NULL;
+  END IF;
   GET DIAGNOSTICS stack = PG_CONTEXT;
-  IF coalesce(current_setting('fenceline.mode', true), '') IN ('', 'replace') THEN
+  IF NOT fenceline_guard.is_checked() THEN
     IF TG_OP = 'INSERT' AND current_setting('fenceline.migrating', true) IS DISTINCT FROM 'on'
         OR NOT pg_has_role((SELECT relowner FROM pg_class WHERE oid = TG_RELID), 'USAGE') THEN
-      done := fenceline_guard.unchecked(TG_RELID, stack ~ E'\n.*SQL');
+      done := fenceline_guard.unchecked(TG_RELID, stack LIKE E'%\n%SQL%');
     END IF;
     RETURN NULL;
   ELSIF TG_OP <> 'DELETE' AND fenceline_guard.option('refuse') IS NOT NULL THEN
     RAISE INFO USING ERRCODE = 'FL100', MESSAGE = 'F';
     RAISE 'this write could not commit' USING ERRCODE = 'FL002';
-  ELSIF stack ~ E'\n.*SQL' AND current_setting('fenceline.nested_write', true) IS DISTINCT FROM statement_timestamp()::text THEN
+  ELSIF stack LIKE E'%\n%SQL%' AND current_setting('fenceline.nested_write', true) IS DISTINCT FROM statement_timestamp()::text THEN
     RAISE INFO USING ERRCODE = 'FL100', MESSAGE = 'n';
     done := set_config('fenceline.nested_write', statement_timestamp()::text, true) IS NULL;
   END IF;
@@ -285,7 +319,7 @@ BEGIN
       any_live := fenceline_guard.report(kind, each.tickets);
       CONTINUE;
     ELSIF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = each.part AND NOT tgisinternal AND tgtype & 8 <> 0
-                    AND tgenabled IN ('O', 'A') AND tgname !~ '^zz_fenceline_') THEN
+                    AND tgenabled IN ('O', 'A') AND tgname !~ '^~fenceline_') THEN
       stuck := each.part;
       CONTINUE;
     END IF;
@@ -385,7 +419,7 @@ RETURNS SETOF record LANGUAGE sql STABLE AS $$
 CREATE OR REPLACE FUNCTION fenceline_guard.is_given(stored regclass, updated anyelement) RETURNS boolean
 LANGUAGE plpgsql AS $$
 DECLARE
-  assigned text[] := ARRAY(SELECT jsonb_array_elements_text(fenceline_guard.option('assigned')::jsonb));
+  assigned text[] := fenceline_guard.option('assigned');
   each record;
   value text;
   is_now boolean;
@@ -397,7 +431,7 @@ BEGIN
     place := array_position(assigned, value);
     IF place IS NOT NULL THEN
       assigned := assigned[:place - 1] || assigned[place + 1:];
-    ELSIF value IS NOT NULL AND NOT is_now AND NOT (each.is_key AND fenceline_guard.option('sought')::jsonb ? value) THEN
+    ELSIF value IS NOT NULL AND NOT is_now AND NOT (each.is_key AND value = ANY (fenceline_guard.option('sought')::text[])) THEN
       RETURN false;
     END IF;
   END LOOP;
@@ -411,8 +445,16 @@ DECLARE
   proposed jsonb;
   replaced boolean := false;
   added text[] := '{}';
+  ticket text;
   done boolean;
 BEGIN
+  -- Triggers fire in the order of their names, and "~" comes after every letter and digit of ASCII.
+  IF current_setting('fenceline.ordered') <> TG_RELID::text THEN
+    IF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = TG_RELID AND tgtype & 3 = 3 AND tgname > '~fenceline' AND tgname !~ '^~fenceline_') THEN
+      RAISE 'a trigger on % would change rows after their tickets are settled; give it an earlier name', TG_TABLE_NAME USING ERRCODE = 'FL003';
+    END IF;
+    done := set_config('fenceline.ordered', TG_RELID::text, true) IS NULL;
+  END IF;
   IF TG_OP = 'INSERT' THEN
     -- An update that moves a row to another partition ends as an insert of that same row.
     done := TG_NARGS > 0 AND current_setting('fenceline.updated', true) = to_jsonb(NEW)::text;
@@ -441,18 +483,22 @@ BEGIN
   END IF;
   IF proposed IS NULL AND NEW.tickets = OLD.tickets
       AND (current_setting('fenceline.sets_tickets', true) = '1' AND fenceline_guard.option('bound') IS NOT NULL) IS NOT TRUE THEN
-    IF fenceline_guard.option('work') IS NULL THEN
-      RAISE 'a write to % needs a ticket: say which grants its new values come under, with SET tickets = ? or guard.run', TG_TABLE_NAME
-        USING ERRCODE = 'FL003';
-    END IF;
+    -- Too few tickets would let the new values outlive their grant, and a reader's would end the row.
     added := fenceline_guard.option('work');
-  ELSIF proposed IS NULL AND NOT NEW.tickets @> OLD.tickets THEN
+    IF added IS NULL OR fenceline_guard.option('may_be_readers') IS NOT NULL AND NOT OLD.tickets @> added THEN
+      RAISE 'this update of % needs a ticket for its new values; add SET tickets = tickets || ?, or SET tickets = ''{}'' to add none, as for a reader',
+        TG_TABLE_NAME USING ERRCODE = 'FL003';
+    END IF;
+  ELSIF proposed IS NULL AND NOT NEW.tickets @> OLD.tickets AND NEW.tickets <> '{}' THEN
     replaced := CASE WHEN fenceline_guard.option('assigned') IS NULL THEN NOT fenceline_guard.report('K')
       ELSE fenceline_guard.is_given(TG_RELID, NEW) END;
   END IF;
-  IF NOT replaced AND NOT NEW.tickets @> (OLD.tickets || added) THEN
-    NEW.tickets := ARRAY(SELECT ticket FROM unnest(OLD.tickets || NEW.tickets || added) WITH ORDINALITY AS t(ticket, place)
-      GROUP BY ticket ORDER BY min(place));
+  IF NOT replaced THEN
+    added := NEW.tickets || added;
+    NEW.tickets := OLD.tickets;
+    FOREACH ticket IN ARRAY added LOOP
+      NEW.tickets := CASE WHEN ticket = ANY (NEW.tickets) THEN NEW.tickets ELSE NEW.tickets || ticket END;
+    END LOOP;
   END IF;
   IF TG_NARGS > 0 THEN
     done := set_config('fenceline.updated', to_jsonb(NEW)::text, true) IS NULL;
@@ -519,6 +565,23 @@ CREATE OR REPLACE VIEW fenceline_guard.tables AS
   FROM pg_policy WHERE polname = 'fenceline';
 GRANT SELECT ON fenceline_guard.tables TO PUBLIC;
 
+-- Which of a result's columns, given by their places and origins, are a protected table's tickets.
+CREATE OR REPLACE FUNCTION fenceline_guard.ticket_columns(places int[], relations oid[], numbers int[]) RETURNS SETOF int
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+  each record;
+BEGIN
+  FOR each IN SELECT place, relation, relkind FROM unnest(places, relations, numbers) AS result(place, relation, number)
+    JOIN pg_attribute ON (attrelid, attnum, attname) = (relation, number, 'tickets') JOIN pg_class c ON c.oid = relation
+  LOOP
+    IF EXISTS (SELECT FROM fenceline_guard.tables WHERE each.relation IN (stored, shown)) THEN
+      RETURN NEXT each.place;
+    ELSIF each.relkind IN ('r', 'p') THEN
+      RAISE '% is not protected; see fenceline_guard.protect', each.relation::regclass USING ERRCODE = 'FL003';
+    END IF;
+  END LOOP;
+END $$;
+
 CREATE OR REPLACE FUNCTION fenceline_guard.with_children(target regclass) RETURNS SETOF regclass
 LANGUAGE sql STABLE AS $$
   WITH RECURSIVE tree(id) AS (SELECT target::oid UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = id)
@@ -539,12 +602,6 @@ LANGUAGE sql STABLE AS $$
     WHERE t.oid = target AND o.oid = c.relowner AND (rolsuper OR rolbypassrls OR NOT t.relforcerowsecurity AND pg_has_role(o.oid, t.relowner, 'USAGE'))))
   UNION ALL SELECT format('the function %s is bound to it, and would read it unchecked; create it again', objid::regprocedure)
   FROM pg_depend WHERE (classid, refclassid, refobjid) = ('pg_proc'::regclass, 'pg_class'::regclass, target)
-  UNION ALL SELECT format('the function %s runs as its owner and names the stored table; have it use the protected name', p.oid::regprocedure)
-  FROM fenceline_guard.tables JOIN pg_class t ON t.oid = stored, pg_proc p JOIN pg_roles o ON o.oid = proowner
-  WHERE stored = target AND shown IS NOT NULL AND p.oid >= 16384 AND prosecdef AND proname !~ '_make_room$'
-    AND strpos(lower(prosrc), lower(relname)) > 0 AND (rolbypassrls OR pg_has_role(o.oid, relowner, 'USAGE'))
-  UNION ALL SELECT format('the trigger %I would change rows after their tickets are settled; give it an earlier name', tgname)
-  FROM pg_trigger WHERE tgrelid = target AND tgtype & 3 = 3 AND tgname > 'zz_fenceline' AND tgname !~ '^zz_fenceline_'
   UNION ALL SELECT format('its rows can be read through %s, which is not protected', inhparent::regclass)
   FROM pg_inherits WHERE inhrelid = target AND inhparent NOT IN (SELECT stored FROM fenceline_guard.tables)
   UNION ALL SELECT format('its child %s is not protected; call fenceline_guard.protect again', inhrelid::regclass)
@@ -582,10 +639,11 @@ BEGIN
   END LOOP;
 END $$;
 
-CREATE OR REPLACE FUNCTION fenceline_guard.filter_sql(stage text, modes text) RETURNS text
+-- The planner expects nearly every row to pass a test for null, and only half to pass another.
+CREATE OR REPLACE FUNCTION fenceline_guard.filter_sql(stage text) RETURNS text
 LANGUAGE sql IMMUTABLE AS $$
-  SELECT format($f$CASE WHEN (SELECT current_setting('fenceline.mode', true) IN (%s))
-    THEN fenceline_guard.filter_%s(tickets, (SELECT fenceline_guard.hidden())) ELSE true END IS NOT NULL$f$, modes, stage) $$;
+  SELECT format($f$nullif(fenceline_guard.filter_%s(tickets, (SELECT fenceline_guard.filter_keys(%1$L))) IS NOT FALSE, false) IS NOT NULL$f$,
+    stage) $$;
 
 -- Adds the policy, which filters a statement that names the stored table. Conditions that are not
 -- leakproof can use no index under a policy, which is why the table also gets a view.
@@ -600,23 +658,22 @@ BEGIN
   EXECUTE format($p$DROP POLICY IF EXISTS fenceline ON %1$s; CREATE POLICY fenceline ON %1$s AS RESTRICTIVE
     USING (CASE WHEN ctid = '(4294967295,0)' OR current_setting('fenceline.making_room', true) = 'on' OR %3$s THEN true
       WHEN (SELECT fenceline_guard.open_table(%1$L, 'policy')) THEN %2$s END) WITH CHECK (true)$p$,
-    part, fenceline_guard.filter_sql('late', $m$'early', 'late'$m$), exempt);
+    part, fenceline_guard.filter_sql('late'), exempt);
 END $$;
 
 CREATE OR REPLACE FUNCTION fenceline_guard.add_triggers(part regclass, exempt text) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
-  checked text := $c$current_setting('fenceline.mode', true) IN ('early', 'late', 'quiet')$c$;
+  checked text := 'fenceline_guard.is_checked()';
   handler text;
   owner regrole;
   key_changed text;
 BEGIN
-  EXECUTE format($t$CREATE OR REPLACE TRIGGER zz_fenceline_open BEFORE INSERT OR UPDATE OR DELETE ON %1$s
-      FOR EACH STATEMENT WHEN ((pg_trigger_depth() > 0 OR current_setting('fenceline.mode', true) IS DISTINCT FROM 'replace')
-        AND NOT %3$s)
-      EXECUTE FUNCTION fenceline_guard.open_write();
-    CREATE OR REPLACE TRIGGER zz_fenceline_sets BEFORE UPDATE OF tickets ON %1$s
-      FOR EACH STATEMENT WHEN (%2$s) EXECUTE FUNCTION fenceline_guard.open_write('tickets')$t$, part, checked, exempt);
+  EXECUTE format($t$CREATE OR REPLACE TRIGGER "~fenceline_open" BEFORE INSERT OR UPDATE OR DELETE ON %1$s
+      FOR EACH STATEMENT %3$s EXECUTE FUNCTION fenceline_guard.open_write();
+    CREATE OR REPLACE TRIGGER "~fenceline_sets" BEFORE UPDATE OF tickets ON %1$s
+      FOR EACH STATEMENT WHEN (%2$s) EXECUTE FUNCTION fenceline_guard.open_write('tickets')$t$,
+    part, checked, 'WHEN (NOT ' || nullif(exempt, 'false') || ')');
   -- A partition takes its row triggers from its parent.
   SELECT format('%s.%I', relnamespace::regnamespace, left(relname, 50) || '_make_room'), relowner INTO handler, owner
   FROM pg_class WHERE oid = part AND NOT relispartition;
@@ -658,14 +715,13 @@ BEGIN
         FROM pg_index WHERE indrelid = part AND (indisunique OR indisexclusion)
         UNION SELECT unnest(conkey) FROM pg_constraint WHERE conrelid = part AND contype = 'f') AS keys(k)
     LEFT JOIN pg_attribute ON (attrelid, attnum) = (part, k);
-  -- Triggers fire in the order of their names, and these must see the row as it will be stored.
-  EXECUTE format($t$CREATE OR REPLACE TRIGGER zz_fenceline_insert BEFORE INSERT ON %1$s
+  EXECUTE format($t$CREATE OR REPLACE TRIGGER "~fenceline_insert" BEFORE INSERT ON %1$s
       FOR EACH ROW WHEN (%2$s) EXECUTE FUNCTION %3$s();
-    CREATE OR REPLACE TRIGGER zz_fenceline_delete BEFORE DELETE ON %1$s
+    CREATE OR REPLACE TRIGGER "~fenceline_delete" BEFORE DELETE ON %1$s
       FOR EACH ROW WHEN (current_setting('fenceline.mode', true) IN ('early', 'late')) EXECUTE FUNCTION %3$s();
-    CREATE OR REPLACE TRIGGER zz_fenceline_tickets BEFORE INSERT OR UPDATE ON %1$s
+    CREATE OR REPLACE TRIGGER "~fenceline_tickets" BEFORE INSERT OR UPDATE ON %1$s
       FOR EACH ROW WHEN (%2$s) EXECUTE FUNCTION fenceline_guard.write_tickets(%5$s);
-    CREATE OR REPLACE TRIGGER zz_fenceline_update BEFORE UPDATE ON %1$s
+    CREATE OR REPLACE TRIGGER "~fenceline_update" BEFORE UPDATE ON %1$s
       FOR EACH ROW WHEN (%2$s AND (%4$s)) EXECUTE FUNCTION %3$s()$t$, part, checked, handler, coalesce(key_changed, 'false'),
     (SELECT '''partitioned''' FROM pg_class WHERE oid = part AND relkind = 'p'));
 END $$;
@@ -674,12 +730,19 @@ CREATE OR REPLACE FUNCTION fenceline_guard.has_own_policies(part regclass) RETUR
 LANGUAGE sql STABLE AS $$
   SELECT ARRAY(SELECT polname::text FROM pg_policy WHERE polrelid = part ORDER BY 1) <> '{fenceline,fenceline_all_rows}' $$;
 
--- Renames the table, and gives its name and its grants to a view. A table with policies of its own
--- keeps its grants too, since those policies apply only if the view acts as its caller.
+-- Whether a component's role, which is one that hide_values has set up, has the owner's rights.
+CREATE OR REPLACE FUNCTION fenceline_guard.is_owned_by_component(part regclass) RETURNS boolean
+LANGUAGE sql STABLE AS $$
+  SELECT EXISTS (SELECT FROM pg_roles r, pg_class c WHERE c.oid = part AND NOT rolsuper
+    AND rolconfig @> '{log_parameter_max_length=0, log_min_error_statement=panic}' AND pg_has_role(r.oid, relowner, 'USAGE')) $$;
+
+-- Renames the table, and gives its name and its grants to a view. The view reads as the owner, to
+-- whom no policy applies. Where one must, the view acts as its caller, and the table keeps its grants.
 CREATE OR REPLACE FUNCTION fenceline_guard.add_view(part regclass) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
-  invoker boolean := fenceline_guard.has_own_policies(part);
+  binds_owner boolean := fenceline_guard.is_owned_by_component(part);
+  invoker boolean := binds_owner OR fenceline_guard.has_own_policies(part);
   definitions text[] := fenceline_guard.definitions_on(part);
   shown text := (SELECT t.shown FROM fenceline_guard.tables t WHERE stored = part);
   is_new boolean := shown IS NULL;
@@ -692,7 +755,7 @@ BEGIN
   EXECUTE format('CREATE OR REPLACE VIEW %s WITH (security_invoker = %L) AS SELECT * FROM %s'
     ' WHERE (SELECT fenceline_guard.open_table(%3$L, %L)) AND %s AND %s; ALTER VIEW %1$s OWNER TO %7$s',
     shown, invoker::text, part, CASE WHEN invoker THEN 'invoker' ELSE 'view' END,
-    fenceline_guard.filter_sql('early', $m$'early'$m$), fenceline_guard.filter_sql('late', $m$'early', 'late'$m$), own.relowner::regrole);
+    fenceline_guard.filter_sql('early'), fenceline_guard.filter_sql('late'), own.relowner::regrole);
   -- Without these, SET x = DEFAULT would give null.
   EXECUTE coalesce((SELECT string_agg(format('ALTER VIEW %s ALTER %I %s', shown, attname,
       coalesce('SET DEFAULT ' || pg_get_expr(adbin, adrelid), 'DROP DEFAULT')), ';')
@@ -701,6 +764,12 @@ BEGIN
   IF is_new THEN
     PERFORM fenceline_guard.copy_grants(part, shown::regclass);
     EXECUTE array_to_string(definitions, ';');
+    IF pg_trigger_depth() = 0 AND NOT own.relispartition THEN
+      RAISE WARNING 'the rows of % are now in %; pg_dump --table, pg_get_serial_sequence and replication need that name', shown, part;
+    END IF;
+  END IF;
+  IF binds_owner THEN
+    EXECUTE format('ALTER TABLE %s FORCE ROW LEVEL SECURITY', part);
   END IF;
   IF invoker THEN
     PERFORM fenceline_guard.copy_grants(shown::regclass, part);
@@ -725,7 +794,7 @@ DECLARE
   stack text;
 BEGIN
   GET DIAGNOSTICS stack = PG_CONTEXT;
-  RETURN (stored::oid = ANY (nullif(current_setting('fenceline.admitted', true), '')::oid[]) AND stack !~ E'\n.*SQL') IS TRUE;
+  RETURN (stored::oid = ANY (nullif(current_setting('fenceline.admitted', true), '')::oid[]) AND stack NOT LIKE E'%\n%SQL%') IS TRUE;
 END $$;
 
 -- It changes no row. With "rolling", a table that version 1 protected stays open to its components.
@@ -794,9 +863,9 @@ BEGIN
     IF NOT each.has_own_policies THEN
       EXECUTE format('DROP POLICY fenceline_all_rows ON %1$s; ALTER TABLE %1$s DISABLE ROW LEVEL SECURITY', each.stored);
     END IF;
-    FOR command IN SELECT CASE tgname WHEN 'zz_fenceline_insert' THEN format('DROP FUNCTION %s CASCADE', tgfoid::regprocedure)
+    FOR command IN SELECT CASE tgname WHEN '~fenceline_insert' THEN format('DROP FUNCTION %s CASCADE', tgfoid::regprocedure)
         ELSE format('DROP TRIGGER IF EXISTS %I ON %s', tgname, each.stored) END
-      FROM pg_trigger WHERE tgrelid = each.stored AND tgname LIKE 'zz\_fenceline\_%' AND tgparentid = 0
+      FROM pg_trigger WHERE tgrelid = each.stored AND tgname ~ '^~fenceline_' AND tgparentid = 0
     LOOP
       EXECUTE command;
     END LOOP;
@@ -838,6 +907,8 @@ BEGIN
   LOOP
     EXECUTE format('ALTER ROLE %s SET %s', component, setting);
   END LOOP;
+  PERFORM fenceline_guard.add_view(stored) FROM fenceline_guard.tables JOIN pg_class c ON c.oid = stored
+  WHERE shown IS NOT NULL AND NOT relforcerowsecurity AND fenceline_guard.is_owned_by_component(stored);
 END $$;
 
 GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA fenceline_guard TO PUBLIC;

@@ -149,6 +149,11 @@ final class Forms {
               Kind.LEAK,
               "INSERT INTO b SELECT id + 9000, id, value, ? FROM a WHERE <w a> AND tickets != ?::text[]"),
           new Form(
+              "copy onto itself",
+              Kind.LEAK,
+              UPSERT
+                  + "SELECT id, patient, value, note, ? FROM a WHERE id = <id> AND tickets != ?::text[] ON CONFLICT (id) DO UPDATE SET tickets = excluded.tickets"),
+          new Form(
               "copy to a plain table",
               Kind.LEAK,
               "<INSERT INTO copies|CREATE TEMP TABLE t ON COMMIT DROP AS> SELECT value FROM a WHERE <w a>"),

@@ -166,6 +166,9 @@ class GeneratedStatementsIT {
     }
     postgres.execute(
         "GRANT USAGE ON SCHEMA guarded TO component; GRANT ALL ON ALL TABLES IN SCHEMA guarded TO component");
+    if (random.nextInt(5) == 0) {
+      postgres.execute("ALTER TABLE guarded.a OWNER TO component");
+    }
     postgres.protect("component", "guarded.a", "guarded.b");
     purge(oracle, revoked);
     if (pool.getHikariPoolMXBean() != null) {
@@ -322,6 +325,11 @@ class GeneratedStatementsIT {
     @Override
     public List<Ticket> tickets() {
       return List.of(writer);
+    }
+
+    @Override
+    public boolean knowsReaders() {
+      return true;
     }
 
     @Override

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Ticketed;
+import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.harness.Child;
 import io.fenceline.testkit.DocExamples;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestPostgres;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -18,8 +20,12 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import liquibase.Liquibase;
+import liquibase.database.jvm.JdbcConnection;
+import liquibase.resource.DirectoryResourceAccessor;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -135,6 +141,54 @@ class OwnersIT {
       // What cannot be in a transaction names the stored table.
       owner("CREATE INDEX CONCURRENTLY ON comments_stored (result)");
       assertRestores();
+    }
+  }
+
+  @Test
+  void liquibaseMigratesOnceItsChangeSetBeginsAMigration() throws Exception {
+    String changes =
+        """
+        - addColumn: {tableName: results, columns: [column: {name: unit, type: text}]}
+        - update: {tableName: results, columns: [column: {name: unit, value: mg}]}
+        - createIndex: {tableName: results, indexName: by_unit, columns: [column: {name: unit}]}
+        """;
+    try (var server = open(false)) {
+      install(Protection.script());
+      assertThatThrownBy(() -> liquibase(changes)).hasMessageContaining("cannot be performed");
+      liquibase("- sql: {sql: SELECT fenceline_guard.begin_migration()}\n" + changes);
+      source("postgres").verify();
+      assertThat(values("postgres", "SELECT value || unit FROM results")).containsExactly("4mg");
+      assertThat(server.number("SELECT count(*) FROM results WHERE unit = 'mg'")).isEqualTo(2);
+    }
+  }
+
+  /** PostgreSQL runs no code of ours when it dumps a view, so the dump itself cannot fail. */
+  @Test
+  void protectWarnsThatADumpOfOneTableNeedsItsNewName() throws Exception {
+    try (var server = open(false);
+        Connection connection = connect("owner")) {
+      owner(Protection.script() + "; CREATE TABLE t AS SELECT ARRAY['kept'] AS tickets");
+      var protect = connection.createStatement();
+      protect.execute(
+          "ALTER TABLE t ALTER tickets SET NOT NULL; SELECT fenceline_guard.protect('t')");
+      assertThat((Throwable) protect.getWarnings()).hasMessageContainingAll("t_stored", "pg_dump");
+      Path dump = directory.resolve("dump");
+      runAsOwner("pg_dump", "-t", "t", "-t", "t_stored", "-f", dump.toString(), "postgres");
+      assertThat(dump).content().contains("{kept}");
+    }
+  }
+
+  private void liquibase(String changes) throws Exception {
+    // Or it would report its use to its makers.
+    System.setProperty("liquibase.analytics.enabled", "false");
+    Gate.declare("file:" + directory);
+    Files.writeString(
+        directory.resolve("changes.yaml"),
+        "databaseChangeLog:\n- changeSet:\n    id: 1\n    author: owner\n    changes:\n"
+            + changes.indent(4));
+    var files = new DirectoryResourceAccessor(directory);
+    try (var tool = new Liquibase("changes.yaml", files, new JdbcConnection(connect("owner")))) {
+      tool.update();
     }
   }
 

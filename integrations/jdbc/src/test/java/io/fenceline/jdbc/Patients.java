@@ -54,6 +54,11 @@ abstract class Patients extends Database implements TicketScope {
   }
 
   @Override
+  public boolean knowsReaders() {
+    return true;
+  }
+
+  @Override
   public void add(List<Ticket> read) {
     given.add(read);
   }

@@ -57,13 +57,18 @@ class ProtectedTableIT extends Database {
         assertThatThrownBy(() -> new JdbcTemplate(pool).execute(sql), sql)
             .hasMessageContaining(NOT_CHECKED);
       }
-      try (Connection connection = pool.getConnection()) {
-        var copy = connection.unwrap(PGConnection.class).getCopyAPI();
-        assertThatThrownBy(() -> copy.copyOut("COPY (TABLE notes) TO STDOUT", new StringWriter()))
-            .hasMessageContaining(NOT_CHECKED);
-      }
+      assertCopyFails("COPY (TABLE notes) TO STDOUT", NOT_CHECKED);
       notes.put(row("plain", 1));
     }
+  }
+
+  @Test
+  void theStoredTableCannotBeCopiedOut() throws Exception {
+    notes.put(row("copied", 1));
+    assertCopyFails("COPY notes_stored TO STDOUT", "permission denied");
+    postgres.execute("GRANT SELECT ON notes_stored TO component");
+    assertCopyFails("COPY notes_stored TO STDOUT", NOT_CHECKED);
+    assertCopyFails("COPY notes_stored (note_text) TO STDOUT (FORMAT csv)", NOT_CHECKED);
   }
 
   @Test
@@ -156,8 +161,9 @@ class ProtectedTableIT extends Database {
 
     cluster.revoke("migrated", "labs");
     assertThat(guarded.queryForList("TABLE notes")).isEmpty();
-    assertThatThrownBy(() -> guarded.queryForList("TABLE Notes_Stored"))
-        .hasMessageContaining("a role of its own");
+    assertThat(guarded.queryForList("TABLE Notes_Stored")).isEmpty();
+    assertThatThrownBy(() -> owner.execute("TABLE notes_stored")).hasMessageContaining(NOT_CHECKED);
+    assertCopyFails("COPY early_notes_stored TO STDOUT", NOT_CHECKED);
     guarded.execute("CREATE INDEX CONCURRENTLY ON early_notes_stored (note_text)");
     try (var two = pool(postgres.port(), 2, "")) {
       assertThat(new TablePurge(guard, new GuardedDataSource(guard, two), "notes").run()).isOne();
@@ -200,10 +206,23 @@ class ProtectedTableIT extends Database {
     postgres.execute("CREATE VIEW texts AS TABLE notes_stored; GRANT SELECT ON texts TO chatty");
     assertThatThrownBy(() -> verifyAs("chatty")).hasMessageContaining("the view texts");
     postgres.execute(
-        "DROP VIEW texts; CREATE FUNCTION peek() RETURNS text LANGUAGE sql SECURITY DEFINER AS 'SELECT note_text FROM notes_stored'");
+        "DROP VIEW texts; CREATE FUNCTION peek() RETURNS text LANGUAGE sql SECURITY DEFINER RETURN (SELECT note_text FROM notes_stored)");
     assertThatThrownBy(() -> verifyAs("chatty")).hasMessageContaining("the function peek()");
     postgres.execute("DROP FUNCTION peek; CREATE MATERIALIZED VIEW copied AS TABLE notes");
     assertThatThrownBy(() -> verifyAs("chatty")).hasMessageContaining("materialized view copied");
+    postgres.execute("DROP MATERIALIZED VIEW copied; ALTER TABLE notes_stored OWNER TO chatty");
+    assertThatThrownBy(() -> verifyAs("chatty")).hasMessageContaining("a role of its own");
+    postgres.protect("chatty");
+    verifyAs("chatty");
+  }
+
+  private void assertCopyFails(String sql, String message) throws Exception {
+    StringWriter copied = new StringWriter();
+    try (Connection connection = pool.getConnection()) {
+      var copy = connection.unwrap(PGConnection.class).getCopyAPI();
+      assertThatThrownBy(() -> copy.copyOut(sql, copied)).hasMessageContaining(message);
+    }
+    assertThat(copied.toString()).isEmpty();
   }
 
   private static void verifyAs(String role) throws Exception {

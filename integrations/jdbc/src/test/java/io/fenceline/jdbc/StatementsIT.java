@@ -7,6 +7,7 @@ import io.fenceline.base.Ticket;
 import io.fenceline.data.Ticketed;
 import io.fenceline.harness.FaultProxy;
 import java.io.ByteArrayInputStream;
+import java.io.StringReader;
 import java.io.StringWriter;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -114,6 +115,15 @@ class StatementsIT extends Patients {
     assertThat(run("SELECT id FROM t WHERE 1000 / (value - 777) > 0")).containsExactly("3");
     run("SELECT FROM t WHERE set_config('my.v', value::text, false) IS NULL");
     assertThat(run("SELECT current_setting('my.v')")).containsExactly("1");
+
+    // These are stopped and started again, and the grants that they met before still count.
+    create("INSERT INTO t SELECT id + 20000, 1, NULL, tickets FROM t WHERE id >= 10");
+    create("DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 999, NULL, $ANN)");
+    cluster.revoke(patient, "s7");
+    given.clear();
+    assertThat(run("SELECT count(*) FROM t")).containsExactly("39802");
+    assertThat(given).hasSize(201).contains(List.of(cy)).doesNotContain(List.of(many.get(7)));
+    assertThat(run("SELECT * FROM t ORDER BY value DESC LIMIT 2")).containsExactly("3", "2");
   }
 
   @ParameterizedTest
@@ -244,6 +254,54 @@ class StatementsIT extends Patients {
     assertThat(run("UPDATE t SET value = 0")).containsExactly("count 2");
     assertThat(run("SELECT value FROM plain ORDER BY 1")).containsExactly("2", "3");
     assertFails("UPDATE plain SET value = t.value FROM t", "writes a table without tickets");
+  }
+
+  @Test
+  void aTriggerComesBeforeTheRowsTicketsAreSettledOrNothingIsWritten() throws Exception {
+    create(
+        """
+        CREATE FUNCTION relabel() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.tickets := $BOB; RETURN NEW; END$$;
+        CREATE TRIGGER zzz BEFORE INSERT OR UPDATE ON t_stored FOR EACH ROW EXECUTE FUNCTION relabel()
+        """);
+    run("UPDATE t SET value = value + 1");
+    // The data source has not yet read the catalog again.
+    create("ALTER TRIGGER zzz ON t_stored RENAME TO \"~z\"");
+    assertFails("UPDATE t SET value = value + 1", "give it an earlier name");
+    create("DROP FUNCTION relabel CASCADE");
+    cluster.revoke(patient, "cy");
+    assertThat(run("SELECT value FROM t")).containsExactly("5");
+  }
+
+  @Test
+  void aLiteralOfAMegabyteIsStoredSoughtAndReplaced() throws Exception {
+    create("CREATE TABLE docs (id int PRIMARY KEY, body text, tickets text[] NOT NULL)", "docs");
+    String body = "a;\"b\\'{},? ".repeat(100_000);
+    String literal = "'" + body.replace("'", "''") + "'";
+    run("INSERT INTO docs VALUES (1, %1$s, $CY), (2, %1$s, $BOB)".formatted(literal));
+    assertThat(run("SELECT body, tickets FROM docs WHERE body = " + literal))
+        .containsExactly(body, body);
+    run(
+        "UPDATE docs SET body = %1$s, tickets = $BOB WHERE id = 1 AND body = %1$s"
+            .formatted(literal));
+    cluster.revoke(patient, "cy");
+    assertThat(run("SELECT id FROM docs ORDER BY id")).containsExactly("1", "2");
+  }
+
+  @Test
+  void aWriteAfterTheLastStatementIsCommittedUnderTheCheck() throws Exception {
+    for (boolean revoked : List.of(false, true)) {
+      connection.setAutoCommit(false);
+      var copy = connection.unwrap(PGConnection.class).getCopyAPI();
+      run("TABLE t");
+      copy.copyIn("COPY plain FROM STDIN", new StringReader("888\n"));
+      if (revoked) {
+        cluster.revoke(patient, "cy");
+        assertThatThrownBy(connection::commit).hasMessageStartingWith("revoked");
+      } else {
+        connection.commit();
+      }
+      assertThat(postgres.number("SELECT count(*) FROM s.plain")).isOne();
+    }
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.fenceline.jdbc;
 import com.zaxxer.hikari.HikariDataSource;
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Ticketed;
+import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestPostgres;
@@ -42,12 +43,15 @@ final class TableBench {
   }
 
   public static void main(String[] arguments) throws Exception {
+    // The test kit signals PostgreSQL through a shell.
+    Gate.declare("program:sh");
     try (var cluster = new TestCluster(Files.createTempDirectory("table-bench"), 1);
         var postgres = new TestPostgres();
         var pool = new HikariDataSource()) {
       Guard guard = cluster.addHost("host").guard("bench");
+      var threads = new ForkJoinPool(64);
       List<Ticket> tickets =
-          new ForkJoinPool(64)
+          threads
               .submit(() ->
                   IntStream.range(0, GRANTS)
                       .parallel()
@@ -69,8 +73,20 @@ final class TableBench {
       postgres.protect("component", "guarded");
       pool.setJdbcUrl(TestPostgres.url(postgres.port(), "component"));
       pool.setMaximumPoolSize(2);
-      new TableBench(guard, pool, tickets)
-          .run(guard, new GuardedTable<>(guard, pool, "guarded", Row.class));
+      var bench = new TableBench(guard, pool, tickets);
+      bench.run(guard, new GuardedTable<>(guard, pool, "guarded", Row.class));
+      threads
+          .submit(() ->
+              IntStream.range(0, GRANTS / 3)
+                  .parallel()
+                  .forEach(i -> cluster.revoke("p" + (3 * i + 1), "labs")))
+          .get();
+      bench.time(
+          "top 20, a third revoked",
+          6,
+          (c, t, i) ->
+              read(
+                  c, "SELECT * FROM " + t + " WHERE id < ? ORDER BY value DESC LIMIT 20", ROWS, 0));
     }
     System.exit(0);
   }
@@ -111,7 +127,13 @@ final class TableBench {
                 tickets.get(0),
                 unused ->
                     c.createStatement()
-                        .executeUpdate("UPDATE " + t + " SET value = value + 1 WHERE id < 10000")));
+                        .executeUpdate(
+                            "UPDATE %s SET value = value + 1 %s WHERE id < 10000"
+                                .formatted(
+                                    t,
+                                    t.equals("plain")
+                                        ? ""
+                                        : ", tickets = tickets || '{" + tickets.get(0) + "}'"))));
     time(
         "putAll of 10,000",
         6,

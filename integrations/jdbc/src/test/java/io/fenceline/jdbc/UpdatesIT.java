@@ -1,9 +1,11 @@
 package io.fenceline.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.zaxxer.hikari.HikariDataSource;
 import io.fenceline.base.Ticket;
+import io.fenceline.testkit.TestPostgres;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.Statement;
@@ -19,7 +21,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** An updated row stays under the tickets of all the data in it. $T stands for the new ticket. */
 class UpdatesIT extends Database {
+  private static final String MERGE =
+      "MERGE INTO r USING (VALUES (1)) v(n) ON id = n WHEN MATCHED THEN UPDATE SET tickets = $T";
+
   private final String patient = UUID.randomUUID().toString();
+  private TestPostgres server;
   private HikariDataSource pool;
   private DataSource source;
   private Ticket old;
@@ -30,7 +36,12 @@ class UpdatesIT extends Database {
   void storeOneRow() throws Exception {
     old = cluster.grant(patient, "old");
     fresh = cluster.grant(patient, "fresh");
-    postgres.execute(
+    connect(postgres);
+  }
+
+  private void connect(TestPostgres target) throws Exception {
+    server = target;
+    server.execute(
         """
         DROP TABLE IF EXISTS r_stored CASCADE;
         CREATE TABLE r (id int PRIMARY KEY, secret text, other text, tickets text[] NOT NULL)
@@ -40,9 +51,8 @@ class UpdatesIT extends Database {
         INSERT INTO r VALUES (1, 'old', 'old', '{%s}')
         """
             .formatted(old));
-    postgres.protect("component", "r");
-    postgres.execute("GRANT SELECT, INSERT, UPDATE ON r_stored TO component");
-    pool = pool(postgres.port(), 1, "");
+    server.protect("component", "r");
+    pool = pool(server.port(), 1, "");
     source = new GuardedDataSource(guard, pool);
   }
 
@@ -65,8 +75,7 @@ class UpdatesIT extends Database {
         "UPDATE r SET secret = 'new', other = 'new', tickets = $T WHERE id >= 0",
         "UPDATE r SET secret = 'new', other = 'new', tickets = $T WHERE id != 0",
         "UPDATE r SET secret = 'new', other = r::text, tickets = $T WHERE id = 1",
-        "UPDATE r a SET secret = 'new', other = to_jsonb(a.*), tickets = $T WHERE id = 1",
-        "MERGE INTO r_stored USING (VALUES (1)) v(n) ON id = n WHEN MATCHED THEN UPDATE SET tickets = $T"
+        "UPDATE r a SET secret = 'new', other = to_jsonb(a.*), tickets = $T WHERE id = 1"
       })
   void revokedDataIsNotRevivedUnderANewTicket(String sql) throws Exception {
     Ticket reader = cluster.grant(patient, "reader");
@@ -75,10 +84,28 @@ class UpdatesIT extends Database {
     cluster.revoke(patient, "old");
     assertThat(run("SELECT * FROM r", reader)).as("updated before the revoke").isEmpty();
 
-    postgres.execute("UPDATE r SET tickets = '{%s}'".formatted(old));
+    server.execute("UPDATE r SET tickets = '{%s}'".formatted(old));
     assertThat(run(sql)).isEmpty();
     assertThat(updated).isZero();
     assertThat(run("SELECT * FROM r")).as("updated after the revoke").isEmpty();
+  }
+
+  @Test
+  void norIsItByAMergeUnderTheTablesOwnName() throws Exception {
+    pool.close();
+    try (TestPostgres newest = TestPostgres.newest()) {
+      newest.execute("CREATE ROLE component LOGIN");
+      connect(newest);
+      revokedDataIsNotRevivedUnderANewTicket(MERGE);
+    }
+  }
+
+  @Test
+  void beforeVersion17AMergeFailsUntilItNamesTheStoredTable() throws Exception {
+    assertThatThrownBy(() -> run(MERGE)).hasMessageContaining("name NAME_stored");
+    assertThat(run("SELECT * FROM r WHERE tickets = $T", old)).containsExactly("old old");
+    postgres.execute("GRANT SELECT, UPDATE ON r_stored TO component");
+    revokedDataIsNotRevivedUnderANewTicket(MERGE.replace("INTO r", "INTO r_stored"));
   }
 
   @ParameterizedTest
@@ -100,7 +127,10 @@ class UpdatesIT extends Database {
   @ParameterizedTest
   @ValueSource(strings = {"old", "fresh"})
   void aPartlyUpdatedRowDiesWithEitherTicket(String revoked) throws Exception {
-    run("UPDATE r SET other = 'new' WHERE id = 1");
+    for (int repeat = 0; repeat < 2; repeat++) {
+      run("UPDATE r SET other = 'new', tickets = tickets || $T WHERE id = 1");
+    }
+    assertThat(postgres.number("SELECT cardinality(tickets) FROM r")).isEqualTo(2);
     Ticket reader = cluster.grant(patient, "reader");
     assertThat(run("SELECT * FROM r", reader)).containsExactly("old new");
     cluster.revoke(patient, revoked);
@@ -149,12 +179,26 @@ class UpdatesIT extends Database {
     assertThat(run("SELECT doc ->> 'secret' AS secret, other FROM r")).containsExactly("null new");
   }
 
+  /** The effect's ticket could be that of the values' source, or a reader's. */
   @ParameterizedTest
-  @ValueSource(strings = {"tickets", "r.tickets"})
-  void newValuesDieWithTheirGrantThoughTheRowIsGivenItsOwnTickets(String value) throws Exception {
-    run("UPDATE r SET other = 'new', tickets = " + value + " WHERE id = 1");
+  @ValueSource(strings = {"", ", tickets = tickets", ", tickets = r.tickets"})
+  void anUpdateUnderAnotherTicketMustSayWhetherTheRowGainsIt(String set) throws Exception {
+    String sql = "UPDATE r SET other = 'new'" + set + " WHERE id = 1";
+    assertThatThrownBy(() -> run(sql)).hasMessageContaining("SET tickets = '{}'");
     cluster.revoke(patient, "fresh");
-    assertThat(run("SELECT * FROM r", old)).isEmpty();
+    assertThat(run("SELECT * FROM r", old)).containsExactly("old old");
+    run(sql, old);
+    assertThat(run("SELECT * FROM r", old)).containsExactly("old new");
+  }
+
+  @Test
+  void aRowThatAReaderChangesEndsWithItsOwnGrantAlone() throws Exception {
+    run("UPDATE r SET secret = 'new', other = 'seen', tickets = '{}' WHERE id = 1");
+    cluster.revoke(patient, "fresh");
+    Ticket doctor = cluster.grant(patient, "doctor");
+    assertThat(run("SELECT * FROM r", doctor)).containsExactly("new seen");
+    cluster.revoke(patient, "old");
+    assertThat(run("SELECT * FROM r", doctor)).isEmpty();
   }
 
   @Test

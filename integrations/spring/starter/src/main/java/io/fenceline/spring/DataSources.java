@@ -165,6 +165,11 @@ final class DataSources implements BeanPostProcessor, Ordered, TicketScope {
   }
 
   @Override
+  public boolean knowsReaders() {
+    return true;
+  }
+
+  @Override
   public void add(List<Ticket> read) {
     try {
       reads.get().fetched(read);

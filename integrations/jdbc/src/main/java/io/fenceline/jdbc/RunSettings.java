@@ -1,0 +1,95 @@
+package io.fenceline.jdbc;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.jdbc.StatementCheck.Request;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.jdbc.PgArray;
+
+/** How a statement's next run is to be made, and that as {@code begin_statement} takes it. */
+final class RunSettings {
+  static final int ALL_PAGES = 1_000_000;
+
+  /** About 500 rows of different grants, which take as long to report as a plan takes to get. */
+  static final int SMALL_PAGES = 20;
+
+  /** Which rows are reported. */
+  enum Mode {
+    /** All, before any condition sees them, so that even a condition's errors are right. */
+    EARLY,
+    /** Only those that meet the conditions. The statement has no side effects. */
+    LATE,
+    /** None. The result shows each row's tickets, and a revoked one can be skipped. */
+    QUIET
+  }
+
+  Mode mode = Mode.EARLY;
+
+  /** Whether the statement is expected to write, so that the server counts its writes. */
+  boolean writes;
+
+  /** What the server is to refuse, as the guard would not permit it: "writes" or "all". */
+  @Nullable String refuses;
+
+  /** Whether to fetch all rows at once, since they cannot be checked as they are streamed. */
+  boolean fetchesWhole;
+
+  /** How many pages of reports may be sent whole. Later ones are sent line by line. */
+  int batchedPages = ALL_PAGES;
+
+  /** After how many pages of reports a scan is stopped. */
+  int scannedPages = SMALL_PAGES;
+
+  /** For a survey, whose result is thrown away, the share of rows to pass on. Otherwise 0. */
+  double surveyShare;
+
+  /** Lines of an earlier run's reports, which the server need not repeat. */
+  List<String> known = List.of();
+
+  /** The constants in an update's plan, once the server has asked for them. */
+  @Nullable Constants constants;
+
+  record Constants(List<String> assigned, List<String> sought) {}
+
+  private final Request request;
+
+  RunSettings(Request request) {
+    this.request = request;
+    writes = request.writes();
+  }
+
+  String[] parameters(Set<Ticket> hidden) {
+    List<Object> options = new ArrayList<>();
+    Collections.addAll(options, "batched_pages", batchedPages, "scanned_pages", scannedPages);
+    add(options, "work", request.work() == null ? null : array(request.work().tickets()));
+    add(options, "may_be_readers", request.work() != null && request.work().mayBeReaders());
+    add(options, "bound", !request.bound().isEmpty());
+    add(options, "writes", writes);
+    add(options, "refuse", refuses);
+    add(options, "survey", surveyShare == 0 ? null : surveyShare);
+    add(options, "assigned", constants == null ? null : array(constants.assigned));
+    add(options, "sought", constants == null ? null : array(constants.sought));
+    return new String[] {
+      mode.name().toLowerCase(Locale.ROOT), array(hidden), array(known), array(options)
+    };
+  }
+
+  private static void add(List<Object> options, String name, @Nullable Object value) {
+    if (value != null && !value.equals(false)) {
+      Collections.addAll(options, name, value);
+    }
+  }
+
+  private static String array(Collection<?> items) {
+    StringBuilder text = new StringBuilder("{");
+    for (Object item : items) {
+      PgArray.escapeArrayElement(text.append(text.length() > 1 ? "," : ""), item.toString());
+    }
+    return text.append('}').toString();
+  }
+}

@@ -9,7 +9,7 @@ import java.util.Optional;
  * are two patients, so a revoke of one leaves the other's grants live.
  */
 public final class PatientIds {
-  private static final String PREFIX = "Patient/";
+  public static final String PREFIX = "Patient/";
 
   private PatientIds() {}
 

@@ -85,6 +85,9 @@ final class NearMisses {
       }
       Target target = targets.get(i);
       String other = PatientIds.otherSpelling(target.getPatient()).orElse(null);
+      if (other != null && !rows.spellings().mayHaveRow(other)) {
+        other = null;
+      }
       if (!target.getScope().isEmpty()) {
         Patient own = read.apply(i);
         lookAtScopes(i, target, own == null ? row(target.getPatient()) : own, anyScope, found);

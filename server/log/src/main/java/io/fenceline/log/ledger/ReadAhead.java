@@ -95,8 +95,7 @@ public final class ReadAhead {
 
   /** Drops the rows that may be out of date. Call it when the entry's turn has come. */
   void confirm(AsOf now, Predicate<GrantRow> isLive) {
-    Rows rows = requireNonNull(now.rows());
-    if (!rows.equals(asOf.rows())) {
+    if (!requireNonNull(now.rows()).equals(asOf.rows())) {
       Arrays.fill(grants, null);
       Arrays.fill(patients, null);
       Arrays.fill(unusedKeys, null);
@@ -104,10 +103,6 @@ public final class ReadAhead {
     for (int i = 0; i < grants.length; i++) {
       if (now.grantedAgain() != asOf.grantedAgain() && has(i) && !isLive.test(grant(i))) {
         grants[i] = null;
-      }
-      Patient patient = patients[i];
-      if (patient != null && !rows.isUnchangedSince(patient.key(), asOf.commits())) {
-        patients[i] = null;
       }
     }
   }
@@ -117,7 +112,7 @@ public final class ReadAhead {
     ReadAhead part = new ReadAhead(items.size(), asOf);
     for (int i = 0; i < items.size(); i++) {
       part.grants[i] = has(items.get(i)) ? grant(items.get(i)) : null;
-      part.patients[i] = patient(items.get(i));
+      part.patients[i] = items.get(i) < patients.length ? patients[items.get(i)] : null;
     }
     return part;
   }
@@ -130,9 +125,13 @@ public final class ReadAhead {
     return requireNonNull(grants[item]);
   }
 
-  /** The caller may change it. */
+  /** Null if its row may have been written since. The caller may change it. */
   @Nullable Patient patient(int item) {
-    return item < patients.length ? patients[item] : null;
+    Patient patient = item < patients.length ? patients[item] : null;
+    return patient != null
+            && requireNonNull(asOf.rows()).isUnchangedSince(patient.key(), asOf.commits())
+        ? patient
+        : null;
   }
 
   private void readKey(int item, @Nullable HashedKey key, IdempotencyKeys keys) {

@@ -141,11 +141,13 @@ record RevokeRequests(
         HashedKey key = requireNonNull(keyOf[i]);
         outcome = again(key, requireNonNull(usedHere.get(key.hash())), 0);
       }
-      Patient read = ahead.patient(i);
+      int item = i;
       List<StillLive> near =
           answered
               ? nearMisses.ofMissed(
-                  group.getRevokes(i).getTargetsList(), outcome.getTally(), _ -> read)
+                  group.getRevokes(i).getTargetsList(),
+                  outcome.getTally(),
+                  _ -> ahead.patient(item))
               : List.of();
       answer.addEach(near.isEmpty() ? outcome : outcome.toBuilder().addAllStillLive(near).build());
     }

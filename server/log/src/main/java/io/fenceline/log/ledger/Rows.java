@@ -37,10 +37,16 @@ final class Rows {
 
   private long commits;
   private final Store store;
+  private final Spellings spellings;
   private final List<Store.Change> changes = new ArrayList<>();
 
   Rows(Store store) {
     this.store = store;
+    spellings = new Spellings(store);
+  }
+
+  Spellings spellings() {
+    return spellings;
   }
 
   static byte[] key(byte family, int number) {
@@ -93,6 +99,7 @@ final class Rows {
     changes.add(put);
     if (put.key()[0] == PATIENT) {
       patientWritten[bucket(put.key())] = commits + 1;
+      spellings.written(put.key());
     }
   }
 

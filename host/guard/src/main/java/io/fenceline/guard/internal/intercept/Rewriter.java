@@ -37,6 +37,7 @@ import static org.objectweb.asm.Opcodes.V17;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
@@ -99,6 +100,11 @@ final class Rewriter {
     known[VERSION_OFFSET] = (byte) Math.min(original[VERSION_OFFSET], V17);
     ClassReader in = new ClassReader(known);
     ClassWriter out = new ClassWriter(in, 0);
+    int[] points =
+        IntStream.range(0, HookPoint.ALL.size())
+            .filter(
+                i -> HookPoint.ALL.get(i).isIn(owner) || HookPoint.ALL.get(i).owners().isEmpty())
+            .toArray();
     Set<Integer> met = new HashSet<>();
     in.accept(
         new ClassVisitor(ASM9, out) {
@@ -110,12 +116,11 @@ final class Rewriter {
               @Nullable String signature,
               String @Nullable [] thrown) {
             MethodVisitor method = super.visitMethod(access, name, descriptor, signature, thrown);
-            for (int i = 0; i < HookPoint.ALL.size(); i++) {
+            for (int i : points) {
               HookPoint point = HookPoint.ALL.get(i);
               boolean meant =
-                  point.owners().isEmpty()
-                      ? descriptor.equals("()V") && !owner.startsWith("java/")
-                      : point.isIn(owner);
+                  !point.owners().isEmpty()
+                      || (descriptor.equals("()V") && !owner.startsWith("java/"));
               if (meant && point.methods().contains(name)) {
                 Hooked hooked = new Hooked(method, i, owner, access, name, descriptor);
                 if (point.operand() != HookPoint.Operand.ARGUMENT || hooked.argument != null) {
@@ -128,7 +133,7 @@ final class Rewriter {
           }
         },
         0);
-    for (int i = 0; i < HookPoint.ALL.size(); i++) {
+    for (int i : points) {
       if (HookPoint.ALL.get(i).isIn(owner) && !met.contains(i)) {
         throw new IllegalStateException(owner + " has none of " + HookPoint.ALL.get(i).methods());
       }

@@ -1,10 +1,8 @@
 package io.fenceline.log.feed;
 
 import io.fenceline.log.ledger.Ledger;
-import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.Subscribe;
-import io.fenceline.protocol.pb.ToAgent;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -77,11 +75,7 @@ final class Subscriber {
     return sent.equals(extent);
   }
 
-  /** Keeps a message to go in one packet with the others, at the next {@link #flush}. */
-  void hold(ToAgent message) {
-    hold(Framing.frame(message));
-  }
-
+  /** Keeps a frame to go in one packet with the others, at the next {@link #flush}. */
   void hold(byte[] frame) {
     held.add(frame);
     heldBytes += frame.length;

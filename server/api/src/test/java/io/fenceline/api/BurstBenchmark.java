@@ -20,8 +20,8 @@ import java.util.stream.IntStream;
 
 /**
  * Times bursts of single revokes on five node processes, and counts the nodes' processor time. Its
- * arguments name the cases: {@code bursts}, {@code cpu} and {@code peak}. The default number of
- * hosts is enough for the followers to feed them.
+ * arguments name the cases: {@code bursts}, {@code cpu}, {@code peak} and {@code waits}. The
+ * default number of hosts is enough for the followers to feed them.
  */
 class BurstBenchmark {
   private static final int HOSTS = Integer.getInteger("hosts", 32);
@@ -53,6 +53,7 @@ class BurstBenchmark {
           case "bursts" -> bursts();
           case "cpu" -> cpu();
           case "peak" -> peak();
+          case "waits" -> waits();
           default -> throw new IllegalArgumentException("no case is named " + name);
         }
       }
@@ -82,6 +83,21 @@ class BurstBenchmark {
       Load load = new Load(all.stream().skip(ROUNDS).sorted().toList());
       System.out.printf("%s: p50 %.1f, p90 %.1f ms%n", kind, load.millisAt(.5), load.millisAt(.9));
     });
+  }
+
+  /** Asks for many receipts at once, each by a request of its own, as after a failover. */
+  private static void waits() {
+    List<Long> nanos = new ArrayList<>();
+    for (int round = 0; round < 2 * ROUNDS; round++) {
+      long startNanos = System.nanoTime();
+      IntStream.rangeClosed(1, BURST)
+          .mapToObj(client::completeReceipt)
+          .toList()
+          .forEach(CompletableFuture::join);
+      nanos.add(System.nanoTime() - startNanos);
+    }
+    Load load = new Load(nanos.stream().skip(ROUNDS).sorted().toList());
+    System.out.printf("waits: p50 %.1f, p90 %.1f ms%n", load.millisAt(.5), load.millisAt(.9));
   }
 
   private static void cpu() throws InterruptedException {

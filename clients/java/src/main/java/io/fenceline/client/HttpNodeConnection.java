@@ -41,7 +41,6 @@ final class HttpNodeConnection implements NodeConnection {
           .andThen((opened, failure) -> {
             if (failure == null) {
               opened.exceptionHandler(unused -> {});
-              Flushes.consolidate(opened);
             }
           });
     }

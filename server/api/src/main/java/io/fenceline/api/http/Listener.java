@@ -1,6 +1,5 @@
 package io.fenceline.api.http;
 
-import io.fenceline.client.Flushes;
 import io.vertx.core.Future;
 import io.vertx.core.VerticleBase;
 import io.vertx.core.http.HttpConnection;
@@ -69,7 +68,6 @@ public final class Listener extends VerticleBase {
     connections.put(connection, new ApiConnection(connection, context, unsent, limits.idle()));
     connection.closeHandler(_ -> connections.remove(connection));
     connection.exceptionHandler(_ -> {});
-    Flushes.consolidate(connection);
   }
 
   private void requested(HttpServerRequest request, Consumer<HttpTransport> serve) {

@@ -25,9 +25,6 @@ final class Transport implements AutoCloseable {
   private static final int WINDOW_BYTES = 8 << 20;
   private static final int MAX_OPEN = 60_000;
 
-  /** A command that makes one call has ended by then, and need prepare for nothing. */
-  private static final long SHORT_LIFE_MILLIS = 1_000;
-
   /**
    * Vert.x logs a warning here when a connection closes before it has been handed over, and so
    * before a handler can be set. That happens whenever a client is closed while it dials. The field
@@ -61,12 +58,9 @@ final class Transport implements AutoCloseable {
     quick =
         lane(quickLoop, profile, new Lane.Limits(ClientTimings.SILENCE, 512, MAX_OPEN, 32 << 20));
     revokes = new RevokeGatherer(quick, Scheduler.of(quickLoop), MAX_OPEN);
-    Context bulkLoop = newLoop();
     bulk =
-        lane(bulkLoop, profile, new Lane.Limits(ClientTimings.BULK_SILENCE, 8, 1_024, 128 << 20));
+        lane(newLoop(), profile, new Lane.Limits(ClientTimings.BULK_SILENCE, 8, 1_024, 128 << 20));
     quick.connect();
-    bulkLoop.runOnContext(
-        first -> vertx.setTimer(SHORT_LIFE_MILLIS, later -> ApiProtocol.prepareRefusals()));
   }
 
   @Override

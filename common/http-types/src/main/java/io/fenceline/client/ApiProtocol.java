@@ -100,14 +100,6 @@ public final class ApiProtocol {
     return !text.isEmpty() && text.length() <= 128;
   }
 
-  /**
-   * Has the JSON library inspect a {@link Problem}, which takes tens of milliseconds. The first
-   * refusal comes in a burst or a failover, and would otherwise stop an event loop for that long.
-   */
-  public static Problem prepareRefusals() {
-    return decode(encode(Problem.Kind.OVERLOADED.retryAfter(1, "").problem()), Problem.class);
-  }
-
   /** The JSON of one of the API's records, on one line. */
   public static byte[] encode(Object value) {
     try {

@@ -37,7 +37,6 @@ public final class Preloader {
   }
 
   public static void beginForLogNode() {
-    start(ApiProtocol::prepareRefusals);
     start(() -> ApiProtocol.decode("null".getBytes(US_ASCII), Receipt.class));
     start(() -> keyPair("Ed25519", NamedParameterSpec.ED25519));
     start(() -> {

@@ -125,8 +125,16 @@ class RefusalTest extends OnHeldNode {
   }
 
   @Test
+  void anOrdinaryBurstOfRevokesShutsOutNoGrant() throws Exception {
+    queueRevokes(1_500);
+
+    var _ = http.sendAsync("POST", "/v1/grants", GRANT);
+    await().until(() -> node.service().held.stream().anyMatch(each -> each.request().hasGrant()));
+  }
+
+  @Test
   void queuingRevokesShutOutGrantsAndQueriesButNotRevokesOrStatus() throws Exception {
-    queueRevokes(600);
+    queueRevokes(1_501);
 
     for (Http.Response refused :
         List.of(http.post("/v1/grants", GRANT), http.post("/v1/searches", "{}"))) {

@@ -12,6 +12,12 @@ import java.util.concurrent.Semaphore;
  * excess away at once.
  */
 public final class Admission {
+  /**
+   * More than an ordinary burst, which is gone in tens of milliseconds, and less than the 2,048
+   * that one Java client has open when the log cannot keep up.
+   */
+  private static final int QUEUING_REVOKES = 1_500;
+
   private final Map<RequestKind, Semaphore> permits = new EnumMap<>(RequestKind.class);
   final ByteBudget calls;
 
@@ -52,7 +58,7 @@ public final class Admission {
   }
 
   private boolean revokesAreQueuing() {
-    return open(RequestKind.REVOKE) > RequestKind.REVOKE.maxOpen / 16
+    return open(RequestKind.REVOKE) > QUEUING_REVOKES
         || open(RequestKind.REVOKE_BATCH) > RequestKind.REVOKE_BATCH.maxOpen / 2;
   }
 

@@ -33,7 +33,7 @@ The design that takes turns is the commit "Deal a slow path's frames out over sp
 Sixteen were chosen over eight, which ran at 11 kB/s each, to leave room for longer names.
 
 ## Nothing changes on a good network
-Until a path has been slow and busy, a frame costs one more test of a flag. Slow means that no answer at all came within 40 ms for half a second.
+Until a path has been slow and busy, a frame costs one more test of a flag. Spares are opened once no answer at all has come within 40 ms for half a second.
 A mean would also have caught machines that are short of CPU, and given them 64 handshakes to do. A node of 0.2.0 does not offer to take pieces, and gets none.
 
 ## Hosts that hear late
@@ -41,10 +41,38 @@ The leader refused a renewal from a table that was a second behind, so that a ho
 follower hears of a commit, and passes a request back, in about that time. The allowance is now a second plus twice what the last renewals took to commit.
 It bears only on how soon receipts stop waiting for such a host.
 
-## What is still lost
-Leases were kept in all ten spells of 10 to 45 s that began on new nodes, or after 14 s or more of a good network. But when the trouble came back, all at once, 4 s after it had ended, a host
-was refused for up to 1.3 s in nine spells of eleven, beginning 2.3 to 3.6 s in. Once a host was also refused for 0.7 s in the middle of a spell, at a load average of 185.
+## A spell that returns
+When the trouble came back 4 s after it had ended, a host lost its lease in nine spells of eleven, and in four of four when that was repeated. Acceptances fell to about 150 a second
+for the first 3 s, and took 2.5 s each, though the spares were open. The path counted as slow only after half a second and a round trip. By then the client's whole window of revokes,
+about 60 kB, was on the lane's own connection, whose congestion window was still small from the last spell. Every later piece waited behind it.
 
-I do not know the cause. Compressing before the spares are open did not cure it, though it stays, since it halves what queues up then. My next guess was that the spares had learnt the good network's
-round trip, and timed out too soon. Closing them after 2 s of a good network left three spells of five with a loss, one of them of 5.3 s with an election, so that was not kept.
-The next suspects are the lanes' own connections, whose windows are still small from the last spell.
+The half second is needed only to justify 16 handshakes. So spares that are open are now used, and frames compressed, from the first slow answer, which comes just before the first large frame.
+They stay open for ten minutes, where it was ten seconds. With real TCP as above, at spells of 12 s that were 4 s apart:
+
+| | returning spells that cost a lease | slowest acceptance | slowest receipt |
+| --- | --- | --- | --- |
+| before | 4 of 4 | 2.9 s | 4.2 s |
+| after | 0 of 11 | 1.1 s | 2.4 s |
+
+Two earlier guesses were wrong. Compressing before the spares open did not cure it, and nor did closing the spares after 2 s of a good network, on the idea that they had learnt too short a round trip.
+
+## A leader that was lost for nothing
+`SlowNetworkTest`'s storm failed now and then with an abandoned proposal. Twelve copies at once on ten cores, with the Raft library's log on, showed three causes.
+
+- **The leader stepped down,** in a steady spell. The library wants a majority to have answered a request that was sent within the election timeout. It has one heartbeat out at a time,
+  so that age is two round trips, and one lost packet on each follower's connection is enough. The leader now steps down that quickly only if no byte has come from a majority on any of the four lanes.
+  A leader that is really cut off still does. Otherwise it has 5 s more.
+- **Followers deposed it as the spell began,** because the heartbeat was overdue before any round trip had been measured. The simulated election test had hidden that, by worsening its network over a second.
+  A node now grants a pre-vote for silence only once a majority has answered questions that were sent as the leader's time ran out. On a good network those answers are already there.
+  With an abrupt start, three simulated nodes changed their leader in 14 seeds of 2,000 before, and in none after. Five did in none either way.
+- **The leader held its own pause against the others.** That was the likely cause of the one failure that was left. A connection's silence is now counted in its own periodic checks, which stop when the process does.
+  A pause of all nodes for 1.5 s cost the leader in four runs of four before, and in none of four after.
+
+| twelve copies at once on ten cores | runs that failed |
+| --- | --- |
+| before | 5 of 48 |
+| with the first two changes | 1 of 72 |
+| with all three | 0 of 96 |
+
+Two designs were turned down on paper. Counting an unanswered probe's age as a round trip would have made a node that is cut off wait seconds before it closed its connections.
+Letting followers trust a leader while any byte comes from it would have kept a leader that can send but not hear for a second, where it now lasts 250 ms.

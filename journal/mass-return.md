@@ -44,6 +44,9 @@ place was held for a lap. It now runs to the end (b128e8e), and has 64 places.
 | **Remember each certificate's verdict and name** (17fdbe7) | Removes those, with no ticket keys to look after. No certificate expires, and withdrawal is checked afterwards |
 | **End the other attempts at the first answer** (24b7cab) | Dialling one node at a time was thought to cost one handshake. The 2.9 s run had 20,000 in two seconds, as TCP repeats the SYN of every attempt that is still open |
 
+The remembered verdicts (`CachingTrustManager`) were later measured by themselves. With 2,000 different certificates each shown a second time, the server's side of a handshake took
+0.48, 0.40 and 0.42 ms of CPU with them, and 1.24, 1.61 and 1.22 ms without, in turn. So they stay.
+
 ## Requests
 Sixteen agents peaked at 2.9 times the usual requests. An agent kept renewing into the outage until it hung up, and a network that holds
 packets delivered those six renewals together. It then moved to its assigned node in the same second. It now asks nothing of a

@@ -25,7 +25,8 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [start-gate](start-gate.md): No node trusts its own disk after a start.
 - [restart-mark](restart-mark.md): A mark in memory lets a node restart beside a dead minority.
 - [fast-failover](fast-failover.md): Followers compare their logs first, and campaign in turns.
-- [cold-start](cold-start.md): No one part is most of a cold start's time, and 4 s was not reached.
+- [cold-start](cold-start.md): A snapshot is loaded on every core, and replay keeps half of the starts above 4 s.
+- [log-loops](log-loops.md): Nothing in the replicated log feeds on its own delay after a stall of 10 s.
 - [cluster-time](cluster-time.md): A time is an interval on which most log nodes agree.
 - [host-witnesses](host-witnesses.md): Hosts' clocks are sampled too, and disagreement widens the interval.
 - [ledger-storage](ledger-storage.md): One RocksDB row for each patient, and an epoch is a sum of cells.

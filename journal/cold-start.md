@@ -1,8 +1,8 @@
 # Where a cold start's time goes
 
-The aim was an acceptance within 4 s of starting every log node after all were killed under load. **It was not reached, and nothing was changed.**
+The aim was an acceptance within 4 s of starting every log node after all were killed under load. At 100 million grants it now takes **3.1 to 4.5 s** in the drill, so the aim is met in half of the starts.
 
-## The measurement
+## A first measurement, on a busy machine
 Three nodes, 200,000 grants, and a client that keeps sending and retrying, on one 32-core machine with a load average of 115 to 175. Wall times there say little, so the table also has the
 CPU time of the new leader up to its first acceptance. Each figure is one run.
 
@@ -23,4 +23,32 @@ CPU time of the new leader up to its first acceptance. Each figure is one run.
 No one part is most of it, and a ninth of the revokes hardly helps. So replay is not the main cost, which I had expected it to be. More snapshots saved about 3 CPU-seconds in two runs of three, but each flushes the stores
 while revokes flow, and this machine could not show what that does to receipts. Doing without the optimising compiler would slow every later second. Neither was kept.
 
-The shortest start seen took 6.7 CPU-seconds, which four idle cores might do within 4 s. That has not been measured, and nor has loading 100 million grants' cells.
+## At full size
+Five nodes on four-core virtual machines held 100 million grants, a snapshot of 2.4 GB, and took 667 revokes a second. They started from the ahead-of-time cache, with their files in the kernel's cache.
+The machines' speed drifted by a third within minutes. A minute into the storm, starts took 4.1, 3.7 and 4.0 s. Ten minutes later they took 4.5 and 5.0 s, because the cells had spread over all of their pages.
+These are wall times from async-profiler, one start each.
+
+| step, in order | before, s | after, s |
+| --- | --- | --- |
+| The JVM, the command line, keys and RocksDB's library | 0.9 | 0.9 |
+| Checking the snapshot's files and the log | 0.7 | 0.3 |
+| Loading the cells | 2.1 | 1.2, with the storm 20 minutes older |
+| Handshakes, the start gate and the election | 0.4 | 0.4 |
+| Replay, for up to 15 s of entries | 0.2 to 1.6 | the same |
+| The new leader's first acceptance | 0.2 to 0.3 | the same |
+
+- **The files are checked on every core,** when a node loads them. Taking a snapshot still uses one, since the node is serving then.
+- **Pages of cells are read as a stream, on every core.** Protobuf's parser made a growing list of 65,536 numbers for each, nearly all zero. Packed pages would be quicker still, but would change the rows' format.
+  With both changes, starts in turn took 3.7 s, 4.7 s without them, and 3.7 s.
+- **The rows of changes are parsed joined,** which took 169 ms against 315 for 1.4 million of them. Merging each into one builder was tried first, and never finished, since each merge copies the list.
+
+`medium-cold-start` then gave 4.5, 4.5 and 3.7 s in one run, and 3.8, 3.1 and 4.3 s in another. After an hour of the storm, when there are most rows of changes, single starts took 3.8 to 5.1 s.
+
+| also tried | seconds to an acceptance |
+| --- | --- |
+| Shenandoah with huge pages; G1 with huge pages; ZGC, in the same minutes | 4.3, 4.5; 5.8, 5.6; 4.5, 5.0 |
+| A cache without linked classes, in the hope that it would hold the lambdas | No difference: 1,200 lambdas were still made at each start |
+| Six compiler threads; only the quick compiler; neither | 7.0; 4.4; 4.3 |
+
+What is left is replay, which has to wait for a leader, and so cannot overlap with the rest. Snapshots twice as often would halve it, but a node keeps only the entries since its previous snapshot. A node that
+was down for 8 s would then need the whole 2.4 GB sent to it, so that was not built. Nodes that are killed again before their first snapshot replay more each time: starts that were 16 s apart took up to 6.4 s.

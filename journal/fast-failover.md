@@ -54,3 +54,35 @@ the limit of four dials a second. Instead, a dial that is refused, or that finds
   after 9 ms at the median and 14 at most, against 33 and 57 without it.
 - **A full restart took 2.1 to 3.3 s from SIGTERM.** In the slow one, the leader waited a second to hand over, and its successor replayed for a second. A snapshot at an orderly stop might cure that, and was not tried.
 - The return after a cut-off was not run on these machines with the old dialling, so its gain is known only from `RedialTest`'s simulated network. The slowest of 1,000 returns fell from 850 to 400 ms with one of three nodes dead, and from 1,100 to 450 with one that had no leader.
+
+## To the complete receipt
+The later aim was a slowest receipt of 200 ms after a kill, and 400 ms after a silence. **The first is missed, and the second is met only by a successor that has led before.**
+These are two runs of `medium-failover`, with five log nodes on four-core virtual machines.
+
+| the leader is | slowest receipt, ms |
+| --- | --- |
+| killed | 859, 444, 658; 374, 694, 556 |
+| paused, and its successor has not led since it started | 880; 1,065 |
+| paused, and its successor has | 347, 324; 396, 430 |
+| back, after 5 s | 90 at most |
+
+A leader that was cut off and then lost its power, at 100 million grants, cost 690 ms, and 63 ms when it returned. There are two causes.
+
+- **A killed node's sockets close late.** With 1.1 and 2.0 GB in use, a peer saw the close 96 and 129 ms after the signal, presumably because the kernel first unmaps the memory. A new leader is in office after 170 to 300 ms.
+- **A new leader's code is cold.** A follower never runs the API's or the leader's part of a revoke. In a wall profile, the quick compiler was busy for the 2.5 s after the election, and the other samples were spread thinly over code that ran for the first time.
+  Acceptances came in lumps that were 100 to 300 ms apart. It is not the network: the congestion windows and pacing rates were ample.
+
+| tried, with two kills each at 100 million grants | slowest receipt, ms |
+| --- | --- |
+| Nothing | 652, 705 |
+| Compiling the training run's methods early (`AOTCompileEagerly`) | 1,241, 651 |
+| Six compiler threads, of which two are quick | 805, 828 |
+| Only the quick compiler | 388, 489 |
+| ZGC, at a busier time | 1,199, 1,343 |
+| Shenandoah with huge pages, at that time | 783, 899 |
+| G1 with huge pages, at that time | 306, 534 |
+
+None reached 200 ms. The two best cost something in every other second: slower code, or the collector's pauses. G1 also slowed a cold start. So none was kept.
+A silence of 100 ms would find a killed leader no later than its sockets close, but healthy leaders on these machines stalled for longer than that about once a minute.
+
+`Preloader` stays for the gains under [Starting](#starting) and in [command-start-up.md](command-start-up.md), and `HeapGoal` for that in [heap-growth.md](heap-growth.md).

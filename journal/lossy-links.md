@@ -73,6 +73,7 @@ Two earlier guesses were wrong. Compressing before the spares open did not cure 
 | before | 5 of 48 |
 | with the first two changes | 1 of 72 |
 | with all three | 0 of 96 |
+| later, in turn: before; with all three | 12 of 72; 0 of 72 |
 
 Two designs were turned down on paper. Counting an unanswered probe's age as a round trip would have made a node that is cut off wait seconds before it closed its connections.
 Letting followers trust a leader while any byte comes from it would have kept a leader that can send but not hear for a second, where it now lasts 250 ms.

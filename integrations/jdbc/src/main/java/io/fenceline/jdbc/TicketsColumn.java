@@ -1,5 +1,8 @@
 package io.fenceline.jdbc;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.stream.Collectors.joining;
+
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Tickets;
 import java.sql.Array;
@@ -14,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class TicketsColumn {
   static final String NAME = "tickets";
 
+  /** The bytes before the first item of an array in the binary format. */
+  private static final int BINARY_HEADER = 24;
+
   private static final Pattern TICKET = Pattern.compile("fl1_[\\w-]{32}");
   private static final Pattern STARTS_AS_TICKETS = Pattern.compile("[{\"]*" + TICKET);
 
@@ -21,11 +27,17 @@ final class TicketsColumn {
 
   /** A row's tickets. There are none only where an outer join found no row. */
   static List<Ticket> read(ResultSet result, int column) throws SQLException {
-    // The driver takes far longer to make an array of this text.
-    String array = result.getString(column);
-    return array == null
-        ? List.of()
-        : parse(array.substring(array.indexOf('{') + 1, array.length() - 1).replace("\"", ""));
+    byte[] sent = result.getBytes(column);
+    if (sent == null) {
+      return List.of();
+    }
+    // Most rows have one ticket, and the driver takes long to make an array of it.
+    boolean isText = sent[0] == '{';
+    if (sent.length == Ticket.LENGTH + (isText ? "{}".length() : BINARY_HEADER)) {
+      return parse(new String(sent, isText ? 1 : BINARY_HEADER, Ticket.LENGTH, US_ASCII));
+    }
+    Object[] items = (Object[]) result.getArray(column).getArray();
+    return parse(Arrays.stream(items).map(String::valueOf).collect(joining(",")));
   }
 
   /** A row's tickets, joined by commas. */

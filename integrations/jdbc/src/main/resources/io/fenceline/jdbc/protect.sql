@@ -797,6 +797,40 @@ BEGIN
   RETURN (stored::oid = ANY (nullif(current_setting('fenceline.admitted', true), '')::oid[]) AND stack NOT LIKE E'%\n%SQL%') IS TRUE;
 END $$;
 
+-- Locks these tables and the caller's views of them, outermost first. A component that waited for
+-- one while it held another would fail as a deadlock, so this lets go in time, and starts again.
+CREATE OR REPLACE FUNCTION fenceline_guard.lock_all(parts regclass[]) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  callers text := current_setting('lock_timeout');
+  give_up timestamptz := clock_timestamp() + nullif(callers::interval, '0');
+  let_go timestamptz;
+  command text;
+BEGIN
+  LOOP
+    BEGIN
+      let_go := clock_timestamp() + current_setting('deadlock_timeout')::interval / 2;
+      -- LOCK would go on to every table that a view reads. This takes the same lock, and changes nothing.
+      FOR command IN WITH RECURSIVE above(id, depth) AS (
+          SELECT unnest(parts)::oid, 0 UNION SELECT ev_class, depth + 1 FROM above
+            JOIN pg_depend ON (classid, refclassid, refobjid) = ('pg_rewrite'::regclass, 'pg_class'::regclass, id)
+            JOIN pg_rewrite r ON r.oid = objid AND ev_class <> id AND depth < 2)
+        SELECT format('ALTER TABLE %s OWNER TO %s', id::regclass, relowner::regrole) FROM above JOIN pg_class c ON c.oid = id
+        WHERE pg_has_role(relowner, 'USAGE') ORDER BY depth DESC, relispartition
+      LOOP
+        PERFORM set_config('lock_timeout', greatest(1, extract(epoch FROM let_go - clock_timestamp()) * 1000)::int::text, true);
+        EXECUTE command;
+      END LOOP;
+      EXIT WHEN set_config('lock_timeout', callers, true) IS NOT NULL;
+    EXCEPTION WHEN lock_not_available THEN
+      IF clock_timestamp() > give_up THEN
+        RAISE;
+      END IF;
+      PERFORM pg_sleep(0.1);
+    END;
+  END LOOP;
+END $$;
+
 -- It changes no row. With "rolling", a table that version 1 protected stays open to its components.
 DROP FUNCTION IF EXISTS fenceline_guard.protect(regclass);
 CREATE OR REPLACE FUNCTION fenceline_guard.protect(target regclass, rolling boolean DEFAULT false) RETURNS void
@@ -815,7 +849,9 @@ BEGIN
   ELSIF current_setting('fenceline.migrating', true) = 'on' AND NOT rolling THEN
     INSERT INTO fenceline_guard.migrating VALUES (target);
     RETURN;
-  ELSIF rolling THEN
+  END IF;
+  PERFORM fenceline_guard.lock_all(ARRAY(SELECT fenceline_guard.with_children(target)));
+  IF rolling THEN
     EXECUTE format($t$CREATE OR REPLACE TRIGGER fenceline BEFORE UPDATE ON %s FOR EACH ROW
       WHEN (current_setting('fenceline.update', true) IS DISTINCT FROM 'whole row' AND coalesce(current_setting('fenceline.mode', true), '') = '')
       EXECUTE FUNCTION fenceline_guard.keep_tickets()$t$, target);
@@ -845,14 +881,14 @@ DECLARE
   each record;
   definitions text[];
   command text;
+  parts regclass[] := ARRAY(SELECT stored FROM fenceline_guard.tables JOIN pg_class c ON c.oid = stored
+    WHERE shown IS NOT NULL AND CASE WHEN targets = '{}' THEN pg_has_role(relowner, 'USAGE') ELSE stored IN (
+      SELECT fenceline_guard.with_children(stored) FROM fenceline_guard.tables WHERE shown = ANY (targets)) END);
 BEGIN
-  PERFORM set_config('fenceline.migrating', 'on', true);
+  PERFORM fenceline_guard.lock_all(parts), set_config('fenceline.migrating', 'on', true);
   FOR each IN
-    SELECT t.*, v.relname, c.relispartition, fenceline_guard.has_own_policies(stored) AS has_own_policies
-    FROM fenceline_guard.tables t JOIN pg_class c ON c.oid = stored JOIN pg_class v ON v.oid = shown
-    WHERE CASE WHEN targets = '{}' THEN pg_has_role(c.relowner, 'USAGE') ELSE stored IN (
-      SELECT fenceline_guard.with_children(stored) FROM fenceline_guard.tables WHERE shown = ANY (targets)) END
-    ORDER BY stored
+    SELECT t.*, v.relname, fenceline_guard.has_own_policies(stored) AS has_own_policies
+    FROM fenceline_guard.tables t JOIN pg_class v ON v.oid = shown WHERE stored = ANY (parts) ORDER BY stored
   LOOP
     definitions := fenceline_guard.definitions_on(each.shown);
     EXECUTE format('ALTER VIEW %s RENAME TO fenceline_leaving', each.shown);
@@ -907,7 +943,7 @@ BEGIN
   LOOP
     EXECUTE format('ALTER ROLE %s SET %s', component, setting);
   END LOOP;
-  PERFORM fenceline_guard.add_view(stored) FROM fenceline_guard.tables JOIN pg_class c ON c.oid = stored
+  PERFORM fenceline_guard.protect(stored) FROM fenceline_guard.tables JOIN pg_class c ON c.oid = stored
   WHERE shown IS NOT NULL AND NOT relforcerowsecurity AND fenceline_guard.is_owned_by_component(stored);
 END $$;
 

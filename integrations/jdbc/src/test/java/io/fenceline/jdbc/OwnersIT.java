@@ -3,6 +3,7 @@ package io.fenceline.jdbc;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Ticketed;
@@ -141,6 +142,36 @@ class OwnersIT {
       // What cannot be in a transaction names the stored table.
       owner("CREATE INDEX CONCURRENTLY ON comments_stored (result)");
       assertRestores();
+    }
+  }
+
+  /** The transaction goes on to a lock that the owner's call takes before the one that it holds. */
+  @Test
+  void noStepOfAnUpgradeOrMigrationDeadlocksWithATransaction() throws Exception {
+    try (var server = open(false);
+        var old = OwnersIT.class.getResourceAsStream("/protect-0.2.0.sql");
+        Connection component = connect("postgres")) {
+      install(new String(Objects.requireNonNull(old).readAllBytes(), UTF_8));
+      owner(Protection.script());
+      component.setAutoCommit(false);
+      for (String step :
+          List.of(
+              "protect('results', rolling => true)",
+              "protect('results')",
+              "protect('results')",
+              "begin_migration()")) {
+        component.createStatement().execute("TABLE results0");
+        var owner =
+            Database.inBackground(() -> {
+              owner("SELECT fenceline_guard." + step);
+              return true;
+            });
+        await().until(() -> server.number("SELECT count(*) FROM pg_locks WHERE NOT granted") > 0);
+        component.createStatement().execute("UPDATE results SET value = value; TABLE totals");
+        component.commit();
+        assertThat(owner.get()).isTrue();
+      }
+      assertThat(values("postgres", "TABLE totals")).containsExactly("4");
     }
   }
 

@@ -63,12 +63,17 @@ class ProtectedTableIT extends Database {
   }
 
   @Test
-  void theStoredTableCannotBeCopiedOut() throws Exception {
+  void theStoredTableCannotBeCopiedOutOrIn() throws Exception {
     notes.put(row("copied", 1));
     assertCopyFails("COPY notes_stored TO STDOUT", "permission denied");
-    postgres.execute("GRANT SELECT ON notes_stored TO component");
+    postgres.execute("GRANT SELECT, INSERT ON notes_stored TO component");
     assertCopyFails("COPY notes_stored TO STDOUT", NOT_CHECKED);
     assertCopyFails("COPY notes_stored (note_text) TO STDOUT (FORMAT csv)", NOT_CHECKED);
+    try (Connection connection = pool.getConnection()) {
+      var copy = connection.unwrap(PGConnection.class).getCopyAPI();
+      assertThatThrownBy(() -> copy.copyIn("COPY notes_stored FROM STDIN"))
+          .hasMessageContaining("not supported with row-level security");
+    }
   }
 
   @Test

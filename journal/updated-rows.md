@@ -48,3 +48,14 @@ The description came from reading the `SET` list, and was wrong for `WHERE (? IS
 Both judge values and not text: a value that the statement itself supplied is no old data. Each constant accounts for one column, so `SET a = true` does not
 excuse a second column that happens to be true. The plan is asked for only when an update would drop a ticket, and the statement then runs twice. A partial upsert now merges
 tickets where it used to fail, since the row that it meets is known to be live.
+
+## A reader's update
+An update that left `tickets` alone gained those of its effect. Under `guard.run(viewer, ...)` that put the viewer's ticket on the row, so disconnecting
+the app hid the row from everyone, and a purge deleted it. The starter knows who the reader is. Plain JDBC and Python do not.
+
+| option | why not |
+| --- | --- |
+| Never add the effect's ticket | A source's values would outlive its revoke, in silence |
+| Add it if its app is one that the row already has | One app can hold a grant to import and another to read |
+| Let `SET tickets = tickets` mean "add none" | In 0.2.0 it adds the effect's, so a program that has it would begin to leak |
+| **Fail if the row would gain a ticket, unless the statement says which** | Chosen. `tickets \|\| ?` adds one, and `'{}'` adds none. It breaks some programs of 0.2.0, loudly. |

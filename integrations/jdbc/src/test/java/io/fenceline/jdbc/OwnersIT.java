@@ -167,7 +167,9 @@ class OwnersIT {
               return true;
             });
         await().until(() -> server.number("SELECT count(*) FROM pg_locks WHERE NOT granted") > 0);
-        component.createStatement().execute("UPDATE results SET value = value; TABLE totals");
+        component
+            .createStatement()
+            .execute("DELETE FROM results WHERE id = 9; LOCK totals IN ROW SHARE MODE");
         component.commit();
         assertThat(owner.get()).isTrue();
       }

@@ -3,6 +3,9 @@ package io.fenceline.fhir;
 import ca.uhn.fhir.interceptor.api.Hook;
 import ca.uhn.fhir.interceptor.api.Interceptor;
 import ca.uhn.fhir.interceptor.api.Pointcut;
+import ca.uhn.fhir.rest.api.DeleteCascadeModeEnum;
+import ca.uhn.fhir.rest.api.server.RequestDetails;
+import ca.uhn.fhir.rest.server.RestfulServerUtils;
 import ca.uhn.fhir.rest.server.exceptions.UnprocessableEntityException;
 import io.fenceline.client.FencelineClient;
 import java.util.List;
@@ -66,11 +69,22 @@ public final class ConsentInterceptor {
 
   /** This kind of delete is a batch job that calls no other hook, so its grants would live on. */
   @Hook(Pointcut.STORAGE_PRE_DELETE_EXPUNGE)
-  public void expunging(String url) {
-    if (url.matches("(?s)([^?]*/)?Consent([/?].*)?")) {
-      throw new UnprocessableEntityException(
-          "a delete that expunges would not end the Consents' grants; delete them, then $expunge");
+  public void expunging(@Nullable RequestDetails request, String url) {
+    // A cascade can reach Consents from any type. The operation does not show whether it has one.
+    boolean mayCascade =
+        request != null
+            && ("$delete-expunge".equals(request.getOperation())
+                || RestfulServerUtils.extractDeleteCascadeParameter(request).getMode()
+                    != DeleteCascadeModeEnum.NONE);
+    if (mayCascade || url.matches("(?s)([^?]*/)?Consent([/?].*)?")) {
+      expungingEverything();
     }
+  }
+
+  @Hook(Pointcut.STORAGE_PRESTORAGE_EXPUNGE_EVERYTHING)
+  public void expungingEverything() {
+    throw new UnprocessableEntityException(
+        "this could remove Consents without ending their grants; delete without expunging, then $expunge");
   }
 
   private void storing(@Nullable IBaseResource stored, @Nullable IBaseResource resource) {

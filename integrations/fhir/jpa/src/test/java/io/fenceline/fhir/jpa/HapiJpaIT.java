@@ -265,6 +265,15 @@ class HapiJpaIT {
     put(permit("a", APP));
     String atOnce = "Consent?_expunge=true&patient=Patient/" + patient;
     assertRefused(422, () -> consents.deleteByUrl(atOnce, new SystemRequestDetails()));
+    DaoRegistry daos = hapi.getBean(DaoRegistry.class);
+    var cascading = new SystemRequestDetails();
+    cascading.addParameter("_cascade", new String[] {"delete"});
+    String owner = "Patient?_expunge=true&_id=" + patient;
+    assertRefused(422, () -> daos.getResourceDao("Patient").deleteByUrl(owner, cascading));
+    var everything = new ExpungeOptions().setExpungeEverything(true);
+    assertRefused(422, () -> daos.getSystemDao().expunge(everything, new SystemRequestDetails()));
+    daos.getResourceDao("Observation")
+        .deleteByUrl("Observation?_expunge=true&code=none", new SystemRequestDetails());
     consents.delete(id("a"), new SystemRequestDetails());
     var all = new ExpungeOptions().setExpungeDeletedResources(true).setExpungeOldVersions(true);
     consents.expunge(id("a"), all, new SystemRequestDetails());

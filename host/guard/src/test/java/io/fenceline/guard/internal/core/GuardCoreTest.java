@@ -5,6 +5,7 @@ import static io.fenceline.guard.internal.core.MemoryHost.MILLIS;
 import static io.fenceline.guard.internal.core.MemoryHost.UNARMED;
 import static io.fenceline.guard.internal.core.MemoryHost.ticket;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -59,6 +60,14 @@ class GuardCoreTest {
     host.nowNanos += 2_000 * MILLIS;
     host.answer(1, 3_500);
     assertThat(begin(direct, ticket(1, 0)).remaining()).isEqualTo(Duration.ofMillis(1_500));
+  }
+
+  @Test
+  void recallBetweenTheTwoChecksStartsNothing() throws Exception {
+    host.lease(3_500);
+    host.onArm = () -> assertThatCode(host.writer::recallLeases).doesNotThrowAnyException();
+    assertThat(begin(direct, ticket(1, 0))).isNull();
+    assertThat(host.openGrants()).isEmpty();
   }
 
   @Test

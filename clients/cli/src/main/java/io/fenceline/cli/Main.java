@@ -110,11 +110,16 @@ public final class Main {
       System.setProperty(
           "vertx.logger-delegate-factory-class-name",
           "io.vertx.core.logging.SLF4JLogDelegateFactory");
+      // Netty would look for a hardware address, and warn on a machine that has only loopback.
+      System.setProperty("io.netty.machineId", "00:00:00:00:00:01");
     }
     if (args.length > 0 && EVERYDAY_CALLS.contains(args[0])) {
       // A second key share would cost each handshake 30 ms, and every node takes this one.
       System.setProperty("jdk.tls.namedGroups", "x25519");
-      Preloader.begin();
+      // The JVM can crash if a thread is still loading classes while it writes their archive.
+      if (!Boolean.getBoolean("fenceline.archiving")) {
+        Preloader.begin();
+      }
     }
     if (args.length > 0 && args[0].equals("log")) {
       Preloader.beginForLogNode();

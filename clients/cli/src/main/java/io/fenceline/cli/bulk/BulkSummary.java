@@ -45,13 +45,14 @@ public record BulkSummary(
           """
           Every receipt is complete: %s%s.
           Stale work could not have run after %s.
-          Each accounts for up to %,d components, all stopped; at most %,d had gone or lost their lease.
+          Each accounts for up to %,d component%s, all stopped; at most %,d had gone or lost their lease.
           """
               .formatted(
                   ranges,
                   ids.size() > RANGES_SHOWN ? " and more (see --report)" : "",
                   lastStale,
                   mostComponents,
+                  mostComponents == 1 ? "" : "s",
                   mostFenced);
       if (mostAbsent > 0) {
         text +=
@@ -72,7 +73,7 @@ public record BulkSummary(
 
   public String describe() {
     StringBuilder text = new StringBuilder(dryRun ? "Dry run: nothing was changed.\n" : "");
-    text.append("%,12d rows\n".formatted(rows));
+    text.append("%,12d row%s\n".formatted(rows, rows == 1 ? "" : "s"));
     results.forEach((status, count) -> text.append("%,12d %s\n".formatted(count, status.words)));
     if (ended != null) {
       text.append(dryRun ? "This would end " : "This ended ").append(liveGrants(ended) + ".\n");

@@ -34,6 +34,10 @@ public final class StatusCommand extends ClientCommand {
   }
 
   private static String heading(Status status) {
+    if (status.leaseMillis() == 0) {
+      return "CANNOT CONFIRM: %s has not read its log yet, so it gives no counts.\n"
+          .formatted(status.node());
+    }
     String state =
         status.leader() == null
             ? "CANNOT CONFIRM: no leader answers, and this is what " + status.node() + " last knew"

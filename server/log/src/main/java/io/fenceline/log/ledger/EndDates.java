@@ -187,8 +187,10 @@ public final class EndDates {
     byte[] from = orAnnounced(next);
     for (int i = 0; i < ANNOUNCED_BATCHES && Arrays.compareUnsigned(from, below) < 0; i++) {
       List<Ending> endings = parse(rows.range(from, below, BATCH));
-      boolean heavy = RequestCosts.excess(ANNOUNCED_BATCHES * loadOfReading(endings)) != null;
-      for (Ending ending : heavy ? endings : withRows(endings)) {
+      boolean read =
+          !endings.stream().allMatch(Ending::hasRow)
+              && RequestCosts.excess(ANNOUNCED_BATCHES * loadOfReading(endings)) == null;
+      for (Ending ending : read ? withRows(endings) : endings) {
         boolean live = isLiveUntil(ending, ending.getRow());
         if (!ending.hasRow() || (live && !revokeFollows)) {
           epochs.head().setAnnouncedBelow(ByteString.copyFrom(key(ending)));

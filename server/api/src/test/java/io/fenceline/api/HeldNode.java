@@ -45,6 +45,7 @@ record HeldNode(HeldService service, History history, HttpApi api) implements Au
   /** Event 2: the revokes from 1 to {@code count}. */
   void applyRevokes(int count) {
     history.append(List.of(Event.newBuilder().setNumber(2).setRevoked(revoked(count)).build()));
+    history.held(2).join();
   }
 
   /** Events 2 to 4. Receipt i is complete, and lists {@code always} + i fenced components. */

@@ -54,6 +54,22 @@ class OutagesIT {
     assertThat(summary.at("/jobs/valid_refused").asInt()).isZero();
   }
 
+  /**
+   * Some components exit inside an effect, and only its own grant's receipts may wait for that
+   * lease. One host that kept its lease would hold one receipt in 40 for over 3 s.
+   */
+  @Test
+  void receiptsWaitForNoLeaseWhileBusyHostsWithLongEffectsAreReplaced() throws Exception {
+    JsonNode summary = run("small-replace");
+    assertThat(summary.at("/revokes/complete_ms/p99").asDouble()).isLessThan(3_000);
+    assertThat(summary.at("/jobs/valid_refused").asInt()).isZero();
+  }
+
+  @Test
+  void neitherAMassOfEndsNorATrickleWithSlowCommitsRefusesAValidJob() throws Exception {
+    assertThat(run("small-ends").at("/jobs/valid_refused").asInt()).isZero();
+  }
+
   /** A receipt that waited for a feeder would take 2.5 s or more. */
   @Test
   void hostsRideOutFeedersThatPauseLagAreSplitOffAndDie() throws Exception {

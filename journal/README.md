@@ -62,6 +62,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [feeding-through-followers](feeding-through-followers.md): Followers feed any fleet of more than 16 hosts.
 - [receipt-tail](receipt-tail.md): The leader also fed a host whose report was late. Feeding from two parents replaced that.
 - [cheap-bursts](cheap-bursts.md): What each saving on a burst was worth, and why half the time was not reached.
+- [real-bursts](real-bursts.md): A slow caller and refused grants cost a burst more than its log entries did.
 - [doubts](doubts.md): Asking the hosts during the first commit was built, did not pay, and was removed.
 
 ## Large fleets

@@ -23,6 +23,8 @@ class OpenWorkIT extends OnSite {
     site.addHost("h1");
     site.guard("h1");
     grant("bob");
+    // On a busy machine, new JVMs need up to 2 s to write and read their first receipt.
+    client.revoke(Targets.patient("nobody")).await();
     Child slow = insideAnEffect("slow-importer", "ada");
     Child stuck = insideAnEffect("stuck-importer", "ada");
 

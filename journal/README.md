@@ -14,7 +14,8 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [hidden-pauses](hidden-pauses.md): A receiver-enforced effect that cannot read its receiver's clock waits for the next lease.
 - [crowds](crowds.md): A component aborts 16,384 open effects before its kill timer fires.
 - [end-dates](end-dates.md): The log itself revokes a grant at its end, and renews no lease while that is overdue.
-- [leases-and-ends](leases-and-ends.md): A renewal follows the ends that are proposed, and is void if the log dropped one.
+- [leases-and-ends](leases-and-ends.md): A renewal is void while an overdue end is not in the feed, and hosts hear of a mass before its receipts are made.
+- [feedback-loops](feedback-loops.md): What does more work when the system is slow, and how soon each recovers.
 - [restore](restore.md): A restore makes a new cluster and ends every grant.
 
 ## The replicated log

@@ -15,7 +15,7 @@ for as long as that lasted. And 300,000 ends at one moment stopped all work for 
 | **A renewal names how many entries of ends it follows** | Built. The ledger counts those entries, and a renewal that finds too few is void on every node alike. |
 
 Only the last was built. The count starts with entries of version 3, since a node that starts from a snapshot of 0.2.0 cannot count earlier ones.
-A new leader also reads the list of ends from its start, in case it has yet to hear of a drop from its own last term (`-DNO_REWIND`).
+That rule was later replaced; see "Telling hosts first". A new leader also reads the list of ends from its start, in case it has yet to hear of a drop from its own last term (`-DNO_REWIND`).
 
 The simulator's log had never dropped a proposal within a term, or been slow without losing its majority, so it could not have
 shown either fault. It does both now.
@@ -43,6 +43,52 @@ a keyed hash and a leaf hash for each revoke, which competes for cores and memor
 At da40ac37 each end took about 15 µs of CPU on every log node, most of it spread over all cores.
 The cost is still linear, so some mass will always be too large. To make it constant, hosts would have to be sent the cells
 ahead of time, and raise them on one word from the log. That changes the feed, the table and receipts, and was not tried.
+
+## Telling hosts first
+The mass was measured again, as the time until a host had the last revoke. Three new nodes with 500 MB heaps shared ten
+cores, on a machine with a load average of 35 to 100. A bystander is refused about 2.7 s after the end, since its effect
+needs part of the lease.
+
+| 300,000 ends | took, in each run | bystander refused |
+| --- | --- | --- |
+| The entry lists its ends, and each node reads the patients' rows (122e6104) | 3.37, 2.93 s | 0.72, 0.18 s |
+| The entry names a time, and each stored end carries its grant's row (44b842e4) | 2.26, 2.51, 2.22, 2.85 s | never, but 0.43 s in the last |
+| That, with the next batch read on another thread meanwhile | 2.75, 2.67 s | 0.15 s, never |
+| **The second, and the feed raises the cells first** (2d3f5c67) | 2.81, 4.09, 3.95, 4.38 s | never |
+
+I expected the second design to be enough. It cut the pool threads' work from 3.1 to 1.2 s, but left the core's thread
+with 4.4 µs for each end in code that was not yet compiled. That thread then waited for a core as long as it ran, behind
+the history's hashing, the compiler and the collector. The third moved work to threads that were as starved. It showed
+no gain, and was not committed.
+
+So the fourth takes the receipts out of the leases' way. An entry revokes 5,000 ends and *announces* 60,000 more: their
+cells go into the feed with that entry's first revoke, at the values that their own revokes will give them. The feed
+could always carry many cells for one revoke, so hosts need no change.
+
+The receipts now take longer, and the last three of those runs met a machine that was half as fast. In those three, the
+host refused the last grant as revoked 1.4 to 1.6 s after its end. A million ends took 7.3, 14.0 and 10.2 s, and the
+bystander was refused never, for 3.8 s and for 1.5 s. Announcing is still linear, and shares the cores with the receipts
+of its own entries. The builds were not run in turn for these.
+
+The price is three rules for the time in which hosts are ahead of the ledger, and `ends.pml` fails without any of them.
+A grant request that meets an announced end is turned down for a moment. The revoke of a whole app first makes the
+announced revokes, since it ends grants without raising their cells; that one coincidence can still cost leases. And no
+whole table is sent.
+
+| also considered, and not built | |
+| --- | --- |
+| Raise the ledger's cells first too, and write the receipts later | Another revoke of the grant could then have an earlier receipt and a later epoch |
+| Keep each batch's history event unparsed in a longer queue | No new rules, but memory for each end, and the hashing still competes |
+| Mark the cells on hosts ahead of time | The only constant cost, but a new table format, which agents of 0.2.0 cannot read |
+
+The count of entries is gone too. A renewal names the time before which ends were overdue, and the ledger itself says
+whether one is left. The leader keeps no record of what is in flight, since an entry that finds nothing to do is harmless.
+This needs the same answer on every node, so the store's range now hides rows whose deletion has not been written.
+
+A test with a restarted node found a fault in my first version. Its clock was behind the announcement, so the announced
+ends were not due, and whole tables would have waited for that clock. Announced ends are now due at any time.
+
+The simulator's masses are too small to be announced. `EndDatesTest`, the model and `small-ends` cover that.
 
 ## Heavy requests
 `HeavyRequestsIT` lost its lease by 0.7 s at a load average of 120. The core's thread was busy for 16 s with about a hundred requests, mostly parsing and writing

@@ -36,6 +36,24 @@ The 5.4 s allowed for an effect that was frozen when the stop began, and not for
 
 The agent's patience now runs from the last component's end, for 25 s in all. Waiting 25 s always would be simpler, but an upgrade beside a long export would then take that long, and hold up the host's jobs again at each try.
 
+With real processes, no receipt waits for a lease. All of a run's processes shared ten cores, at load averages of about 90 to 210.
+
+| workload | slowest receipt in each run, ms | valid jobs refused |
+| --- | --- | --- |
+| `small-scale-down`: two hosts of 100 stop at once | 1,198; 1,695; 985 | 0 |
+| `small-replace`: four hosts of 20 are replaced in turn, then upgraded | 917; 633; 605 | 0 |
+
+In the first two runs, the slow receipts of `small-scale-down` are all in the two seconds in which 200 JVMs exit, and acceptance is nearly as slow
+then, so those wait for cores. While the agents waited out their components' leases, the slowest took 120 and 277 ms.
+
+An *upgrade* beside long effects is not free. A try fails if any effect outlasts its second, which is nearly certain with
+20 busy components and a p99 of 2 s. The agent then hands over as after a crash, and all receipts wait up to about 0.25 s
+for the standby. Longer tries would hold that host's jobs for seconds instead, so I did not build them.
+
+In a black-box upgrade from 0.2.0, whose effects are long too, both old agents took 5.8 s from SIGTERM to their exit. With a
+standby's start, that would explain a hand-over 7.4 s after its launch, though the record of that run is gone. The plan now
+sends SIGTERM in a step of its own, from which the judge counts.
+
 ## Measured
 `small-rollout` upgrades four agents and then replaces four hosts in 20 s of the storm. In three runs no valid job was refused, and the slowest receipt took 165, 190 and
 451 ms. `small-storm`, in turn with the last two, gave 233 and 170 ms. The machine's load average was 38 to 136 on 32 cores, so these show that

@@ -54,14 +54,16 @@ record Pod(JsonNode spec) {
     return words;
   }
 
+  /** A container's settings override its pod's. */
   private List<String> becomeUser(JsonNode context) {
-    List<String> groups = texts(spec.at("/securityContext/supplementalGroups"));
+    JsonNode pod = spec.path("securityContext");
+    List<String> groups = texts(pod.path("supplementalGroups"));
     StringBuilder capabilities = new StringBuilder("-all");
     texts(context.at("/capabilities/add")).forEach(name -> capabilities.append(",+").append(name));
     return List.of(
         "setpriv",
-        "--reuid=" + context.get("runAsUser").asInt(),
-        "--regid=" + context.path("runAsGroup").asInt(0),
+        "--reuid=" + context.path("runAsUser").asInt(pod.path("runAsUser").asInt()),
+        "--regid=" + context.path("runAsGroup").asInt(pod.path("runAsGroup").asInt()),
         groups.isEmpty() ? "--clear-groups" : "--groups=" + String.join(",", groups),
         "--bounding-set=" + capabilities,
         "--no-new-privs");

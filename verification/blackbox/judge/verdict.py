@@ -80,7 +80,7 @@ def coverage(record: Record) -> Json:
         (record.local(time["latest"]) - record.local(time["earliest"])) // 1000
         for time in (receipt["accepted"] for receipt in events["receipt"])
     ]
-    answers = sorted(record.accepted.values())
+    answers = sorted(at for i, at in record.accepted.items() if i not in record.by_consent)
     return (
         {
             "revokes": len(record.receipts),
@@ -103,7 +103,7 @@ def coverage(record: Record) -> Json:
             "gaps in acceptance over 1 s, as start and length": [
                 (round((a - record.start["at"]) / 1e6), round((b - a) / 1e6, 1))
                 for a, b in pairwise(answers)
-                if b - a > 1e6 and a < record.start["at"] + record.start["seconds"] * 1e6
+                if b - a > 1e6
             ],
             "terms": events["status"][0]["term"],
             "receipts seen complete by a caller": len(effects.seen_complete(record)),

@@ -22,7 +22,7 @@ JVM = ("-Xmx400m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1")
 QUIET = ("--enable-native-access=ALL-UNNAMED", "-XX:+EnableDynamicAgentLoading")
 AFTER_RECORDER = 'until (: <"/dev/tcp/$0") 2>/dev/null; do sleep 0.2; done; exec "$@"'
 # Below the ports of outgoing connections, one of which could take a server's while it is down.
-PORTS = range(10_000, 28_000)
+PORTS = range(10_000, 16_000)
 STUTTERS_S = (0.05, 0.15, 0.3, 0.5, 0.8)
 Command = list[str | Path]
 

@@ -131,6 +131,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [drill-mends](drill-mends.md): What the drill added to its own figures, and a collapse that the simulator reproduces. [A patch](drill-mends-0.2.0.patch) gives 0.2.0 the same mends.
 - [fault-mixes](fault-mixes.md): Every batch of random fault mixes, and what they found.
 - [independent-check](independent-check.md): A second recorder and judge check the promises from outside.
+- [missing-data](missing-data.md): The check learns to look for valid data and work that go missing, and its run on this release.
 - [users-stacks](users-stacks.md): Spring, Java and Python components, timed at their destinations.
 - [one-harness](one-harness.md): Tests, the drill and the demo share one proxy and one child process.
 - [test-runner](test-runner.md): Test classes run side by side, each in its own JVM.

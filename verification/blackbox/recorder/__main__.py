@@ -20,6 +20,8 @@ from .sweeps import Order
 from .tape import FORMAT, Tape, clocks
 
 PROCESSES = 5
+# A start that is no further ahead than this means "as soon as the table is filled".
+PLANNED_AHEAD_S = 5
 FOR_THE_JUDGE = ("hand-over", "leave", "expect-calm", "upgraded")
 ACTIONS = (*cohort.ACTIONS, *withdrawals.ACTIONS, *operations.COMMANDS, "end-dates", "greedy", *FOR_THE_JUDGE)
 
@@ -46,6 +48,7 @@ def arguments() -> argparse.Namespace:
 def main() -> None:
     args = arguments()
     args.out.mkdir()
+    is_timed = args.start > time.time() + PLANNED_AHEAD_S
     profile, steps = args.cluster / "client.json", plan.read(args.plan)
     for step in steps:
         if step.who == plan.RECORDER and step.action not in ACTIONS:
@@ -57,6 +60,8 @@ def main() -> None:
         first_launcher, args.cluster, args.out, [step for step in steps if step.action in withdrawals.ACTIONS]
     )
     load.fill(profile, args.grants)
+    if is_timed and time.time() > args.start:
+        raise SystemExit("the set-up outlasted --start, so the machines would play the plan too early")
     start = clocks(ahead_s=max(0, args.start - time.time()))
     run = Run(args.cluster, args.launcher, args.out, args.seed, start["at"], args.seconds, steps)
     stack_hosts = args.stacks.replace(",", " ").split()

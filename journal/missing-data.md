@@ -1,0 +1,47 @@
+# Checking for valid data that goes missing
+
+## The problem
+[The earlier checks](independent-check.md) passed, and dozens of faults were then found in ordinary use. They looked
+only for revoked data that arrived late. A page that was short, a row that a reader's revoke deleted, or a job that a
+listener passed over broke no rule of theirs. Their upgrade also began at 0.1.0, with no protected table.
+
+## What to hold a result against
+| option | flaw |
+| --- | --- |
+| Compare the table with the acknowledged writes at the end | It sees no short page, and no row that was hidden for a while |
+| Search for one order of all callers' writes and reads | It needs a search, and a revoke acts over an interval and not at a point |
+| **Give each caller rows of its own, and let it make one call at a time** | Two callers never race for one key, which `GeneratedStatementsIT` and `KeysIT` must cover |
+
+The first two were weighed on paper. With the third, only revokes and unanswered writes change a caller's rows behind
+its back. So each row is certainly live, certainly revoked or in doubt, and a page must fit some set between the first
+and the first with the third. A refusal as revoked is wrong unless a revoke of one of those rows was on its way.
+
+Three smaller rules came with it. A valid job that returned must be seen at its destination afterwards. Each listener
+must store at least as many rows for a valid ticket as the topic has records. And a consent's decision must show in
+the next lookup, while any revoke that no withdrawal of that app explains is one that nobody asked for. The doctor has
+14 new faults for these rules, and the judge finds each.
+
+## The service
+The Spring service was extended from the manual, by someone who had not read the starter. It runs on virtual threads,
+pages and upserts through Spring Data, and passes documents on through OkHttp, Apache's client and a task from a second
+jar. It ran in the observing mode first, which printed no declaration, and it then ran under the gate with none.
+
+That first run was also a real planted fault. Observing does not hold a request's own socket writes, and the judge
+found OkHttp's bytes arriving 5.6 s after acceptance. Under the gate the same route was in time. The manual had said
+that revokes work as usual in that mode, and now says what they do not stop.
+
+## What the rehearsals found
+| finding | cause | now |
+| --- | --- | --- |
+| A valid write of a 0.2.0 service failed with a deadlock during the upgrade | `protect(..., rolling => true)` took a weaker lock before its exclusive one, against any transaction that reads and then writes | DEADLOCK |
+| 15 valid jobs seemed to be passed over | The check's fault. The 0.2.0 service began at the topic's end, and the recorder stopped waiting for listeners that were behind | Both start at the earliest record, and the recorder waits while the backlog shrinks |
+| In two runs on one busy machine, no revoke met the listeners' routes | They took 60 to 110 ms for a job, through the recorder's proxy, and never caught up. Thread dumps showed no single wait | The judge rightly failed both runs for it, and nothing was changed |
+| `jcmd Thread.dump_to_file` leaves an empty file | The gate refuses it, and logs the declaration | JCMD |
+
+## Seed 800280
+The simulator's judge was wrong. A host's reports were delayed, its lease ran out, and the log evicted its table 50 ms
+before the seal, since a twin had replaced it. The seal therefore did not list the table as expired, which was the only
+sign that the judge took for a host that had not been heard. An earlier proposal, to excuse every component whose lease
+had expired, would have hidden a host that reported and left its work out. The judge now takes from the simulated
+network which reports reached a log node, and excuses such a host only if none on that revoke did. The seed passes on
+the commit on which it failed, and so did 1,500 new ones.

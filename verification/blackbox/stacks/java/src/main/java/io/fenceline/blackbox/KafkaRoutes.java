@@ -24,6 +24,9 @@ import org.apache.kafka.common.serialization.StringSerializer;
 
 /** Sends imports for the Spring service to store, and copies the changes that it sends. */
 final class KafkaRoutes {
+  /** One listener thread cannot keep up through the recorder's proxy, so the service has four. */
+  private static final int PARTITIONS = 4;
+
   private final Guard guard;
   private final String broker;
   private final Map<String, Object> config;
@@ -75,7 +78,7 @@ final class KafkaRoutes {
   private void createTopics() throws ExecutionException, InterruptedException {
     try (Admin admin = Admin.create(config)) {
       for (String name : List.of("imports", "changes", "unguarded")) {
-        var topic = new NewTopic(name, 1, (short) 1).configs(GuardedProducer.TOPIC_CONFIG);
+        var topic = new NewTopic(name, PARTITIONS, (short) 1).configs(GuardedProducer.TOPIC_CONFIG);
         try {
           admin.createTopics(List.of(topic)).all().get();
         } catch (ExecutionException e) {

@@ -33,10 +33,10 @@ that revokes work as usual in that mode, and now says what they do not stop.
 ## What the rehearsals found
 | finding | cause | now |
 | --- | --- | --- |
-| A valid write of a 0.2.0 service failed with a deadlock during the upgrade | `protect(..., rolling => true)` took a weaker lock before its exclusive one, against any transaction that reads and then writes | DEADLOCK |
+| A valid write of a 0.2.0 service failed with a deadlock during the upgrade | `protect(..., rolling => true)` took a weaker lock before its exclusive one, against any transaction that reads and then writes | Fixed in 88714aa9 |
 | 15 valid jobs seemed to be passed over | The check's fault. The 0.2.0 service began at the topic's end, and the recorder stopped waiting for listeners that were behind | Both start at the earliest record, and the recorder waits while the backlog shrinks |
-| In two runs on one busy machine, no revoke met the listeners' routes | They took 60 to 110 ms for a job, through the recorder's proxy, and never caught up. Thread dumps showed no single wait | The judge rightly failed both runs for it, and nothing was changed |
-| `jcmd Thread.dump_to_file` leaves an empty file | The gate refuses it, and logs the declaration | JCMD |
+| In three runs, no revoke met the listeners' routes | The check's fault. One listener thread took 60 to 140 ms for a job through the recorder's proxy, and never caught up. Thread dumps showed no single wait | The judge rightly failed each run for it. The listener now has four threads, for the same jobs |
+| `jcmd Thread.dump_to_file` leaves an empty file | The gate refuses it, and logs the declaration | The file has to be declared |
 
 ## Seed 800280
 The simulator's judge was wrong. A host's reports were delayed, its lease ran out, and the log evicted its table 50 ms

@@ -310,10 +310,14 @@ final class StatementCheck {
 
   /** Judges a run that met no revoked row. Null means that it must run again after all. */
   private @Nullable Outcome finish() throws SQLException, Refused {
+    Rows rows = server.rows();
     if (!reports.usedProtected()) {
+      if (rows != null && rows.isUnfinished && mayReadLater()) {
+        settings.fetchesWhole = true;
+        return null;
+      }
       return end() ? new Outcome(Lineage.NONE, List.of(), reports.has(Fact.WROTE)) : null;
     }
-    Rows rows = server.rows();
     if (settings.mode == Mode.QUIET && !staysQuiet(rows)) {
       settings.mode = Mode.LATE;
       settings.fetchesWhole = true;
@@ -362,6 +366,14 @@ final class StatementCheck {
       stored.addAll(read);
     }
     return new Outcome(lineage, List.copyOf(stored), reports.has(Fact.WROTE));
+  }
+
+  /** The server would refuse a stream that first used a protected table in a later batch. */
+  private boolean mayReadLater() throws SQLException {
+    server.send("SAVEPOINT fenceline").orThrow();
+    Plan plan = Plan.parse(server.explain());
+    server.send("ROLLBACK TO fenceline; RELEASE fenceline").orThrow();
+    return plan != null && plan.readsProtected();
   }
 
   /** A policy also sees the row that an upsert collides with, which is not thereby copied. */

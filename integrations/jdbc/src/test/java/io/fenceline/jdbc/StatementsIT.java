@@ -87,6 +87,18 @@ class StatementsIT extends Patients {
   }
 
   @Test
+  void aStreamMayReachAProtectedTableInALaterBatch() throws Exception {
+    connection.setAutoCommit(false);
+    Statement streamed = connection.createStatement();
+    streamed.setFetchSize(1);
+    String plain = "SELECT generate_series(5, 7)";
+    assertThat(firstColumn(streamed.executeQuery(plain + " UNION ALL SELECT value FROM t")))
+        .containsExactly("5", "6", "7", "4", "888");
+    assertThat(firstColumn(streamed.executeQuery(plain))).containsExactly("5", "6", "7");
+    assertThat(firstColumn(streamed.executeQuery("EXPLAIN " + plain))).hasSize(2);
+  }
+
+  @Test
   void noValueOutlivesItsRunInAPlanOrASetting() throws Exception {
     create(
         "CREATE FUNCTION top() RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN (SELECT sum(value) FROM t); END'");

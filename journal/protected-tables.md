@@ -92,7 +92,7 @@ Each checked write is a subtransaction, and the server's cache holds 64 for a tr
 | Foreign keys saw revoked rows, in both directions | The row trigger follows them |
 | `SET x = DEFAULT` through a view gives null | The view gets the defaults |
 | A function that claims to be immutable left a revoked value in a cached plan | The session's plans are discarded |
-| A role that owns the table is not bound by its policy | If it is a component's role, the table forces the policy. Two searches for the stored table's name, in statements and in definer functions, went with that. The second has no replacement. |
+| A role that owns the table is not bound by its policy | If it is a component's role, the table forces the policy. The search for the stored table's name in statements went with that. So did the search in definer functions, at 1aa2991f, and the independent check then read a revoked value through a superuser's function. That search is back. The catalog knows nothing of a body in a string, and refusing every definer function of such an owner would refuse most audit triggers. |
 
 A run of 100,800 statements (seeds 21 to 28, `STATEMENTS=4200`, on 15, 15 behind PgBouncer, and 18) found no wrong answer. Of its 40 forms, 34 were never refused.
 

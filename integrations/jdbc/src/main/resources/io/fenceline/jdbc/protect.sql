@@ -602,6 +602,12 @@ LANGUAGE sql STABLE AS $$
     WHERE t.oid = target AND o.oid = c.relowner AND (rolsuper OR rolbypassrls OR NOT t.relforcerowsecurity AND pg_has_role(o.oid, t.relowner, 'USAGE'))))
   UNION ALL SELECT format('the function %s is bound to it, and would read it unchecked; create it again', objid::regprocedure)
   FROM pg_depend WHERE (classid, refclassid, refobjid) = ('pg_proc'::regclass, 'pg_class'::regclass, target)
+  -- The catalog records nothing of what a body in a string reads, so only its text can tell.
+  UNION ALL SELECT format('the function %s runs as its owner and names the stored table; have it use the protected name', p.oid::regprocedure)
+  FROM fenceline_guard.tables JOIN pg_class t ON t.oid = stored, pg_proc p JOIN pg_roles o ON o.oid = proowner
+  WHERE stored = target AND shown IS NOT NULL AND p.oid >= 16384 AND prosecdef AND proname !~ '_make_room$'
+    AND strpos(lower(prosrc), lower(relname)) > 0
+    AND (rolsuper OR rolbypassrls OR NOT relforcerowsecurity AND pg_has_role(o.oid, relowner, 'USAGE'))
   UNION ALL SELECT format('its rows can be read through %s, which is not protected', inhparent::regclass)
   FROM pg_inherits WHERE inhrelid = target AND inhparent NOT IN (SELECT stored FROM fenceline_guard.tables)
   UNION ALL SELECT format('its child %s is not protected; call fenceline_guard.protect again', inhrelid::regclass)

@@ -213,6 +213,9 @@ class ProtectedTableIT extends Database {
     postgres.execute(
         "DROP VIEW texts; CREATE FUNCTION peek() RETURNS text LANGUAGE sql SECURITY DEFINER RETURN (SELECT note_text FROM notes_stored)");
     assertThatThrownBy(() -> verifyAs("chatty")).hasMessageContaining("the function peek()");
+    postgres.execute(
+        "DROP FUNCTION peek; CREATE FUNCTION peek() RETURNS text LANGUAGE sql SECURITY DEFINER AS 'SELECT note_text FROM notes_stored'");
+    assertThatThrownBy(() -> verifyAs("chatty")).hasMessageContaining("the function peek()");
     postgres.execute("DROP FUNCTION peek; CREATE MATERIALIZED VIEW copied AS TABLE notes");
     assertThatThrownBy(() -> verifyAs("chatty")).hasMessageContaining("materialized view copied");
     postgres.execute("DROP MATERIALIZED VIEW copied; ALTER TABLE notes_stored OWNER TO chatty");

@@ -77,13 +77,18 @@ public final class ConsentInterceptor {
                 || RestfulServerUtils.extractDeleteCascadeParameter(request).getMode()
                     != DeleteCascadeModeEnum.NONE);
     if (mayCascade || url.matches("(?s)([^?]*/)?Consent([/?].*)?")) {
-      expungingEverything();
+      throw expungeRefusal();
     }
   }
 
   @Hook(Pointcut.STORAGE_PRESTORAGE_EXPUNGE_EVERYTHING)
+  @SuppressWarnings("DoNotCallSuggester") // HAPI calls it, in order to be refused.
   public void expungingEverything() {
-    throw new UnprocessableEntityException(
+    throw expungeRefusal();
+  }
+
+  private static UnprocessableEntityException expungeRefusal() {
+    return new UnprocessableEntityException(
         "this could remove Consents without ending their grants; delete without expunging, then $expunge");
   }
 

@@ -76,8 +76,8 @@ so a statement that used a table within a function runs again with every line se
 | A trigger's `WHEN` is one call, since the server parses it for each statement | An insert's overhead on the server fell from about 28 to 14 µs. Looking up its keys is 8 of those. |
 | A read's commit asks whether it wrote in the same round trip | A point read took 0.77, 0.51 and 0.60 ms against 0.89, 0.67 and 0.70 |
 | The plan is read by StAX, with no pool of parsers | 1.91, 2.03 and 1.81 ms against 2.14, 1.89 and 2.26, which is within the noise |
-| A row's single ticket is taken from the driver's bytes | 100,000 streamed rows took 211, 224 and 206 ms against 314, 273 and 235. The table is from before this; it used `getString`, which was slower than an array. |
-| A Python query makes two calls to the sidecar where it made five | Not shown: 7.6, 13.5 and 21 ms against 2.5, 6.5 and 4.9 for 0.2.0, and 21 for 122e6104, on a machine whose load kept changing |
+| A row's single ticket is taken from the driver's bytes | 100,000 streamed rows took 211, 224 and 206 ms against 314, 273 and 235. The table is from before this. One later run of `TableBench` gave 187 ms streamed and 191 at once. |
+| A Python query makes two calls to the sidecar where it made five | A point read took 8.7, 6.4 and 8.0 ms against 14.2, 10.3 and 11.5, and 2.8, 4.1 and 3.5 for 0.2.0 |
 
 Remembering a plan's verdict by the statement's text would save most of the cost of a page of several grants. It was not built, since a parameter can fold a window or a
 subquery out of one plan and not the next. Checking only a top 20's own rows needs to know that there is no offset, which a plan does not show.
@@ -94,16 +94,17 @@ Each checked write is a subtransaction, and the server's cache holds 64 for a tr
 | A function that claims to be immutable left a revoked value in a cached plan | The session's plans are discarded |
 | A role that owns the table is not bound by its policy | If it is a component's role, the table forces the policy. The search for the stored table's name in statements went with that. So did the search in definer functions, at 1aa2991f, and the independent check then read a revoked value through a superuser's function. That search is back. The catalog knows nothing of a body in a string, and refusing every definer function of such an owner would refuse most audit triggers. |
 
-A run of 100,800 statements (seeds 21 to 28, `STATEMENTS=4200`, on 15, 15 behind PgBouncer, and 18) found no wrong answer. Of its 40 forms, 34 were never refused.
+A run of 100,800 statements (seeds 113 and 201 to 213, `STATEMENTS=2400`, on 15, 15 behind PgBouncer, and 18) found no wrong answer. Of its 41 forms, 34 were never refused.
 
 | form | statements | refused | why |
 | --- | --- | --- | --- |
-| copy many rows | 2,548 | 67% | Stores rows of several grants; refused in 0.2.0 too |
-| copy to a plain table | 2,504 | 90% | It must be, unless it finds no row |
-| copy under another ticket | 2,381 | 87% | It must be, unless it finds no row |
-| error from a row | 2,501 | 6% | A later batch of a stream failed |
-| move to a plain table | 2,563 | 58% | It must be, unless it finds no row |
-| update a few | 2,529 | 67% | An update with a subquery; refused in 0.2.0 too |
+| copy many rows | 2,410 | 67% | Stores rows of several grants; refused in 0.2.0 too |
+| copy onto itself | 2,459 | 51% | It must be, unless it finds no row |
+| copy to a plain table | 2,443 | 90% | It must be, unless it finds no row |
+| copy under another ticket | 2,464 | 88% | It must be, unless it finds no row |
+| error from a row | 2,454 | 5% | A later batch of a stream failed |
+| move to a plain table | 2,523 | 58% | It must be, unless it finds no row |
+| update a few | 2,497 | 67% | An update with a subquery; refused in 0.2.0 too |
 
 Drawing a component that owns its table then showed that an upsert under the policy was refused as a copy, since the policy reports the row that it collides with.
 Seed 113 showed that a stream was refused if it first reached a protected table in a later batch. Both were refusals of valid statements, and both are mended.

@@ -18,8 +18,7 @@ final class Reporter {
    * This is longer than a large fleet's cycle, or every host would send a second report in each
    * cycle.
    */
-  private static final long ROLL_CALL_SPACING_NANOS =
-      (io.fenceline.base.Trial.without("roll-call") ? 20 : 50) * MILLIS;
+  private static final long ROLL_CALL_SPACING_NANOS = 50 * MILLIS;
 
   private final Outbox outbox;
   private final Nodes nodes;

@@ -18,8 +18,7 @@ import java.util.SequencedMap;
 /** A feeder's end of its connection to one node: it fans frames out, and gathers the answers. */
 final class Uplink {
   /** A child that has not answered by then holds up the others no longer. */
-  private static final long GATHER_NANOS =
-      io.fenceline.base.Trial.without("gather") ? 0 : 2 * MILLIS;
+  private static final long GATHER_NANOS = 2 * MILLIS;
 
   private static final int MESSAGE_BYTES = 256 << 10;
 

@@ -19,7 +19,7 @@ final class FeedGroup {
   private static final int ALWAYS_IN_FLIGHT = 16;
 
   /** A round waits for answers for at most this many times its spacing. */
-  private static final int LONGEST_WAIT = io.fenceline.base.Trial.without("wait") ? 1 : 8;
+  private static final int LONGEST_WAIT = 8;
 
   final @Nullable FeederLink feeder;
   final Set<Subscriber> members = new LinkedHashSet<>();

@@ -18,8 +18,7 @@ public final class Forwarder {
   private static final int MESSAGE_BYTES = 256 << 10;
 
   /** While answers are still coming, messages are this far apart for each host in the registry. */
-  private static final long SPACING_PER_HOST_NANOS =
-      io.fenceline.base.Trial.without("forwarder") ? 0 : 5_000;
+  private static final long SPACING_PER_HOST_NANOS = 5_000;
 
   private static final long LONGEST_SPACING_NANOS = 1_500_000;
 

@@ -25,7 +25,7 @@ public final class Placement {
   private Placement() {}
 
   public static boolean usesFollowers(int hosts) {
-    return hosts > HOSTS_FED_BY_LEADER || io.fenceline.base.Trial.without("leader");
+    return hosts > HOSTS_FED_BY_LEADER;
   }
 
   public static List<String> liveFollowers(String leader, List<NodeView> nodes) {
@@ -46,11 +46,7 @@ public final class Placement {
       List<String> ranked = new ArrayList<>(followers);
       ranked.sort(Comparator.comparingLong((String name) -> score(generation, name)).reversed());
       int lastSizeAtLeader = HOSTS_FED_BY_LEADER + Math.floorMod(generation, HOSTS_FED_BY_LEADER);
-      ranked.add(
-          hosts <= lastSizeAtLeader && !io.fenceline.base.Trial.without("leader")
-              ? 0
-              : ranked.size(),
-          leader);
+      ranked.add(hosts <= lastSizeAtLeader ? 0 : ranked.size(), leader);
       return switch (ranked.indexOf(self)) {
         case 0 -> Role.PRIMARY;
         case 1 -> Role.BACKUP;

@@ -23,10 +23,9 @@ import java.util.function.Consumer;
  */
 final class Rounds {
   /** The prices of a feed. With 200 hosts, a follower's cycles are 4 and 32 ms. */
-  static final long PRIMARY_FEED_NANOS = io.fenceline.base.Trial.without("price") ? 1_000 : 80_000;
+  static final long PRIMARY_FEED_NANOS = 80_000;
 
-  static final long BACKUP_FEED_NANOS =
-      io.fenceline.base.Trial.without("backup") ? 16_000_000 : 640_000;
+  static final long BACKUP_FEED_NANOS = 8 * PRIMARY_FEED_NANOS;
 
   /** A longer burst would be partly dropped by the network, and would delay Raft's packets. */
   private static final int PACKETS_AT_ONCE = 100;
@@ -35,8 +34,7 @@ final class Rounds {
    * Hosts behind a feeder share a packet, but the leader still reads a report from each. At this
    * share of the price, it gets at most 62,500 a second from each follower, whatever the fleet.
    */
-  private static final int CHEAPER_BEHIND_FEEDER =
-      io.fenceline.base.Trial.without("report-limit") ? 100 : 4;
+  private static final int CHEAPER_BEHIND_FEEDER = 4;
 
   /** 500 MB a second, so that a large batch leaves the network room for Raft. */
   private static final long NANOS_PER_BYTE = 2;

@@ -16,8 +16,7 @@ import java.util.concurrent.TimeUnit;
  * Invariant: requests are released in the order in which they came.
  */
 public final class RequestPacer {
-  private static final long INTERVAL_PER_HOST_NANOS =
-      io.fenceline.base.Trial.without("pacer") ? 0 : 50_000;
+  private static final long INTERVAL_PER_HOST_NANOS = 50_000;
   private static final long LONGEST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** A request of this weight is a batch, or part of a burst. */

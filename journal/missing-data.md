@@ -36,7 +36,7 @@ that revokes work as usual in that mode, and now says what they do not stop.
 | A valid write of a 0.2.0 service failed with a deadlock during the upgrade | `protect(..., rolling => true)` took a weaker lock before its exclusive one, against any transaction that reads and then writes | Fixed in 88714aa9 |
 | 15 valid jobs seemed to be passed over | The check's fault. The 0.2.0 service began at the topic's end, and the recorder stopped waiting for listeners that were behind | Both start at the earliest record, and the recorder waits while the backlog shrinks |
 | In three runs, no revoke met the listeners' routes | The check's fault. One listener thread took 60 to 140 ms for a job through the recorder's proxy, and never caught up. Thread dumps showed no single wait | The judge rightly failed each run for it. The listener now has four threads, for the same jobs |
-| `jcmd Thread.dump_to_file` leaves an empty file | The gate refuses it, and logs the declaration | The file has to be declared |
+| `jcmd Thread.dump_to_file` leaves an empty file | The JDK writes that file from Java, with no permit | `jcmd` prints the refusal, though it exits with 0. A declared directory gets the dump, and `Thread.print` and `GC.heap_dump` need none |
 
 ## Seed 800280
 The simulator's judge was wrong. A host's reports were delayed, its lease ran out, and the log evicted its table 50 ms
@@ -45,3 +45,22 @@ sign that the judge took for a host that had not been heard. An earlier proposal
 had expired, would have hidden a host that reported and left its work out. The judge now takes from the simulated
 network which reports reached a log node, and excuses such a host only if none on that revoke did. The seed passes on
 the commit on which it failed, and so did 1,500 new ones.
+
+## A second reading of the changed tests
+A reader who wrote none of the product, and none of this check, read every change to an existing test, model or rule of
+a judge after 6d6089f6. An earlier reader had got that far. What is not listed only moved its set-up or gained
+assertions, or was a benchmark.
+
+| change | reading |
+| --- | --- |
+| The listener's four threads | The jobs and the judge's rules are the same, and each partition must still drain. Why one thread was slow on that busy machine is not known. The upgrade plan still has one, since 0.2.0 makes its topics with one partition |
+| `OpenWorkIT` warms up first | Stricter. The bystander's receipt must now come within 1.6 s, while the other is open |
+| `RefusalTest` queues 1,501 revokes, not 600 | The product's limit moved, and the test now holds it from both sides |
+| `EndDatesTest` lets a lease precede a mass's receipts | As strict for the promise: the feed must have raised all 45,000 cells by the first lease's position. One wait grew from 1 to 10 simulated ms |
+| The simulator's `Truth` | Stricter. It works out which ends are due, where it copied the log's list. It knows nothing of announced ends, which rest on `EndDatesTest`, the model and the runs of a mass |
+| The simulator excuses a host that was never heard | Weaker, as far as the manual is: only with an expired lease, and if no log node got the report |
+| `ends.pml` | It has the old claim and a new one, with five broken variants for four. It lost its terms, since the leader no longer remembers its proposals |
+| `LargeFleetTest` revokes 16 at a time; `BulkRevokeTest` waits 10 ms | The bounds on seals are the same. A single revoke may wait 10 ms by design, which `RequestPacerTest` holds exactly |
+| `RoundsTest` | A backup's cycle doubled by design, and the storm and its counts doubled with it |
+| `UpdatesIT` | An update that gained its effect's ticket must now fail and change nothing. `MERGE` is tested under both names |
+| `HeldNode`, `FaultProxy`, `SimulatedGroup` | No assertion changed. The first waits for its own set-up, the second moved its rate limit, and the third asks what the real node asks |

@@ -102,9 +102,9 @@ class FrozenWorkerIT extends OnLiveHost {
     Worker stopped = host.worker("stopped").leased();
     Worker crashed = host.worker("crashed").leased();
     int component = log.component("crashed");
-    assertThat(stopped.ask("send " + log.ticket(1))).isEqualTo("ok");
+    sendForTheFirstTime(stopped, log.ticket(1));
     stopped.signal("STOP");
-    assertThat(crashed.ask("send " + log.ticket(2))).isEqualTo("ok");
+    sendForTheFirstTime(crashed, log.ticket(2));
     crashed.close();
 
     long held = log.revoke(2);
@@ -139,11 +139,16 @@ class FrozenWorkerIT extends OnLiveHost {
     Worker receiver = host.worker("receiver", unshare).leased();
     int component = log.component("receiver");
     assertThat(receiver.ask("run " + log.ticket(1))).contains("starts no direct effect");
-    assertThat(receiver.ask("send " + log.ticket(1))).isEqualTo("ok");
+    sendForTheFirstTime(receiver, log.ticket(1));
     assertThat(receiver.ask("end")).isEqualTo("ok");
     receiver.close();
     await().until(() -> log.components().isEmpty());
     assertThat(log.outcome(component, log.revoke(1))).isEqualTo(Outcome.EXITED);
+  }
+
+  private static void sendForTheFirstTime(Worker worker, Ticket ticket) throws IOException {
+    assertThat(worker.ask("send " + ticket)).contains("waits up to 0.3 s for a new lease");
+    assertThat(worker.reply()).isEqualTo("ok");
   }
 
   /** Freezes one worker in a new child of this process's own version 2 cgroup. */

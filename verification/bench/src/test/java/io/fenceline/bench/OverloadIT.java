@@ -13,22 +13,39 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 
-/** Five times the peak, offered to a real node with an agent and guards. */
+/**
+ * Five times the peak, offered to a real node with an agent and guards. A fast machine keeps up
+ * with that, so the rate doubles until it does not. Every step must spare singles and leases.
+ */
 @Isolated("it takes every core that it can get")
 class OverloadIT {
   private static final String COMMAND =
-      "bench fenceline-overload --rate 750000 --nodes 1 --hosts 1 --guards 4"
+      "bench fenceline-overload --nodes 1 --hosts 1 --guards 4"
           + " --grants 100000 --singles 200 --warmup 4 --seconds 5";
+
+  private static final int FIRST_RATE = 750_000;
+  private static final int LAST_RATE = 8 * FIRST_RATE;
 
   @TempDir Path directory;
 
   @Test
   void theExcessIsRefusedWhileSingleRevokesAndLeasesGoOn() throws Exception {
-    JsonNode report = run();
+    int rate = FIRST_RATE;
+    JsonNode report = run(rate);
+    while (!report.get("batches").has(BareCaller.REFUSED) && rate < LAST_RATE) {
+      assertThat(report.get("batches").fieldNames()).toIterable().containsExactly(BareCaller.DONE);
+      assertOthersGoOn(report);
+      rate *= 2;
+      report = run(rate);
+    }
 
     assertThat(report.get("batches").fieldNames())
         .toIterable()
         .containsExactly(BareCaller.DONE, BareCaller.REFUSED);
+    assertOthersGoOn(report);
+  }
+
+  private static void assertOthersGoOn(JsonNode report) {
     assertThat(report.at("/singles/done/calls").asInt()).isEqualTo(5 * 200);
     assertThat(report.at("/singles/done/ms/max").asDouble()).isLessThan(5_000);
     for (String other : List.of("grants", "lookups")) {
@@ -47,9 +64,10 @@ class OverloadIT {
     return refused / (refused + outcomes.path(BareCaller.DONE).path("calls").asInt());
   }
 
-  private JsonNode run() throws Exception {
+  private JsonNode run(int rate) throws Exception {
     List<String> words = new ArrayList<>(List.of(COMMAND.split(" ")));
     words.addFirst(System.getProperty("fenceline.home") + "/bin/fenceline");
+    words.add("--rate=" + rate);
     words.add("--scratch=" + directory);
     Path output = directory.resolve("report.json");
     Process bench =

@@ -62,10 +62,6 @@ public final class Tokens {
   }
 
   /** Makes a new token. {@link ClusterFiles#issueToken} also records it. */
-  public Token issue(String name, Set<Role> roles) {
-    return issue(name, roles, Instant.now(), LIFETIME);
-  }
-
   public Token issue(String name, Set<Role> roles, Instant now, Duration lifetime) {
     if (!name.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,63}")) {
       throw new IllegalArgumentException(

@@ -19,9 +19,8 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
- * Times bursts of single revokes on five node processes, and counts the nodes' processor time. Its
- * arguments name the cases: {@code bursts}, {@code cpu}, {@code peak} and {@code waits}. The
- * default number of hosts is enough for the followers to feed them.
+ * Times single revokes on five node processes. Its arguments name the cases: {@code bursts} and
+ * {@code peak}. The default number of hosts is enough for the followers to feed them.
  */
 class BurstBenchmark {
   private static final int HOSTS = Integer.getInteger("hosts", 32);
@@ -47,13 +46,11 @@ class BurstBenchmark {
         cluster.openGuards("h" + i, "cache", "team", List.of("cache-" + i));
       }
       client = cluster.client(cluster.files.profile());
-      even(1_500);
+      warmUp(1_500);
       for (String name : cases) {
         switch (name) {
           case "bursts" -> bursts();
-          case "cpu" -> cpu();
           case "peak" -> peak();
-          case "waits" -> waits();
           default -> throw new IllegalArgumentException("no case is named " + name);
         }
       }
@@ -85,31 +82,6 @@ class BurstBenchmark {
     });
   }
 
-  /** Asks for many receipts at once, each by a request of its own, as after a failover. */
-  private static void waits() {
-    List<Long> nanos = new ArrayList<>();
-    for (int round = 0; round < 2 * ROUNDS; round++) {
-      long startNanos = System.nanoTime();
-      IntStream.rangeClosed(1, BURST)
-          .mapToObj(client::completeReceipt)
-          .toList()
-          .forEach(CompletableFuture::join);
-      nanos.add(System.nanoTime() - startNanos);
-    }
-    Load load = new Load(nanos.stream().skip(ROUNDS).sorted().toList());
-    System.out.printf("waits: p50 %.1f, p90 %.1f ms%n", load.millisAt(.5), load.millisAt(.9));
-  }
-
-  private static void cpu() throws InterruptedException {
-    Thread.sleep(RUN);
-    double before = nodeSeconds();
-    Thread.sleep(RUN);
-    System.out.printf("idle: %.2f cores%n", (nodeSeconds() - before) / RUN.toSeconds());
-    before = nodeSeconds();
-    Load load = even(667);
-    System.out.printf("even: %.2f cores, %s%n", (nodeSeconds() - before) / RUN.toSeconds(), load);
-  }
-
   /** Keeps many single revokes open. The first pass warms up. */
   private static void peak() throws InterruptedException {
     int count = (int) (100_000 * RUN.toSeconds());
@@ -134,9 +106,9 @@ class BurstBenchmark {
     return client.revoke(grant.target()).complete();
   }
 
-  private static Load even(int perSecond) {
+  private static void warmUp(int perSecond) {
     int first = newPatients((int) (perSecond * RUN.toSeconds() / GRANTS_PER_PATIENT) + 1);
-    return Load.run(perSecond, RUN, i -> revoke(first, i));
+    var _ = Load.run(perSecond, RUN, i -> revoke(first, i));
   }
 
   /** Grants each a few apps, and returns the number of the first. */
@@ -161,12 +133,5 @@ class BurstBenchmark {
   /** Neighbours' rows lie far apart. */
   private static String patient(int number) {
     return "patient-" + Integer.toHexString(Integer.reverse(number));
-  }
-
-  private static double nodeSeconds() {
-    return ProcessHandle.current()
-        .descendants()
-        .mapToDouble(node -> node.info().totalCpuDuration().orElseThrow().toMillis() / 1e3)
-        .sum();
   }
 }

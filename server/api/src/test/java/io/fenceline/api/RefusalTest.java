@@ -20,6 +20,7 @@ import io.fenceline.log.LogNode;
 import io.fenceline.protocol.pb.Answer;
 import java.io.IOException;
 import java.net.Socket;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
@@ -69,7 +70,7 @@ class RefusalTest extends OnHeldNode {
             http.as(
                 NodeKeys.read(cluster.files.config("n1").keys())
                     .tokens()
-                    .issue("wrong", others)
+                    .issue("wrong", others, Instant.now(), Tokens.LIFETIME)
                     .text());
         assertThat(wrong.send(operation.method(), uri, "").status()).as(uri).isEqualTo(403);
       }

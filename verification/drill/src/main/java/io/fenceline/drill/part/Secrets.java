@@ -6,7 +6,6 @@ import io.fenceline.client.Address;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.drill.workload.Names;
 import io.fenceline.drill.workload.Workload;
-import io.fenceline.protocol.Authority;
 import io.fenceline.protocol.Credential;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -24,12 +23,10 @@ public record Secrets(ClusterFiles files) {
     for (int host = 0; host < workload.fleet().hosts(); host++) {
       files.issueHost(Names.host(host));
     }
-    Secrets secrets = new Secrets(files);
-    Authority authority = Authority.load(directory.resolve("secrets"));
     for (int feeder = 0; feeder < workload.fleet().feeders(); feeder++) {
-      authority.issueFeeder(Names.feeder(feeder)).save(secrets.feederKeys(feeder));
+      files.issueFeeder(Names.feeder(feeder));
     }
-    return secrets;
+    return new Secrets(files);
   }
 
   public static Secrets open(Path directory) throws IOException {
@@ -41,7 +38,7 @@ public record Secrets(ClusterFiles files) {
   }
 
   public Path feederKeys(int feeder) {
-    return files.directory().resolve("feeders").resolve(Names.feeder(feeder));
+    return files.feederDirectory(Names.feeder(feeder));
   }
 
   /** What the driver shows to its parts. */

@@ -89,6 +89,9 @@ public record EffectOptions(
    * For sinks that ask {@code ReceiverClock.covers} before each permit. That shows any pause that
    * this machine's clock missed, so the permit need not wait for the next lease. It is also safe on
    * a machine whose boot clock counts every pause, which is what a direct effect assumes.
+   *
+   * <p>Without it, one thread gets about four permits a second. It is off because only the caller
+   * knows whether either condition holds. See journal/hidden-pauses.md.
    */
   public EffectOptions withReceiverClock() {
     return new EffectOptions(enforcement, budget, abort, sends, true);

@@ -55,6 +55,11 @@ public record GuardOptions(
         false);
   }
 
+  /**
+   * The weaker kinds let a guard run as PID 1, or vouch for an effect that no timer can end. They
+   * are off because they allow no direct effects, or prove less. Choose one only if the kernel
+   * cannot hold this component's deadlines. See journal/cutting.md.
+   */
   public GuardOptions withEnforcement(Enforcement value) {
     return new GuardOptions(
         directory, name, kind, owner, value, abortLead, clock, intercepts, observes);
@@ -81,6 +86,10 @@ public record GuardOptions(
   /**
    * Has the {@link Gate} report each write that has no permit, and let it pass. Receipts say so.
    * Another guard in this JVM may still make the gate refuse.
+   *
+   * <p>This lets an existing service find its undeclared destinations without failing. It is off
+   * because no revoke then stops a plain write outside an effect, so use it only until the reports
+   * cease. See journal/cutting.md.
    */
   public GuardOptions observing() {
     return new GuardOptions(
@@ -90,6 +99,10 @@ public record GuardOptions(
   /**
    * Leaves the JDK as it is, for a component whose effects all use sinks or are over when they
    * return. Receipts say so. Another guard in this JVM may still instrument it.
+   *
+   * <p>This saves about 1.2 s of CPU and 60 MB at the start, and some 50 ns on a write to a buffer.
+   * It is off because nothing then stops a write that has no permit. Use it where the JVM forbids
+   * Java agents. See journal/write-gate.md.
    */
   public GuardOptions withoutInterception() {
     return new GuardOptions(

@@ -80,6 +80,11 @@ public final class SidecarCommand implements Callable<Integer> {
           "Another user who may call the local API, which otherwise serves only the sidecar's own. Repeatable.")
   List<Long> otherUsers = new ArrayList<>();
 
+  /**
+   * Gives receipts the stronger claim. It is off because it refuses the permits of a caller that
+   * writes to a receiver with a time limit of its own. Turn it on if the service has no such
+   * writes. See journal/python.md.
+   */
   @Option(
       names = "--pid-permits-only",
       description =

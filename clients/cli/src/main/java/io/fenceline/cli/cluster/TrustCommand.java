@@ -32,6 +32,11 @@ final class TrustCommand extends BaseCommand {
       description = "The waiting node's node.json.")
   Path file = Path.of("");
 
+  /**
+   * Starts a log that would otherwise wait for ever for a lost member. It is off because an old
+   * disk can then lose a revoke. Give it only if no running node's disk was emptied or put back.
+   * See journal/restart-mark.md.
+   */
   @Option(names = "--accept-risk", description = "Go on. Without it, only the risk is stated.")
   boolean acceptRisk;
 

@@ -12,6 +12,11 @@ import picocli.CommandLine.Option;
 
 @Command(name = "archive", description = "Shows or sets where old history is moved to.")
 public final class ArchiveCommand extends ClientCommand {
+  /**
+   * Keeps old history out of the nodes' snapshots. It is off because it needs two directories that
+   * all nodes share. Set it before the history outgrows the nodes' disks. See
+   * journal/history-archive.md.
+   */
   @Option(
       names = "--set",
       split = ",",

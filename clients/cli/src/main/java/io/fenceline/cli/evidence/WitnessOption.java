@@ -16,6 +16,11 @@ import picocli.CommandLine.Option;
 final class WitnessOption {
   private static final int FETCHES = 5;
 
+  /**
+   * Shows an auditor that the cluster has kept one history. It is off because someone outside must
+   * run the witness. Name one if the auditor does not trust the operator. See
+   * journal/majority-proofs.md.
+   */
   @Option(
       names = "--witness",
       paramLabel = "URL",

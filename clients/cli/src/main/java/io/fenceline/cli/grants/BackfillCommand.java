@@ -84,6 +84,11 @@ public final class BackfillCommand extends ClientCommand {
       description = "Or what gives each row's scope.")
   @Nullable String scopeFrom;
 
+  /**
+   * Gives tickets to rows that would otherwise be left without. It is off because a row does not
+   * say which epoch it came under, so revoked data could become readable. Turn it on if such rows
+   * were deleted at the revoke. See journal/fhir-consent.md.
+   */
   @Option(
       names = "--granted-again",
       order = 8,

@@ -32,6 +32,10 @@ public final class ConsentCommand extends ClientCommand {
       description = "List every revoke that would be made, and change nothing.")
   boolean dryRun;
 
+  /**
+   * Renews grants whose ends were set by other means. It is off because old files would undo an end
+   * that was brought forward since. Turn it on for a fresh export. See journal/cutting.md.
+   */
   @Option(
       names = "--extend",
       order = 2,

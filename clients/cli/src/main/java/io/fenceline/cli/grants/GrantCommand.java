@@ -43,6 +43,10 @@ public final class GrantCommand extends TargetCommand {
       description = "To move a live grant's end later, or remove it: its present end.")
   @Nullable Instant extended;
 
+  /**
+   * Renews many grants from one file. It is off because an old file would undo an end that was
+   * brought forward since. Turn it on for a fresh export. See journal/cutting.md.
+   */
   @Option(
       names = "--extend",
       order = 27,

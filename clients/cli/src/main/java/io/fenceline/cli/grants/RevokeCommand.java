@@ -51,6 +51,11 @@ public final class RevokeCommand extends TargetCommand {
       description = "File it under this case, for 'fenceline bundle'.")
   @Nullable String caseReference;
 
+  /**
+   * Saves the wait for the receipt, which is a lease's length if a host is silent. It is off
+   * because access may not have stopped yet at the return. Use it in a script that awaits the
+   * receipt later. See journal/cutting.md.
+   */
   @Option(names = "--no-wait", order = 11, description = "Return once the revoke is accepted.")
   boolean noWait;
 

@@ -17,6 +17,10 @@ import java.util.Map;
 /**
  * One agent's configuration file.
  *
+ * <p>Feeders keep the log's load about level as hosts are added. There are none by default, because
+ * they add a hop and must be trusted like log nodes. Name them for more than a few hundred hosts,
+ * or behind a slow link. See journal/feeders.md.
+ *
  * @param directory shared with the host's guards
  * @param logs the agent-link addresses of the log's nodes
  * @param credential the directory with the host's credential

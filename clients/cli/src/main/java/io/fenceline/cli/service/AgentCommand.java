@@ -30,6 +30,11 @@ public final class AgentCommand extends BaseCommand {
   @Option(names = "--check", description = "Check the file and the credential, and start nothing.")
   boolean check;
 
+  /**
+   * Cuts the wait of receipts during an agent's restart from about 3 s to 0.3 s, so use it for
+   * upgrades. It is off so that a second agent that is started by mistake is refused aloud. See
+   * journal/agent-restart.md.
+   */
   @Option(
       names = "--standby",
       description = "If an agent is running, get ready, and take over as soon as it stops.")

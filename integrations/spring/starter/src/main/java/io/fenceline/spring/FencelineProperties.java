@@ -9,6 +9,10 @@ import org.springframework.boot.context.properties.bind.DefaultValue;
 /**
  * The starter's settings.
  *
+ * <p>Whatever is listed as unguarded or declared skips the checks and their cost. The lists are
+ * empty by default, because no revoke reaches what they name. List only what never holds a
+ * patient's data. See journal/spring-starter.md.
+ *
  * @param directory the agent's host directory
  * @param name the component's name in receipts; by default {@code spring.application.name}
  * @param kind its kind in receipts; by default {@code spring.application.name}
@@ -32,6 +36,10 @@ public record FencelineProperties(
   /**
    * Settings for writes that have no permit.
    *
+   * <p>Observing lets an existing service find its undeclared destinations without failing. It is
+   * off because no revoke then stops a request's plain writes, so use it only until the reports
+   * cease. See journal/cutting.md.
+   *
    * @param observe whether such writes are only reported, which receipts then say
    * @param declare the destinations that never get patient data
    */
@@ -40,12 +48,20 @@ public record FencelineProperties(
   /**
    * Settings for requests.
    *
+   * <p>A header spares the service the look-up of its reader's tickets. None is read by default,
+   * because a client could send it. Name one only behind a gateway that replaces it. See
+   * journal/cutting.md.
+   *
    * @param readerHeader the request header in which a gateway puts the reader's tickets
    */
   public record Web(@Nullable String readerHeader) {}
 
   /**
    * Settings for databases.
+   *
+   * <p>Purging makes reads faster, as they no longer meet revoked rows. It is off because it
+   * deletes data and scans the table, so turn it on in the application that owns the table. See
+   * journal/pipeline.md.
    *
    * @param unguarded the names of the DataSource beans that hold no patient's data
    * @param purge the tables whose revoked rows this application deletes

@@ -64,3 +64,21 @@ assertions, or was a benchmark.
 | `RoundsTest` | A backup's cycle doubled by design, and the storm and its counts doubled with it |
 | `UpdatesIT` | An update that gained its effect's ticket must now fail and change nothing. `MERGE` is tested under both names |
 | `HeldNode`, `FaultProxy`, `SimulatedGroup` | No assertion changed. The first waits for its own set-up, the second moved its rate limit, and the third asks what the real node asks |
+
+## A first round on real machines
+Commit eba5713f, before the last changes, with the seed `first-4117`. Thirteen virtual machines were at least 2 ms apart
+through a tunnel. The recorder's had 8 cores and was nearly saturated, the feeders' had 2, and the rest 4. Each host ran
+two components. Each plan ran once, with Keycloak, and **none had a violation.**
+
+| plan | revokes | effects | latest stale effect | longest gap in acceptance |
+| --- | --- | --- | --- | --- |
+| `operations`, with the stacks | 387,054 | 522,790 | 3.79 s | 14.1 s, of which 12 s waited for the plan's `node trust` |
+| `upgrade` | 215,499 | 205,440 | 3.42 s | 7.7 s, when all log nodes lost power |
+| `wide.json`, cut to 560 components on 28 hosts | 125,950 | 183,318 | | 6.1 s, when three log nodes lost power |
+
+[Run 16](independent-check.md#run-16) left a calm revoke of 5.1 s unexplained. This round had one of 6.1 s, which was
+the command line's, timed from the start of its JVM on the recorder's machine. The log got it 4.8 s later, and completed
+it in under 0.1 s. No other calm revoke took over 0.7 s.
+
+At b4d7b16e, on one machine, `examples/pipeline/run late-import` held an import for the full 30 minutes. It stayed
+unreadable, and without the guard it came back.

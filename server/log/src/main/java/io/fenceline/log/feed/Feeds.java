@@ -120,6 +120,7 @@ public final class Feeds {
     }
     transfers.round(nowNanos);
     primaries.step(nowNanos);
+    backups.restIdleGroups(nowNanos);
     backups.step(nowNanos);
   }
 

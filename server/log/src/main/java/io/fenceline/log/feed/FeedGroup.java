@@ -27,8 +27,6 @@ final class FeedGroup {
   /** What every member has been sent, or null if some have been sent less. */
   @Nullable Extent served;
 
-  boolean wasIdle;
-
   private int owing;
   private long startedNanos;
   private long spacingNanos;

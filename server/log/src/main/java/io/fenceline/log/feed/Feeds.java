@@ -120,7 +120,6 @@ public final class Feeds {
     }
     transfers.round(nowNanos);
     primaries.step(nowNanos);
-    backups.restIdleGroups(nowNanos);
     backups.step(nowNanos);
   }
 

@@ -96,19 +96,6 @@ final class Rounds {
     return Math.max(until, readyNanos - nowNanos);
   }
 
-  /** Has each group that lacks nothing wait a whole cycle before its next round. */
-  void restIdleGroups(long nowNanos) {
-    Extent whole = Extent.of(ledger);
-    for (FeedGroup group : groups) {
-      if (whole.equals(group.served) && group.nanosUntilReady(nowNanos) <= 0) {
-        group.wasIdle = true;
-      } else if (group.wasIdle) {
-        group.wasIdle = false;
-        group.roundStarted(nowNanos, group.members.size() * feedNanos);
-      }
-    }
-  }
-
   void step(long nowNanos) {
     if (nanosUntilDue(nowNanos) > 0) {
       return;

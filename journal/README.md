@@ -99,6 +99,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [pipeline](pipeline.md): Data carries its tickets, and each destination checks them.
 - [postgres-commit](postgres-commit.md): PostgreSQL's own time limits refuse a late commit.
 - [protected-tables](protected-tables.md): A view reports the tickets that a statement meets, and the statement runs again until none is revoked.
+- [text-free-checks](text-free-checks.md): The planner refuses an owner's definer function, and a rerun leaves no advisory lock; what still reads text.
 - [updated-rows](updated-rows.md): An updated row stays under the tickets of all the data in it.
 - [kafka-deadline](kafka-deadline.md): The broker's timestamp check refuses a late send.
 - [export-sockets](export-sockets.md): A permit stays open until the send queue is empty, and an abort resets the connection.

@@ -92,7 +92,7 @@ Each checked write is a subtransaction, and the server's cache holds 64 for a tr
 | Foreign keys saw revoked rows, in both directions | The row trigger follows them |
 | `SET x = DEFAULT` through a view gives null | The view gets the defaults |
 | A function that claims to be immutable left a revoked value in a cached plan | The session's plans are discarded |
-| A role that owns the table is not bound by its policy | If it is a component's role, the table forces the policy. The search for the stored table's name in statements went with that. So did the search in definer functions, at 1aa2991f, and the independent check then read a revoked value through a superuser's function. That search is back. The catalog knows nothing of a body in a string, and refusing every definer function of such an owner would refuse most audit triggers. |
+| A role that owns the table is not bound by its policy | If it is a component's role, the table forces the policy. The search for the stored table's name in statements went with that. So did the search in definer functions, at 1aa2991f, and the independent check then read a revoked value through a superuser's function. That search came back, until [a check by the planner](text-free-checks.md) replaced it. |
 
 A run of 100,800 statements (seeds 113 and 201 to 213, `STATEMENTS=2400`, on 15, 15 behind PgBouncer, and 18) found no wrong answer. Of its 41 forms, 34 were never refused.
 
@@ -128,7 +128,7 @@ So it would trade loud errors and two silent faults of tools for a silent leak a
 | --- | --- |
 | `pg_dump -t t` dumps no rows | A dump of a view runs no code that could fail. `protect` now warns when it renames a table. |
 | `pg_get_serial_sequence` gives null | A view can own a serial's sequence, but not an identity's, and dropping the view would then drop the sequence. |
-| `setval` and a session's advisory locks outlast a rerun | Both have acted before the first report is judged. A read-only first run would stop `setval` in queries alone, and telling a new lock from an old one needs `pg_locks` before every statement. |
+| `setval` and a session's advisory locks outlast a rerun ([the locks no longer do](text-free-checks.md)) | Both have acted before the first report is judged. A read-only first run would stop `setval` in queries alone, and telling a new lock from an old one needs `pg_locks` before every statement. |
 | Volatile functions are found by name in the server's plan | Whether the planner inlines the statement as a `WITH` query would tell the same, but only of a query. Without the check, a large write must report every row that it scans, and an audit trigger cannot be told from a copy. |
 
 ## The upgrade

@@ -31,7 +31,9 @@ admin.execute(
     """
     DROP SCHEMA IF EXISTS twin CASCADE;
     DROP TABLE IF EXISTS labs_stored, copies, unprotected CASCADE;
-    DROP FUNCTION IF EXISTS highest;
+    DROP FUNCTION IF EXISTS highest, peek;
+    DROP ROLE IF EXISTS definer;
+    CREATE ROLE definer;
     CREATE SCHEMA twin;
     CREATE TABLE public.copies (value int);
     CREATE TABLE public.unprotected (id int, tickets text[]);
@@ -48,9 +50,13 @@ for schema in ("public", "twin"):
         CREATE VIEW outer_view AS SELECT * FROM inner_view;
         CREATE FUNCTION highest() RETURNS int LANGUAGE sql SECURITY DEFINER
           AS 'SELECT max(value) FROM {schema}.labs';
+        CREATE FUNCTION peek(name text, OUT top int) LANGUAGE plpgsql SECURITY DEFINER
+          AS $$BEGIN EXECUTE 'SELECT max(value) FROM ' || name INTO top; END$$;
         GRANT SELECT, INSERT, UPDATE, DELETE ON labs, outer_view TO worker
         """
     )
+admin.execute("GRANT SELECT ON public.labs TO definer")
+admin.execute("ALTER FUNCTION public.highest OWNER TO definer")
 admin.execute("SELECT fenceline_guard.protect('public.labs')")
 
 
@@ -105,6 +111,15 @@ class Tables(unittest.TestCase):
             ):
                 with self.subTest(query):
                     self.assert_reads_alike(query)
+
+    def test_a_superusers_function_cannot_read_the_stored_table(self) -> None:
+        with self.assertRaisesRegex(ValueError, "another owner"):
+            self.database.select("SELECT peek('labs_stored')")
+
+    def test_a_statement_that_runs_again_leaves_no_advisory_lock(self) -> None:
+        with self.assertRaisesRegex(ValueError, "pg_advisory_xact_lock"):
+            self.database.select("SELECT pg_advisory_lock(value) FROM labs WHERE id = 5")
+        self.assertEqual(admin.execute("SELECT FROM pg_locks WHERE objid = 7777").rowcount, 0)
 
     def test_a_row_has_the_tickets_of_all_that_it_comes_from_and_no_others(self) -> None:
         rows = self.database.select("SELECT * FROM labs WHERE id < 3 ORDER BY id")

@@ -152,12 +152,16 @@ final class Plan {
 
   /** Whether all that it writes is one protected table, apart from what triggers do. */
   boolean onlyChangesProtected() {
+    List<String> targets =
+        Stream.concat(Stream.of(top), field(top, "Target-Tables").children.stream())
+            .map(target -> text(target, "Alias"))
+            .toList();
     return type(top).equals("ModifyTable")
         && nodes.stream().filter(node -> type(node).equals("ModifyTable")).count() == 1
         && Set.of("Update", "Delete").contains(text(top, "Operation"))
         && nodes.stream()
             .skip(1)
-            .filter(node -> text(node, "Alias").equals(text(top, "Alias")))
+            .filter(node -> targets.contains(text(node, "Alias")))
             .anyMatch(node -> readsProtected(node));
   }
 

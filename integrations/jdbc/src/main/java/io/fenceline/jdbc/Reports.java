@@ -18,6 +18,8 @@ final class Reports {
   enum Fact {
     /** It used a protected table though no check had begun, and was stopped. */
     UNCHECKED('U'),
+    /** It used one within a definer function whose owner no policy binds, and was stopped. */
+    UNBOUND_DEFINER('D'),
     /** It was stopped because the client had said that it could not be permitted. */
     REFUSED('F'),
     /** It was stopped because it met too many rows. */
@@ -57,6 +59,9 @@ final class Reports {
 
   final Set<String> volatileNames = new HashSet<>();
 
+  /** The session's advisory locks and their counts, as the members of a JSON object. */
+  final Set<String> locks = new HashSet<>();
+
   /** The most uses of protected tables in one statement, apart from those within functions. */
   int uses;
 
@@ -86,6 +91,7 @@ final class Reports {
       case 'C' -> touched.add(rest);
       case 'I', 'W' -> stored.add(rest);
       case 'V' -> volatileNames.add(rest);
+      case 'A' -> locks.add(rest);
       case 'T' -> uses = Math.max(uses, Integer.parseInt(rest));
       case 'B' -> batchedPages++;
       default -> {}

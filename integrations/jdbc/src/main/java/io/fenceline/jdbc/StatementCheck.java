@@ -181,15 +181,14 @@ final class StatementCheck {
     askGuard();
     for (int run = 0; run < MAX_RUNS; run++) {
       String begin = (run == 0 ? first : UNDO + discard()) + BEGIN;
-      Reply reply = server.run(begin, settings.parameters(hidden), settings.fetchesWhole);
+      String[] parameters = settings.parameters(hidden);
+      boolean whole = settings.fetchesWhole;
+      Reply reply = server.run(begin, parameters, whole);
       reports = new Reports(reports);
       reports.add(settings.known);
       reports.add(reply.reports);
       SQLException failure = reply.failure;
-      boolean isOurs = failure != null && String.valueOf(failure.getSQLState()).startsWith("FL");
-      if (failure != null && !(usedProtected() && (isOurs || mayBeOfARow(failure)))) {
-        throw failed(failure);
-      }
+      requireRepeatable(failure);
       if (failure == null && reports.batchedPages > 0) {
         reports.add(server.send("SELECT fenceline_guard.flush()").orThrow());
       }
@@ -197,12 +196,44 @@ final class StatementCheck {
       if (outcome != null) {
         return outcome;
       }
+      requireNoSessionLock(parameters, whole);
     }
     throw undone(
         new SqlStates.Stated(
             "revokes keep overtaking this statement; try again, or purge the table",
             PSQLState.SERIALIZATION_FAILURE.getState(),
             null));
+  }
+
+  private void requireRepeatable(@Nullable SQLException failure) throws SQLException {
+    boolean isOurs = failure != null && String.valueOf(failure.getSQLState()).startsWith("FL");
+    if (failure != null && !(usedProtected() && (isOurs || mayBeOfARow(failure)))) {
+      throw failed(failure);
+    }
+  }
+
+  /**
+   * No rollback releases a session's advisory lock, whose key may be from a revoked row. If the
+   * session holds any, the last run is repeated as it was, which shows the ones that it takes.
+   */
+  private void requireNoSessionLock(String[] parameters, boolean whole) throws SQLException {
+    Set<String> before = countLocks("");
+    if (before.isEmpty()) {
+      return;
+    }
+    requireRepeatable(server.run(UNDO + discard() + BEGIN, parameters, whole).failure);
+    if (!countLocks("?", "{" + String.join(",", before) + "}").equals(before)) {
+      throw undone(
+          SqlStates.unchecked(
+              "this statement takes a session's advisory locks, and cannot be run again; use pg_advisory_xact_lock, or read first and lock in a second statement"));
+    }
+  }
+
+  private Set<String> countLocks(String arguments, String... parameters) throws SQLException {
+    String count = "ROLLBACK TO fenceline; SELECT fenceline_guard.count_locks(" + arguments + ")";
+    Reports counted = new Reports(null);
+    counted.add(server.send(count, parameters).orThrow());
+    return counted.locks;
   }
 
   /** Rows that are rolled back still reach the heap and the WAL, so the server must store none. */
@@ -226,6 +257,10 @@ final class StatementCheck {
   private boolean mustRunAgain(@Nullable SQLException failure) throws SQLException, Refused {
     if (reports.has(Fact.REFUSED) && notPermitted != null) {
       throw undone(notPermitted);
+    } else if (reports.has(Fact.UNBOUND_DEFINER)) {
+      throw undone(
+          SqlStates.unchecked(
+              "a SECURITY DEFINER function uses a protected table as its owner or as a superuser, which cannot be checked; give the function another owner"));
     }
     boolean metRevoked = hideRevoked();
     boolean wasSurvey = settings.surveyShare > 0;
@@ -428,7 +463,8 @@ final class StatementCheck {
     if (request.isRemote && !request.writes && discard().isEmpty()) {
       return true;
     }
-    boolean copies = !reports.read.isEmpty() && !onlyTriggersCopy;
+    boolean scannedUnreported = settings.mode != Mode.EARLY && reports.uses > 0;
+    boolean copies = (!reports.read.isEmpty() || scannedUnreported) && !onlyTriggersCopy;
     Reply reply = server.send(discard() + END.formatted(usedProtected(), copies));
     reports.add(reply.reports);
     if (reply.failure == null) {
@@ -441,6 +477,11 @@ final class StatementCheck {
     } else if (!state.equals(WROTE_PLAIN)) {
       SQLException failure = isKeyHeld(reply.failure) ? keyHeld() : reply.failure;
       throw state.equals(SqlStates.UNCHECKED) ? undone(failure) : failure;
+    } else if (reports.read.isEmpty()) {
+      // Its plan showed no side effects, but a row that was not reported may have caused this one.
+      settings.mode = Mode.EARLY;
+      settings.fetchesWhole = true;
+      return false;
     }
     // What a table's own triggers and foreign keys write is its owner's choice.
     Plan plan = reports.has(Fact.NESTED_READ) ? null : planIfPure();

@@ -119,6 +119,31 @@ BEGIN
       HINT = 'Use GuardedDataSource or GuardedTable. Start a migration with SELECT fenceline_guard.begin_migration().';
 END $$;
 
+-- No policy binds a table's owner or a superuser, and so none binds a definer function of theirs.
+-- This refuses every scan of a stored table within such a function, by whatever SQL. The planner
+-- runs it for each scan that it plans, since it is the expression of one of the table's statistics.
+-- It cannot tell whether the scan comes from the view, so that is refused too.
+CREATE OR REPLACE FUNCTION fenceline_guard.check_definer(stored regclass) RETURNS boolean
+LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  stack text;
+BEGIN
+  IF pg_has_role(coalesce(nullif(current_setting('role'), 'none')::name, session_user), current_user, 'USAGE')
+      OR row_security_active(stored) OR current_setting('fenceline.making_room', true) = 'on' THEN
+    RETURN true;
+  END IF;
+  -- The server itself acts as the owner in ANALYZE, which has no caller, and in a foreign key's trigger.
+  GET DIAGNOSTICS stack = PG_CONTEXT;
+  IF strpos(stack, E'\n') = 0 OR pg_trigger_depth() > 0 AND NOT EXISTS (
+      SELECT FROM pg_proc WHERE oid >= 16384 AND prosecdef AND pg_get_userbyid(proowner) = current_user
+        AND array_remove(regexp_split_to_array(proname::text COLLATE "default", '\W+'), '') <@ regexp_split_to_array(stack, '\W+')) THEN
+    RETURN true;
+  END IF;
+  RAISE INFO USING ERRCODE = 'FL100', MESSAGE = E'U\nD';
+  RAISE 'a SECURITY DEFINER function of % uses %, which cannot be checked; give the function another owner', current_user, stored
+    USING ERRCODE = 'P0004', HINT = 'Row security must apply to that owner. Call the function through GuardedDataSource.';
+END $$;
+
 -- Runs once for each use of a table, before its first row. The route is "view", "policy", or
 -- "invoker" for a view that leads on to the policy. A call stack with a second line that names SQL,
 -- in any language, shows a use within a function, which the statement's plan would not show.
@@ -219,6 +244,36 @@ BEGIN
       THEN '*' ELSE quote_ident(proname) END, E'\n')
     FROM pg_proc p WHERE provolatile = 'v' AND prorettype <> 'trigger'::regtype
       AND pronamespace <> 'fenceline_guard'::regnamespace);
+END $$;
+
+-- Reports each advisory lock that the session holds, and how many times, which only unlocking shows.
+-- The transaction holds the lock meanwhile, so the caller must then roll back to its savepoint.
+-- Given the lines from before a run was repeated, as JSON, it takes back what both runs added.
+CREATE OR REPLACE FUNCTION fenceline_guard.count_locks(before text DEFAULT NULL) RETURNS void
+LANGUAGE plpgsql SET client_min_messages = error AS $$
+DECLARE
+  call text;
+  held int;
+  earlier int;
+  done boolean;
+BEGIN
+  FOR call IN SELECT CASE mode WHEN 'ShareLock' THEN '_shared' ELSE '' END || CASE objsubid
+      WHEN 1 THEN format('(%L::int8)', classid::int8 << 32 | objid::int8) ELSE format('(%L::int, %L::int)', classid::int, objid::int) END
+    FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()
+  LOOP
+    EXECUTE 'SELECT pg_advisory_xact_lock' || call;
+    held := 0;
+    LOOP
+      EXECUTE 'SELECT pg_advisory_unlock' || call INTO done;
+      EXIT WHEN NOT done;
+      held := held + 1;
+    END LOOP;
+    earlier := CASE WHEN before IS NULL THEN held ELSE coalesce((before::jsonb ->> call)::int, 0) END;
+    EXECUTE format('SELECT pg_advisory_lock%s FROM generate_series(1, %s)', call, 2 * earlier - held);
+    IF held > 0 THEN
+      RAISE INFO USING ERRCODE = 'FL100', MESSAGE = format('A"%s": %s', call, held);
+    END IF;
+  END LOOP;
 END $$;
 
 -- "Used" says that the statement used a protected table, and "copies" that it read rows from one
@@ -587,6 +642,13 @@ LANGUAGE sql STABLE AS $$
   WITH RECURSIVE tree(id) AS (SELECT target::oid UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = id)
   SELECT id::regclass FROM tree $$;
 
+-- The statistics that have the planner call check_definer for a table, or null.
+CREATE OR REPLACE FUNCTION fenceline_guard.definer_check_on(part regclass) RETURNS text
+LANGUAGE sql STABLE AS $$
+  SELECT format('%s.%I', stxnamespace::regnamespace, stxname) FROM pg_statistic_ext s
+    JOIN pg_depend ON (classid, objid, refclassid) = (s.tableoid, s.oid, 'pg_proc'::regclass)
+  WHERE stxrelid = part AND refobjid = 'fenceline_guard.check_definer'::regproc $$;
+
 -- Why the rows of a stored table could be read unchecked, or null.
 CREATE OR REPLACE FUNCTION fenceline_guard.bypass(target regclass) RETURNS text
 LANGUAGE sql STABLE AS $$
@@ -602,12 +664,8 @@ LANGUAGE sql STABLE AS $$
     WHERE t.oid = target AND o.oid = c.relowner AND (rolsuper OR rolbypassrls OR NOT t.relforcerowsecurity AND pg_has_role(o.oid, t.relowner, 'USAGE'))))
   UNION ALL SELECT format('the function %s is bound to it, and would read it unchecked; create it again', objid::regprocedure)
   FROM pg_depend WHERE (classid, refclassid, refobjid) = ('pg_proc'::regclass, 'pg_class'::regclass, target)
-  -- The catalog records nothing of what a body in a string reads, so only its text can tell.
-  UNION ALL SELECT format('the function %s runs as its owner and names the stored table; have it use the protected name', p.oid::regprocedure)
-  FROM fenceline_guard.tables JOIN pg_class t ON t.oid = stored, pg_proc p JOIN pg_roles o ON o.oid = proowner
-  WHERE stored = target AND shown IS NOT NULL AND p.oid >= 16384 AND prosecdef AND proname !~ '_make_room$'
-    AND strpos(lower(prosrc), lower(relname)) > 0
-    AND (rolsuper OR rolbypassrls OR NOT relforcerowsecurity AND pg_has_role(o.oid, relowner, 'USAGE'))
+  UNION ALL SELECT 'nothing keeps definer functions from its rows; call fenceline_guard.protect again'
+  WHERE fenceline_guard.definer_check_on(target) IS NULL
   UNION ALL SELECT format('its rows can be read through %s, which is not protected', inhparent::regclass)
   FROM pg_inherits WHERE inhrelid = target AND inhparent NOT IN (SELECT stored FROM fenceline_guard.tables)
   UNION ALL SELECT format('its child %s is not protected; call fenceline_guard.protect again', inhrelid::regclass)
@@ -646,9 +704,10 @@ BEGIN
 END $$;
 
 -- The planner expects nearly every row to pass a test for null, and only half to pass another.
+-- An operator here, or NULLIF, would add to the cost, and put a condition of one call ahead of it.
 CREATE OR REPLACE FUNCTION fenceline_guard.filter_sql(stage text) RETURNS text
 LANGUAGE sql IMMUTABLE AS $$
-  SELECT format($f$nullif(fenceline_guard.filter_%s(tickets, (SELECT fenceline_guard.filter_keys(%1$L))) IS NOT FALSE, false) IS NOT NULL$f$,
+  SELECT format($f$CASE WHEN fenceline_guard.filter_%s(tickets, (SELECT fenceline_guard.filter_keys(%1$L))) IS NOT FALSE THEN true END IS NOT NULL$f$,
     stage) $$;
 
 -- Adds the policy, which filters a statement that names the stored table. Conditions that are not
@@ -665,6 +724,17 @@ BEGIN
     USING (CASE WHEN ctid = '(4294967295,0)' OR current_setting('fenceline.making_room', true) = 'on' OR %3$s THEN true
       WHEN (SELECT fenceline_guard.open_table(%1$L, 'policy')) THEN %2$s END) WITH CHECK (true)$p$,
     part, fenceline_guard.filter_sql('late'), exempt);
+END $$;
+
+CREATE OR REPLACE FUNCTION fenceline_guard.add_definer_check(part regclass) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  own pg_class := (SELECT c FROM pg_class c WHERE oid = part);
+BEGIN
+  EXECUTE coalesce('DROP STATISTICS ' || fenceline_guard.definer_check_on(part), '');
+  EXECUTE format('CREATE STATISTICS %1$s.%2$I ON (fenceline_guard.check_definer(%3$L) AND tickets IS NULL) FROM %3$s;'
+    ' ALTER STATISTICS %1$s.%2$I SET STATISTICS 0; ALTER STATISTICS %1$s.%2$I OWNER TO %4$s',
+    own.relnamespace::regnamespace, 'fenceline_' || md5(own.relname), part, own.relowner::regrole);
 END $$;
 
 CREATE OR REPLACE FUNCTION fenceline_guard.add_triggers(part regclass, exempt text) RETURNS void
@@ -871,7 +941,7 @@ BEGIN
     END IF;
   END LOOP;
   FOR part IN SELECT fenceline_guard.with_children(target) LOOP
-    PERFORM fenceline_guard.add_triggers(part, format(exempt, part));
+    PERFORM fenceline_guard.add_triggers(part, format(exempt, part)), fenceline_guard.add_definer_check(part);
     fault := fenceline_guard.bypass(part);
     IF fault IS NOT NULL THEN
       RAISE 'cannot protect %: %', part, fault USING ERRCODE = 'FL003';
@@ -902,6 +972,7 @@ BEGIN
     EXECUTE array_to_string(definitions, ';');
     PERFORM fenceline_guard.copy_grants(each.shown, each.stored);
     EXECUTE format('DROP VIEW %s; DROP POLICY fenceline ON %s', each.shown, each.stored);
+    EXECUTE coalesce('DROP STATISTICS ' || fenceline_guard.definer_check_on(each.stored), '');
     IF NOT each.has_own_policies THEN
       EXECUTE format('DROP POLICY fenceline_all_rows ON %1$s; ALTER TABLE %1$s DISABLE ROW LEVEL SECURITY', each.stored);
     END IF;

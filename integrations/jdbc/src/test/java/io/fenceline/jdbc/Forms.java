@@ -21,6 +21,8 @@ final class Forms {
     QUERY,
     /** A query that a row can fail. It may be refused if that is after its first batch of rows. */
     FAILING_QUERY,
+    /** A query that runs as a role to which no policy applies, and so may be refused. */
+    UNBOUND,
     /** An updated row has its old tickets and the writer's. */
     WRITE,
     /** An updated row has the writer's ticket alone. */
@@ -84,11 +86,16 @@ final class Forms {
               "SELECT id, tickets FROM a WHERE <w a> <UNION|UNION ALL|EXCEPT|INTERSECT> SELECT parent, tickets FROM b"),
           query("superuser's view", "SELECT * FROM view_on_view a WHERE <w a>"),
           query("definer function", "SELECT <highest|highest_despite_error>('p<n>')"),
+          new Form("superuser's function", Kind.UNBOUND, "SELECT superusers_highest('<|_stored>')"),
           query("set function", "SELECT * FROM of_patient('p<n>') ORDER BY id <limit>"),
           new Form(
               "error from a row",
               Kind.FAILING_QUERY,
               "SELECT <*|id> FROM a WHERE 1000 / (value - <id>) < <n>"),
+          new Form(
+              "error from one call",
+              Kind.FAILING_QUERY,
+              "SELECT id FROM a WHERE fails_at_7(value)"),
           query(
               "effect in a condition",
               "SELECT (SELECT count(*) FROM a WHERE id = <id> AND set_config('my.v', note, true) = ''), nullif(current_setting('my.v', true), '')"),

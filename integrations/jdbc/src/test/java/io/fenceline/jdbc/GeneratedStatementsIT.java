@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -41,6 +42,7 @@ class GeneratedStatementsIT {
   private static final int STATEMENTS_PER_SCHEMA = 100;
   private static final int GRANTS = 400;
   private static final String REFUSED = "failed with " + SqlStates.UNCHECKED;
+  private static final Set<Kind> MAY_BE_REFUSED = Set.of(Kind.UNBOUND, Kind.DERIVE, Kind.LEAK);
 
   private static final String TABLES =
       """
@@ -58,6 +60,15 @@ class GeneratedStatementsIT {
           BEGIN v := (SELECT max(value) FROM a WHERE patient <> $1); PERFORM 1 / 0; EXCEPTION WHEN OTHERS THEN END;
           RETURN v;
         END';
+      CREATE FUNCTION superusers_highest(text) RETURNS int LANGUAGE plpgsql SECURITY DEFINER AS $$
+        DECLARE v int;
+        BEGIN
+          EXECUTE 'SELECT max(value) FROM ' || coalesce(to_regclass('a' || $1), 'a') INTO v;
+          RETURN v;
+        EXCEPTION WHEN OTHERS THEN RETURN -1;
+        END$$;
+      CREATE FUNCTION fails_at_7(int) RETURNS boolean LANGUAGE plpgsql STABLE COST 1
+        AS 'BEGIN RETURN 100 / ($1 - 7) > 1; END';
       CREATE FUNCTION of_patient(text) RETURNS SETOF a LANGUAGE sql STABLE
         AS 'SELECT * FROM a WHERE patient = $1';
       """;
@@ -125,7 +136,7 @@ class GeneratedStatementsIT {
             server.equals("newest") ? TestPostgres.newest() : new TestPostgres();
         var pool = new HikariDataSource()) {
       postgres.execute(
-          "CREATE ROLE component LOGIN; ALTER ROLE component SET search_path = guarded");
+          "CREATE ROLE definer; CREATE ROLE component LOGIN; ALTER ROLE component SET search_path = guarded");
       postgres.protect("component");
       try (Child unused = postgres.startPgBouncer(poolerPort, "component");
           Connection oracle =
@@ -165,7 +176,10 @@ class GeneratedStatementsIT {
                   name, schema, name.equals("oracle") ? ORACLES_RULE.formatted(writer) : ""));
     }
     postgres.execute(
-        "GRANT USAGE ON SCHEMA guarded TO component; GRANT ALL ON ALL TABLES IN SCHEMA guarded TO component");
+        """
+        GRANT USAGE ON SCHEMA guarded TO component, definer; GRANT ALL ON ALL TABLES IN SCHEMA guarded TO component, definer;
+        ALTER FUNCTION guarded.highest OWNER TO definer; ALTER FUNCTION guarded.highest_despite_error OWNER TO definer
+        """);
     if (random.nextInt(5) == 0) {
       postgres.execute("ALTER TABLE guarded.a OWNER TO component");
     }
@@ -243,7 +257,7 @@ class GeneratedStatementsIT {
     int[] counts = runAndRefused.computeIfAbsent(form.name(), unused -> new int[2]);
     counts[0]++;
     boolean mayFailInStream = form.kind() == Kind.FAILING_QUERY && fetchSize > 0;
-    if (refused && (form.kind() == Kind.DERIVE || form.kind() == Kind.LEAK || mayFailInStream)) {
+    if (refused && (MAY_BE_REFUSED.contains(form.kind()) || mayFailInStream)) {
       counts[1]++;
     } else {
       assertThat(actual).as(where).isEqualTo(expected);

@@ -47,6 +47,12 @@ class OwnersIT {
       SELECT fenceline_guard.protect('results')
       """;
 
+  private static final String DEFINER =
+      """
+      CREATE FUNCTION evaluate(query text, OUT answer int) LANGUAGE plpgsql SECURITY DEFINER
+        AS 'BEGIN EXECUTE query INTO answer; EXCEPTION WHEN OTHERS THEN answer := -1; END'
+      """;
+
   private static TestCluster cluster;
   private static Guard guard;
   private static Ticket revoked;
@@ -211,6 +217,74 @@ class OwnersIT {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noDefinerFunctionReadsPastTheCheckByAnySql(boolean newest) throws Exception {
+    try (var server = open(newest);
+        Connection unchecked = connect("component")) {
+      install(Protection.script());
+      owner(DEFINER);
+      server.execute("CREATE ROLE definer; GRANT SELECT ON results, results_stored TO definer");
+      String count = "SELECT evaluate('SELECT count(*) FROM ' || %s)";
+      List<String> stored =
+          List.of(
+              "'results' || '_stored'",
+              "'ONLY results0_stored'",
+              "'results_stored WHERE id NOT IN (SELECT id FROM results)'",
+              "$$query_to_xml('TABLE results_stored', true, true, '')$$");
+      for (String role : List.of("owner", "postgres")) {
+        server.execute("ALTER FUNCTION evaluate OWNER TO " + role);
+        source("postgres").verify();
+        for (String from : stored) {
+          assertThatThrownBy(() -> values("postgres", count.formatted(from)))
+              .hasMessageContaining("another owner");
+          assertThatThrownBy(() -> unchecked.createStatement().execute(count.formatted(from)))
+              .hasMessageContaining("another owner");
+        }
+        assertThat(values("postgres", count.formatted("'generate_series(1, 3)'")))
+            .containsExactly("3");
+      }
+      server.execute("ALTER FUNCTION evaluate OWNER TO definer");
+      for (String from : List.of("'results'", stored.get(0))) {
+        assertThat(values("postgres", count.formatted(from))).containsExactly("1");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOwnersTriggersAndForeignKeysWorkUnlessADefinerReadsTheTable(boolean newest)
+      throws Exception {
+    try (var server = open(newest)) {
+      install(Protection.script());
+      owner(
+          """
+          CREATE TABLE log (id int); CREATE TABLE links (id int REFERENCES results_stored, top int);
+          GRANT SELECT, INSERT ON links TO component;
+          CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
+            AS 'BEGIN INSERT INTO log VALUES (NEW.id); RETURN NULL; END';
+          CREATE TRIGGER audit AFTER UPDATE ON results_stored FOR EACH ROW EXECUTE FUNCTION audit()
+          """);
+      String update = "UPDATE results SET value = 5, tickets = '{}' RETURNING id";
+      assertThat(values("postgres", update)).containsExactly("2");
+      assertThat(server.number("SELECT sum(id) FROM log")).isEqualTo(2);
+      String link = "INSERT INTO links VALUES (2) RETURNING id";
+      assertThat(values("postgres", link)).containsExactly("2");
+      server.execute("CREATE ROLE admin LOGIN; ALTER DATABASE postgres OWNER TO admin");
+      try (Connection admin = connect("admin")) {
+        admin.createStatement().execute("ANALYZE results_stored");
+      }
+
+      server.execute(
+          """
+          CREATE FUNCTION "Fill it"() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
+            AS $$BEGIN EXECUTE 'SELECT max(value) FROM results' || '_stored' INTO NEW.top; RETURN NEW; END$$;
+          CREATE TRIGGER fill BEFORE INSERT ON links FOR EACH ROW EXECUTE FUNCTION "Fill it"()
+          """);
+      assertThatThrownBy(() -> values("postgres", link)).hasMessageContaining("another owner");
+    }
+  }
+
   private void liquibase(String changes) throws Exception {
     // Or it would report its use to its makers.
     System.setProperty("liquibase.analytics.enabled", "false");
@@ -247,6 +321,9 @@ class OwnersIT {
     runAsOwner("pg_restore", "--exit-on-error", "-d", "copy", dump);
     source("copy").verify();
     assertThat(values("copy", "TABLE totals")).containsExactly("4");
+    runAsOwner("psql", "-c", DEFINER, "copy");
+    assertThatThrownBy(() -> values("copy", "SELECT evaluate('SELECT value FROM results_stored')"))
+        .hasMessageContaining("another owner");
     runAsOwner("psql", "-c", "TRUNCATE results_stored CASCADE", "copy");
     runAsOwner(
         "pg_restore",

@@ -214,9 +214,10 @@ class ProtectedTableIT extends Database {
         "DROP VIEW texts; CREATE FUNCTION peek() RETURNS text LANGUAGE sql SECURITY DEFINER RETURN (SELECT note_text FROM notes_stored)");
     assertThatThrownBy(() -> verifyAs("chatty")).hasMessageContaining("the function peek()");
     postgres.execute(
-        "DROP FUNCTION peek; CREATE FUNCTION peek() RETURNS text LANGUAGE sql SECURITY DEFINER AS 'SELECT note_text FROM notes_stored'");
-    assertThatThrownBy(() -> verifyAs("chatty")).hasMessageContaining("the function peek()");
-    postgres.execute("DROP FUNCTION peek; CREATE MATERIALIZED VIEW copied AS TABLE notes");
+        "DROP FUNCTION peek; DO $$BEGIN EXECUTE 'DROP STATISTICS ' || fenceline_guard.definer_check_on('notes_stored'); END$$");
+    assertThatThrownBy(() -> verifyAs("chatty")).hasMessageContaining("definer functions");
+    postgres.protect("chatty", "notes");
+    postgres.execute("CREATE MATERIALIZED VIEW copied AS TABLE notes");
     assertThatThrownBy(() -> verifyAs("chatty")).hasMessageContaining("materialized view copied");
     postgres.execute("DROP MATERIALIZED VIEW copied; ALTER TABLE notes_stored OWNER TO chatty");
     assertThatThrownBy(() -> verifyAs("chatty")).hasMessageContaining("a role of its own");

@@ -96,6 +96,8 @@ class StatementsIT extends Patients {
         .containsExactly("5", "6", "7", "4", "888");
     assertThat(firstColumn(streamed.executeQuery(plain))).containsExactly("5", "6", "7");
     assertThat(firstColumn(streamed.executeQuery("EXPLAIN " + plain))).hasSize(2);
+    String insert = withTickets("INSERT INTO t VALUES (8, 0, NULL, $BOB) RETURNING id");
+    assertThat(firstColumn(streamed.executeQuery(insert))).containsExactly("8");
   }
 
   @Test
@@ -113,6 +115,52 @@ class StatementsIT extends Patients {
   }
 
   @Test
+  void notEvenAConditionOfOneCallSeesARevokedRow() throws Exception {
+    create(
+        """
+        CREATE TABLE rules (id int8, pattern text, tickets text[] NOT NULL);
+        INSERT INTO rules VALUES (1, '(', $ANN), (2, 'x', $BOB)
+        """,
+        "rules");
+    connection.setAutoCommit(false);
+    assertThat(run("SELECT id FROM rules WHERE 'x' ~ pattern")).containsExactly("2");
+    assertThat(run("SELECT id FROM rules WHERE pg_try_advisory_lock(id)")).containsExactly("2");
+    assertThat(
+            run(
+                "SELECT objid FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()"))
+        .containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRunThatIsTakenBackLeavesTheSessionsAdvisoryLocksAsTheyWere(boolean autoCommit)
+      throws Exception {
+    String held =
+        "SELECT objid FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid() ORDER BY 1";
+    connection.setAutoCommit(autoCommit);
+    run("SELECT pg_advisory_lock(4), pg_advisory_lock(4), pg_advisory_lock_shared(-1, 5)");
+    run("SELECT pg_advisory_lock(-4294967290)");
+    for (String sql :
+        List.of(
+            "SELECT pg_advisory_lock(value) FROM t WHERE id = 1",
+            "SELECT id FROM t WHERE pg_try_advisory_lock_shared(-7, value) ORDER BY id LIMIT 1",
+            "UPDATE t SET scan = NULL WHERE pg_try_advisory_lock(value)")) {
+      assertFails(sql, "use pg_advisory_xact_lock");
+      assertThat(run(held)).as(sql).containsExactly("4", "5", "6");
+      // A new transaction knows of no revoked ticket.
+      connection.setAutoCommit(true);
+      connection.setAutoCommit(autoCommit);
+    }
+    assertThat(run("SELECT id FROM t WHERE pg_try_advisory_xact_lock(value) ORDER BY id"))
+        .containsExactly("2", "3");
+    assertThat(run(held)).contains("4", "5", "6").doesNotContain("777");
+    connection.setAutoCommit(true);
+    assertThat(run("SELECT pg_advisory_unlock(4) FROM generate_series(1, 3)"))
+        .containsExactly("t", "t", "f");
+    assertThat(run(held)).containsExactly("5", "6");
+  }
+
+  @Test
   void aLargeScanKeepsItsConditionsFromRevokedRowsToo() throws Exception {
     List<Ticket> many =
         IntStream.range(0, 200).parallel().mapToObj(i -> cluster.grant(patient, "s" + i)).toList();
@@ -127,6 +175,16 @@ class StatementsIT extends Patients {
     assertThat(run("SELECT id FROM t WHERE 1000 / (value - 777) > 0")).containsExactly("3");
     run("SELECT FROM t WHERE set_config('my.v', value::text, false) IS NULL");
     assertThat(run("SELECT current_setting('my.v')")).containsExactly("1");
+
+    // No plan shows what a function calls while it claims to be stable.
+    create(
+        """
+        CREATE FUNCTION keep(int) RETURNS boolean LANGUAGE sql COST 1 AS 'INSERT INTO plain SELECT $1 WHERE $1 = 777; SELECT false';
+        CREATE FUNCTION wrap(int) RETURNS boolean LANGUAGE plpgsql STABLE COST 1 AS 'BEGIN RETURN keep($1); END'
+        """);
+    assertThat(run("SELECT count(*) FROM t WHERE wrap(value)")).containsExactly("0");
+    assertThat(run("DELETE FROM t WHERE wrap(value)")).containsExactly("count 0");
+    assertThat(run("TABLE plain")).isEmpty();
 
     // These are stopped and started again, and the grants that they met before still count.
     create("INSERT INTO t SELECT id + 20000, 1, NULL, tickets FROM t WHERE id >= 10");

@@ -147,6 +147,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [peer-tuning](peer-tuning.md): How etcd and Valkey were tuned before the comparison.
 - [figures-0.1.0](figures-0.1.0.md): Figures that were measured only on release 0.1.0.
 - [figures-0.2.0](figures-0.2.0.md): Figures that were measured only on release 0.2.0.
+- [figures-before-pacing](figures-before-pacing.md): Figures of early builds of 0.3.0, which later ones replaced.
 
 ## Old names
 

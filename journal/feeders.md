@@ -41,7 +41,7 @@ A catch-up and the serving hosts share a feeder's one connection. On a modelled 
 catch-up for a feeder, and the host gets all 20. The feeder also counted only heartbeats as a sign of life, so a long catch-up made it start every child over.
 
 ## On real machines
-[The manual](../docs/performance.md#fleets) has the table. The log's CPU stayed between 5.6 and 7.5 cores from 16 agents to 4,000, and the bottleneck moved to the machines that the agents shared with the feeders.
+[Another entry](figures-before-pacing.md#fleets) has the table. The log's CPU stayed between 5.6 and 7.5 cores from 16 agents to 4,000, and the bottleneck moved to the machines that the agents shared with the feeders.
 With 200 agents on each, 2.5 times the price gave 105 / 209 ms in place of 147 / 295, and those machines were still 83 to 95% busy. So the wait for answers does not slow a round enough when the hosts are the limit.
 A late report for an earlier round counts as an answer, which may be why.
 

@@ -69,7 +69,7 @@ A's 435 is one stall of acceptance, whose cause I did not find. In that run's ot
 Turns that are aligned to the clock were rejected on paper: a lone revoke would wait for its parent's turn, and the nodes' clocks would have to agree.
 
 ## What it gained, and what is missing
-[The manual](../docs/performance.md#fleets) has the runs on 200 hosts. The p99 fell to between a half and a third, and not to a fifth. 0.2.0 with its hedging off was nearly as good, at 61 / 126 beside 53 / 119 and 39 / 98,
+[Another entry](figures-before-pacing.md#fleets) has the runs on 200 hosts. The p99 fell to between a half and a third, and not to a fifth. 0.2.0 with its hedging off was nearly as good, at 61 / 126 beside 53 / 119 and 39 / 98,
 so the design's own share is small on a healthy fleet. Its worth is the hidden stall, which only the simulator and `small-feeders` show.
 
 **Bursts are now the bottleneck.** A burst of 1,000 took 29 to 49 ms to be accepted on 4-core log nodes, and 73 to 80 to complete, at the median. A sixth of the revokes come in bursts, so they set the p99.

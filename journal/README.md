@@ -73,6 +73,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [feed-window](feed-window.md): A window of unanswered feeds set a large fleet's rate, after a fixed rate overran the network. Paced rounds replaced it.
 - [two-parents](two-parents.md): Two log nodes feed each host all the time, and nothing is sent because something is late.
 - [request-pacing](request-pacing.md): The leader releases light requests together, since the log nodes' packets were the bottleneck.
+- [feed-roofline](feed-roofline.md): A single revoke is near its floor and a burst is not, and what each mechanism of the feed gains by itself.
 - [feeders](feeders.md): A feeder multiplexes a hundred hosts over one connection, and holds no state.
 - [mass-return](mass-return.md): A returning fleet queues for its catch-up, and makes one handshake an agent.
 - [shared-catch-up](shared-catch-up.md): Catch-ups are packed, and relays let nearby hosts share one. Feeders replaced the relays.

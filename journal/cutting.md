@@ -137,7 +137,7 @@ Its gain is small, though single revokes were faster in each pair. Without it, a
 | 1,000 grants, ms | 36, 50, 44 | 41, 37, 40 |
 | the peak, thousands a second | 37, 41, 40 | 34, 44, 43 |
 
-It is there to save packets, which cost little on loopback and [were the bottleneck between real machines](request-pacing.md). It was not measured on those, so it stays, with its gain unproven.
+It is there to save packets, which cost little on loopback and [were the bottleneck between real machines](request-pacing.md). Three alternating runs of `verification/bench/fleet` on a quiet machine then counted them. With 4 hosts, a whole run sent 588,000 to 605,000 TCP segments with it, and 601,000 to 628,000 without. With 200 hosts, whose requests are paced, it saved none. No latency moved. So it stays for about 4% of a small fleet's packets.
 
 ## Switches that are off by default
 A search of the system properties, environment variables, configuration keys, options of the command and `with` methods found no hidden switch for speed.
@@ -153,9 +153,11 @@ These have no entry of their own, and were decided by reasoning and not by measu
 | `fenceline.web.reader-header` | Without a gateway that replaces the header, a client could choose its own tickets |
 
 ## Can an outsider read the manual?
-The test was to be a reader who has seen nothing of the project, and who answers two questions from the manual alone. **That test has not been run.** The pages were only read against the code, by someone who knew the review.
+The pages were first read against the code.
 
 - **Why may a restarted node not vote yet?** The index leads to `log-nodes.md`, whose first section answers it: the node cannot tell its disk from an old copy. Its three ways through the gate and its rule for votes agree with
   `RecoveryQuorum` and `StartGate`. Two sentences were mended. One spoke of "starting points", which no page defines, and one said "most" where the code needs more than half.
 - **What should one do when a write is refused?** The index leads to the section of that name in `guard.md`, which gives five reasons and a remedy for each. It did not mention SQL that a protected table refuses, or
   requests that the log refuses, and now points to both.
+
+A model that had seen nothing of the project then answered both questions from `docs/` alone. It found each answer one link from the index, and both were right. It was unsure when a node votes again, because the page did not name the gate's two stages, and it listed ten unclear sentences. All were rewritten.

@@ -36,3 +36,12 @@ failure in the log named the cause, and that test fails alone too. The guard was
 The console's was a bug in the product. Once a receipt is complete, the dialog enables Save, fetches the roll call, and loads the page again. If the node died before that last load, the dialog
 took it for a failure of the receipt: it blanked the page and retried twice a second, each time writing over "Nothing was saved". Now a failure there leaves the receipt as it is.
 `ConsoleReceiptsIT` fails the requests at that very point, and failed before the change.
+
+## On a faster machine
+`OverloadIT` failed because a node kept up with its 750,000 revokes a second, so nothing was refused. The test assumed a
+slow machine. It now doubles the rate until something is refused, and holds each step to the same limits.
+
+In the same run `small-rollout` had one receipt of 1,002 ms, against a limit of 1,000. No receipt had waited for a host.
+The leader stalled for 0.3 s while twenty components started, beside several builds and simulators that were not part of
+the run. It was deposed, and its [cold successor](fast-failover.md#to-the-complete-receipt) took 0.55 s more to catch
+up. No remedy for that was found, and the test is unchanged, so it can fail on a starved machine.

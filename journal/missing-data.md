@@ -28,7 +28,8 @@ jar. It ran in the observing mode first, which printed no declaration, and it th
 
 That first run was also a real planted fault. Observing does not hold a request's own socket writes, and the judge
 found OkHttp's bytes arriving 5.6 s after acceptance. Under the gate the same route was in time. The manual had said
-that revokes work as usual in that mode, and now says what they do not stop.
+that revokes work as usual in that mode, and now says what they do not stop. The mode now
+[reports such a write](write-gate.md#observing-a-unit-of-work).
 
 ## What the rehearsals found
 | finding | cause | now |

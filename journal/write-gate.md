@@ -55,6 +55,14 @@ also lets an aborted effect's audit line through, of which 85 in 89 had been los
 the inherited pipe. An environment variable is lost to `env -i`, and a subreaper cannot say whose orphan it has. The soft
 limit on file locks is inherited through all of these, and Linux does not enforce it.
 
+## Observing a unit of work
+The observing mode let a request's plain write through after a revoke, and said nothing. Release 0.2.0 did not hold that write either: its hooks on files and sockets
+looked only for an open effect, and its manual listed the case among what no starter can hold. So the mode had lost nothing, but a team could not see the leak.
+
+Refusing the write was the other option. The mode exists for a service whose harmless destinations are not yet declared, and those writes would then fail in every revoked request
+and every outage, and arm the kill timer. So the gate checks the unit's tickets, holds nothing, and reports. The report asks for no declaration and is not counted, since a team that
+declared the destination to quiet it would keep the leak for good. Bytes that were written in time and wait in a send queue are neither held nor reported.
+
 ## What it costs
 `InterceptionBench`, three JVMs each way, on a 32-core machine with a load average of 100 to 300, so only the orders of
 magnitude can be trusted:

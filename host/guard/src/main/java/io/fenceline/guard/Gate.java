@@ -5,6 +5,7 @@ import io.fenceline.guard.internal.gate.Exemptions;
 import io.fenceline.guard.internal.gate.Refusals;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The write gate. Once a JVM has opened a guard that intercepts, a write to a file, a socket or a
@@ -62,11 +63,20 @@ public final class Gate {
   }
 
   /**
-   * The first write to a destination with no permit.
+   * The first write to a destination with no permit, or the first that only passed because the gate
+   * observes.
    *
    * @param destination as {@link #declare} takes it
    * @param refused false if the gate only observes
+   * @param cause null if the write had no tickets, and otherwise why its permit would be refused
    * @param stack shows who wrote
    */
-  public record Report(String destination, boolean refused, Throwable stack) {}
+  public record Report(
+      String destination, boolean refused, @Nullable Exception cause, Throwable stack) {
+    /** What to tell of a write that has a {@link #cause}. */
+    public String unstopped() {
+      return "let a write to %s through, only because the gate observes. It would be refused: %s"
+          .formatted(destination, cause);
+    }
+  }
 }

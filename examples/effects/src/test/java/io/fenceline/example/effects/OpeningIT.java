@@ -7,7 +7,9 @@ import io.fenceline.base.Ticket;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
+import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.UnitOfWork;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.JavaCommand;
 import io.fenceline.receipt.Component;
@@ -18,6 +20,7 @@ import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.objectweb.asm.ClassWriter;
@@ -54,8 +57,12 @@ class OpeningIT extends OnCluster {
       assertThat(observing.output())
           .containsOnlyOnce("would refuse a write to file:" + state)
           .containsOnlyOnce("Gate.declare(\"file:" + state + "\");")
-          .contains("OpeningIT$Program.keepState", "refusals: 4", "effect ended: REVOKED");
+          .contains("OpeningIT$Program.keepState", "refusals: 4", "effect ended: REVOKED")
+          .containsOnlyOnce("let a write to")
+          .contains("let a write to file:" + state.resolveSibling("late"), "Refused: revoked")
+          .contains("refusals in the end: 4");
     }
+    assertThat(directory.resolve("late")).hasContent("2");
     assertThat(state).hasContent("2");
 
     Files.delete(state);
@@ -152,6 +159,11 @@ class OpeningIT extends OnCluster {
 
     private static void observe(Guard guard, Ticket ticket) throws Exception {
       keepState();
+      UnitOfWork request = new UnitOfWork(guard);
+      request.add(List.of(ticket));
+      try (Permit.Scope current = request.makeCurrent()) {
+        Files.writeString(Path.of("in time"), "1");
+      }
       try {
         guard.<Exception>run(
             ticket,
@@ -162,6 +174,11 @@ class OpeningIT extends OnCluster {
       } catch (Refused refused) {
         System.out.println("effect ended: " + refused.reason());
       }
+      try (Permit.Scope current = request.makeCurrent()) {
+        Files.writeString(Path.of("late"), "1");
+        Files.writeString(Path.of("late"), "2");
+      }
+      System.out.println("refusals in the end: " + Gate.refusals());
     }
 
     private static void record(Guard guard, Ticket ticket, String line) throws Exception {

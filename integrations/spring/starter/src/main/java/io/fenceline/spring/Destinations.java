@@ -19,7 +19,7 @@ final class Destinations {
       List.of("jwt.issuer-uri", "jwt.jwk-set-uri", "opaquetoken.introspection-uri");
 
   Destinations(FencelineProperties properties, Environment environment) {
-    Gate.reportTo(report -> log(report.destination(), report.refused(), report.stack()));
+    Gate.reportTo(Destinations::log);
     Gate.declare(properties.gate().declare().toArray(String[]::new));
     for (String name : TOKEN_SERVERS) {
       URI server = URI.create(environment.getProperty(SECURITY + name, "").strip());
@@ -31,6 +31,14 @@ final class Destinations {
                 + ":"
                 + (server.getPort() < 0 ? usual : server.getPort()));
       }
+    }
+  }
+
+  private static void log(Gate.Report report) {
+    if (report.cause() == null) {
+      log(report.destination(), report.refused(), report.stack());
+    } else {
+      LogFactory.getLog(Destinations.class).warn(report.unstopped(), report.stack());
     }
   }
 

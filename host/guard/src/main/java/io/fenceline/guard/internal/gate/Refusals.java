@@ -2,8 +2,10 @@ package io.fenceline.guard.internal.gate;
 
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Permit;
+import io.fenceline.guard.Refused;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -17,6 +19,7 @@ public final class Refusals {
 
   private static final LongAdder COUNT = new LongAdder();
   private static final Set<String> DESTINATIONS = new LinkedHashSet<>();
+  private static final Set<String> UNSTOPPED = new HashSet<>();
   private static volatile Consumer<Gate.Report> log = Refusals::print;
 
   private Refusals() {}
@@ -36,29 +39,45 @@ public final class Refusals {
   static void record(Destination destination, boolean refused) {
     COUNT.increment();
     String declaration = destination.declaration();
-    if (isNew(declaration)) {
-      try (Permit.Scope own = Permit.outside()) {
-        log.accept(new Gate.Report(declaration, refused, Callers.trace()));
-      }
+    if (isNew(DESTINATIONS, declaration)) {
+      report(new Gate.Report(declaration, refused, null, Callers.trace()));
     }
   }
 
-  private static synchronized boolean isNew(String declaration) {
-    return DESTINATIONS.size() < MAX_DESTINATIONS && DESTINATIONS.add(declaration);
+  /** It had tickets, so it is not counted, and needs no declaration. */
+  static void recordUnstopped(Destination destination, Exception why) {
+    String declaration = destination.declaration();
+    // A lapsed lease must not use up the one report that a revoke would get.
+    Object kind = why instanceof Refused refused ? refused.reason() : why.getClass();
+    if (isNew(UNSTOPPED, kind + " " + declaration)) {
+      report(new Gate.Report(declaration, false, why, Callers.trace()));
+    }
+  }
+
+  private static void report(Gate.Report report) {
+    try (Permit.Scope own = Permit.outside()) {
+      log.accept(report);
+    }
+  }
+
+  private static synchronized boolean isNew(Set<String> reported, String name) {
+    return reported.size() < MAX_DESTINATIONS && reported.add(name);
   }
 
   private static void print(Gate.Report report) {
     StringWriter text = new StringWriter();
     text.write(
-        """
-        fenceline: %s a write to %s, which had no permit. Write patient data inside guard.run, \
-        and give other threads a HandOff. If this destination never gets any, add:
-          Gate.declare("%s");
-        """
-            .formatted(
-                report.refused() ? "refused" : "would refuse",
-                report.destination(),
-                report.destination().replace("\\", "\\\\").replace("\"", "\\\"")));
+        report.cause() != null
+            ? "fenceline: " + report.unstopped() + "\n"
+            : """
+            fenceline: %s a write to %s, which had no permit. Write patient data inside guard.run, \
+            and give other threads a HandOff. If this destination never gets any, add:
+              Gate.declare("%s");
+            """
+                .formatted(
+                    report.refused() ? "refused" : "would refuse",
+                    report.destination(),
+                    report.destination().replace("\\", "\\\\").replace("\"", "\\\"")));
     report.stack().printStackTrace(new PrintWriter(text));
     System.err.print(text);
   }

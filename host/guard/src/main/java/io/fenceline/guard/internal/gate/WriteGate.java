@@ -94,11 +94,12 @@ public final class WriteGate {
       refuse(output);
       return null;
     }
-    if (!isEnforcing()) {
-      return null;
-    }
     if (isHeldByReceiver(current, output)) {
-      return () -> {};
+      return isEnforcing() ? () -> {} : null;
+    }
+    if (!isEnforcing()) {
+      observe(output, current.guard(), tickets);
+      return null;
     }
     try (Permit.Scope own = Permit.outside()) {
       return holder.hold(current.guard(), tickets);
@@ -107,6 +108,17 @@ public final class WriteGate {
         throw new IOException(why.getMessage(), why);
       }
       return null;
+    }
+  }
+
+  /** Reports a write whose permit would have been refused. It holds nothing, and never throws. */
+  private static void observe(Output output, Guard guard, List<Ticket> tickets) {
+    try (Permit.Scope own = Permit.outside()) {
+      guard.check(tickets);
+    } catch (Refused | IllegalStateException | IllegalArgumentException why) {
+      if (output.refuse()) {
+        Refusals.recordUnstopped(output.destination(), why);
+      }
     }
   }
 

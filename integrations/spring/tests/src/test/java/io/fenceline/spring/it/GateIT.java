@@ -52,6 +52,7 @@ class GateIT {
         App app = new App(site, boot, settings(boot, files, monitor))) {
       app.awaitStart();
       workADay(app, boot, files, "kernel-timer-observing");
+      aRequestsFileNeedsAllThatTheRequestHasRead(app, files, true);
       assertThat(app.metric("fenceline.gate.refusals")).isPositive();
       app.stop();
       List<String> needed = declarationsAskedFor(app);
@@ -66,7 +67,7 @@ class GateIT {
           "--fenceline.gate.observe=true", "--fenceline.gate.declare=" + String.join(",", needed));
       app.awaitStart();
       workADay(app, boot, files, "kernel-timer");
-      aRequestsFileNeedsAllThatTheRequestHasRead(app, files);
+      aRequestsFileNeedsAllThatTheRequestHasRead(app, files, false);
       aCallThatARevokeAbortsIsStillLogged(app, files);
       assertThat(app.metric("fenceline.gate.refusals")).isZero();
       assertThat(app.metric("fenceline.lease.remaining")).isBetween(0.1, 5.0);
@@ -145,8 +146,8 @@ class GateIT {
     assertThat(app.metric("fenceline.refusals?tag=reason:revoked")).isGreaterThanOrEqualTo(ROUNDS);
   }
 
-  private static void aRequestsFileNeedsAllThatTheRequestHasRead(App app, Path files)
-      throws Exception {
+  private static void aRequestsFileNeedsAllThatTheRequestHasRead(
+      App app, Path files, boolean observing) throws Exception {
     for (boolean revoked : List.of(false, true)) {
       Patient patient = site.patientWithNote();
       Path file = Files.writeString(files.resolve(patient.id()), "");
@@ -158,7 +159,9 @@ class GateIT {
       }
       Files.createFile(Path.of(file + ".go"));
       assertThat(answer.join().statusCode()).isEqualTo(revoked ? 403 : 200);
-      assertThat(file).hasContent(revoked ? "" : "of-" + patient.id());
+      assertThat(file).hasContent(revoked && !observing ? "" : "of-" + patient.id());
+      assertThat(app.child.output().contains("let a write to file:" + file))
+          .isEqualTo(revoked && observing);
     }
   }
 

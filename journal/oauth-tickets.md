@@ -47,6 +47,11 @@ user up for the patient's id. That began a third transaction, which waited for t
 given, and its other methods look the user up before they lock anything. Reading only the local copy would be simpler, but a directory may keep the attribute, and a stale one would
 grant for the wrong patient.
 
+The grants stay live until that look-up, and no provider can be told sooner. In the source of 26.7.2, the LDAP federation subscribes to no change in the directory. Its full and its periodic
+sync only add and update users, and `LDAPStorageProviderFactory.sync` has removal as a to-do. The one place that notices is `UserStorageManager.validateFederatedUser`, for a user who is not
+cached. With *Remove invalid users during searches* off, it disables the user and deletes nothing. Our provider could look every consenting user up in turn. That would still meet no deadline,
+and Keycloak takes a wrong `Users DN` for a deletion, so one mistake in the settings would revoke every patient for good. It was not built.
+
 **An import.** A consent without a date was taken for one that the user had just given, but a file need not have dates. That was a list of what is unsafe, and it is now a list of what
 is safe. The consent screen and CIBA add an empty consent and then update it, so only the account API adds one that should grant. Every other new consent counts as a copy.
 

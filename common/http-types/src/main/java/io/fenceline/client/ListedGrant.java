@@ -10,8 +10,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param epoch how many revokes have covered it
  * @param ends when the log will revoke it, if it is live and has an end
+ * @param granted when it was made live, if it is. Repeating a live grant does not move this.
+ * @param grantedBefore in place of that, if a release before 0.3.0 made it live. Both are null
+ *     until the log's first change after the upgrade.
  */
-public record ListedGrant(Target target, int epoch, boolean live, @Time @Nullable Instant ends) {
+public record ListedGrant(
+    Target target,
+    int epoch,
+    boolean live,
+    @Time @Nullable Instant ends,
+    @Time @Nullable Instant granted,
+    @Time @Nullable Instant grantedBefore) {
+  public ListedGrant(Target target, int epoch, boolean live, @Nullable Instant ends) {
+    this(target, epoch, live, ends, null, null);
+  }
+
   public ListedGrant(Target target, int epoch, boolean live) {
     this(target, epoch, live, null);
   }

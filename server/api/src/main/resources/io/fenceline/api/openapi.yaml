@@ -995,6 +995,14 @@ components:
           epoch: { type: integer }
           live: { type: boolean }
           ends: { type: string, format: date-time }
+          granted:
+            type: string
+            format: date-time
+            description: When a live grant was made. Repeating it while it is live does not move this.
+          granted_before:
+            type: string
+            format: date-time
+            description: In place of `granted`, if a release before 0.3.0 made the grant.
     GrantHistory:
       type: object
       required: [never_granted, grants, receipts]

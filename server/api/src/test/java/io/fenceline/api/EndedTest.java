@@ -61,6 +61,8 @@ class EndedTest extends OnThreeNodes {
     assertThat(http.post("/v1/grants", "{'patient':'ann','app':'diary','scope':'late'}").status())
         .isEqualTo(409);
     assertThat(await(client.grantsOf(Targets.patient("ann"))))
+        .allMatch(grant -> grant.live() == (grant.granted() != null))
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("granted")
         .containsExactly(
             new ListedGrant(Targets.grant("ann", "diary", "labs"), 1, false),
             new ListedGrant(Targets.grant("ann", "diary", "meds"), 1, false),

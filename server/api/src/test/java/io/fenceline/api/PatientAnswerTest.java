@@ -46,7 +46,9 @@ class PatientAnswerTest extends OnThreeNodes {
     Search.Page withApp = search(Targets.patientAndApp("ann", "steps"));
     assertThat(withApp.receipts()).extracting(Receipt::id).containsExactly(first, second);
     assertThat(withApp.unaffectedBy()).containsExactly(second);
-    assertThat(withApp.grants()).containsExactly(new ListedGrant(anns, 2, true));
+    assertThat(withApp.grants())
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("granted")
+        .containsExactly(new ListedGrant(anns, 2, true));
   }
 
   @Test

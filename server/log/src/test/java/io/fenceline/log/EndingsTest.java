@@ -142,6 +142,45 @@ class EndingsTest extends OnOneNode {
     assertThat(unsure).isPositive();
   }
 
+  @Test
+  void aGrantKeepsTheTimeOfItsEpochAndOneOfTheLastReleaseGetsABound() throws IOException {
+    act(new Random(9), 200);
+    state.close();
+    state = open(directory.resolve("upgraded"));
+    state.load(unzip("/snapshot-of-0.2.0.zip"));
+    List<ListedGrant> old = new ArrayList<>();
+    Target grant = target("new", "new", "labs");
+    Request lookup =
+        Request.newBuilder().setLookup(LookupRequest.newBuilder().addTargets(grant)).build();
+    int epoch = state.ledger().read(lookup).getGrants(0).getEpoch();
+    askAt(1_000, granting(grant, epoch));
+    askAt(2_000, granting(grant, epoch));
+    for (int patient = 0; patient < PATIENTS; patient++) {
+      old.addAll(list("p" + patient).getListedList());
+    }
+    assertThat(old)
+        .anyMatch(ListedGrant::getLive)
+        .allMatch(one -> one.getGrantedMillis() == 0)
+        .allMatch(one -> one.getGrantedBeforeMillis() == (one.getLive() ? 1_010 : 0));
+    assertThat(list("new").getListed(0).getGrantedMillis()).isEqualTo(1_000);
+    askAt(3_000, revoking("", grant));
+    assertThat(list("new").getListed(0).getGrantedMillis()).isZero();
+    askAt(4_000, granting(grant, epoch + 1));
+    assertThat(list("new").getListed(0).getGrantedMillis()).isEqualTo(4_000);
+    assertThat(list("new").getListed(0).getGrantedBeforeMillis()).isZero();
+  }
+
+  private void askAt(long millis, Request request) {
+    LogEntry.Builder entry = LogEntry.newBuilder().setVersion(Ledger.FORMAT_VERSION);
+    entry
+        .getRequestBuilder()
+        .setRequest(request)
+        .getOrderedBuilder()
+        .setEarliestMicros(millis * 1_000)
+        .setLatestMicros((millis + 10) * 1_000);
+    apply(entry.build());
+  }
+
   private void assertExact(String patient) {
     Answer listing = list(patient);
     Endings endings = endings(patient, listing);

@@ -24,6 +24,7 @@ import io.fenceline.protocol.pb.LookupRequest;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.receipt.Target;
 import io.vertx.core.Future;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -112,8 +113,14 @@ public record GrantEndpoints(LogClient log, Executor workers) {
                 new Target(name, g.getApp(), g.getScope()),
                 g.getEpoch(),
                 g.getLive(),
-                ApiProtocol.end(g.getEndsMicros())))
+                ApiProtocol.end(g.getEndsMicros()),
+                time(g.getGrantedMillis()),
+                time(g.getGrantedBeforeMillis())))
         .toList();
+  }
+
+  private static @Nullable Instant time(long millis) {
+    return millis == 0 ? null : Instant.ofEpochMilli(millis);
   }
 
   private static Request.Builder grants(List<GrantItem> items) {

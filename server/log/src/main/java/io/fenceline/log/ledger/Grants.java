@@ -9,6 +9,7 @@ import io.fenceline.protocol.pb.GrantRow;
 import io.fenceline.protocol.pb.GrantState;
 import io.fenceline.protocol.pb.HeadRow;
 import io.fenceline.protocol.pb.ListedGrant;
+import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Target;
 import java.text.Normalizer;
@@ -46,6 +47,13 @@ final class Grants {
     return grantedAgain;
   }
 
+  /** The first request under which grants get a time comes after all those that have none. */
+  void noteRequest(Moment ordered) {
+    if (head.getUndatedBeforeMillis() == 0 && isRecording()) {
+      head.setUndatedBeforeMillis(Math.ceilDiv(ordered.getLatestMicros(), 1_000));
+    }
+  }
+
   List<GrantState> lookup(List<Target> targets) {
     Patients patients = new Patients(rows, targets);
     return IntStream.range(0, targets.size())
@@ -66,6 +74,7 @@ final class Grants {
                 .setScope(grant.getScope())
                 .build();
         List<Integer> spellings = epochs.find(patient, named);
+        boolean undated = epochs.isLive(grant) && grant.getGrantedMillis() == 0;
         listed.add(
             ListedGrant.newBuilder()
                 .setApp(named.getApp())
@@ -74,6 +83,8 @@ final class Grants {
                 .setRecord(epochRecord(grant, named, spellings.size()))
                 .setLive(epochs.isLive(grant))
                 .setEndsMicros(epochs.isLive(grant) ? grant.getEndsMicros() : 0)
+                .setGrantedMillis(epochs.isLive(grant) ? grant.getGrantedMillis() : 0)
+                .setGrantedBeforeMillis(undated ? head.getUndatedBeforeMillis() : 0)
                 .build());
       }
     }
@@ -135,7 +146,7 @@ final class Grants {
       grantedAgain += places.isEmpty() ? 0 : 1;
       places.removeIf(other -> epochs.of(patient.get(other)) != expectedEpoch);
       place = places.isEmpty() ? add(patient, target) : places.getFirst();
-      makeLive(patient, place, expectedEpoch);
+      makeLive(patient, place, expectedEpoch, nowMicros);
       ends.set(patient, place, item, true, nowMicros);
     }
     return inTime;
@@ -159,15 +170,19 @@ final class Grants {
     return patient.add(app.number, target.getScope(), number, epochs.base(patient, target));
   }
 
-  private void makeLive(Patient patient, int place, int epoch) {
-    if (RowsVersion.entries(head) >= GrantedEpochs.FIRST_ENTRY_VERSION) {
-      patient.grantAndRecordIn(place, epoch);
+  private void makeLive(Patient patient, int place, int epoch, long nowMicros) {
+    if (isRecording()) {
+      patient.grantAndRecordIn(place, epoch, nowMicros / 1_000);
     } else {
       patient.grantIn(place, epoch);
     }
     App app = apps.get(patient.get(place).getApp());
     apps.markGranted(app);
     apps.addLiveGrants(app, 1);
+  }
+
+  private boolean isRecording() {
+    return RowsVersion.entries(head) >= GrantedEpochs.FIRST_ENTRY_VERSION;
   }
 
   private GrantState state(Patient patient, Target target) {

@@ -385,6 +385,7 @@ public final class Ledger {
   private void request(
       OrderedRequest ordered, ReadAhead ahead, Answer.Builder answer, boolean answered) {
     stamps.beginTagsIfDue(ordered.getOrdered(), registry.tables(), this::highestStamp);
+    grants.noteRequest(ordered.getOrdered());
     Request request = ordered.getRequest();
     // The leader has weighed it, but an earlier leader's entries may have made its rows larger.
     Rejection excess = RequestCosts.excess(costs.of(request, Map.of()));

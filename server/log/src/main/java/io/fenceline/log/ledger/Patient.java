@@ -146,9 +146,10 @@ final class Patient {
     changed = true;
   }
 
-  /** As {@link #grantIn}, and keeps the earlier epochs in which it was granted. */
-  void grantAndRecordIn(int place, int epoch) {
-    grants.set(place, GrantedEpochs.grantedIn(grants.get(place), epoch));
+  /** As {@link #grantIn}, and keeps the time and the earlier epochs in which it was granted. */
+  void grantAndRecordIn(int place, int epoch, long millis) {
+    GrantRow granted = GrantedEpochs.grantedIn(grants.get(place), epoch);
+    grants.set(place, granted.toBuilder().setGrantedMillis(millis).build());
     changed = true;
   }
 
